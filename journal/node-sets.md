@@ -5,7 +5,7 @@ forty clusters of ten. Every job used every machine, so each byte crossed the ne
 
 **The decision.** Each node computes the same division of the cluster from a gossiped list of demands. A job's set is a stretch of the
 ring of nodes, twice as long as its fair share. A job is confined to its set only if eight or more jobs start within 1.5 s of it, or if sixteen
-or more compete. The code is in `node/sharing` and `owner/placing/node_set.rs`.
+or more compete. The code is in `node/sharing` and `owner/placement/demand.rs`.
 
 ## The options
 

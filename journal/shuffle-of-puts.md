@@ -22,8 +22,8 @@ No one thing is to blame. The two phases cannot overlap, and the second waits fo
 
 ## What was changed
 
-The pieces of a run of puts are now cut from blocks of up to 64 KiB (`owner/objects/puts.rs`). Equal lists of records share one set of pins
-(`owner/objects/pins.rs`), and a list of refs is encoded in one pass. These are three runs of each version in turn, at a load average of 30 to 125.
+The pieces of a run of puts are now cut from blocks of up to 64 KiB (`owner/objects/parts/puts.rs`). Equal lists of records share one set of pins
+(`owner/objects/parts/table/pinned_lists.rs`), and a list of refs is encoded in one pass. These are three runs of each version in turn, at a load average of 30 to 125.
 
 | `--form puts` | Before | After |
 |---|---|---|

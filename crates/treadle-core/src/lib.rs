@@ -16,6 +16,7 @@ pub mod owner;
 pub mod protocol;
 mod ref_counts;
 mod serial_map;
+mod steps;
 mod transport;
 
 use self::collections::{BUDGET, count_down};

@@ -13,25 +13,13 @@ use super::Node;
 use crate::BUDGET;
 use crate::protocol::time::Time;
 use crate::protocol::timing::TICK;
+use crate::steps::steps;
 
 /// The rare periodic steps run once in this many ticks.
 const TICKS_PER_MINUTE: u64 = 240;
 /// Waking up is nearly all that an idle node costs. An idle node sleeps a little longer than a heartbeat interval, so
 /// that it ticks when the answers to its heartbeats have woken it anyway.
 const IDLE_SLEEP: Duration = Duration::from_millis(580);
-
-/// Declares an enum, and the list `ALL` of its variants in order, so that no variant can be missing from the list.
-macro_rules! steps {
-    ($(#[$doc:meta])* enum $name:ident { $($(#[$step_doc:meta])* $step:ident,)* }) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Debug)]
-        enum $name { $($(#[$step_doc])* $step,)* }
-
-        impl $name {
-            const ALL: &[Self] = &[$(Self::$step,)*];
-        }
-    };
-}
 
 steps! {
     /// Work that is put off until the poll, so that one pass serves a whole batch of events.

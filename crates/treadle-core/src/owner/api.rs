@@ -1,192 +1,354 @@
-//! What goes into an owner, and what comes out.
+//! The calls that a Python process makes. Each one only changes state. Nothing is sent, and nobody is woken, until the next
+//! [`Owner::poll`].
+//!
+//! A call that can make a component raise an event ends by routing the events, so that the next call finds none.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use bytes::{Bytes, BytesMut};
 
-use super::Outage;
-use crate::protocol::failure::{Failure, Interruption};
-use crate::protocol::frame::Frame;
-use crate::protocol::ids::{Attempt, ObjectId, OperationId, RecordId, Span};
-use crate::protocol::member::{Member, MemberState};
-use crate::protocol::message::{Explanation, HistoryPage, NamedActor, Sources};
-use crate::protocol::piece::IdHash;
-use crate::protocol::report::NodeReport;
-use crate::protocol::segment::Segment;
-use crate::protocol::task::{Function, Template};
+use super::Owner;
+use super::actors::Actors;
+use super::observability::{ask_for_explanation, ask_for_history, explain_as_owner, explain_as_worker};
+use super::outage::Outage;
+use super::tasks::Permit;
+use super::types::{
+    Answer, Assignment, Backpressure, CannotForce, Ending, Hints, Output, Status, Step, Submission, Waited,
+};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::message::{ChildPolicy, ExplainTarget, Explanation, NamedActor, PrintedLines};
+use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 
-#[derive(Debug)]
-pub enum Effect {
-    /// To this process's node.
-    Send(Frame),
-    /// Whoever holds this ticket should look again.
-    Wake(OperationId),
-    /// `next_task` may have something new.
-    TaskArrived,
-    /// This running task was cancelled. For a function, repeated until it ends.
-    Interrupt(RecordId),
-    /// For the user's eyes.
-    Warn(String),
-    /// This driver's node is silent. Attach to one of these, best first, and call `reattached`. Repeated until then.
-    Reattach(Vec<Arc<Member>>),
-    /// The cluster has ended this driver's job. Nothing that it waits for will come.
-    Stopped,
-    /// This worker is no longer needed: let go of what it holds, call `leave`, send what is left, and exit.
-    Exit,
-}
+/// Refs and puts.
+impl Owner {
+    /// Counts one more ref to each object. Use it for refs that were just unpickled, with the hints that came with them.
+    pub fn acquire(&mut self, spans: &[Span], hints: Hints) {
+        self.objects.acquire(&self.cx, spans, hints);
+    }
 
-#[derive(Debug)]
-pub struct Submission {
-    pub template: Arc<Template>,
-    pub target: Target,
-    /// The encoded arguments, with gaps where `inputs` go.
-    pub arguments: Bytes,
-    /// The refs given as whole arguments. The task starts when they are saved, and is given their values.
-    pub inputs: Vec<ObjectId>,
-    /// The size of those inputs that were large arguments, put for this task alone.
-    pub put_bytes: u64,
-    /// The refs inside `arguments` and inside the function. They are kept alive for the task.
-    pub nested: Vec<Span>,
-    /// The task of this worker that is submitting, for depth and for recursive cancellation.
-    pub parent: Option<RecordId>,
-}
+    pub fn release(&mut self, span: Span) {
+        self.objects.release(&self.cx, span);
+        self.route_component_events();
+    }
 
-#[derive(Clone, Debug)]
-pub enum Target {
-    /// For a function or a constructor. Nodes forget it once every clone of this `Arc` is gone.
-    Function(Arc<Function>),
-    /// For a method. A handle to an actor is a ref to object zero of its constructor's record.
-    Actor(RecordId),
-}
+    /// What to send along with these refs. Hints differ between attempts, so they must be kept out of tasks' results.
+    pub fn hints(&mut self, spans: &[Span]) -> Hints {
+        self.objects.hints(&self.cx, spans)
+    }
 
-impl Target {
-    pub fn actor(&self) -> Option<RecordId> {
-        if let Self::Actor(actor) = self { Some(*actor) } else { None }
+    /// The id that `put` would give to a piece of this length now. The caller binds the piece to that id, and then puts it
+    /// with no other call in between.
+    pub fn next_put_id(&self, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
+        self.objects.next_put_id(&self.cx, piece_bytes, has_refs_inside)
+    }
+
+    /// Memory in which to write the small piece whose id `next_put_id` has just returned.
+    pub fn buffer_for_put(&mut self, object: ObjectId, piece_bytes: usize) -> BytesMut {
+        self.objects.buffer_for_put(object, piece_bytes)
+    }
+
+    /// A small value is saved when this returns. A large value is pending until it is stored, and fails if there is no room.
+    /// The caller gets one ref to the object.
+    pub fn put(&mut self, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId {
+        self.objects.put(&mut self.cx, piece, nested, second_copy)
     }
 }
 
-/// The backlog is full. Nothing was submitted; the ticket is woken when there is room.
-#[derive(Debug)]
-pub struct Backpressure(pub OperationId);
+/// Waiting and reading. The caller must keep its refs to the objects until it has the answer or forgets the operation.
+impl Owner {
+    /// The status of the record as a whole. A record of which only some pieces are lost is `Saved`.
+    pub fn status(&self, record: RecordId) -> Status {
+        self.objects.status(&self.cx, record)
+    }
 
-/// A method cannot be cancelled by force.
-#[derive(Debug)]
-pub struct CannotForce;
+    pub fn status_of(&self, object: ObjectId) -> Status {
+        match self.status(object.record) {
+            Status::Saved => self.lost_parts(object.span()).next().map_or(Status::Saved, |(_, it)| Status::Failed(it)),
+            status => status,
+        }
+    }
 
-/// Refs on their way to another process, with what is known of those that are ready, so that it need not ask.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Hints {
-    /// Records whose creators count the receiver's holds.
-    pub(crate) from_creators: Sources,
-    /// Records that the job's driver has inherited or is an heir to. The receiver deals only with the driver about them.
-    pub(crate) from_driver: Sources,
-    /// Stands for a long `from_driver`: it would list every record here that a worker created. The receiver asks the
-    /// driver where they are, unless it remembers that from an earlier list.
-    pub(crate) all_from_driver: bool,
+    /// The parts of `span` that are lost although their record is `Saved`, in order, each with its loss.
+    pub fn lost_parts(&self, span: Span) -> impl Iterator<Item = (Span, Arc<Failure>)> {
+        self.objects.lost_parts(span)
+    }
+
+    /// Answers with `Pieces` once every object is saved and here, or with `Failed` as soon as one fails. If a checksum is
+    /// wrong, call this again with the answer's `Outage`. The nodes then verify their replicas, and use a good one.
+    pub fn get(&mut self, spans: &[Span], retry: Option<Outage>) -> Step {
+        let step = self.reads.get(&mut self.cx, &mut self.objects, spans, retry);
+        self.route_component_events();
+        step
+    }
+
+    /// Begins a `get` that is read one chunk at a time. The caller waits on the completion queue until no object is pending,
+    /// and then calls `get_chunk` for each chunk in turn.
+    pub fn begin_long_get(&mut self, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
+        self.reads.begin_long_get(&mut self.cx, chunks, queue)
+    }
+
+    /// This is like `get`, except that the answer may be the failure of an object in a later chunk.
+    pub fn get_chunk(&mut self, long_get: OperationId, chunk: usize, retry: Option<Outage>) -> Step {
+        let step = self.reads.get_chunk(&mut self.cx, &mut self.objects, long_get, chunk, retry);
+        self.route_component_events();
+        step
+    }
+
+    pub fn wait(&mut self, spans: &[Span], needed: usize) -> Waited {
+        let waited = self.reads.wait(&mut self.cx, &mut self.objects, spans, needed);
+        self.route_component_events();
+        waited
+    }
+
+    /// A completion queue reports records as they stop being pending, at a cost that does not grow with their number. Its
+    /// operation is woken whenever the queue stops being empty.
+    pub fn open_completion_queue(&mut self) -> OperationId {
+        self.reads.open_completion_queue(&mut self.cx)
+    }
+
+    /// Has the token put in the completion queue once the record is not pending.
+    pub fn follow(&mut self, queue: OperationId, record: RecordId, token: u64) {
+        self.reads.follow(&mut self.cx, &mut self.objects, queue, record, token);
+        self.route_component_events();
+    }
+
+    pub fn take_tokens(&mut self, queue: OperationId, most: usize) -> Vec<u64> {
+        self.reads.take_tokens(queue, most)
+    }
+
+    /// Ends the operation if it has been answered.
+    pub fn take_answer(&mut self, operation: OperationId) -> Option<Answer> {
+        self.cx.take_answer(operation).inspect(|_| self.actors.on_answer_taken(operation))
+    }
+
+    /// Ends an operation of any kind. It is harmless to forget an operation that has ended.
+    pub fn forget(&mut self, operation: OperationId) {
+        let Self { cx, objects, reads, placement, tasks, actors, queries, .. } = self;
+        if cx.is_open(operation) {
+            reads.forget(cx, operation);
+            tasks.forget_operation(operation);
+            actors.forget_operation(cx, objects, placement, tasks, operation);
+            queries.forget(operation);
+            cx.close_operation(operation);
+            self.route_component_events();
+        }
+    }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Status {
-    Pending,
-    Saved,
-    /// Ready, unless the failure is a loss. After a transient loss the status can change again.
-    Failed(Arc<Failure>),
+/// Tasks.
+impl Owner {
+    /// Makes the permit admit at least one more task, if the backlog has room.
+    pub fn renew(&mut self, permit: &mut Permit) -> Result<(), Backpressure> {
+        self.tasks.renew(&mut self.cx, permit)
+    }
+
+    /// Takes a task that a permit has admitted as `id`. The caller gets one ref to each object that the task returns.
+    pub fn submit(&mut self, id: RecordId, submission: Submission) {
+        self.objects.create(id, submission.template.returns.pieces());
+        self.start_task(id, submission);
+    }
+
+    fn start_task(&mut self, id: RecordId, submission: Submission) {
+        let Self { cx, objects, placement, tasks, worker, .. } = self;
+        let depth = submission.parent.map_or(0, |parent| {
+            worker.add_child(objects, parent, id);
+            worker.depth_of_child(parent)
+        });
+        tasks.submit(cx, objects, placement, id, submission, depth);
+        self.route_component_events();
+    }
+
+    pub fn cancel(&mut self, record: RecordId, force: bool, recursive: bool) -> Result<(), CannotForce> {
+        let children = if recursive { ChildPolicy::Cancelled } else { ChildPolicy::Spared };
+        let result = self.tasks.cancel(&mut self.cx, &mut self.objects, &mut self.placement, record, force, children);
+        self.route_component_events();
+        result
+    }
+
+    /// Returns the next item of a stream to whose record the caller has a ref, with one ref to that item. The item fails with
+    /// `EndOfStream` if there is no such item. If the task fails, the first item that it did not yield carries the failure.
+    pub fn next_item(&mut self, task: RecordId) -> ObjectId {
+        self.tasks.next_item(&mut self.cx, &mut self.objects, task)
+    }
+
+    /// Whether an item that was taken from a stream is known to exist, or known not to. Only then may its ref be handed out,
+    /// because a transient loss does not say whether there will be such an item.
+    pub fn is_item_decided(&self, item: RecordId) -> bool {
+        self.objects.get(item).is_some_and(|record| !record.is_pending())
+    }
+
+    /// Releases the items that have not been taken. Call this before releasing the task's own record.
+    pub fn close_stream(&mut self, task: RecordId) {
+        self.tasks.close_stream(&self.cx, &mut self.objects, task);
+    }
 }
 
-#[derive(Debug)]
-pub enum Waited {
-    /// Enough are ready: `status` says which.
-    Enough,
-    /// Not enough are ready, and these are lost.
-    Lost(Vec<(Span, Arc<Failure>)>),
-    /// Ask again when this is woken, and `forget` it.
-    Pending(OperationId),
+/// Actors.
+impl Owner {
+    /// Reserves the id of the next actor, so that a name can be claimed before any constructor runs.
+    pub fn reserve_actor(&mut self) -> RecordId {
+        let serial = self.cx.reserve_serials(1).start;
+        self.cx.own_record(serial)
+    }
+
+    /// The caller gets one ref to object zero of `actor`. The actor ends when it has no refs and no unfinished calls.
+    pub fn create_actor(&mut self, actor: RecordId, submission: Submission, is_named: bool) {
+        if !self.objects.contains(actor) {
+            self.actors.register(&mut self.objects, actor, is_named);
+        }
+        // Another process may have found the actor by its name, and killed it already.
+        if self.actors.is_alive(actor) {
+            self.start_task(actor, submission);
+        }
+    }
+
+    pub fn kill_actor(&mut self, actor: RecordId, restart: bool) {
+        Actors::request_kill(&mut self.cx, &mut self.objects, &mut self.tasks, actor, restart);
+    }
+
+    /// Looks a name up at the job's driver. If the name is free, it is given to `claim`. The answer is a `Name`, or `Failed`
+    /// if the driver is lost.
+    pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
+        let Self { cx, objects, placement, tasks, actors, .. } = self;
+        let operation = actors.resolve_name(cx, objects, name, claim);
+        actors.fail_name_requests_if_driver_is_lost(cx, objects, placement, tasks);
+        Step::Pending(operation)
+    }
 }
 
-#[derive(Debug)]
-pub enum Step {
-    Done(Answer),
-    /// When this is woken, `take_answer` has the answer.
-    Pending(OperationId),
+/// Running tasks, in a worker.
+impl Owner {
+    pub fn next_task(&mut self, now: Time) -> Option<Assignment> {
+        self.session.advance_clock(&mut self.cx, now);
+        self.worker.next_task(&self.cx, now)
+    }
+
+    /// Whether the next task is known to be so brief that the last result may wait for it, and share a packet with its result.
+    pub fn next_task_is_brief(&self) -> bool {
+        self.worker.next_task_is_brief()
+    }
+
+    /// Whether any report to this process's node waits for a poll or for credit.
+    pub fn has_unsent_reports(&self) -> bool {
+        self.cx.has_unsent(self.node().id)
+    }
+
+    /// The record that the next item of this running stream will have. The item's piece must be bound to that record.
+    pub fn next_yield_id(&self, task: RecordId) -> Option<RecordId> {
+        self.worker.next_yield_id(task)
+    }
+
+    pub fn yield_item(&mut self, task: RecordId, output: Output) {
+        self.worker.yield_item(&mut self.cx, &mut self.objects, &mut self.inheritance, task, output);
+        self.route_component_events();
+    }
+
+    /// Release the task's arguments first, so that the refs which it did not keep need not be registered with their owners.
+    pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
+        let Self { cx, objects, inheritance, worker, .. } = self;
+        let children = worker.finish(cx, objects, inheritance, task, ending, (now, took));
+        self.cancel_children(children);
+        self.route_component_events();
+    }
+
+    /// Reads a task's inputs again, because one of them failed its checksum. The answer is the `Pieces` to verify again, or
+    /// `Failed`, after which the task must finish with [`Ending::Unreadable`].
+    pub fn reread_inputs(&mut self, task: RecordId) -> Step {
+        Step::Pending(self.reads.reread_inputs(&mut self.cx, self.worker.running_attempt(task)))
+    }
+
+    /// A function's main thread is blocked in `get` or `wait`, or no longer is. An actor does not call this.
+    pub fn set_blocked(&mut self, is_blocked: bool) {
+        if is_blocked {
+            // The function's children must be at the node before its slot is free, or a shallower task would take the slot.
+            self.launch_ready_tasks();
+        }
+        self.worker.set_blocked(&mut self.cx, is_blocked);
+    }
+
+    /// Ends the actor that this worker hosts, for good. No more calls start, and the calls that are running may finish.
+    pub fn exit_actor(&mut self) {
+        self.worker.exit_actor(&mut self.cx);
+    }
 }
 
-#[derive(Debug)]
-pub enum Answer {
-    /// In the order asked for, and not yet checked against their checksums. If one fails, the next get is given the
-    /// outage so far, so that damage does not start its clock again.
-    Pieces(Vec<Bytes>, Outage),
-    /// The first object found to have failed.
-    Failed(ObjectId, Arc<Failure>),
-    /// Who has the name. After a claim, `None` means that the claim succeeded.
-    Name(Option<NamedActor>),
-    Membership(Vec<MemberState>),
-    /// From each node that is answering.
-    Reports(Vec<NodeReport>),
-    Finding(Explanation),
-    History(HistoryPage),
+/// The process and its link.
+impl Owner {
+    /// Replaces the job's setup, for a driver that has had to store things that the setup names.
+    pub fn amend_setup(&mut self, setup: Blob) {
+        assert!(self.cx.is_driver(), "only a driver sets up a job");
+        self.session.amend_setup(&mut self.cx, setup);
+    }
+
+    /// Whether all that is wrong with this process's node is that it loses packets on the way to other machines.
+    pub fn node_is_only_degraded(&self) -> bool {
+        self.session.node_is_only_degraded(&self.cx)
+    }
+
+    /// The process is about to end in good order. The caller then polls, and sends the frames that come out.
+    pub fn leave(&mut self) {
+        let Self { cx, session, objects, tasks, .. } = self;
+        if cx.is_driver() {
+            session.say_goodbye(cx);
+        } else if tasks.unfinished_count() == 0 && objects.in_transit().is_empty() && objects.borrowers().is_empty() {
+            objects.release_all_borrows(cx);
+        }
+    }
 }
 
-/// A task for this worker to run.
-#[derive(Debug)]
-pub struct Assignment {
-    pub task: RecordId,
-    pub attempt: Attempt,
-    pub template: Arc<Template>,
-    pub target: Target,
-    pub arguments: Bytes,
-    /// A piece for each of the submission's inputs, not yet checked against their checksums.
-    pub inputs: Vec<Bytes>,
-    /// The hash of the ids of `inputs`, which their checksums must bear out.
-    pub input_ids: IdHash,
-    pub gpus: Vec<u32>,
-    /// For a constructor, whether the actor has run before.
-    pub restarted: bool,
-}
+/// Observability.
+impl Owner {
+    /// Answers with every node, and with this process's own view of its health where that is worse than the gossip.
+    pub fn membership(&mut self) -> Step {
+        self.queries.membership(&mut self.cx)
+    }
 
-/// Values that a task made.
-#[derive(Debug)]
-pub struct Output {
-    pub segment: Segment,
-    /// The refs inside each piece that has any. The caller holds them until the call that takes this returns.
-    pub nested: Vec<(u32, Vec<Span>)>,
-}
+    pub fn reports(&mut self) -> Step {
+        self.queries.reports(&mut self.cx)
+    }
 
-#[derive(Debug)]
-pub enum Ending {
-    Returned(Output),
-    Raised {
-        error: Blob,
-        retryable: bool,
-    },
-    /// It raised `error` because of a transient loss. If it may be retried at all, it runs again at no cost.
-    Blocked {
-        error: Blob,
-        retryable: bool,
-        by: Interruption,
-    },
-    /// It stopped because of `Effect::Interrupt`.
-    Cancelled,
-    /// A method asked its actor to end. The actor is not restarted.
-    ActorExited,
-    /// `reread_inputs` failed, so the task was not run.
-    Unreadable,
-}
+    /// Answers with one link in the chain of reasons why a future is pending, which names whom to ask for the next link.
+    pub fn explain(&mut self, target: ExplainTarget) -> Step {
+        if target.endpoint() == self.id().into() {
+            return Step::Done(Answer::Explanation(self.explanation(target)));
+        }
+        ask_for_explanation(&mut self.cx, target)
+    }
 
-/// Sizes and totals, for tests and benchmarks.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Census {
-    pub owned_records: usize,
-    pub borrowed_records: usize,
-    /// The records that this process keeps as an heir, or has asked for.
-    pub standby_records: usize,
-    pub input_lists: usize,
-    pub loans: usize,
-    pub operations: usize,
-    pub backlog_bytes: usize,
-    pub messages_sent: u64,
-    pub packets_sent: u64,
-    pub reruns: u64,
-    pub backups: u64,
+    pub(super) fn explanation(&self, target: ExplainTarget) -> Explanation {
+        let Self { cx, objects, placement, tasks, worker, .. } = self;
+        match target {
+            ExplainTarget::Owner(record) => explain_as_owner(cx, objects, placement, tasks, record),
+            ExplainTarget::Node(_, attempt_id) | ExplainTarget::Worker(_, attempt_id) => {
+                explain_as_worker(cx, objects, worker, attempt_id)
+            }
+        }
+    }
+
+    /// Answers with the latest of this job's first `before` attempts that ended on the node.
+    pub fn history(&mut self, node: NodeId, before: u64) -> Step {
+        ask_for_history(&mut self.cx, node, before)
+    }
+
+    /// A worker sends the lines to the driver. The driver keeps them for `take_printed`.
+    pub fn print(&mut self, now: Time, printed: PrintedLines) {
+        self.session.advance_clock(&mut self.cx, now);
+        self.printing.print(&mut self.cx, printed);
+    }
+
+    pub fn has_printed(&self) -> bool {
+        self.printing.has_unshown()
+    }
+
+    pub fn take_printed(&mut self) -> Vec<PrintedLines> {
+        self.printing.take_unshown()
+    }
+
+    /// Reports now how many printed lines have been left out. This is heeded at most once a second.
+    pub fn report_omissions(&mut self) {
+        self.printing.report_omissions(&mut self.cx);
+    }
 }

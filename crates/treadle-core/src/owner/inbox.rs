@@ -1,161 +1,303 @@
-//! Which part of the owner each frame and message is for.
+//! Routes everything that comes from outside to the components that act on it: frames, messages, and news of the link.
 
-use super::tray::Mail;
-use super::{Answer, Effect, Owner};
-use crate::protocol::frame::Frame;
+use std::sync::Arc;
+
+use super::Owner;
+use super::session::{HealthChanges, Inbound};
+use super::tasks::actor_died;
+use super::types::{Answer, Effect};
+use crate::protocol::frame::{Frame, HealthReport};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
-use crate::protocol::message::{Message, NodeToOwner, OwnerToOwner};
+use crate::protocol::member::{Health, Member, MemberState};
+use crate::protocol::message::{
+    AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToOwner, TaskOutput,
+};
 use crate::protocol::time::Time;
 
 impl Owner {
-    /// Takes a frame from this process's node.
+    /// Takes in a frame from this process's node.
     pub fn handle(&mut self, now: Time, frame: Frame) {
-        self.now = self.clock.advance(now);
-        let answer = matches!(frame, Frame::HealthReport(_) | Frame::KeepAlive);
-        self.acknowledge_bytes(matches!(frame, Frame::Ping));
+        let Self { cx, session, .. } = self;
+        session.advance_clock(cx, now);
+        session.acknowledge_bytes(cx, matches!(frame, Frame::Ping));
+        let is_answer = matches!(frame, Frame::HealthReport(_) | Frame::KeepAlive);
         match frame {
             Frame::Packet(packet) => {
                 let from = packet.from;
-                self.view.heard_from(from);
-                for message in self.transport.receive(self.now, packet).messages {
-                    self.accept(Mail::Message(from, message));
+                for message in session.receive(cx, packet) {
+                    self.accept(Inbound::Message(from, message));
                 }
             }
-            Frame::OwnerDied { owner, .. } if owner == self.id => self.on_taken_for_dead(),
             Frame::KeepAlive | Frame::Ping => {}
-            Frame::OwnerDied { owner, .. } => self.accept(Mail::OwnerDied(owner)),
-            Frame::HealthReport(health_report) | Frame::HealthChanged(health_report) => {
-                self.accept(Mail::HealthReport(health_report))
-            }
-            Frame::NodeIsolated { is_degraded } => self.on_node_cut_off(is_degraded),
-            Frame::Goodbye => self.effects.push(Effect::Stopped),
+            Frame::OwnerDied { owner, .. } if owner == cx.id() => session.on_declared_dead(cx),
+            Frame::OwnerDied { owner, .. } => self.accept(Inbound::OwnerDied(owner)),
+            Frame::HealthReport(report) | Frame::HealthChanged(report) => self.accept(Inbound::HealthReport(report)),
+            Frame::NodeIsolated { is_degraded } => session.on_node_isolated(cx, is_degraded),
+            Frame::Goodbye => cx.emit(Effect::Stopped),
             Frame::WatchRequest { .. }
             | Frame::Relay { .. }
             | Frame::RelayStatus { .. }
             | Frame::UseDirectLink { .. }
             | Frame::Probes(_)
-            | Frame::TestTransfer { .. } => {
-                debug_assert!(false, "a node sent an owner {frame:?}")
+            | Frame::TestTransfer { .. } => debug_assert!(false, "a node sent an owner {frame:?}"),
+        }
+        self.session.on_sign_of_life(&mut self.cx, is_answer);
+    }
+
+    /// Bytes have come from the node that do not yet make a frame. A stream moves only while both ends hear each other, so
+    /// those bytes show that the node hears this process too.
+    pub fn mid_frame(&mut self, now: Time) {
+        let Self { cx, session, .. } = self;
+        session.advance_clock(cx, now);
+        session.on_sign_of_life(cx, true);
+        session.acknowledge_bytes(cx, false);
+    }
+
+    /// A driver's link has broken, so the driver asks at once to be attached to a node again.
+    pub fn link_broke(&mut self) {
+        self.session.on_link_broken(&mut self.cx);
+    }
+
+    /// A driver has attached to this node. It repeats every request that its old node may never answer.
+    pub fn reattached(&mut self, now: Time, node: Arc<Member>) {
+        let Self { cx, session, objects, reads, placement, task_count_reporter, .. } = self;
+        session.advance_clock(cx, now);
+        session.on_reattached(cx, node);
+        task_count_reporter.on_reattached();
+        placement.on_reattached(cx, objects);
+        reads.on_reattached(cx, objects);
+        objects.on_reattached(cx);
+        self.route_component_events();
+        self.send_watch_request();
+    }
+
+    fn accept(&mut self, inbound: Inbound) {
+        if inbound.may_skip_the_queue() {
+            return self.on_inbound(inbound);
+        }
+        self.session.queue_inbound(inbound);
+        self.handle_queued_inbound();
+    }
+
+    pub(super) fn handle_queued_inbound(&mut self) {
+        while let Some(inbound) = self.session.next_inbound() {
+            self.on_inbound(inbound);
+        }
+    }
+
+    pub(super) fn on_inbound(&mut self, inbound: Inbound) {
+        match inbound {
+            Inbound::Message(from, _) if self.cx.is_dead(from) => {}
+            Inbound::Message(Endpoint::Node(node), Message::NodeToOwner(message)) => {
+                self.on_node_message(node, message)
             }
+            Inbound::Message(Endpoint::Owner(owner), Message::OwnerToOwner(message)) => {
+                self.on_owner_message(owner, message)
+            }
+            Inbound::Message(from, message) => debug_assert!(false, "{from:?} sent an owner {message:?}"),
+            Inbound::OwnerDied(owner) => self.on_death(owner.into()),
+            Inbound::HealthReport(report) => self.on_health_report(report),
         }
-        self.on_sign_of_life(answer);
-    }
-
-    fn accept(&mut self, mail: Mail) {
-        if mail.is_question() {
-            return self.open_mail(mail);
-        }
-        self.tray.put(mail);
-        self.work_off_tray();
-    }
-
-    pub(super) fn work_off_tray(&mut self) {
-        while let Some(mail) = self.tray.take() {
-            self.open_mail(mail);
-        }
-    }
-
-    fn open_mail(&mut self, mail: Mail) {
-        match mail {
-            Mail::Message(from, _) if self.transport.is_dead(from) => {}
-            Mail::Message(from, message) => self.on_message(from, message),
-            Mail::OwnerDied(owner) => self.on_death(owner.into()),
-            Mail::HealthReport(health_report) => self.on_health_report(health_report),
-        }
-    }
-
-    fn on_message(&mut self, from: Endpoint, message: Message) {
-        match (from, message) {
-            (Endpoint::Node(node), Message::NodeToOwner(message)) => self.on_node_message(node, message),
-            (Endpoint::Owner(owner), Message::OwnerToOwner(message)) => self.on_owner_message(owner, message),
-            (_, message) => debug_assert!(false, "{from:?} sent an owner {message:?}"),
-        }
+        self.route_component_events();
     }
 
     fn on_node_message(&mut self, node: NodeId, message: NodeToOwner) {
         use NodeToOwner::*;
+        let Self {
+            cx, session, objects, reads, inheritance, placement, tasks, worker, recovery, actors, queries, ..
+        } = self;
         match message {
             AttemptEnded(report) => self.on_attempt_ended(node, report),
-            TaskBlocked(attempt_id) => self.on_blocked(attempt_id),
-            WorkerFrozen { attempt_id, is_given_up } => self.on_worker_frozen(attempt_id, is_given_up),
-            ResourcesBusy(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(true)),
-            ResourcesAvailable(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(false)),
-            QueuedTasksRecalled { demand, more } => self.shapes.update_seats(node, &demand, |seat| seat.recalled(more)),
-            ActorEnded { actor, epoch, reason, may_restart } => self.on_actor_ended(actor, epoch, reason, may_restart),
-            ActorFrozen { actor, epoch, is_frozen } => self.on_actor_frozen(actor, epoch, is_frozen),
-            RenewLease { asked } => self.on_renew_lease(node, asked),
+            TaskBlocked(attempt_id) => tasks.on_slot_released(cx, placement, attempt_id),
+            WorkerFrozen { attempt_id, is_given_up } => {
+                tasks.on_worker_frozen(cx, objects, placement, attempt_id, is_given_up)
+            }
+            ResourcesBusy(demand) => placement.on_backpressure(node, &demand, true),
+            ResourcesAvailable(demand) => placement.on_backpressure(node, &demand, false),
+            QueuedTasksRecalled { demand, more } => placement.on_tasks_recalled(node, &demand, more),
+            PreferLocalNode => placement.prefer_own_node(),
+            // Only the node that a driver is attached to now speaks for the cluster.
+            NodeSet(_) | StillReachable(_) if node != cx.node().id => {}
+            NodeSet(set) => placement.on_node_set(cx, set),
+            StillReachable(nodes) => session.set_still_reachable(cx, nodes),
+            Membership(states) => self.on_membership(states),
 
-            Subscribe(records) => self.on_subscribe(node, records.unfold()),
-            Fetch { id, objects } => self.on_fetch(node, id, &objects),
-            ReplicaReport { stamp, replicas } => self.on_replica_report(node, stamp, replicas),
-            CopyLost { attempt_id, indices } => self.on_copy_lost(node, attempt_id, indices),
-            DiskStalled { copies, stalled_for } => self.on_disk_stalled(node, stalled_for, copies),
-            DiskRecovered => self.forget_stall(node),
-            ReportsFlushed(id) => self.on_reports_flushed(node, id),
-            BarrierParticipants { id, endpoints } => self.on_barrier_participants(node, id, endpoints),
-            Report(operation, report) => self.on_report(operation, *report),
-            Explained(operation, explanation) => self.answer(operation, Answer::Finding(*explanation)),
-            History(operation, page) => self.answer(operation, Answer::History(page)),
+            ActorEnded { actor, epoch, .. } if !actors.is_running(actor, epoch) => {}
+            ActorEnded { actor, reason, may_restart: true, .. } => {
+                _ = actors.restart_or_end(cx, objects, placement, tasks, actor, &reason)
+            }
+            ActorEnded { actor, reason, .. } => {
+                actors.end(cx, objects, placement, tasks, actor, actor_died(actor, &reason))
+            }
+            ActorFrozen { actor, epoch, is_frozen } => {
+                actors.on_frozen(cx, objects, placement, tasks, (actor, epoch), is_frozen)
+            }
+            RenewLease { asked } => actors.on_renew_lease(cx, node, asked),
 
-            Outcomes(outcomes) => outcomes.0.into_iter().for_each(|(record, outcome)| self.learn(record, outcome)),
+            Subscribe(records) => objects.on_subscribe(cx, node, records.unfold()),
+            Outcomes(outcomes) => {
+                outcomes.0.into_iter().for_each(|(id, outcome)| objects.learn_outcome(cx, id, outcome))
+            }
+            Fetch { id, objects: wanted } => objects.on_fetch(cx, node, id, &wanted),
+            BarrierParticipants { id, endpoints } => objects.on_barrier_participants(cx, node, id, endpoints),
+            ResultDiscarded(attempt_id) => objects.unpin_result_refs(cx, attempt_id),
+
+            ReplicaReport { stamp, replicas } => {
+                recovery.on_replica_report(cx, objects, (tasks, inheritance), (node, stamp), replicas);
+            }
+            CopyLost { attempt_id, indices } => recovery.on_replica_lost(objects, node, attempt_id, indices),
+            DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(cx, node, stalled_for, copies),
+            DiskRecovered => recovery.on_disk_stall_ended(objects, node),
+            ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
+
             ReadResult { id, result } => {
-                let result = self.streamed.complete_read(id, result);
-                self.on_read_result(id, result);
+                if let Some(reread) = reads.on_read_result(cx, objects, id, result) {
+                    worker.on_reread_result(reread);
+                }
             }
-            Streamed { stream, positions, pieces } => self.on_streamed(stream, positions, pieces),
-            DropInputs(attempt_id) => self.streamed.drop_inputs(attempt_id),
-            PreferLocalNode => self.view.has_node_to_itself = true,
-            NodeSet(set) if node == self.node().id => self.on_node_set(set),
-            NodeSet(_) => {}
-            Membership(member_states) => self.on_membership(member_states),
-            StillReachable(_) if node != self.node().id => {}
-            StillReachable(nodes) => self.view.set_still_reachable(nodes),
-            DefineJob(job) => self.job = Some(job),
-            DefineFunction(function) => self.work.define(function),
-            ForgetFunctions => self.work.forget_functions(),
+            Streamed { stream, positions, pieces } => reads.on_streamed(cx, stream, positions, pieces),
+            DropInputs(attempt_id) => reads.drop_inputs(attempt_id),
+
+            DefineJob(job) => session.set_job(cx, job),
+            DefineFunction(function) => worker.define_function(function),
+            ForgetFunctions => worker.forget_functions(),
             Execute { batch, mut executions } => {
-                self.streamed.complete_inputs(&mut executions);
-                self.on_execute(batch, executions);
+                reads.complete_inputs(&mut executions);
+                worker.on_execute(cx, batch, executions);
             }
-            Interrupt { attempt_id, children } => self.on_interrupt(attempt_id, children),
-            ResultDiscarded(attempt_id) => self.end_result_loan(attempt_id),
-            LeaseUntil(until) => self.on_lease(until),
-            ResumeCalls(caller) => self.work.resume_calls(caller),
-            Retire(when) => self.on_retire(when),
+            Interrupt { attempt_id, children } => {
+                let children = worker.on_interrupt(cx, attempt_id, children);
+                self.cancel_children(children);
+            }
+            LeaseUntil(until) => worker.on_lease(cx, until),
+            ResumeCalls(caller) => worker.resume_calls(caller),
+            Retire(when) => {
+                worker.on_retire(cx, when);
+                self.exit_if_ready();
+            }
+
+            Report(operation, report) => queries.on_report(cx, operation, *report),
+            Explained(operation, explanation) => cx.answer(operation, Answer::Explanation(*explanation)),
+            History(operation, page) => cx.answer(operation, Answer::History(page)),
+        }
+    }
+
+    /// A node reports in the same way on a task, on a put, and on a value that was stored for an heir.
+    fn on_attempt_ended(&mut self, node: NodeId, report: AttemptReport) {
+        let Self { cx, objects, inheritance, placement, tasks, .. } = self;
+        if inheritance.is_storing(report.attempt_id) {
+            return inheritance.on_stored(cx, objects, report.attempt_id, report.result);
+        }
+        if matches!(report.result, AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(_), .. })) {
+            placement.note_stored_result();
+        }
+        if objects.is_storing_put(report.attempt_id) {
+            objects.on_put_ended(cx, report.attempt_id, report.result);
+        } else {
+            tasks.on_attempt_ended(cx, objects, placement, node, report);
         }
     }
 
     pub(super) fn on_owner_message(&mut self, from: OwnerId, message: OwnerToOwner) {
         use OwnerToOwner::*;
+        let Self { cx, objects, inheritance, placement, tasks, recovery, actors, printing, .. } = self;
         match message {
-            AddBorrows { id, spans } => self.on_add_borrows(from, id, &spans.unfold()),
-            BorrowsAdded(id) => self.holds.confirm(id),
-            RemoveBorrows(spans) => self.on_remove_borrows(from, &spans.unfold()),
-            FlushBorrows(attempt_id) => self.holds.once_registered(from, BorrowsFlushed(attempt_id)),
-            BorrowsFlushed(attempt_id) => self.end_argument_loan(attempt_id),
-            UnpinResultRefs(attempt_id) => self.end_result_loan(attempt_id),
-            BorrowBarrier(id) => self.holds.once_registered(from, BorrowBarrierReached(id)),
-            BorrowBarrierReached(id) => _ = self.grace.answered(id, from.into()),
-            Inheritance(message) => self.on_inheritance_message(from, message),
+            AddBorrows { id, spans } => {
+                let spans = spans.unfold();
+                objects.add_borrows(cx, from, &spans);
+                if !inheritance.has_handover_begun() {
+                    objects.confirm_borrows(cx, from, id, &spans);
+                }
+            }
+            BorrowsAdded(id) => objects.confirm_request(id),
+            RemoveBorrows(spans) => objects.remove_borrows(cx, from, &spans.unfold()),
+            FlushBorrows(attempt_id) => objects.send_once_registered(from, BorrowsFlushed(attempt_id)),
+            BorrowsFlushed(attempt_id) => objects.unpin_arguments(cx, attempt_id),
+            UnpinResultRefs(attempt_id) => objects.unpin_result_refs(cx, attempt_id),
+            BorrowBarrier(id) => objects.send_once_registered(from, BorrowBarrierReached(id)),
+            BorrowBarrierReached(id) => objects.on_barrier_reached(from, id),
+            Inheritance(message) => {
+                inheritance.on_message(cx, objects, from, message);
+                if inheritance.has_handover_begun() {
+                    self.exit_if_ready();
+                }
+            }
 
-            Locate(object) => self.on_locate(from, object),
-            PieceFreed(object) => self.on_piece_freed(object),
-            Located { record, outcome } => self.on_located(record, outcome),
-            Lost { record, cause } => self.on_lost(record, cause),
-            PartlyLost { record, outcome, pieces } => self.on_partly_lost(record, outcome, pieces),
-            RecordBlocked { record, loss } => self.on_borrowed_record_blocked(record, loss),
-            Cancel { record, force, children } => _ = self.stop(record, force, children),
+            Locate(object) => recovery.on_locate(cx, objects, placement, tasks, from, object),
+            PieceFreed(object) => objects.on_piece_freed(object),
+            Located { record, outcome } => objects.on_located(cx, record, outcome),
+            Lost { record, cause } => objects.on_lost(cx, record, cause),
+            PartlyLost { record, outcome, pieces } => objects.on_partly_lost(cx, record, outcome, pieces),
+            RecordBlocked { record, loss } => objects.on_borrowed_record_blocked(cx, record, loss),
+            Cancel { record, force, children } => _ = tasks.cancel(cx, objects, placement, record, force, children),
 
-            SubscribeToActor(actor) => self.on_subscribe_to_actor(from, actor),
-            ActorState { actor, actor_state } => self.callers.update(actor, actor_state),
-            KillActor { actor, restart } => self.on_kill_actor(actor, restart),
-            ResolveActorName { operation, name, claim } => self.on_resolve_actor_name(from, operation, name, claim),
-            ActorNameResolved { operation, existing } => self.on_actor_name_resolved(operation, existing),
-            RemoveActorName(actor) => self.names.remove(actor),
+            SubscribeToActor(actor) => actors.on_subscribe(cx, from, actor),
+            ActorState { actor, actor_state } => tasks.on_actor_state(actor, actor_state),
+            KillActor { actor, restart } => actors.on_kill(cx, objects, placement, tasks, actor, restart),
+            ResolveActorName { operation, name, claim } => {
+                cx.send_to_owner(from, ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim) });
+            }
+            ActorNameResolved { operation, existing } => {
+                actors.on_name_resolved(cx, objects, placement, tasks, operation, existing)
+            }
+            RemoveActorName(actor) => actors.remove_name(actor),
 
-            Explain(operation, target) => self.tell_owner(from, Explained(operation, self.explanation(target).into())),
-            Explained(operation, explanation) => self.answer(operation, Answer::Finding(*explanation)),
-            Printed(printed) => self.thin(printed),
+            Explain(operation, target) => {
+                let explanation = self.explanation(target).into();
+                self.cx.send_to_owner(from, Explained(operation, explanation));
+            }
+            Explained(operation, explanation) => cx.answer(operation, Answer::Explanation(*explanation)),
+            Printed(printed) => printing.print(cx, printed),
         }
+    }
+}
+
+/// News of health. Most of its consequences wait for the next poll, so that one pass serves a whole batch of news.
+impl Owner {
+    fn on_membership(&mut self, states: Vec<MemberState>) {
+        for state in states {
+            let node = state.member.id;
+            if self.session.update_member(&mut self.cx, state) {
+                self.on_death(node.into());
+            }
+        }
+        self.session.finish_membership_update(&mut self.cx);
+        self.queries.advance(&mut self.cx);
+    }
+
+    fn on_health_report(&mut self, report: HealthReport) {
+        report.iter().filter(|peer| peer.health == Health::Dead).for_each(|peer| self.on_death(peer.endpoint));
+        for endpoint in self.session.set_unhealthy(&mut self.cx, report) {
+            self.note_health_change(endpoint);
+        }
+    }
+
+    fn on_death(&mut self, endpoint: Endpoint) {
+        // A node's last message says that it is dead. Until this process has another node, it can talk only to that one.
+        if endpoint == self.node().id.into() {
+            return self.link_broke();
+        }
+        let Self { cx, session, objects, tasks, recovery, actors, .. } = self;
+        if let Endpoint::Node(node) = endpoint {
+            tasks.mark_unacknowledged_attempts(cx, node);
+        }
+        if session.mark_dead(cx, endpoint) {
+            actors.remove_names_of_dead_owners(cx);
+            if let Endpoint::Node(node) = endpoint {
+                objects.forget_subscriber(node);
+                recovery.on_disk_stall_ended(objects, node);
+            }
+            self.note_health_change(endpoint);
+        }
+    }
+
+    fn note_health_change(&mut self, endpoint: Endpoint) {
+        let is_driver = |owner| self.job().is_some_and(|job| job.id.driver == owner);
+        let changes = match endpoint {
+            Endpoint::Node(_) => HealthChanges::NODES,
+            Endpoint::Owner(owner) if is_driver(owner) || self.objects.borrows_from(owner) => HealthChanges::OWNERS,
+            Endpoint::Owner(_) => return,
+        };
+        self.session.note_health_changes(&mut self.cx, changes);
     }
 }

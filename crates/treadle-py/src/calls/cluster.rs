@@ -41,8 +41,8 @@ pub fn census(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
     session.apply_drops()?;
     session.flush();
     let (census, dict) = (session.with(|owner| owner.census())?, PyDict::new(py));
-    fill!(dict, census, owned_records, borrowed_records, input_lists, loans, operations, backlog_bytes);
-    fill!(dict, census, messages_sent, packets_sent, reruns, backups);
+    fill!(dict, census, owned_records, borrowed_records, input_lists, in_transit_pins, operations, backlog_bytes);
+    fill!(dict, census, messages_sent, packets_sent, reruns, speculative_attempts);
     Ok(dict)
 }
 

@@ -29,7 +29,7 @@ pub struct CompletionQueue {
 
 impl CompletionQueue {
     fn open(session: &Arc<Session>) -> PyResult<Self> {
-        Ok(Self { operation: session.with(|owner| owner.open_feed())?, session: Arc::clone(session) })
+        Ok(Self { operation: session.with(|owner| owner.open_completion_queue())?, session: Arc::clone(session) })
     }
 
     fn watch_all(&self, records: impl IntoIterator<Item = (RecordId, u64)>) -> PyResult<()> {

@@ -40,7 +40,7 @@ pub fn explain<'py>(py: Python<'py>, r#ref: &ObjectRef) -> PyResult<Vec<Bound<'p
         }
         chain.push(match ask_with_timeout(py, &session, |owner| owner.explain(target))? {
             None => describe_step(py, target, "silent")?,
-            Some(Answer::Finding(explanation)) => {
+            Some(Answer::Explanation(explanation)) => {
                 next = explanation.next;
                 describe_explanation(py, target, &explanation)?
             }

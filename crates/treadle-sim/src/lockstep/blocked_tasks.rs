@@ -180,7 +180,7 @@ fn a_long_get_that_is_held_up_hears_of_a_loss_in_a_later_chunk() {
         cluster.hosts.iter_mut().for_each(|host| host.task_takes = TIME_LIMIT);
         let driver = cluster.hosts[DRIVER].driver(cluster.now);
         let slow = submit_as(driver, template(1), &Default::default(), iter::once(Vec::new()))[0];
-        let feed = driver.open_feed();
+        let feed = driver.open_completion_queue();
         let long_get = driver.begin_long_get([slow, doomed].map(|it| [it.span(0..1)].into()).into(), feed);
         let first = is_reading.then(|| driver.get_chunk(long_get, 0, None));
 

@@ -25,7 +25,7 @@ pub struct Shuffled {
     pub size: u32,
     pub simulated_s: f64,
     pub owner_messages: u64,
-    pub backups: u64,
+    pub speculative_attempts: u64,
     pub peers: f64,
     /// The most peers of any node but the first, which keeps the links of all the nodes that joined through it.
     pub most_peers: usize,
@@ -135,7 +135,7 @@ impl LockstepCluster {
             size,
             simulated_s: (self.now - started).as_secs_f64(),
             owner_messages: census.messages_sent,
-            backups: census.backups,
+            speculative_attempts: census.speculative_attempts,
             peers: self.mean(|host| host.linked.len()),
             most_peers: self.hosts[1..].iter().map(|host| host.linked.len()).max().unwrap_or(0),
             drivers_heartbeats,
@@ -211,7 +211,7 @@ mod tests {
                 host.unreachable_until = cluster.now + Duration::from_secs(6);
             }
         });
-        assert!(shuffled.backups > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
+        assert!(shuffled.speculative_attempts > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
     }
 
     #[test]
@@ -221,7 +221,7 @@ mod tests {
                 cluster.hosts[0].unreachable_until = cluster.now + Duration::from_secs(6);
             }
         });
-        assert!(shuffled.backups > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
+        assert!(shuffled.speculative_attempts > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
     }
 
     /// The driver's node starts with a link to every node, because all joined through it. Those links may be why it is
@@ -251,7 +251,10 @@ mod tests {
                     .for_each(|host| host.unreachable_until = partitioned_at + TIME_LIMIT);
             }
         });
-        assert!(shuffled.backups > 0 && shuffled.simulated_s < 3.0 * SUSPECT_AFTER.as_secs_f64(), "{shuffled:?}");
+        assert!(
+            shuffled.speculative_attempts > 0 && shuffled.simulated_s < 3.0 * SUSPECT_AFTER.as_secs_f64(),
+            "{shuffled:?}"
+        );
     }
 
     #[test]
@@ -263,7 +266,7 @@ mod tests {
                 assert!(cluster.hosts[100].linked.len() < NODES / 4, "{}", cluster.hosts[100].linked.len());
             }
         });
-        assert!(shuffled.backups > 0, "{shuffled:?}");
+        assert!(shuffled.speculative_attempts > 0, "{shuffled:?}");
     }
 
     /// The four nodes are in one row and one column, so some stripes have both replicas on them, and some readers run

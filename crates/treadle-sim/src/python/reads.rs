@@ -97,7 +97,7 @@ impl Script {
             Request::Membership => cx.owner.membership(),
             Request::Reports => cx.owner.reports(),
             Request::Feed => {
-                let feed = cx.owner.open_feed();
+                let feed = cx.owner.open_completion_queue();
                 waiter.objects.iter().for_each(|object| cx.owner.follow(feed, object.record, token(*object)));
                 Step::Pending(feed)
             }

@@ -172,7 +172,7 @@ impl World {
     }
 
     fn kill_forwarding_borrowers(&mut self) {
-        let forwards_refs = |census: Census| census.loans > 0 && census.borrowed_records > 0;
+        let forwards_refs = |census: Census| census.in_transit_pins > 0 && census.borrowed_records > 0;
         let borrowers = self.processes.iter().filter(|(id, it)| !id.is_driver() && forwards_refs(it.owner.census()));
         for victim in borrowers.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.end_process(victim, End::Fault);

@@ -154,7 +154,10 @@ impl World {
         let is_no_cause =
             self.injected_faults.iter().all(|fault| matches!(fault, Fault::SlowEveryNode | Fault::SlowLink));
         for (id, process) in self.processes.iter().filter(|_| is_no_cause) {
-            assert!(process.owner.census().backups == 0, "a task got a speculative attempt without cause: by {id:?}");
+            assert!(
+                process.owner.census().speculative_attempts == 0,
+                "a task got a speculative attempt without cause: by {id:?}"
+            );
         }
     }
 
@@ -223,13 +226,23 @@ impl World {
         let unproved = UnprovedDeaths { jobs: self.oracle.jobs_that_depend_on(&vanished), nodes: vanished };
         let in_a_process = self.processes.iter().find_map(|(id, process)| {
             let census @ Census {
-                owned_records, borrowed_records, input_lists, loans, operations, backlog_bytes, ..
+                owned_records,
+                borrowed_records,
+                input_lists,
+                in_transit_pins,
+                operations,
+                backlog_bytes,
+                ..
             } = process.owner.census();
             if jobs_are_over {
                 return process.owner.job().map(|_| format!("a process outlived its job: {id:?}"));
             }
-            let for_records =
-                owned_records + borrowed_records + census.standby_records + input_lists + loans + backlog_bytes;
+            let for_records = owned_records
+                + borrowed_records
+                + census.standby_records
+                + input_lists
+                + in_transit_pins
+                + backlog_bytes;
             let kept = operations + if self.may_keep_records(*id, &unproved) { 0 } else { for_records };
             // A driver may have been told that its job has ended, or may have outlived every node that it knew of.
             let has_a_cluster =

@@ -132,6 +132,7 @@ impl World {
 
         let mut effects = Vec::new();
         let next_poll = owner.poll(local, &mut effects).map(|time| now + (time - local));
+        owner.check_invariants();
         let busy = !inbox.is_empty() || effects.iter().any(|effect| !matches!(effect, Effect::Send(_)));
         let next = [next_poll, python.next_due(), busy.then_some(now)].into_iter().flatten().min();
         let exits = python.has_left() && next_poll.is_none_or(|time| time > now);

@@ -1,8 +1,98 @@
-//! The actors that this process created, and its calls to any.
+//! The actors that this process created, and the names of actors.
 //!
-//! In the order to read them: `lives`, `names`, `callers`, `calls`.
+//! An actor's owner alone decides where the actor is, whether it is restarted, and when it ends. Calls do not pass through
+//! the owner. A caller subscribes to the actor's state, and sends its calls to the actor's node itself.
+//!
+//! **Guarantees.** An actor is restarted only when its last instance is known to have stopped, or when the lease of that
+//! instance's node has run out, so two instances never run calls at the same time. An actor that is dead stays dead. Every
+//! subscriber is told of each change of state.
+//!
+//! **Left to others.** `tasks` runs constructors, and queues and sends calls. The node stops running calls when its lease
+//! runs out.
+//!
+//! **Where a new rule goes.** A rule about when an actor is restarted or ended goes in `lifecycle`. `leases` decides when a
+//! node's lease is renewed. `names` is the driver's registry of names, together with every process's requests to it.
 
-pub(super) mod callers;
-pub(super) mod calls;
-pub(super) mod lives;
-pub(super) mod names;
+mod leases;
+mod lifecycle;
+mod names;
+#[cfg(test)]
+mod tests;
+
+use self::leases::Leases;
+use self::names::{NameRegistry, NameRequests};
+use super::objects::Objects;
+use super::session::Context;
+use super::tasks::{Stage, Task, Tasks};
+use crate::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
+use crate::protocol::message::ActorState;
+use crate::protocol::time::Time;
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub struct Actors {
+    /// An actor is kept, dead or alive, for as long as its record is.
+    all: Map<RecordId, Actor>,
+    leases: Leases,
+    registry: NameRegistry,
+    name_requests: NameRequests,
+}
+
+#[derive(Debug)]
+struct Actor {
+    /// What the subscribers were last told.
+    state: ActorState,
+    /// The node and the epoch of the instance that is running.
+    instance: Option<(NodeId, Attempt)>,
+    /// The latest instance that its node has called frozen, until that instance answers again. The instance may still be in
+    /// its constructor.
+    frozen: Option<Attempt>,
+    subscribers: Set<OwnerId>,
+    is_named: bool,
+}
+
+impl Actor {
+    fn is_alive(&self) -> bool {
+        !matches!(self.state, ActorState::Dead(_))
+    }
+}
+
+impl Actors {
+    pub fn is_alive(&self, id: RecordId) -> bool {
+        !self.all.is_empty() && self.all.get(&id).is_some_and(Actor::is_alive)
+    }
+
+    /// The nodes that run this process's actors.
+    pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
+        self.all.values().filter_map(|actor| Some(actor.instance?.0))
+    }
+
+    /// The record has been removed. If it stood for an actor, that actor is dead.
+    pub fn forget(&mut self, id: RecordId) {
+        if !self.all.is_empty() {
+            self.all.remove(&id);
+        }
+    }
+
+    pub fn on_renew_lease(&mut self, cx: &mut Context, node: NodeId, asked: Time) {
+        self.leases.on_request(cx, node, asked);
+    }
+
+    pub fn check_invariants(&self, cx: &Context, objects: &Objects, tasks: &Tasks) {
+        for (&id, actor) in &self.all {
+            assert_eq!(
+                objects[id].is_living_actor(),
+                actor.is_alive(),
+                "the record of {id:?} disagrees with its state"
+            );
+            let stage = tasks.get(id).map(Task::stage);
+            assert!(actor.is_alive() || stage.is_none(), "a dead actor has a constructor: {id:?}");
+            assert_eq!(actor.instance.is_some(), stage == Some(Stage::ActorRunning), "{id:?} has no running instance");
+            if let ActorState::At { node, epoch } = actor.state {
+                assert_eq!(actor.instance, Some((node, epoch)), "callers are sent to an instance that has ended");
+            }
+        }
+        self.registry.check_invariants();
+        self.name_requests.check_invariants(cx);
+    }
+}

@@ -1,90 +1,160 @@
-//! Actors' names. They live with the job's driver, which lives as long as anything that could ask for one.
+//! The names of actors. They are kept by the job's driver, which lives as long as anything that could ask for a name.
 
+use std::mem;
+
+use super::Actors;
 use crate::Map;
-use crate::owner::waiting::operations::Question;
-use crate::owner::{Answer, Owner, Step};
+use crate::owner::objects::Objects;
+use crate::owner::placement::Placement;
+use crate::owner::session::Context;
+use crate::owner::tasks::{Tasks, actor_died};
+use crate::owner::types::Answer;
 use crate::protocol::failure::{Loss, lost};
-use crate::protocol::ids::{OperationId, OwnerId, RecordId};
+use crate::protocol::ids::{OperationId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{NamedActor, OwnerToOwner};
 
+/// Only a driver's registry has entries. Each of the two maps is the inverse of the other.
 #[derive(Debug, Default)]
-pub(crate) struct Names {
+pub(super) struct NameRegistry {
     actors: Map<String, NamedActor>,
     names: Map<RecordId, String>,
 }
 
-impl Names {
-    pub fn remove(&mut self, actor: RecordId) {
-        self.names.remove(&actor).and_then(|name| self.actors.remove(&name));
-    }
+/// This process's requests to the driver's registry.
+#[derive(Debug, Default)]
+pub(super) struct NameRequests {
+    /// The requests that the driver has yet to answer, each with the actor that claims the name, if any does.
+    unanswered: Map<OperationId, Option<RecordId>>,
+    /// The claims that succeeded, until their answers are taken. A claim whose answer is never taken is withdrawn.
+    granted: Map<OperationId, RecordId>,
+}
 
-    pub fn remove_those_of(&mut self, is_dead: impl Fn(OwnerId) -> bool) {
-        self.names.retain(|actor, _| !is_dead(actor.owner));
-        self.actors.retain(|_, named| !is_dead(named.actor.owner));
+impl NameRegistry {
+    pub fn check_invariants(&self) {
+        let is_listed = |(name, named): (&String, &NamedActor)| self.names.get(&named.actor) == Some(name);
+        assert!(self.actors.len() == self.names.len() && self.actors.iter().all(is_listed), "a name is misfiled");
     }
 }
 
-impl Owner {
-    /// Looks a name up at the job's driver and, if it is free and there is a `claim`, takes it.
-    /// `Answer::Name`, or `Answer::Failed` if the driver is lost.
-    pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
-        let (driver, claimant) = (self.driver_id(), claim.as_ref().map(|claim| claim.actor));
-        claimant.into_iter().for_each(|actor| self.conceive(actor, true));
-        let operation = self.operations.issue(Question::Name { driver: driver.into(), claimant });
-        self.tell_owner(driver, OwnerToOwner::ResolveActorName { operation, name, claim });
-        self.fail_names_if_driver_is_lost();
-        Step::Pending(operation)
+impl NameRequests {
+    pub fn check_invariants(&self, cx: &Context) {
+        assert!(self.unanswered.keys().all(|&it| cx.is_unanswered(it)), "a request for a name has no caller");
+        assert!(self.granted.keys().all(|&it| cx.is_open(it)), "a claim would never be withdrawn");
+    }
+}
+
+/// The driver's side.
+impl Actors {
+    /// Returns the actor that has the name. If none has, the name is given to `claim`.
+    pub fn look_up_or_claim(&mut self, name: String, claim: Option<NamedActor>) -> Option<NamedActor> {
+        let existing = self.registry.actors.get(&name).cloned();
+        if let Some(claim) = claim.filter(|_| existing.is_none()) {
+            self.registry.names.insert(claim.actor, name.clone());
+            self.registry.actors.insert(name, claim);
+        }
+        existing
     }
 
-    pub(super) fn remove_actor_name(&mut self, actor: RecordId) {
-        self.tell_owner(self.driver_id(), OwnerToOwner::RemoveActorName(actor));
+    pub fn remove_name(&mut self, actor: RecordId) {
+        self.registry.names.remove(&actor).and_then(|name| self.registry.actors.remove(&name));
     }
 
-    pub(crate) fn on_resolve_actor_name(
+    pub fn remove_names_of_dead_owners(&mut self, cx: &Context) {
+        self.registry.names.retain(|actor, _| !cx.is_dead(actor.owner));
+        self.registry.actors.retain(|_, named| !cx.is_dead(named.actor.owner));
+    }
+}
+
+/// The side of a process that asks.
+impl Actors {
+    pub fn resolve_name(
         &mut self,
-        from: OwnerId,
-        operation: OperationId,
+        cx: &mut Context,
+        objects: &mut Objects,
         name: String,
         claim: Option<NamedActor>,
+    ) -> OperationId {
+        let (operation, claimant) = (cx.open_operation(), claim.as_ref().map(|claim| claim.actor));
+        if let Some(actor) = claimant {
+            self.register(objects, actor, true);
+        }
+        self.name_requests.unanswered.insert(operation, claimant);
+        cx.send_to_owner(cx.driver_id(), OwnerToOwner::ResolveActorName { operation, name, claim });
+        operation
+    }
+
+    pub fn awaits_driver(&self) -> bool {
+        !self.name_requests.unanswered.is_empty()
+    }
+
+    pub fn on_name_resolved(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+        operation: OperationId,
+        existing: Option<NamedActor>,
     ) {
-        let existing = self.names.actors.get(&name).cloned();
-        if let Some(claim) = claim.filter(|_| existing.is_none()) {
-            self.names.names.insert(claim.actor, name.clone());
-            self.names.actors.insert(name, claim);
+        match self.name_requests.unanswered.remove(&operation) {
+            None => return,
+            Some(Some(actor)) if existing.is_some() => self.withdraw_claim(cx, objects, placement, tasks, actor),
+            Some(Some(actor)) => _ = self.name_requests.granted.insert(operation, actor),
+            Some(None) => {}
         }
-        self.tell_owner(from, OwnerToOwner::ActorNameResolved { operation, existing });
+        cx.answer(operation, Answer::Name(existing));
     }
 
-    pub(crate) fn on_actor_name_resolved(&mut self, operation: OperationId, existing: Option<NamedActor>) {
-        if let Some(&Question::Name { claimant, .. }) = self.operations.open.get(&operation) {
-            let granted = claimant.filter(|_| existing.is_none());
-            claimant.filter(|_| existing.is_some()).into_iter().for_each(|actor| self.withdraw_claim(actor));
-            self.answer(operation, Answer::Name(existing));
-            self.operations.open.extend(granted.map(|actor| (operation, Question::Granted(actor))));
+    pub fn on_answer_taken(&mut self, operation: OperationId) {
+        self.name_requests.granted.remove(&operation);
+    }
+
+    pub fn forget_operation(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+        operation: OperationId,
+    ) {
+        let NameRequests { unanswered, granted } = &mut self.name_requests;
+        if let Some(actor) = unanswered.remove(&operation).flatten().or_else(|| granted.remove(&operation)) {
+            self.withdraw_claim(cx, objects, placement, tasks, actor);
         }
     }
 
-    /// Others may have found the actor by its name already, and must not wait for a constructor that never comes.
-    pub(crate) fn withdraw_claim(&mut self, actor: RecordId) {
-        if self.actors.is_alive(actor) {
-            self.end_actor(actor, "its creation was interrupted".to_owned(), None);
-        }
-        self.release(actor.span(0..1));
+    /// Other processes may have found the actor by its name already, and must not wait for a constructor that never comes.
+    fn withdraw_claim(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+        actor: RecordId,
+    ) {
+        self.end(cx, objects, placement, tasks, actor, actor_died(actor, "its creation was interrupted"));
+        objects.release(cx, actor.span(0..1));
     }
 
-    pub(crate) fn fail_names_if_driver_is_lost(&mut self) {
-        for operation in self.operations.those(|question| matches!(question, Question::Name { .. })) {
-            let cause = match self.health(self.driver_id()) {
-                Health::Healthy | Health::Suspect => return,
-                Health::GivenUp => Loss::OwnerSilent,
-                Health::Dead => Loss::OwnerDied,
-            };
-            if let Some(&Question::Name { claimant: Some(actor), .. }) = self.operations.open.get(&operation) {
-                self.withdraw_claim(actor);
+    pub fn fail_name_requests_if_driver_is_lost(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+    ) {
+        let cause = match self.awaits_driver().then(|| cx.health(cx.driver_id())) {
+            None | Some(Health::Healthy | Health::Suspect) => return,
+            Some(Health::GivenUp) => Loss::OwnerSilent,
+            Some(Health::Dead) => Loss::OwnerDied,
+        };
+        let registry = RecordId { owner: cx.driver_id(), serial: 0, item: 0 }.object(0);
+        for (operation, claimant) in mem::take(&mut self.name_requests.unanswered) {
+            if let Some(actor) = claimant {
+                self.withdraw_claim(cx, objects, placement, tasks, actor);
             }
-            let registry = RecordId { owner: self.driver_id(), serial: 0, item: 0 }.object(0);
-            self.answer(operation, Answer::Failed(registry, lost(registry, cause)));
+            cx.answer(operation, Answer::Failed(registry, lost(registry, cause)));
         }
     }
 }

@@ -1,89 +1,235 @@
 //! How a saved object outlives the worker that created it.
 //!
 //! The creator owns a record for as long as it lives. But a saved record never changes, so another process can keep a
-//! standby copy of it. When a task returns refs, its caller becomes an *heir*: it is sent a standby copy of each record,
-//! and keeps it until the creator frees the record. The bytes are then either in that copy or on two nodes.
+//! *standby record* of it. When a task returns refs, its caller becomes an *heir*: it is sent a standby record for each
+//! ref, and keeps that until the creator frees the record. The bytes are then either in the standby record or on two nodes.
 //!
-//! If the creator dies, the job's driver *inherits*: it becomes the record's one owner. Heirs that are workers send it
-//! their standby copies as soon as the creator is in doubt. Every process and node knows its job's driver, so they all
-//! agree on the new owner without an election or a search, however many heirs there were.
+//! If the creator dies, the job's driver *inherits*: it becomes the record's one owner. Heirs that are workers send their
+//! standby records to the driver as soon as the creator is suspect. Every process and node knows its job's driver, so all
+//! of them agree on the new owner without an election or a search.
 //!
-//! A creator that is only silent stays the owner, so nothing is freed in its absence. Its records stay readable,
-//! because the driver says where their copies are.
+//! **Guarantees.** A standby record is sent only when none of its bytes depends on its creator. A creator that is only
+//! silent stays the owner, so nothing is freed in its absence. The driver frees nothing that it has inherited until every
+//! borrower must have registered with the driver.
 //!
-//! In the order to read them:
+//! **Left to others.** `objects` keeps the standby records, and has a borrower turn to the driver (`objects/heirs`).
+//! `recovery` finds the replicas of an inherited record.
 //!
-//! - `bequests`: the creator's side, which gets records ready for an heir.
-//! - `standby`: the heir's side, which keeps them.
-//! - `succession`: the driver's side, which takes over when the creator has died.
-//! - `lookup`: a borrower's side, which turns to the driver when the creator does not answer.
-//! - `handover`: a worker that is about to exit, which leaves its records to the driver.
+//! **Where a new rule goes.** Each role has a part: `creator` prepares standby records, `heir` keeps the creator and the
+//! driver informed of them, `takeover` is the driver after a creator's death, and `handover` is a worker about to exit.
 
-pub(super) mod bequests;
-pub(super) mod handover;
-pub(super) mod lookup;
-pub(super) mod standby;
-pub(super) mod succession;
+mod creator;
+mod handover;
+mod heir;
+mod takeover;
 
-use crate::owner::Owner;
-use crate::protocol::ids::{Endpoint, OwnerId};
-use crate::protocol::message::Inheritance;
+use self::creator::Creator;
+use self::handover::Handover;
+use self::heir::Heir;
+use self::takeover::Takeovers;
+use super::objects::Objects;
+use super::session::Context;
+use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{AttemptResult, Inheritance, SavedRecord};
+use crate::protocol::time::Time;
 
-impl Owner {
-    pub(crate) fn on_inheritance_message(&mut self, from: OwnerId, message: Inheritance) {
-        use Inheritance::*;
+#[derive(Debug, Default)]
+pub struct InheritanceProtocol {
+    creator: Creator,
+    heir: Heir,
+    takeovers: Takeovers,
+    handover: Handover,
+}
+
+/// Messages and events.
+impl InheritanceProtocol {
+    pub fn on_message(&mut self, cx: &mut Context, objects: &mut Objects, from: OwnerId, message: Inheritance) {
         match message {
-            RequestStandby { records, inline_bytes } => self.on_standby_requested(from, records.unfold(), inline_bytes),
-            StandbyRecords { saved, declined } => self.on_standby_records(from, saved, &declined),
-            StandbyAccepted(records) => self.on_standby_accepted(from, records.unfold()),
-            Freed(records) => self.on_creator_freed(&records.unfold()),
-            HandOver { id, saved, no_other_borrowers } => self.on_hand_over(from, id, saved, no_other_borrowers),
-            HandedOver(id) => self.on_handed_over(id),
-            IsHeir { creator, is_heir } => self.succession.note_heir(creator, from, is_heir),
-            Lookup { creator_died, records } => self.on_lookup(from, creator_died, records.unfold()),
-            Found(outcomes) => self.on_found(outcomes.0),
-            NotFound { creator_died, records } => self.on_not_found(creator_died, &records.unfold()),
-            LookAgain => self.lookups.rescan(self.records.len()),
+            Inheritance::RequestStandby { records, inline_bytes } => {
+                self.creator.on_requested(cx, objects, from, records.unfold(), inline_bytes);
+            }
+            Inheritance::StandbyRecords { saved, declined } => {
+                objects.accept_standby_records(cx, from, saved);
+                declined.into_iter().for_each(|id| objects.on_standby_declined(id));
+            }
+            Inheritance::StandbyAccepted(records) => self.creator.on_accepted(cx, objects, from, records.unfold()),
+            Inheritance::Freed(records) => {
+                records.unfold().into_iter().for_each(|id| _ = objects.remove_standby_record(cx, id));
+            }
+            Inheritance::HandOver { id, saved, no_other_borrowers } => {
+                objects.accept_standby_records(cx, from, saved);
+                if no_other_borrowers {
+                    self.takeovers.waive_grace_period(cx.now(), from);
+                }
+                cx.send_inheritance(from, Inheritance::HandedOver(id));
+            }
+            Inheritance::HandedOver(id) => {
+                objects.confirm_request(id);
+                self.handover.on_received(id);
+            }
+            Inheritance::IsHeir { creator, is_heir } => self.takeovers.note_heir(creator, from, is_heir),
+            Inheritance::Lookup { creator_died, records } => {
+                self.takeovers.on_lookup(cx, objects, from, creator_died, records.unfold());
+            }
+            Inheritance::Found(outcomes) => objects.on_found_at_driver(cx, outcomes),
+            Inheritance::NotFound { creator_died, records } => {
+                objects.on_not_found_at_driver(cx, creator_died, &records.unfold());
+            }
+            Inheritance::LookAgain => objects.start_creator_scan(),
         }
     }
 
     /// Some process has become healthy, silent or dead.
-    pub(crate) fn reconsider_creators(&mut self) {
-        self.tend_standby();
-        if self.holds.borrowed_records() > 0 {
-            self.lookups.rescan(self.records.len());
+    pub fn on_owner_health_changed(&mut self, cx: &mut Context, objects: &mut Objects) {
+        self.heir.check_creators(cx, objects, &mut self.takeovers);
+        if objects.borrowed_record_count() > 0 {
+            objects.start_creator_scan();
         }
     }
 
-    pub(crate) fn tend_inheritance(&mut self) {
-        self.tend_standby();
-        self.tend_succession();
-        self.lookups.tick(self.now);
+    /// Handles [`ObjectEvent::StandbyRecordAdded`].
+    pub fn on_standby_record_added(&mut self, cx: &mut Context, id: RecordId) {
+        self.takeovers.on_standby_record_added(cx, id);
     }
 
-    pub(crate) fn step_inheritance(&mut self) -> bool {
-        self.inherit_one() || self.look_up_one()
+    /// Handles [`ObjectEvent::SavedRecordChanged`].
+    pub fn on_saved_record_changed(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId) {
+        self.creator.send_again(cx, objects, id);
     }
 
-    /// Sends, in batches, what the last steps and messages have queued.
-    pub(crate) fn send_inheritance_messages(&mut self) {
-        self.send_to_heirs();
-        self.send_to_creators();
-        self.send_lookups();
+    /// A [`Watcher::Heirs`] has fired.
+    pub fn on_requested_record_changed(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId) {
+        self.creator.on_requested_record_changed(cx, objects, id);
     }
 
-    pub(crate) fn inheritance_has_work(&self) -> bool {
-        self.succession.has_work() || self.lookups.has_work() || self.bequests.has_unsent()
+    /// An owned record has been freed, so its heirs can drop their standby records.
+    pub fn on_freed(&mut self, id: RecordId) {
+        self.creator.on_freed(id);
+    }
+
+    /// Whether this is a value that was only in this process's memory, and is on its way to the store for an heir.
+    pub fn is_storing(&self, attempt_id: AttemptId) -> bool {
+        self.creator.is_storing(attempt_id)
+    }
+
+    pub fn is_storing_any(&self) -> bool {
+        self.creator.is_storing_any()
+    }
+
+    /// The node has finished storing a value for which [`Self::is_storing`] is true.
+    pub fn on_stored(&mut self, cx: &mut Context, objects: &mut Objects, attempt_id: AttemptId, result: AttemptResult) {
+        if let Some(saved) = self.creator.on_stored(cx, objects, attempt_id, result) {
+            self.send_handover(cx, objects, saved);
+        }
+    }
+
+    /// A node has reported a replica of a record that this process does not know. If the record's creator is a dead worker
+    /// whose takeover is open, an heir may yet claim the replica. This then returns true, and answers the node later.
+    pub fn defer_unclaimed_replica(&mut self, cx: &Context, node: NodeId, stamp: u64, attempt_id: AttemptId) -> bool {
+        attempt_id.record.owner != cx.id() && self.takeovers.defer_unclaimed_replica(cx.now(), node, stamp, attempt_id)
+    }
+}
+
+/// A worker's results, and its exit.
+impl InheritanceProtocol {
+    /// The standby records for the refs in a result. If some of their values must be stored first, this returns `None`,
+    /// and the node is sent the records later.
+    pub fn records_for_result(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        attempt_id: AttemptId,
+        records: Vec<RecordId>,
+        inline_bytes: u32,
+    ) -> Option<Vec<SavedRecord>> {
+        self.creator.collect_for_result(cx, objects, attempt_id, records, inline_bytes)
+    }
+
+    /// Once its handover has begun, a worker confirms no more borrows, because the driver would not hear of them. Such a
+    /// borrower stays covered by whoever gave it the ref, until it has found the worker dead and registered with the driver.
+    pub fn has_handover_begun(&self) -> bool {
+        self.handover != Handover::NotBegun
+    }
+
+    /// Leaves to the driver every saved record that another process borrows from this worker, and every standby record
+    /// that this worker has. `may_lend_more` says whether the worker's tasks, or refs in transit, can add a borrower.
+    pub fn begin_handover(&mut self, cx: &mut Context, objects: &mut Objects, may_lend_more: bool) {
+        if objects.borrowers().is_empty()
+            && objects.standby().is_empty()
+            && self.heir.is_idle()
+            && !self.creator.has_heirs()
+        {
+            self.handover = Handover::Needless;
+            return;
+        }
+        let no_other_borrowers =
+            !may_lend_more && objects.borrowers().iter().all(|borrower| borrower == cx.driver_id());
+        self.handover = Handover::Storing { no_other_borrowers };
+        if let Some(saved) = self.creator.collect_for_handover(cx, objects) {
+            self.send_handover(cx, objects, saved);
+        }
+    }
+
+    fn send_handover(&mut self, cx: &mut Context, objects: &mut Objects, mut saved: Vec<SavedRecord>) {
+        for creator in objects.standby().creators().collect::<Vec<_>>() {
+            saved.extend(objects.take_standby_records_of(creator));
+        }
+        let is_redundant = saved.iter().all(|record| self.creator.driver_has_accepted(cx, objects, record.id));
+        self.handover.send(cx, saved, is_redundant);
+        self.heir.check_creators(cx, objects, &mut self.takeovers);
+    }
+
+    /// See [`Handover::is_over`].
+    pub fn is_handover_over(&self, cx: &Context, may_stay: bool) -> bool {
+        self.handover.is_over(may_stay, || cx.health(cx.driver_id()) == Health::Healthy)
+    }
+}
+
+/// Deferred and periodic work.
+impl InheritanceProtocol {
+    pub fn has_records_to_inherit(&self) -> bool {
+        self.takeovers.has_records_to_inherit()
+    }
+
+    pub fn inherit_one(&mut self, cx: &mut Context, objects: &mut Objects) {
+        self.takeovers.inherit_one(cx, objects);
+    }
+
+    pub fn has_unsent(&self, objects: &Objects) -> bool {
+        self.creator.has_unsent() || objects.standby().creators_with_unsent_messages().len() > 0
+    }
+
+    /// Sends, in batches, what has been queued for heirs and for creators.
+    pub fn send(&mut self, cx: &mut Context, objects: &mut Objects) {
+        self.creator.send(cx);
+        self.heir.send(cx, objects, &mut self.takeovers);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, objects: &mut Objects) {
+        self.heir.check_creators(cx, objects, &mut self.takeovers);
+        self.takeovers.tick(cx, objects);
+    }
+
+    pub fn needs_ticks(&self, objects: &Objects) -> bool {
+        !objects.standby().is_empty() || !self.heir.is_idle()
+    }
+
+    /// When the grace periods that the open takeovers wait for began.
+    pub fn grace_period_starts(&self) -> impl Iterator<Item = Time> {
+        self.takeovers.grace_period_starts()
     }
 
     /// The processes whose silence or death this one must hear of, beyond those that it borrows from.
-    pub(crate) fn inheritance_watch_list(&self) -> impl Iterator<Item = Endpoint> {
-        let needs_driver = self.lookups.relies_on_driver() || self.handover.has_begun();
-        let driver = self.job.as_ref().filter(|_| needs_driver).map(|job| job.id.driver);
-        self.standby.creators().chain(self.succession.awaited()).chain(driver).map(Endpoint::Owner)
+    pub fn watched_processes(&self, cx: &Context, objects: &Objects) -> impl Iterator<Item = OwnerId> {
+        let needs_driver = objects.relies_on_driver() || self.has_handover_begun();
+        let driver = cx.job().filter(|_| needs_driver).map(|job| job.id.driver);
+        objects.standby().creators().chain(self.takeovers.awaited_workers()).chain(driver)
     }
 
-    fn tell_about_inheritance(&mut self, to: OwnerId, message: Inheritance) {
-        self.tell_owner(to, crate::protocol::message::OwnerToOwner::Inheritance(message));
+    pub fn check_invariants(&self, cx: &Context, objects: &Objects) {
+        self.creator.check_invariants();
+        self.takeovers.check_invariants(objects);
+        assert!(!cx.is_driver() || (self.heir.is_idle() && !self.has_handover_begun()), "a driver acted as a worker");
     }
 }

@@ -1,21 +1,205 @@
-//! Records, and how long each lives.
+//! What this process knows of each record, whether it owns the record or borrows it: its outcome, who refers to it, and
+//! whether it can be read just now.
 //!
-//! In the order to read them: `record`, `records`, `puts`, `lifetime`, `pins`, `nested`, `freeing`, `drops`.
+//! **Guarantees.** A record's outcome is set once. A record is not freed while any process has a ref to it, or while a ref
+//! to it is on its way to another process. A watcher fires when its record can be used or has failed. Work that can
+//! cascade, such as firing watchers or freeing records, goes on a worklist and never recurses.
+//!
+//! **Left to others.** This component does not know how a record is computed (`tasks`), who waits for it (`reads`), or what
+//! to do when its replicas are out of reach (`recovery`). It records what those components decide, and tells the borrowers.
+//!
+//! **Where a new rule goes.** State lives in `parts/`, where each part keeps its fields private and can be tested alone.
+//! The files beside this one hold the operations that involve several parts:
+//!
+//! - `ref_counting`: adding and releasing refs, pins, and garbage collection.
+//! - `values`: puts, and taking in what an attempt made.
+//! - `readiness`: whether a record can be read, its watchers, and subscriptions across processes.
+//! - `borrowing`: the protocol that counts refs in other processes.
+//! - `hints`: what travels with a ref.
+//! - `losses`: records that are unavailable, lost or blocked.
+//! - `heirs`: standby records, and turning to the driver when a record's creator does not answer.
 
-pub(super) mod drops;
-pub(super) mod freeing;
-pub(super) mod lifetime;
-pub(super) mod nested;
-pub(super) mod pins;
-pub(super) mod puts;
-pub(super) mod record;
-pub(super) mod records;
+mod borrowing;
+mod heirs;
+mod hints;
+mod losses;
+mod parts;
+mod readiness;
+mod ref_counting;
+#[cfg(test)]
+mod tests;
+mod values;
 
-/// A worklist may have held millions, so its memory goes with its last item.
-fn take_next<T>(worklist: &mut Vec<T>) -> Option<T> {
-    let item = worklist.pop()?;
-    if worklist.is_empty() {
-        worklist.shrink_to_fit();
+use std::collections::VecDeque;
+use std::ops::Index;
+
+pub use self::losses::is_own_silence;
+use self::parts::barrier::BorrowBarrier;
+use self::parts::blocked::BlockedRecords;
+use self::parts::borrowed_refs::BorrowedRefs;
+use self::parts::borrowers::Borrowers;
+use self::parts::driver_lookups::DriverLookups;
+use self::parts::in_transit::InTransitPins;
+use self::parts::nested_refs::NestedRefQueue;
+use self::parts::puts::Puts;
+use self::parts::standby::StandbyRecords;
+pub use self::parts::standby::UnsentToCreator;
+use self::parts::subscriptions::Subscriptions;
+use self::parts::table::ObjectTable;
+pub use self::parts::table::{Record, RecordScan, RecordState, SearchResult, Watcher};
+use self::parts::unavailable::UnavailableRecords;
+pub use self::parts::unavailable::{DeclaredLoss, Recheck};
+pub use self::readiness::Readability;
+pub use self::values::inline_limit;
+use crate::protocol::ids::{InputListId, NodeId, OwnerId, RecordId};
+
+/// What this component needs a higher one to act on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectEvent {
+    /// The record's list of watchers is full. Call [`Objects::retain_watchers`] to drop those that are no longer wanted.
+    WatchersAtCapacity(RecordId),
+    /// A read has missed a record whose replicas this process judges.
+    ReadMissed(RecordId),
+    /// An attempt's arguments are no longer in transit, so they no longer need this input list.
+    InputListReleased(InputListId),
+    /// This process has become an heir to the record.
+    StandbyRecordAdded(RecordId),
+    /// An owned record has been recomputed, or has released some of the refs inside it. Its heirs must be told.
+    SavedRecordChanged(RecordId),
+    /// This process has dropped its last handle to an actor that it has called.
+    ActorHandleRemoved(RecordId),
+}
+
+#[derive(Debug)]
+pub struct Objects {
+    table: ObjectTable,
+    puts: Puts,
+    nested: NestedRefQueue,
+    subscriptions: Subscriptions,
+    borrowed: BorrowedRefs,
+    borrowers: Borrowers,
+    in_transit: InTransitPins,
+    barrier: BorrowBarrier,
+    unavailable: UnavailableRecords,
+    blocked: BlockedRecords,
+    standby: StandbyRecords,
+    lookups: DriverLookups,
+    events: VecDeque<ObjectEvent>,
+}
+
+impl Objects {
+    pub fn new(me: OwnerId) -> Self {
+        Self {
+            table: ObjectTable::new(me),
+            puts: Default::default(),
+            nested: Default::default(),
+            subscriptions: Default::default(),
+            borrowed: Default::default(),
+            borrowers: Default::default(),
+            in_transit: Default::default(),
+            barrier: Default::default(),
+            unavailable: Default::default(),
+            blocked: Default::default(),
+            standby: Default::default(),
+            lookups: Default::default(),
+            events: VecDeque::new(),
+        }
     }
-    Some(item)
+
+    pub fn next_event(&mut self) -> Option<ObjectEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.table.len() == 0
+    }
+
+    pub fn get(&self, id: RecordId) -> Option<&Record> {
+        self.table.get(id)
+    }
+
+    pub fn contains(&self, id: RecordId) -> bool {
+        self.table.contains(id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (RecordId, &Record)> {
+        self.table.iter()
+    }
+
+    /// Whether this process decides where the record's replicas are, whether it is lost, and when it is freed.
+    pub fn owns(&self, id: RecordId) -> bool {
+        self.table.owns(id)
+    }
+
+    /// The next record of a scan over all records. See [`RecordScan`].
+    pub fn next_in_scan(&self, scan: &mut RecordScan) -> Option<RecordId> {
+        self.table.next_in_scan(scan)
+    }
+
+    /// The bytes of the values that this process keeps in its own memory, as their owner or as an heir.
+    pub fn bytes_in_memory(&self) -> usize {
+        self.table.value_bytes() + self.standby.value_bytes()
+    }
+
+    /// The bytes that the owned records take up in the nodes' stores, with two replicas of each.
+    pub fn stored_bytes(&self) -> u64 {
+        self.table.replicas().stored_bytes()
+    }
+
+    pub fn has_stored_records(&self) -> bool {
+        self.table.replicas().has_any()
+    }
+
+    /// The nodes whose health decides whether the owned records can be read.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.table.replicas().holders()
+    }
+
+    /// Notes whether the task that makes this record is still known, so that the record could be computed again.
+    pub fn set_has_task(&mut self, id: RecordId, has_task: bool) {
+        if let Some(record) = self.table.get_mut(id) {
+            record.set_has_task(has_task);
+        }
+    }
+
+    /// Notes whether the record stands for a living actor. Such a record cannot outlive its owner.
+    pub fn set_living_actor(&mut self, id: RecordId, is_alive: bool) {
+        self.table[id].set_living_actor(is_alive);
+    }
+
+    /// Asks for [`ObjectEvent::ActorHandleRemoved`] when this actor's record is removed.
+    pub fn report_removal_of_handle(&mut self, actor: RecordId) {
+        if let Some(record) = self.table.get_mut(actor) {
+            record.report_removal();
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.events.is_empty(), "an object event has not been routed");
+        self.table.check_invariants();
+        self.puts.check_invariants(&self.table);
+        self.subscriptions.check_invariants();
+        self.borrowed.check_invariants(&self.table);
+        self.borrowers.check_invariants(&self.table);
+        self.in_transit.check_invariants(&self.table);
+        self.unavailable.check_invariants(&self.table);
+        self.blocked.check_invariants(&self.table);
+        self.standby.check_invariants();
+    }
+}
+
+impl Index<RecordId> for Objects {
+    type Output = Record;
+
+    fn index(&self, id: RecordId) -> &Record {
+        &self.table[id]
+    }
 }

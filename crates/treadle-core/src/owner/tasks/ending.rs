@@ -1,97 +1,190 @@
-//! The end of a task at its owner: what it lets go of, and whether it is remembered so that it can be run again.
+//! The end of a task: cancellation, failure, what the task releases, and whether it is kept so that it can be run again.
 
-use std::mem;
 use std::sync::Arc;
 
-use super::task::Stage;
-use crate::owner::Owner;
-use crate::owner::objects::record::State;
+use super::parts::table::Stage;
+use super::retries::release_source;
+use super::{TaskEvent, Tasks};
+use crate::owner::objects::{Objects, RecordState};
+use crate::owner::placement::Placement;
+use crate::owner::session::Context;
+use crate::owner::types::CannotForce;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::RecordId;
+use crate::protocol::message::{ChildPolicy, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::{Kind, Returns};
 
-/// Beyond this, finished tasks are forgotten, and their results rely on their copies alone.
-const LINEAGE_BYTES: usize = 256 << 20;
+/// Beyond this many bytes, finished tasks are forgotten, and their results rely on their replicas alone.
+const MOST_LINEAGE_BYTES: usize = 256 << 20;
 
-impl Owner {
-    pub(crate) fn fail(&mut self, id: RecordId, failure: Arc<Failure>) {
-        if self.actors.is_alive(id) {
-            return self.on_constructor_failed(id, &failure);
+impl Tasks {
+    /// A task that has not been sent ends at once. A task that has been sent ends as its node reports, and is not retried.
+    /// Another process's task is cancelled by its owner.
+    pub fn cancel(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        record: RecordId,
+        force: bool,
+        children: ChildPolicy,
+    ) -> Result<(), CannotForce> {
+        let id = record.task();
+        if !objects.owns(id) {
+            cx.send_to_owner(id.owner, OwnerToOwner::Cancel { record: id, force, children });
+            return Ok(());
         }
-        if self.records[&id].is_pending() {
-            self.resolve(id, State::Failed(failure));
+        let Some(task) = self.table.get(id).filter(|_| objects[id].is_pending()) else { return Ok(()) };
+        if force && task.template.kind == Kind::Method {
+            return Err(CannotForce);
+        }
+        self.table[id].is_cancelled = true;
+        for attempt in self.in_flight.of(id.serial) {
+            cx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id: attempt.attempt_id(id), force, children });
+        }
+        if self.in_flight.has_any(id.serial) {
+            self.advance(cx, objects, placement, id)
         } else {
-            // A rerun that fails changes nothing that was recorded. It only ends the hope of making the object again.
-            self.recovery.examine_soon(id);
+            self.fail_as_cancelled(cx, objects, placement, id)
         }
-        self.conclude(id, false);
+        Ok(())
     }
 
-    /// Ends a task whose record has its outcome. It is remembered if `repeatable`, and a rerun could ever be wanted.
-    pub(crate) fn conclude(&mut self, id: RecordId, repeatable: bool) {
-        self.abandon_attempts(id);
-        self.deactivate(id);
-        // A small value is kept for reruns in its task's place, unless it has refs inside.
-        let record = &self.records[&id];
-        let stored = !matches!(record.state, State::Value(_) | State::Pieces(_)) || record.has_refs_inside();
-        let task = self.task_mut(id);
-        let template = &task.template;
-        let allowed = template.kind == Kind::Function && template.returns != Returns::Stream && template.retries > 0;
+    pub(super) fn fail_as_cancelled(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        self.fail(cx, objects, placement, id, Arc::new(Failure::Cancelled { task: id }));
+    }
+
+    pub(super) fn fail(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+        failure: Arc<Failure>,
+    ) {
+        if self.table[id].template.kind == Kind::Actor {
+            return self.events.push_back(TaskEvent::ConstructorFailed(id, failure));
+        }
+        if objects[id].is_pending() {
+            self.resolve(cx, objects, id, RecordState::Failed(failure));
+        } else {
+            // A rerun that fails does not change the outcome. It only ends the hope of computing the object again.
+            objects.examine_soon(id);
+        }
+        self.finish(cx, objects, placement, id, false);
+    }
+
+    pub fn fail_one_unschedulable_task(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+        let Some((serial, failure)) = placement.next_unschedulable() else { return };
+        let id = cx.own_record(serial);
+        if self.table.get(id).is_some_and(|task| task.stage() == Stage::Queued) {
+            self.fail(cx, objects, placement, id, failure);
+        }
+    }
+
+    /// Finishes the constructor of an actor that has died, if that constructor was ever submitted. The actor's record is
+    /// given the failure as its outcome, unless it has an outcome already.
+    pub fn end_constructor(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+        failure: Arc<Failure>,
+    ) {
+        if self.table.get(id).is_none() {
+            if objects[id].is_pending() {
+                objects.resolve(cx, id, RecordState::Failed(failure));
+            }
+            return;
+        }
+        if objects[id].is_pending() {
+            self.resolve(cx, objects, id, RecordState::Failed(failure));
+        }
+        self.finish(cx, objects, placement, id, false);
+    }
+
+    /// Records the outcome of a task whose record is pending.
+    pub(super) fn resolve(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId, state: RecordState) {
+        match state {
+            RecordState::Failed(_) => self.counts.failed += 1,
+            _ => self.counts.succeeded += 1,
+        }
+        self.set_blocked_by(cx, objects, id, None);
+        objects.resolve(cx, id, state);
+    }
+
+    /// Finishes a task whose record has its outcome. The task is kept as lineage if it `is_repeatable`, and if a rerun could
+    /// ever be wanted.
+    pub(super) fn finish(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+        is_repeatable: bool,
+    ) {
+        while let Some(attempt_id) = self.in_flight.oldest_of(id) {
+            self.abandon(cx, objects, placement, attempt_id);
+        }
+        self.set_blocked_by(cx, objects, id, None);
+        self.table.finish(id).iter().for_each(|input| objects.unpin(input.record));
+        let task = &self.table[id];
+        objects.stop_keeping_alive(cx, task.nested_refs());
+        if let Some(list) = task.input_list() {
+            self.input_lists.remove_user(cx, objects, list);
+        }
+        release_source(cx, objects, self.parked.forget(id.serial));
+        if let Some(actor) = task.target.actor() {
+            self.calls.on_call_finished(cx, objects, actor, id.serial);
+        }
+        let (template, record) = (&task.template, &objects[id]);
         let is_stream = template.returns == Returns::Stream;
-        task.cancelled = false;
-        if !(repeatable && stored && allowed && self.tasks.lineage_bytes + self.input_lists.bytes < LINEAGE_BYTES) {
-            self.forget_task(id);
+        let may_rerun = is_repeatable && template.kind == Kind::Function && !is_stream && template.retries > 0;
+        // A small value is kept for other tasks' reruns in place of its own task, unless it has refs inside.
+        let may_need_rerun = !record.is_in_memory() || record.has_refs_inside();
+        if !record.has_refs() {
+            objects.mark_for_gc(id);
+        }
+        let has_room = self.table.totals().lineage_bytes + self.input_lists.bytes() < MOST_LINEAGE_BYTES;
+        if !(may_rerun && may_need_rerun && has_room) {
+            self.forget(cx, objects, id);
         }
         if is_stream {
-            self.end_stream(id);
+            self.end_stream(cx, objects, id);
+        }
+        self.wake_submitters_if_room(cx);
+    }
+
+    /// Nobody refers to an unfinished task's result any more. A task runs once whether or not its result is wanted, unless
+    /// it has been blocked for too long. It runs again only for somebody's sake.
+    pub fn on_result_unreferenced(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        if !objects[id].is_pending() {
+            self.finish(cx, objects, placement, id, true);
+        } else if objects.has_been_blocked_too_long(cx.now(), id) || self.parked.has_expired(cx.now(), id.serial) {
+            self.fail_as_cancelled(cx, objects, placement, id);
         }
     }
 
-    /// Lets go of all that the task needed. Its attempts must have been landed or abandoned.
-    fn deactivate(&mut self, id: RecordId) {
-        self.release_needs(id);
-        self.forget_parking(id);
-        self.set_blocked_by(id, None);
-        let task = self.task_mut(id);
-        task.stage = Stage::Lineage;
-        let (weight, actor) = (task.weight(), task.target.actor());
-        self.tasks.active -= 1;
-        self.tasks.backlog_bytes -= weight;
-        self.tasks.lineage_bytes += weight;
-        actor.into_iter().for_each(|actor| self.end_call(actor, id.serial));
-        if self.records[&id].refs.is_empty() {
-            self.lifetimes.unsettle(id);
-        }
-        self.wake_submitters_if_room();
-    }
-
-    fn release_needs(&mut self, id: RecordId) {
-        let loose = mem::take(&mut self.task_mut(id).loose);
-        self.tasks.backlog_bytes -= size_of_val(&loose[..]);
-        self.let_go_of_loose(&loose);
-        if let Some(needs) = self.task_mut(id).needs.clone() {
-            self.tasks.put_bytes -= needs.put_bytes;
-            self.let_go(&needs.nested);
-            needs.input_list().into_iter().for_each(|input_list| self.stop_using_input_list(input_list));
-        }
-    }
-
-    /// For a constructor that will not run again.
-    pub(crate) fn shed_arguments(&mut self, id: RecordId) {
-        self.release_needs(id);
-        let task = self.task_mut(id);
-        let (before, input_list) = (task.weight(), task.input_list());
-        (task.arguments, task.needs) = Default::default();
-        let after = task.weight();
-        self.tasks.backlog_bytes -= before - after;
-        input_list.into_iter().for_each(|input_list| self.forget_input_list(input_list));
-    }
-
-    pub(crate) fn forget_task(&mut self, id: RecordId) {
-        if let Some(task) = self.records[&id].task.take() {
-            debug_assert!(!task.is_active());
-            self.tasks.lineage_bytes -= task.weight();
-            task.input_list().into_iter().for_each(|input_list| self.forget_input_list(input_list));
+    /// Drops a finished task from the lineage, if it is there.
+    pub fn forget(&mut self, cx: &Context, objects: &mut Objects, id: RecordId) {
+        let Some(task) = self.table.remove(id) else { return };
+        debug_assert!(!task.is_unfinished());
+        objects.set_has_task(id, false);
+        if let Some(list) = task.input_list() {
+            self.input_lists.release(cx, objects, list);
         }
     }
 }

@@ -1,13 +1,172 @@
-//! A task and its inputs, from its submission to its end.
+//! The tasks that this process has submitted, from submission to their end. An actor's constructor is a task, and so is
+//! each call to an actor.
 //!
-//! In the order to read them: `task`, `permit`, `submit`, `loose`, `input_lists`, `gates`, `review`, `cancel`, `ending`.
+//! A task waits for its inputs, is queued, and is then sent to a node as an attempt. A function or a constructor queues in
+//! `placement`, which chooses its node. A call queues here, behind the earlier calls to the same actor.
+//!
+//! **Guarantees.** The first result to arrive from an attempt that is in flight becomes the task's outcome, and every
+//! other result is discarded. That is what makes retries and speculative execution safe. A task keeps its inputs and the
+//! refs in its arguments alive until it ends. A transient loss blocks a task, but never fails it and spends no retry.
+//! Calls to one actor start in the order of their submission.
+//!
+//! **Left to others.** `placement` chooses nodes. `recovery` decides when a finished task is run again. `actors` decides
+//! what the end of a constructor means for its actor, and when the actor is restarted.
+//!
+//! **Where a new rule goes.** State lives in `parts/`, where each part keeps its fields private. The files beside this one
+//! hold the rules, and are listed here in the order of a task's life:
+//!
+//! - `submission`: what a task keeps alive when it is submitted or run again, and backpressure.
+//! - `advancing`: whether a task may start, given the state of its inputs.
+//! - `launching` and `calls`: sending an attempt to the node that `placement` chose, or to an actor's node.
+//! - `results` and `streaming`: what an attempt's report means.
+//! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
+//! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
 
-pub(super) mod cancel;
-pub(super) mod ending;
-pub(super) mod gates;
-pub(super) mod input_lists;
-pub(super) mod loose;
-pub(super) mod permit;
-pub(super) mod review;
-pub(super) mod submit;
-pub(super) mod task;
+mod advancing;
+mod calls;
+mod ending;
+mod launching;
+mod missed_inputs;
+mod parts;
+mod results;
+mod retries;
+mod speculation;
+mod streaming;
+mod submission;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+pub use self::missed_inputs::MissedInput;
+use self::parts::call_queues::CallQueues;
+pub use self::parts::call_queues::actor_died;
+use self::parts::functions::SentFunctions;
+use self::parts::in_flight::InFlight;
+use self::parts::input_lists::InputLists;
+use self::parts::parked::ParkedTasks;
+use self::parts::partitions::Partitions;
+pub use self::parts::permit::Permit;
+use self::parts::streams::Streams;
+use self::parts::table::TaskTable;
+pub use self::parts::table::{Stage, Task};
+use super::objects::{Objects, RecordScan};
+use super::placement::Placement;
+use super::session::Context;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId};
+use crate::protocol::job::TaskCounts;
+
+/// What this component needs a higher one to act on.
+#[derive(Debug, PartialEq, Eq)]
+pub enum TaskEvent {
+    /// An attempt at a constructor has succeeded on this node, so the actor is running there.
+    ActorConstructed(NodeId, AttemptId),
+    /// A constructor has failed for good. It stays unfinished until [`Tasks::end_constructor`] is called.
+    ConstructorFailed(RecordId, Arc<Failure>),
+    /// A constructor has asked its actor to exit. It stays unfinished until [`Tasks::end_constructor`] is called.
+    ConstructorExited(RecordId),
+    /// An attempt could not read an input. Call [`Tasks::retry_after_miss`] once `recovery` has examined that input.
+    InputMissed(MissedInput),
+}
+
+#[derive(Debug)]
+pub struct Tasks {
+    table: TaskTable,
+    input_lists: InputLists,
+    in_flight: InFlight,
+    calls: CallQueues,
+    parked: ParkedTasks,
+    streams: Streams,
+    partitions: Partitions,
+    functions: SentFunctions,
+    /// The serials of the tasks whose inputs or actors have changed since they were last advanced.
+    to_advance: VecDeque<u64>,
+    /// The scan for tasks with inline inputs, which runs after an input that was readable may have been lost.
+    inline_scan: RecordScan,
+    is_another_inline_scan_due: bool,
+    /// The operations of the callers that wait for room in the backlog.
+    blocked_submitters: Vec<OperationId>,
+    counts: TaskCounts,
+    events: VecDeque<TaskEvent>,
+}
+
+impl Tasks {
+    pub fn new(me: OwnerId) -> Self {
+        Self {
+            table: TaskTable::new(me),
+            input_lists: Default::default(),
+            in_flight: Default::default(),
+            calls: Default::default(),
+            parked: Default::default(),
+            streams: Default::default(),
+            partitions: Default::default(),
+            functions: Default::default(),
+            to_advance: VecDeque::new(),
+            inline_scan: Default::default(),
+            is_another_inline_scan_due: false,
+            blocked_submitters: Vec::new(),
+            counts: Default::default(),
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn next_event(&mut self) -> Option<TaskEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// The task that makes this record, if it is unfinished or is kept as lineage.
+    pub fn get(&self, id: RecordId) -> Option<&Task> {
+        self.table.get(id)
+    }
+
+    pub fn is_unfinished(&self, id: RecordId) -> bool {
+        self.get(id).is_some_and(Task::is_unfinished)
+    }
+
+    pub fn unfinished_count(&self) -> usize {
+        self.table.totals().unfinished
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.table.totals().backlog_bytes
+    }
+
+    /// How many tasks this process has submitted, and how they ended. A rerun is not counted.
+    pub fn counts(&self) -> &TaskCounts {
+        &self.counts
+    }
+
+    pub fn input_lists(&self) -> &InputLists {
+        &self.input_lists
+    }
+
+    pub fn in_flight(&self) -> &InFlight {
+        &self.in_flight
+    }
+
+    pub fn calls(&self) -> &CallQueues {
+        &self.calls
+    }
+
+    pub fn inputs<'a>(&'a self, task: &'a Task) -> impl Iterator<Item = ObjectId> {
+        self.input_lists.inputs_of(task).iter()
+    }
+
+    pub fn check_invariants(&self, cx: &Context, objects: &Objects, placement: &Placement) {
+        assert!(self.events.is_empty(), "a task event has not been routed");
+        self.table.check_invariants(objects);
+        self.input_lists.check_invariants(objects, &self.table);
+        self.in_flight.check_invariants(cx, &self.table);
+        self.calls.check_invariants(cx, &self.table, &self.in_flight);
+        self.parked.check_invariants(cx, &self.table);
+        self.streams.check_invariants(cx, &self.table);
+        let occupying = self.in_flight.iter().filter(|(_, attempt)| attempt.work.is_some()).count();
+        assert_eq!(placement.placed_count(), occupying, "the attempts that take up room on nodes are miscounted");
+    }
+}

@@ -1,7 +1,389 @@
-//! Running tasks, in a worker.
+//! A worker's side of running tasks: the tasks that its node has sent it, and its reports on how they ended.
 //!
-//! In the order to read them: `work`, `interrupts`, `retirement`.
+//! **Guarantees.** Tasks start in the order in which they arrived. An actor's call starts only while the actor's lease
+//! lasts. A result is reported only after the refs inside it are pinned. A worker exits only when the values that other
+//! processes need no longer depend on it.
+//!
+//! **Left to others.** The node decides which worker runs what, and stores the results. The extension decodes the
+//! arguments and calls the function. The tasks that a running task submits belong to `tasks`, like any others.
+//!
+//! **Where a new rule goes.** A rule about which queued task starts next goes in `queue`. A rule about when a worker may
+//! exit goes in `retirement`.
 
-pub(super) mod interrupts;
-pub(super) mod retirement;
-pub(super) mod work;
+mod queue;
+mod retirement;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::queue::TaskQueue;
+use self::retirement::Retirement;
+use super::inheritance::InheritanceProtocol;
+use super::objects::{Objects, Record};
+use super::reads::RereadResult;
+use super::session::Context;
+use super::types::{Assignment, Effect, Ending, Output};
+use crate::Map;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
+use crate::protocol::message::{
+    AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NestedRefs, OutputBody, OwnerToNode, ReadMiss,
+    RetirePolicy, TaskOutput,
+};
+use crate::protocol::task::{Function, Kind};
+use crate::protocol::time::Time;
+
+#[derive(Debug, Default)]
+pub struct Worker {
+    queue: TaskQueue,
+    running: Map<RecordId, RunningTask>,
+    /// The functions that are still running although they were cancelled, each with the number of ticks since then.
+    interrupted: Map<RecordId, u64>,
+    /// The `position` of each caller's latest call that started while another call was running.
+    latest_concurrent_calls: Map<OwnerId, u64>,
+    tasks_started: u64,
+    last_started_at: Time,
+    retirement: Retirement,
+}
+
+#[derive(Debug)]
+struct RunningTask {
+    kind: Kind,
+    attempt: Attempt,
+    /// This is on the machine's clock, because the running clock stands still while nothing wakes the owner.
+    started_at: Time,
+    depth: u16,
+    /// The tasks that this task has submitted. The list includes every one that is still pending.
+    children: Vec<RecordId>,
+    /// Whether the task's owner has no more use for this attempt.
+    is_abandoned: bool,
+    may_be_retried: bool,
+    yielded_items: u32,
+    /// The largest value that the caller takes into its own memory.
+    inline_bytes: u32,
+    /// The input of which no good replica was found, after a checksum had failed.
+    unreadable_input: Option<ObjectId>,
+    /// The task's place in the order in which this worker has started tasks.
+    position: u64,
+}
+
+/// The tasks that a running task submitted, and that the caller must now cancel.
+#[derive(Debug)]
+#[must_use]
+pub enum ChildrenToCancel {
+    None,
+    All(Vec<RecordId>),
+    /// Cancel those that nobody has a ref to, unless they are streams. The latest must go first, because cancelling a task
+    /// releases its inputs.
+    Unreferenced(Vec<RecordId>),
+}
+
+/// Messages from the node.
+impl Worker {
+    pub fn define_function(&mut self, function: Arc<Function>) {
+        self.queue.define_function(function);
+    }
+
+    pub fn forget_functions(&mut self) {
+        self.queue.forget_functions();
+    }
+
+    pub fn on_execute(&mut self, cx: &mut Context, batch: Arc<Batch>, executions: Vec<Execution>) {
+        self.queue.push(cx, batch, executions);
+        if self.retirement.refuses_tasks() {
+            self.queue.hand_back(cx, AttemptResult::ActorGone { may_have_run: false });
+        }
+    }
+
+    pub fn on_lease(&mut self, cx: &mut Context, until: Time) {
+        self.queue.extend_lease(cx, until);
+    }
+
+    pub fn resume_calls(&mut self, caller: OwnerId) {
+        self.queue.resume_calls(caller);
+    }
+
+    pub fn on_interrupt(&mut self, cx: &mut Context, attempt_id: AttemptId, children: ChildPolicy) -> ChildrenToCancel {
+        let task = attempt_id.record;
+        if self.queue.remove(attempt_id) {
+            report(cx, attempt_id, AttemptResult::failed(Failure::Cancelled { task }));
+        } else if let Some(running) = self.running.get_mut(&task).filter(|it| it.attempt == attempt_id.attempt) {
+            cx.emit(Effect::Interrupt(task));
+            if running.kind == Kind::Function {
+                self.interrupted.insert(task, 0);
+            }
+            running.is_abandoned |= children == ChildPolicy::Unwanted;
+            if children == ChildPolicy::Cancelled {
+                return ChildrenToCancel::All(running.children.clone());
+            }
+        }
+        ChildrenToCancel::None
+    }
+
+    pub fn on_reread_result(&mut self, RereadResult { task, unreadable }: RereadResult) {
+        if let Some(running) = self.running.get_mut(&task) {
+            running.unreadable_input = unreadable;
+        }
+    }
+
+    /// The caller follows this with [`Self::exit_if_ready`].
+    pub fn on_retire(&mut self, cx: &mut Context, when: RetirePolicy) {
+        self.retirement.request(when);
+        if when == RetirePolicy::WhenIdle {
+            self.queue.hand_back(cx, AttemptResult::ActorGone { may_have_run: false });
+        }
+    }
+}
+
+/// Running a task.
+impl Worker {
+    /// `now` is on the machine's clock.
+    pub fn next_task(&mut self, cx: &Context, now: Time) -> Option<Assignment> {
+        let (batch, target, execution) = self.queue.pop(now, |task| self.running.contains_key(&task))?;
+        let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus } = execution;
+        let AttemptId { record: task, attempt } = attempt_id;
+        (self.tasks_started, self.last_started_at) = (self.tasks_started + 1, cx.now());
+        if self.running.is_empty() {
+            self.latest_concurrent_calls.clear();
+        } else {
+            self.latest_concurrent_calls.insert(task.owner, self.tasks_started);
+        }
+        let (template, restarted) = (batch.template.clone(), batch.restarted);
+        let running = RunningTask {
+            kind: template.kind,
+            attempt,
+            started_at: now,
+            depth,
+            children: Vec::new(),
+            is_abandoned: false,
+            may_be_retried: template.retries > 0,
+            yielded_items: 0,
+            inline_bytes: batch.inline_bytes,
+            unreadable_input: None,
+            position: self.tasks_started,
+        };
+        self.running.insert(task, running);
+        let (arguments, inputs) = (arguments.0, inputs.into_list());
+        Some(Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted })
+    }
+
+    pub fn next_task_is_brief(&self) -> bool {
+        self.queue.is_next_brief()
+    }
+
+    pub fn running_attempt(&self, task: RecordId) -> AttemptId {
+        AttemptId { record: task, attempt: self.running[&task].attempt }
+    }
+
+    /// The depth of a task that `parent` submits.
+    pub fn depth_of_child(&self, parent: RecordId) -> u16 {
+        self.running.get(&parent).map_or(1, |running| running.depth.saturating_add(1))
+    }
+
+    /// Notes a task that a running task has submitted. An actor is not cancelled with its parent, so it is left out.
+    pub fn add_child(&mut self, objects: &Objects, parent: RecordId, child: RecordId) {
+        let Some(RunningTask { children, .. }) = self.running.get_mut(&parent) else { return };
+        if children.len() == children.capacity() {
+            children.retain(|&child| objects.get(child).is_some_and(Record::is_pending));
+            children.reserve(children.len());
+        }
+        children.extend((!objects[child].is_living_actor()).then_some(child));
+    }
+
+    pub fn next_yield_id(&self, task: RecordId) -> Option<RecordId> {
+        Some(RecordId { item: self.running.get(&task)?.yielded_items + 1, ..task })
+    }
+
+    pub fn yield_item(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        inheritance: &mut InheritanceProtocol,
+        task: RecordId,
+        output: Output,
+    ) {
+        let running = self.running.get_mut(&task).expect("only a running task yields");
+        running.yielded_items += 1;
+        let attempt_id =
+            AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
+        let result = succeeded(cx, objects, inheritance, attempt_id, output, running.inline_bytes);
+        report(cx, attempt_id, result);
+    }
+
+    /// Reports how a task ended. `at` is on the machine's clock.
+    pub fn finish(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        inheritance: &mut InheritanceProtocol,
+        task: RecordId,
+        ending: Ending,
+        (at, took): (Time, Duration),
+    ) -> ChildrenToCancel {
+        let running = self.running.remove(&task).expect("only a running task finishes");
+        self.interrupted.remove(&task);
+        let attempt_id = AttemptId { record: task, attempt: running.attempt };
+        let has_exited = matches!(ending, Ending::ActorExited);
+        let result = match ending {
+            Ending::Returned(output) => succeeded(cx, objects, inheritance, attempt_id, output, running.inline_bytes),
+            Ending::Blocked { error, retryable, by } if running.may_be_retried => {
+                AttemptResult::Interrupted { error, retryable, by: Box::new(by) }
+            }
+            Ending::Raised { error, retryable } | Ending::Blocked { error, retryable, .. } => {
+                AttemptResult::Failed { failure: Failure::Raised(error), retryable }
+            }
+            Ending::Cancelled => AttemptResult::failed(Failure::Cancelled { task }),
+            Ending::ActorExited => AttemptResult::ActorGone { may_have_run: true },
+            Ending::Unreadable => self.give_up_on_inputs(task, &running, took),
+        };
+        // If another attempt follows, it submits its own children.
+        let is_superseded = running.is_abandoned || matches!(result, AttemptResult::Interrupted { .. });
+        let borrower = objects.start_registering_new_refs().then_some(cx.id());
+        let report = AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower };
+        cx.send_to_own_node(OwnerToNode::AttemptEnded(report));
+        if has_exited {
+            self.on_retire(cx, RetirePolicy::WhenIdle);
+        } else if self.queue.is_next(task) {
+            cx.emit(Effect::TaskArrived);
+        }
+        if is_superseded { ChildrenToCancel::Unreferenced(running.children) } else { ChildrenToCancel::None }
+    }
+
+    /// The task was not run, because an input failed its checksum and no better replica was found. If the task is a call,
+    /// its caller's later calls are dropped, so that they cannot overtake it. The node takes those calls back.
+    fn give_up_on_inputs(&mut self, task: RecordId, running: &RunningTask, took: Duration) -> AttemptResult {
+        let Some(object) = running.unreadable_input else {
+            let reason = "an input kept failing its checksum".to_owned();
+            return AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
+        };
+        let miss = ReadMiss { object, sought_for: took, isolated: false, cut_off: false };
+        if running.kind == Kind::Method {
+            if self.latest_concurrent_calls.get(&task.owner).is_some_and(|&latest| latest > running.position) {
+                return AttemptResult::InputMissingOutOfOrder(miss);
+            }
+            self.queue.suspend_calls(task.owner);
+        }
+        AttemptResult::InputMissing(miss)
+    }
+
+    /// A function is blocked in `get` or `wait`, or no longer is. The caller must first have sent the function's children,
+    /// or a shallower task would take the slot that the function gives up.
+    pub fn set_blocked(&mut self, cx: &mut Context, is_blocked: bool) {
+        if is_blocked {
+            self.queue.hand_back(cx, AttemptResult::NotStarted);
+        }
+        cx.send_to_own_node(OwnerToNode::WorkerBlocked(is_blocked));
+    }
+
+    /// Ends the actor that this worker hosts, for good. No more calls start, and the calls that are running may finish.
+    pub fn exit_actor(&mut self, cx: &mut Context) {
+        cx.send_to_own_node(OwnerToNode::ExitActor);
+        self.on_retire(cx, RetirePolicy::WhenIdle);
+    }
+}
+
+/// Deferred and periodic work.
+impl Worker {
+    /// When the queued functions are to be handed back, because the running one is taking long. If no task is running
+    /// yet, the time is counted from now.
+    pub fn hand_back_at(&self, cx: &Context) -> Option<Time> {
+        let started_at = if self.running.is_empty() { cx.now() } else { self.last_started_at };
+        self.queue.patience(self.running.len()).map(|patience| started_at + patience)
+    }
+
+    pub fn hand_back_if_overdue(&mut self, cx: &mut Context) {
+        if self.hand_back_at(cx).is_some_and(|at| at <= cx.now()) {
+            self.queue.hand_back(cx, AttemptResult::NotStarted);
+        }
+    }
+
+    /// A signal that arrives just before a sleep begins does not end the sleep. So it is repeated, with exponential backoff.
+    pub fn repeat_interrupts(&mut self, cx: &mut Context) {
+        for (&task, ticks) in &mut self.interrupted {
+            *ticks += 1;
+            if ticks.is_power_of_two() {
+                cx.emit(Effect::Interrupt(task));
+            }
+        }
+    }
+
+    pub fn has_interrupted_tasks(&self) -> bool {
+        !self.interrupted.is_empty()
+    }
+
+    pub fn is_retiring(&self) -> bool {
+        self.retirement.is_requested()
+    }
+
+    /// Whether the worker is to exit as soon as it is idle, and so must not wait for a tick.
+    pub fn is_retiring_at_once(&self) -> bool {
+        self.retirement.is_requested() && self.retirement.refuses_tasks()
+    }
+
+    /// Begins the handover and then exits, as soon as the node's request allows that.
+    pub fn exit_if_ready(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        inheritance: &mut InheritanceProtocol,
+        has_active_tasks: bool,
+    ) {
+        if self.running.is_empty() && self.queue.is_empty() {
+            self.retirement.exit_if_ready(cx, objects, inheritance, has_active_tasks);
+        }
+    }
+}
+
+/// What `observability` asks.
+impl Worker {
+    /// When a running task started, on the machine's clock.
+    pub fn started_at(&self, task: RecordId) -> Option<Time> {
+        self.running.get(&task).map(|running| running.started_at)
+    }
+
+    pub fn longest_running(&self) -> Option<RecordId> {
+        self.running.iter().min_by_key(|(_, running)| running.started_at).map(|(task, _)| *task)
+    }
+
+    pub fn runs_one_task(&self) -> bool {
+        self.running.len() == 1
+    }
+
+    pub fn is_queued(&self, attempt_id: AttemptId) -> bool {
+        self.queue.contains(attempt_id)
+    }
+
+    pub fn check_invariants(&self) {
+        self.queue.check_invariants();
+        assert!(
+            self.interrupted.keys().all(|task| self.running.contains_key(task)),
+            "an ended task is still interrupted"
+        );
+        assert!(!self.retirement.refuses_tasks() || self.queue.is_empty(), "a worker that is exiting has queued tasks");
+    }
+}
+
+fn report(cx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
+    cx.send_to_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(attempt_id, result)));
+}
+
+/// Pins the refs inside an output until the caller has registered them, and adds the standby records that go with them.
+fn succeeded(
+    cx: &mut Context,
+    objects: &mut Objects,
+    inheritance: &mut InheritanceProtocol,
+    attempt_id: AttemptId,
+    Output { segment, nested }: Output,
+    inline_bytes: u32,
+) -> AttemptResult {
+    let nested = (!nested.is_empty()).then(|| {
+        let spans: Vec<_> = nested.iter().flat_map(|(_, spans)| spans).copied().collect();
+        let returned = spans.iter().map(|span| span.record).collect();
+        objects.pin_result_refs(cx, attempt_id, spans);
+        let records = inheritance.records_for_result(cx, objects, attempt_id, returned, inline_bytes);
+        Box::new(NestedRefs { worker: cx.id(), by_piece: nested, records })
+    });
+    AttemptResult::Succeeded(TaskOutput { digest: segment.digest(), body: OutputBody::Inline(segment), nested })
+}

@@ -1,0 +1,140 @@
+//! Routes each event that a component raises to the components that act on it. Everything that one component causes in a
+//! higher component passes through this file.
+
+use super::Owner;
+use super::objects::{ObjectEvent, Watcher};
+use super::session::HealthChanges;
+use super::tasks::{TaskEvent, actor_died};
+use super::worker::ChildrenToCancel;
+use crate::protocol::ids::{OperationId, RecordId};
+use crate::protocol::message::ChildPolicy;
+use crate::protocol::task::Returns;
+
+impl Owner {
+    /// Routes events until none is left. Call it after each call of a component that can raise one.
+    #[inline]
+    pub(super) fn route_component_events(&mut self) {
+        // The events of objects go first, so that `recovery` has examined a missed input before its task is queued again.
+        while self.objects.has_events() || self.tasks.has_events() {
+            if let Some(event) = self.objects.next_event() {
+                self.on_object_event(event);
+            } else if let Some(event) = self.tasks.next_event() {
+                self.on_task_event(event);
+            }
+        }
+    }
+
+    fn on_object_event(&mut self, event: ObjectEvent) {
+        let Self { cx, objects, inheritance, placement, tasks, recovery, .. } = self;
+        match event {
+            ObjectEvent::WatchersAtCapacity(id) => objects.retain_watchers(id, |watcher| match watcher {
+                Watcher::InputList(list) => tasks.input_lists().is_in_use(list),
+                Watcher::Task(serial) => tasks.has_inline_inputs(cx.own_record(serial)),
+                Watcher::Operation(operation, _) => cx.is_open(operation),
+                Watcher::CompletionQueue { queue, .. } => cx.is_open(OperationId(queue.into())),
+                Watcher::Subscriber(_) | Watcher::Heirs => true,
+            }),
+            ObjectEvent::ReadMissed(id) => recovery.on_read_missed(cx, objects, placement, tasks, id),
+            ObjectEvent::InputListReleased(list) => tasks.on_input_list_released(cx, objects, list),
+            ObjectEvent::StandbyRecordAdded(id) => inheritance.on_standby_record_added(cx, id),
+            ObjectEvent::SavedRecordChanged(id) => inheritance.on_saved_record_changed(cx, objects, id),
+            ObjectEvent::ActorHandleRemoved(actor) => tasks.on_actor_handle_removed(objects, actor),
+        }
+    }
+
+    fn on_task_event(&mut self, event: TaskEvent) {
+        let Self { cx, objects, placement, tasks, actors, .. } = self;
+        match event {
+            TaskEvent::ActorConstructed(node, attempt_id) => actors.on_constructed(cx, node, attempt_id),
+            TaskEvent::ConstructorFailed(id, failure) => {
+                actors.on_constructor_failed(cx, objects, placement, tasks, id, &failure)
+            }
+            TaskEvent::ConstructorExited(id) => {
+                actors.end(cx, objects, placement, tasks, id, actor_died(id, "it called exit_actor"))
+            }
+            TaskEvent::InputMissed(missed) => tasks.retry_after_miss(cx, objects, placement, missed),
+        }
+    }
+
+    /// A record that something waited for has changed.
+    pub(super) fn on_watcher_fired(&mut self, id: RecordId, watcher: Watcher) {
+        let Self { cx, objects, reads, inheritance, placement, tasks, .. } = self;
+        match watcher {
+            Watcher::InputList(list) => tasks.on_listed_input_changed(cx, objects, list, id),
+            Watcher::Task(serial) => tasks.on_inline_input_changed(cx, objects, placement, cx.own_record(serial), id),
+            Watcher::Operation(operation, count) => reads.on_awaited_record_changed(cx, objects, operation, id, count),
+            Watcher::CompletionQueue { queue, token } => reads.on_followed_record_changed(cx, queue, token),
+            Watcher::Subscriber(node) => objects.notify_subscriber(node, id),
+            Watcher::Heirs => inheritance.on_requested_record_changed(cx, objects, id),
+        }
+    }
+
+    /// An owned record has no refs and no pins. It is freed once it has no living actor and no unfinished task.
+    pub(super) fn on_record_unreferenced(&mut self, id: RecordId) {
+        let Self { cx, objects, inheritance, placement, tasks, actors, .. } = self;
+        let has_task = objects[id].has_task();
+        if actors.is_alive(id) {
+            actors.on_last_handle_dropped(cx, objects, placement, tasks, id);
+        } else if has_task && tasks.is_unfinished(id) {
+            tasks.on_result_unreferenced(cx, objects, placement, id);
+        } else {
+            inheritance.on_freed(id);
+            if objects.free(cx, id) {
+                actors.forget(id);
+                if has_task {
+                    tasks.forget(cx, objects, id);
+                }
+            }
+        }
+    }
+
+    /// The session has recorded that some nodes or processes have become healthy, silent or dead.
+    pub(super) fn on_health_changes(&mut self, changes: HealthChanges) {
+        if changes.nodes {
+            self.placement.update_candidates(&mut self.cx);
+            self.tasks.on_node_health_changed(&mut self.cx, &mut self.objects, &mut self.placement);
+            // An actor whose constructor has just failed must end before the state of any actor is published.
+            self.route_component_events();
+        }
+        let Self { cx, objects, reads, inheritance, placement, tasks, recovery, actors, queries, .. } = self;
+        if changes.nodes {
+            actors.check_all(cx, objects, placement, tasks);
+        }
+        if changes.owners {
+            inheritance.on_owner_health_changed(cx, objects);
+        }
+        let affects_replicas = changes.nodes && (objects.has_stored_records() || objects.relies_on_driver());
+        let affects_waiters = changes.owners && (objects.borrowed_record_count() > 0 || cx.has_no_node());
+        if affects_replicas || affects_waiters {
+            recovery.on_health_changed(objects, changes);
+        }
+        tasks.recheck_calls();
+        queries.advance(cx);
+        actors.fail_name_requests_if_driver_is_lost(cx, objects, placement, tasks);
+        if cx.has_no_node() {
+            reads.fail_reads(cx);
+            objects.keep_unstored_puts(cx);
+        }
+    }
+
+    pub(super) fn cancel_children(&mut self, children: ChildrenToCancel) {
+        let Self { cx, objects, placement, tasks, .. } = self;
+        match children {
+            ChildrenToCancel::None => {}
+            ChildrenToCancel::All(children) => {
+                children
+                    .into_iter()
+                    .for_each(|id| _ = tasks.cancel(cx, objects, placement, id, false, ChildPolicy::Cancelled));
+            }
+            ChildrenToCancel::Unreferenced(children) => {
+                for id in children.into_iter().rev() {
+                    if tasks.get(id).is_some_and(|task| task.template.returns != Returns::Stream)
+                        && !objects[id].has_refs()
+                    {
+                        _ = tasks.cancel(cx, objects, placement, id, false, ChildPolicy::Unwanted);
+                    }
+                }
+            }
+        }
+    }
+}

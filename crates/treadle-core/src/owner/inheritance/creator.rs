@@ -1,0 +1,427 @@
+//! The creator's side of inheritance: preparing standby records for an heir.
+//!
+//! Standby records travel in batches. A batch has the records that were asked for, and every saved record that is named
+//! inside them. It is sent only when none of its bytes depends on this process: small values travel in the batch, and the
+//! rest are first stored on two nodes. A record that is still pending is left out, and the heir asks for it separately.
+//!
+//! The creator also remembers who has accepted each record, so that it can tell those heirs when it frees the record.
+
+use std::mem;
+
+use bytes::BytesMut;
+use smallvec::SmallVec;
+
+use crate::owner::objects::{Objects, Record, RecordState, Watcher, inline_limit};
+use crate::owner::session::Context;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{Attempt, AttemptId, OwnerId, RecordId};
+use crate::protocol::message::{
+    AttemptResult, IdRuns, Inheritance, LIST_LIMIT, OutputBody, OwnerToNode, SavedRecord, TaskOutput,
+};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::segment::{Contents, Segment};
+use crate::{Map, Set};
+
+/// The values that travel in one batch add up to no more than this, except for tiny values. The rest are stored.
+const INLINE_TOTAL_BYTES: usize = 1 << 20;
+/// A value this small takes no more room than the list of nodes that would hold it.
+const TINY_BYTES: usize = 256;
+/// A value that is moved to the store gets an attempt number from here on, so that its replicas are never mistaken for
+/// those of an attempt at the task that made it.
+const FIRST_STORE_ATTEMPT: u32 = 1 << 31;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Recipient {
+    /// The caller of the task that made this result. The node holds the result back until the batch is complete.
+    Result(AttemptId),
+    /// An heir that has asked.
+    Heir(OwnerId),
+    /// The driver, because this worker is about to exit.
+    Handover,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct StandbyBatch {
+    recipient: Recipient,
+    saved: Vec<SavedRecord>,
+    /// The records that cannot be inherited: actors, records that have been freed, and those that could not be stored.
+    declined: Vec<RecordId>,
+    /// Why a record could not be stored, if one could not.
+    failure: Option<Failure>,
+}
+
+impl StandbyBatch {
+    fn new(recipient: Recipient) -> Self {
+        Self { recipient, saved: Vec::new(), declined: Vec::new(), failure: None }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Creator {
+    /// Each batch that waits for values to be stored, with the number of values that it still waits for.
+    incomplete: Map<u64, (StandbyBatch, usize)>,
+    last_batch: u64,
+    /// The values that are on their way to the store, each with the batches that wait for it.
+    storing: Map<RecordId, (Attempt, SmallVec<[u64; 1]>)>,
+    stores_begun: u32,
+    /// The heirs that have asked for each pending record, each with the largest value that it takes in a message.
+    requests: Map<RecordId, SmallVec<[(OwnerId, u32); 1]>>,
+    /// The processes that have accepted a standby record of each record.
+    heirs: Map<RecordId, SmallVec<[OwnerId; 1]>>,
+    unsent: Map<OwnerId, UnsentToHeir>,
+}
+
+#[derive(Debug, Default)]
+struct UnsentToHeir {
+    saved: Vec<SavedRecord>,
+    declined: Vec<RecordId>,
+    freed: Vec<RecordId>,
+}
+
+/// An owned record, unless it has been freed or stands for an actor, which cannot outlive its owner.
+fn inheritable(objects: &Objects, id: RecordId) -> Option<&Record> {
+    objects.get(id).filter(|record| record.has_refs() && !record.is_freed() && !record.is_living_actor())
+}
+
+/// Preparing batches.
+impl Creator {
+    /// Returns the records if the batch is complete already.
+    pub fn collect_for_result(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        attempt_id: AttemptId,
+        records: Vec<RecordId>,
+        inline_bytes: u32,
+    ) -> Option<Vec<SavedRecord>> {
+        Some(self.collect(cx, objects, Recipient::Result(attempt_id), records, inline_bytes)?.saved)
+    }
+
+    /// Returns the records if the batch is complete already. Otherwise [`Self::on_stored`] returns them later.
+    pub fn collect_for_handover(&mut self, cx: &mut Context, objects: &mut Objects) -> Option<Vec<SavedRecord>> {
+        let records = objects.borrowers().records().collect();
+        Some(self.collect(cx, objects, Recipient::Handover, records, inline_limit(0))?.saved)
+    }
+
+    /// Collects these records and the records inside them. Returns the batch if it is complete already.
+    fn collect(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        recipient: Recipient,
+        mut records: Vec<RecordId>,
+        inline_bytes: u32,
+    ) -> Option<StandbyBatch> {
+        let heir = match recipient {
+            Recipient::Result(attempt_id) => attempt_id.record.owner,
+            Recipient::Heir(heir) => heir,
+            Recipient::Handover => cx.driver_id(),
+        };
+        let (mut batch, mut to_store) = (StandbyBatch::new(recipient), Vec::new());
+        let (mut seen, mut room) = (Set::default(), INLINE_TOTAL_BYTES);
+        while let Some(id) = records.pop() {
+            // A job ends with its driver, so the driver's records need no heir.
+            if id.owner.is_driver() || id.owner == heir || !seen.insert(id) {
+                continue;
+            }
+            if id.owner != cx.id() {
+                // If this process has no standby record to pass on, the heir asks the record's creator.
+                if let Some(saved) = objects.standby().get(id) {
+                    records.extend(saved.records_inside());
+                    batch.saved.push(saved.clone());
+                }
+                continue;
+            }
+            let Some(record) = inheritable(objects, id) else {
+                batch.declined.push(id);
+                continue;
+            };
+            let Some(mut saved) = objects.to_saved_record(id) else { continue };
+            records.extend(saved.records_inside());
+            match record.piece(0).filter(|_| record.piece_count() == 1) {
+                Some(value) if value.len() <= room.min(inline_bytes as usize).max(TINY_BYTES) => {
+                    room = room.saturating_sub(value.len());
+                    saved.outcome = Outcome::Value(value.clone().into());
+                    batch.saved.push(saved);
+                }
+                _ if record.is_in_memory() => to_store.push(id),
+                _ => batch.saved.push(saved),
+            }
+            // A standby record must stay right, so a run of puts takes no more values.
+            objects.close_run_of_puts(id);
+        }
+        if to_store.is_empty() {
+            return Some(batch);
+        }
+        for attempt_id in self.wait_for_stores(batch, &to_store) {
+            let segment = pack(objects[attempt_id.record].state());
+            cx.send_to_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: true });
+        }
+        None
+    }
+
+    /// Keeps a batch until all of these records are stored. Returns the attempts that the caller must start to store,
+    /// which leaves out the records that an earlier batch has started to store.
+    fn wait_for_stores(&mut self, batch: StandbyBatch, records: &[RecordId]) -> Vec<AttemptId> {
+        self.last_batch += 1;
+        self.incomplete.insert(self.last_batch, (batch, records.len()));
+        let mut to_store = Vec::new();
+        for &record in records {
+            let (_, waiting) = self.storing.entry(record).or_insert_with(|| {
+                self.stores_begun = self.stores_begun.wrapping_add(1);
+                let attempt = Attempt(FIRST_STORE_ATTEMPT | self.stores_begun);
+                to_store.push(AttemptId { record, attempt });
+                (attempt, SmallVec::new())
+            });
+            waiting.push(self.last_batch);
+        }
+        to_store
+    }
+
+    pub fn is_storing(&self, attempt_id: AttemptId) -> bool {
+        !self.storing.is_empty()
+            && self.storing.get(&attempt_id.record).is_some_and(|(attempt, _)| *attempt == attempt_id.attempt)
+    }
+
+    pub fn is_storing_any(&self) -> bool {
+        !self.incomplete.is_empty()
+    }
+
+    /// Sends the batches that this value completes. If the handover's batch is among them, its records are returned.
+    pub fn on_stored(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        attempt_id: AttemptId,
+        result: AttemptResult,
+    ) -> Option<Vec<SavedRecord>> {
+        let id = attempt_id.record;
+        let result = match result {
+            AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. })
+                if inheritable(objects, id).is_some() =>
+            {
+                objects.replace_value_with_replicas(cx, id, locations);
+                objects.to_saved_record(id).ok_or(None)
+            }
+            AttemptResult::Failed { failure, .. } => Err(Some(failure)),
+            result => {
+                objects.discard_result(cx, attempt_id, result);
+                Err(None)
+            }
+        };
+        let mut handover = None;
+        for batch in self.complete_batches(id, &result) {
+            match batch.recipient {
+                Recipient::Result(attempt_id) => {
+                    let records = batch.failure.map_or(Ok(batch.saved), Err);
+                    cx.send_to_own_node(OwnerToNode::StandbyRecords { attempt_id, records });
+                }
+                Recipient::Heir(heir) => self.queue_for_heir(heir, batch),
+                Recipient::Handover => handover = Some(batch.saved),
+            }
+        }
+        handover
+    }
+
+    /// Notes how storing a record ended, and returns the batches that are now complete. The error is `None` if the record
+    /// was freed meanwhile.
+    fn complete_batches(&mut self, id: RecordId, result: &Result<SavedRecord, Option<Failure>>) -> Vec<StandbyBatch> {
+        let (_, waiting) = self.storing.remove(&id).expect("only a value that is being stored can finish");
+        let mut complete = Vec::new();
+        for number in waiting {
+            let (batch, missing) = self.incomplete.get_mut(&number).expect("the batch waits for this record");
+            match result {
+                Ok(record) => batch.saved.push(record.clone()),
+                Err(failure) => {
+                    batch.declined.push(id);
+                    batch.failure = batch.failure.take().or_else(|| failure.clone());
+                }
+            }
+            *missing -= 1;
+            if *missing == 0 {
+                complete.extend(self.incomplete.remove(&number).map(|(batch, _)| batch));
+            }
+        }
+        complete
+    }
+}
+
+/// Dealing with heirs.
+impl Creator {
+    pub fn on_requested(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        heir: OwnerId,
+        records: Vec<RecordId>,
+        inline_bytes: u32,
+    ) {
+        let is_pending = |id: &RecordId| inheritable(objects, *id).is_some_and(Record::is_pending);
+        let (pending, ready): (Vec<_>, Vec<_>) = records.into_iter().partition(is_pending);
+        for id in pending {
+            let requests = self.requests.entry(id).or_default();
+            requests.push((heir, inline_bytes));
+            if requests.len() == 1 {
+                objects.watch(cx, id, Watcher::Heirs);
+            }
+        }
+        if let Some(batch) = self.collect(cx, objects, Recipient::Heir(heir), ready, inline_bytes) {
+            self.queue_for_heir(heir, batch);
+        }
+    }
+
+    /// A pending record that heirs have asked for has been saved, has failed or has been freed.
+    pub fn on_requested_record_changed(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId) {
+        for (heir, inline_bytes) in self.requests.remove(&id).unwrap_or_default() {
+            self.on_requested(cx, objects, heir, vec![id], inline_bytes);
+        }
+    }
+
+    pub fn on_accepted(&mut self, cx: &mut Context, objects: &mut Objects, heir: OwnerId, records: Vec<RecordId>) {
+        for id in records {
+            self.add_heir(id, heir);
+            match inheritable(objects, id) {
+                None => self.on_freed(id),
+                // The heir's standby record may have come by way of another heir, and may be older than the change.
+                Some(record) if record.has_changed_since_saved() => self.on_requested(cx, objects, heir, vec![id], 0),
+                Some(_) => {}
+            }
+        }
+    }
+
+    fn add_heir(&mut self, id: RecordId, heir: OwnerId) {
+        let heirs = self.heirs.entry(id).or_default();
+        if !heirs.contains(&heir) {
+            heirs.push(heir);
+        }
+    }
+
+    pub fn has_heirs(&self) -> bool {
+        !self.heirs.is_empty()
+    }
+
+    /// Whether the driver is sure to have a standby record of an owned record, as that record is now.
+    pub fn driver_has_accepted(&self, cx: &Context, objects: &Objects, id: RecordId) -> bool {
+        self.heirs.get(&id).is_some_and(|heirs| heirs.contains(&cx.driver_id()))
+            && inheritable(objects, id).is_some_and(|record| !record.has_changed_since_saved())
+    }
+
+    /// Sends a record that has changed to all of its heirs again.
+    pub fn send_again(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId) {
+        for heir in self.heirs.get(&id).cloned().unwrap_or_default() {
+            self.on_requested(cx, objects, heir, vec![id], 0);
+        }
+    }
+
+    pub fn on_freed(&mut self, id: RecordId) {
+        if self.has_heirs() {
+            for heir in self.heirs.remove(&id).unwrap_or_default() {
+                self.unsent.entry(heir).or_default().freed.push(id);
+            }
+        }
+    }
+
+    fn queue_for_heir(&mut self, heir: OwnerId, StandbyBatch { saved, declined, .. }: StandbyBatch) {
+        if !saved.is_empty() || !declined.is_empty() {
+            let unsent = self.unsent.entry(heir).or_default();
+            unsent.saved.extend(saved);
+            unsent.declined.extend(declined);
+        }
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub fn send(&mut self, cx: &mut Context) {
+        if !self.has_unsent() {
+            return;
+        }
+        for (heir, UnsentToHeir { saved, declined, freed }) in mem::take(&mut self.unsent) {
+            if !saved.is_empty() || !declined.is_empty() {
+                cx.send_inheritance(heir, Inheritance::StandbyRecords { saved, declined });
+            }
+            for records in freed.chunks(LIST_LIMIT) {
+                cx.send_inheritance(heir, Inheritance::Freed(IdRuns::of(records)));
+            }
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        for (number, (_, missing)) in &self.incomplete {
+            let awaited = self.storing.values().filter(|(_, batches)| batches.contains(number)).count();
+            assert!(awaited > 0 && awaited == *missing, "a batch waits for a value that is not being stored");
+        }
+        assert!(self.heirs.values().all(|heirs| !heirs.is_empty()), "a record with no heir is still listed");
+    }
+}
+
+/// Puts the pieces that are in this process into one buffer. The pieces that have been freed are left out.
+fn pack(state: &RecordState) -> Segment {
+    let pieces = match state {
+        RecordState::Value(piece) => return Segment::single(piece.clone()),
+        RecordState::Pieces(pieces) => pieces,
+        state => unreachable!("only values in this process's memory are stored for heirs, not {state:?}"),
+    };
+    let kept = (0..).zip(pieces).filter(|(_, piece)| !piece.is_empty());
+    let contents = Contents::packed(kept.map(|(index, piece)| (index, piece.len() as u64)));
+    let mut data = BytesMut::with_capacity(contents.bytes() as usize);
+    pieces.iter().for_each(|piece| data.extend_from_slice(piece));
+    Segment { contents, data: data.freeze().into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bytes::Bytes;
+
+    use crate::owner::samples::{other_worker, sample_node, sample_record};
+
+    fn for_heir(nth: u32) -> StandbyBatch {
+        StandbyBatch::new(Recipient::Heir(other_worker(nth)))
+    }
+
+    #[test]
+    fn a_value_is_stored_once_and_a_batch_is_complete_only_with_its_last_value() {
+        let mut creator = Creator::default();
+        let first = creator.wait_for_stores(for_heir(2), &[sample_record(1), sample_record(2)]);
+        assert!(first.len() == 2 && first.iter().all(|&attempt_id| creator.is_storing(attempt_id)));
+        assert_eq!(creator.wait_for_stores(for_heir(3), &[sample_record(1)]), []);
+        creator.check_invariants();
+
+        let (one, two) = (SavedRecord::sample(sample_record(1), b"one"), SavedRecord::sample(sample_record(2), b"two"));
+        let expected = StandbyBatch { saved: vec![one.clone()], ..for_heir(3) };
+        assert_eq!(creator.complete_batches(one.id, &Ok(one.clone())), [expected]);
+        let expected = StandbyBatch { saved: vec![one, two.clone()], ..for_heir(2) };
+        assert_eq!(creator.complete_batches(two.id, &Ok(two)), [expected]);
+        assert!(!creator.is_storing_any() && !creator.is_storing(first[0]));
+    }
+
+    #[test]
+    fn a_value_that_finds_no_room_is_declined_and_its_next_try_has_another_attempt_id() {
+        let (mut creator, id, no_room) =
+            (Creator::default(), sample_record(1), Failure::NoRoom { node: sample_node(1) });
+        let first = creator.wait_for_stores(for_heir(2), &[id]);
+        let expected = StandbyBatch { declined: vec![id], failure: Some(no_room.clone()), ..for_heir(2) };
+        assert_eq!(creator.complete_batches(id, &Err(Some(no_room))), [expected]);
+        assert_ne!(creator.wait_for_stores(for_heir(2), &[id]), first);
+    }
+
+    #[test]
+    fn each_heir_is_told_once_that_a_record_is_freed() {
+        let (mut creator, id) = (Creator::default(), sample_record(1));
+        [2, 3, 2].into_iter().for_each(|nth| creator.add_heir(id, other_worker(nth)));
+        creator.on_freed(id);
+        creator.on_freed(id);
+        assert!([2, 3].iter().all(|&nth| creator.unsent[&other_worker(nth)].freed == [id]));
+        assert!(!creator.has_heirs());
+    }
+
+    #[test]
+    fn a_run_is_packed_without_its_freed_pieces_and_keeps_its_indices() {
+        let segment = pack(&RecordState::Pieces(["", "ab", "", "c", ""].map(Bytes::from).to_vec()));
+        let found: Vec<_> = (0..5).map(|index| segment.piece(index)).collect();
+        assert_eq!(found, [None, Some("ab".into()), None, Some("c".into()), None]);
+        assert_eq!(segment.contents.index_limit(), 4);
+    }
+}

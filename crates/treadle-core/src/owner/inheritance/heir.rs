@@ -1,0 +1,96 @@
+//! The heir's side of inheritance: acknowledging standby records, and acting when their creator falls silent or dies.
+//!
+//! A worker then sends its standby records to the driver. It also tells the driver beforehand whose heir it is, so that the
+//! driver does not call a record lost while the worker is paused.
+
+use super::takeover::Takeovers;
+use crate::Set;
+use crate::owner::objects::{Objects, UnsentToCreator, inline_limit};
+use crate::owner::session::Context;
+use crate::protocol::ids::OwnerId;
+use crate::protocol::member::Health;
+use crate::protocol::message::{IdRuns, Inheritance, LIST_LIMIT};
+
+#[derive(Debug, Default)]
+pub(super) struct Heir {
+    /// The creators of which the driver has been told that this worker is an heir.
+    announced: Set<OwnerId>,
+}
+
+impl Heir {
+    pub fn is_idle(&self) -> bool {
+        self.announced.is_empty()
+    }
+
+    pub fn check_creators(&mut self, cx: &mut Context, objects: &mut Objects, takeovers: &mut Takeovers) {
+        // Without a node every creator seems silent, and the driver could not be told anyway.
+        if cx.has_no_node() {
+            return;
+        }
+        let is_unhealthy = |&creator: &OwnerId| cx.health(creator) != Health::Healthy;
+        for creator in objects.standby().creators().filter(is_unhealthy).collect::<Vec<_>>() {
+            if cx.is_dead(creator) {
+                objects.cancel_standby_requests_to(creator);
+            }
+            if !cx.is_driver() {
+                send_records_to_driver(cx, objects, creator);
+            } else if cx.is_dead(creator) {
+                takeovers.start(cx.now(), objects, creator);
+            }
+        }
+        for creator in self.announced.extract_if(|&creator| objects.standby().ids_of(creator).next().is_none()) {
+            cx.send_inheritance(cx.driver_id(), Inheritance::IsHeir { creator, is_heir: false });
+        }
+    }
+
+    pub fn send(&mut self, cx: &mut Context, objects: &mut Objects, takeovers: &mut Takeovers) {
+        if objects.standby().creators_with_unsent_messages().len() == 0 {
+            return;
+        }
+        // A result can arrive after its worker has died. The driver must have its records before a reader asks for them.
+        if objects.standby().creators_with_unsent_messages().any(|creator| cx.health(creator) != Health::Healthy) {
+            self.check_creators(cx, objects, takeovers);
+        }
+        let inline_bytes = inline_limit(objects.bytes_in_memory());
+        for (creator, UnsentToCreator { requested, accepted }) in objects.take_unsent_to_creators() {
+            if !accepted.is_empty() && !cx.is_driver() && self.announced.insert(creator) {
+                cx.send_inheritance(cx.driver_id(), Inheritance::IsHeir { creator, is_heir: true });
+            }
+            for records in requested.chunks(LIST_LIMIT).map(IdRuns::of) {
+                cx.send_inheritance(creator, Inheritance::RequestStandby { records, inline_bytes });
+            }
+            for records in accepted.chunks(LIST_LIMIT).map(IdRuns::of) {
+                cx.send_inheritance(creator, Inheritance::StandbyAccepted(records));
+            }
+        }
+    }
+}
+
+/// Until the driver has the standby records, this worker passes no borrow barrier, so nobody frees what they name.
+fn send_records_to_driver(cx: &mut Context, objects: &mut Objects, creator: OwnerId) {
+    let saved = objects.take_standby_records_of(creator);
+    if !saved.is_empty() {
+        let id = cx.new_request();
+        objects.delay_releases_until(id);
+        cx.send_inheritance(cx.driver_id(), Inheritance::HandOver { id, saved, no_other_borrowers: false });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::owner::samples::sample_record;
+    use crate::protocol::message::{OwnerToOwner, SavedRecord};
+
+    #[test]
+    fn records_that_arrive_after_their_creators_death_go_to_the_driver_without_waiting_for_a_tick() {
+        let (mut cx, id) = (Context::sample_worker(), sample_record(1));
+        let mut objects = Objects::new(cx.id());
+        cx.set_health(&[id.owner.into()], Health::Dead);
+        objects.accept_standby_records(&cx, id.owner, vec![SavedRecord::sample(id, b"value")]);
+        Heir::default().send(&mut cx, &mut objects, &mut Takeovers::default());
+        assert!(objects.standby().is_empty());
+        let is_handover = |message| matches!(message, OwnerToOwner::Inheritance(Inheritance::HandOver { .. }));
+        assert!(cx.take_sent_to_owners().into_iter().any(|(to, message)| to.is_driver() && is_handover(message)));
+    }
+}

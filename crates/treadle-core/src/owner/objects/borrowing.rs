@@ -1,0 +1,210 @@
+//! Distributed reference counting: keeping an object alive while refs to it are in other processes, or on their way there.
+//!
+//! The protocol has three sides, each of which is a part: `borrowed_refs` in the borrower, `borrowers` in the owner, and
+//! `in_transit` in whoever passes a ref on. `barrier` covers the death of any of them. Read `borrowed_refs` first.
+
+use super::parts::borrowers::Borrowers;
+use super::parts::in_transit::{Carrier, InTransitPins, RefsInTransit};
+use super::{ObjectEvent, Objects};
+use crate::owner::session::Context;
+use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, OwnerId, Span};
+use crate::protocol::message::{OwnerToOwner, RequestId};
+use crate::protocol::time::Time;
+
+/// This process as a borrower.
+impl Objects {
+    pub fn borrowed_record_count(&self) -> usize {
+        self.borrowed.record_count()
+    }
+
+    pub fn borrows_from(&self, owner: OwnerId) -> bool {
+        self.borrowed.borrows_from(owner)
+    }
+
+    /// The processes that this one borrows from, or awaits a confirmation from.
+    pub fn owners_of_borrowed_records(&self) -> impl Iterator<Item = OwnerId> {
+        self.borrowed.owners()
+    }
+
+    /// Sends a message once every borrow that this process has taken so far is confirmed.
+    pub fn send_once_registered(&mut self, to: OwnerId, message: OwnerToOwner) {
+        self.borrowed.send_once_registered(to, message);
+    }
+
+    /// Releases nothing, and passes no borrow barrier, until [`Self::confirm_request`] is called with this id.
+    pub fn delay_releases_until(&mut self, confirmed: RequestId) {
+        self.borrowed.delay_releases_until(confirmed);
+    }
+
+    pub fn confirm_request(&mut self, id: RequestId) {
+        self.borrowed.confirm(id);
+    }
+
+    /// Returns whether this process has refs that their owners may not know of, and begins to register any such refs.
+    pub fn start_registering_new_refs(&mut self) -> bool {
+        self.borrowed.start_registering_new_refs(&self.table)
+    }
+
+    pub fn has_borrows_to_register(&self) -> bool {
+        self.borrowed.has_work()
+    }
+
+    pub fn has_unconfirmed_requests(&self) -> bool {
+        self.borrowed.is_busy()
+    }
+
+    pub fn register_borrows(&mut self, cx: &mut Context) {
+        for id in self.borrowed.advance_round(cx, &mut self.table) {
+            if self.table.contains(id) {
+                self.collect_borrowed(cx, id);
+            }
+        }
+    }
+
+    /// `oldest_read` says when the `get` that has been reading for longest began to read.
+    pub fn tick_registration_deferral(&mut self, cx: &Context, oldest_read: impl FnOnce() -> Option<Time>) {
+        // A driver never defers. It is not one of hundreds of processes that do the same, and it tends to keep its refs.
+        if !cx.is_driver() {
+            self.borrowed.tick_deferral(cx.now(), oldest_read);
+        }
+    }
+
+    pub fn tick_borrows(&mut self, cx: &Context) {
+        self.borrowed.start_round_unless_deferred();
+        // The borrows that a dead owner had yet to confirm must first have been moved to the driver.
+        if !self.lookups.is_scanning() && !self.lookups.has_unsent() {
+            self.borrowed.stop_awaiting_needless_confirmations(cx);
+        }
+        self.borrowers.expire(cx, &self.barrier);
+    }
+
+    /// Releases every borrow at once, for a process that is exiting and that no other process relies on.
+    pub fn release_all_borrows(&mut self, cx: &mut Context) {
+        self.borrowed.release_everything(cx, &mut self.table);
+    }
+}
+
+/// This process as an owner.
+impl Objects {
+    pub fn borrowers(&self) -> &Borrowers {
+        &self.borrowers
+    }
+
+    /// Counts another process's borrows, without confirming them.
+    pub fn add_borrows(&mut self, cx: &Context, borrower: OwnerId, spans: &[Span]) {
+        self.add_refs(cx, spans);
+        self.borrowers.add(borrower, spans);
+    }
+
+    /// Confirms the borrows that were just added, and tells the borrower which of those records are lost or blocked.
+    pub fn confirm_borrows(&mut self, cx: &mut Context, borrower: OwnerId, id: RequestId, spans: &[Span]) {
+        // The driver also counts borrows of records that it borrows itself. Its own borrow must then cover those.
+        if spans.iter().all(|&span| self.owns(span.record) || self.borrowed.is_confirmed(cx, &self.table, span)) {
+            cx.send_to_owner(borrower, OwnerToOwner::BorrowsAdded(id));
+        } else {
+            self.borrowed.send_once_registered(borrower, OwnerToOwner::BorrowsAdded(id));
+        }
+        for span in spans {
+            self.send_any_loss(cx, span.record, borrower);
+            if self.block_concerns_borrowers(span.record)
+                && let loss @ Some(_) = self.blocked.add_borrower(span.record, borrower)
+            {
+                cx.send_to_owner(borrower, OwnerToOwner::RecordBlocked { record: span.record, loss });
+            }
+        }
+    }
+
+    pub fn remove_borrows(&mut self, cx: &Context, borrower: OwnerId, spans: &[Span]) {
+        let removed = self.borrowers.remove(borrower, spans);
+        self.release_all(cx, &removed);
+    }
+
+    pub fn has_expired_borrows(&self) -> bool {
+        self.borrowers.has_expired_borrows()
+    }
+
+    pub fn release_one_expired_borrow(&mut self, cx: &Context) {
+        let Some((id, counts)) = self.borrowers.next_expired_borrow() else { return };
+        for (indices, count) in counts.runs() {
+            (0..count).for_each(|_| self.release(cx, id.span(indices.clone())));
+        }
+    }
+}
+
+/// This process as a sender of refs.
+impl Objects {
+    pub fn in_transit(&self) -> &InTransitPins {
+        &self.in_transit
+    }
+
+    /// Keeps the refs that an attempt was given alive beyond the attempt's end, until `to` has registered those that it
+    /// kept. The caller keeps `input_list` in use until [`ObjectEvent::InputListReleased`].
+    pub fn pin_arguments(
+        &mut self,
+        cx: &mut Context,
+        attempt_id: AttemptId,
+        to: Endpoint,
+        spans: Vec<Span>,
+        input_list: Option<InputListId>,
+    ) {
+        self.pin_in_transit(cx, Carrier::Arguments(attempt_id), RefsInTransit { to, spans, input_list });
+        if let Endpoint::Owner(worker) = to {
+            cx.send_to_owner(worker, OwnerToOwner::FlushBorrows(attempt_id));
+        }
+    }
+
+    pub fn unpin_arguments(&mut self, cx: &Context, attempt_id: AttemptId) {
+        self.unpin_in_transit(cx, Carrier::Arguments(attempt_id));
+    }
+
+    /// Keeps the refs inside a result that this worker made alive, until the task's owner has registered them.
+    pub fn pin_result_refs(&mut self, cx: &Context, attempt_id: AttemptId, spans: Vec<Span>) {
+        let refs = RefsInTransit { to: attempt_id.record.owner.into(), spans, input_list: None };
+        self.pin_in_transit(cx, Carrier::Result(attempt_id), refs);
+    }
+
+    pub fn unpin_result_refs(&mut self, cx: &Context, attempt_id: AttemptId) {
+        self.unpin_in_transit(cx, Carrier::Result(attempt_id));
+    }
+
+    fn pin_in_transit(&mut self, cx: &Context, carrier: Carrier, refs: RefsInTransit) {
+        self.keep_alive(cx, &refs.spans);
+        self.unpin_in_transit(cx, carrier);
+        self.in_transit.insert(carrier, refs);
+    }
+
+    fn unpin_in_transit(&mut self, cx: &Context, carrier: Carrier) {
+        if let Some(refs) = self.in_transit.remove(carrier) {
+            self.stop_keeping_alive(cx, &refs.spans);
+            self.events.extend(refs.input_list.map(ObjectEvent::InputListReleased));
+        }
+    }
+
+    pub fn expire_in_transit_pins(&mut self, cx: &Context) {
+        for carrier in self.in_transit.find_expired(cx, &self.barrier) {
+            self.unpin_in_transit(cx, carrier);
+        }
+    }
+}
+
+/// The borrow barrier.
+impl Objects {
+    /// Whether every ref that a process passed on before it died at `since` must have been registered by now.
+    pub fn is_grace_over(&self, now: Time, since: Time) -> bool {
+        self.barrier.is_grace_over(now, since)
+    }
+
+    /// `other_starts` says when the grace periods that other components wait for began.
+    pub fn tick_barrier(&mut self, cx: &mut Context, other_starts: impl Iterator<Item = Time>) {
+        let starts = self.borrowers.grace_period_starts().chain(self.in_transit.grace_period_starts());
+        self.barrier.tick(cx, starts.chain(other_starts));
+    }
+
+    pub fn on_barrier_participants(&mut self, cx: &mut Context, node: NodeId, id: RequestId, endpoints: Vec<Endpoint>) {
+        self.barrier.on_participants(cx, node, id, endpoints);
+    }
+
+    pub fn on_barrier_reached(&mut self, from: OwnerId, id: RequestId) {
+        self.barrier.on_answer(id, from.into());
+    }
+}

@@ -1,0 +1,258 @@
+//! Recording that a record is unavailable, lost or blocked, and telling its waiters and borrowers.
+//!
+//! Only a record's owner decides that the record is lost, in the `recovery` component. A borrower whose read misses asks
+//! the owner. If the owner has not answered by the deadline, the borrower tells its own waiters.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::parts::subscriptions::outcome_for_borrower;
+use super::parts::table::{Record, SearchResult};
+use super::parts::unavailable::{DeclaredLoss, Recheck, UnavailableRecords};
+use super::{ObjectEvent, Objects};
+use crate::owner::outage::Outage;
+use crate::owner::session::Context;
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::message::OwnerToOwner;
+use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::Holders;
+use crate::protocol::time::Time;
+
+/// Saved records that cannot be read.
+impl Objects {
+    pub fn unavailable(&self) -> &UnavailableRecords {
+        &self.unavailable
+    }
+
+    /// The parts of `span` that are lost although their record is readable, in order, each with its loss.
+    pub fn lost_parts(&self, span: Span) -> impl Iterator<Item = (Span, Arc<Failure>)> {
+        self.unavailable.lost_parts(span).map(|(part, cause)| (part, lost(part.first(), cause)))
+    }
+
+    /// Whether this one piece was freed while others of its record live, and nothing can compute it again.
+    pub fn is_piece_freed(&self, object: ObjectId) -> bool {
+        self.get(object.record).is_some_and(|it| !it.can_recompute_pieces() && it.has_freed_piece(object.index))
+    }
+
+    /// Counts a miss against a reader's outage. Returns whether the reader's deadline has passed.
+    pub fn count_miss(&mut self, now: Time, outage: &mut Outage, id: RecordId, stalled_for: Duration) -> bool {
+        outage.add_miss(now, id, stalled_for);
+        self.unavailable.on_miss(id, *outage);
+        outage.is_overdue(now)
+    }
+
+    /// A read of this object has missed, so whoever judges its replicas must look for it.
+    pub fn report_miss(&mut self, cx: &mut Context, object: ObjectId) {
+        let id = object.record;
+        if self.judges_replicas_of(cx, id) {
+            self.events.push_back(ObjectEvent::ReadMissed(id));
+        } else if self.contains(id) && !self.unavailable.contains(id) {
+            self.unavailable.insert_if_new(cx.now(), id);
+            self.lookups.clear_cache();
+            cx.send_to_owner(self.current_owner(cx, id), OwnerToOwner::Locate(object));
+        } else if self.unavailable.is_partly_lost(id) {
+            cx.send_to_owner(self.current_owner(cx, id), OwnerToOwner::Locate(object));
+        }
+    }
+
+    /// A rerun wants this input again. If the input was freed, its own rerun is queued, so a long lineage does not recurse.
+    pub fn recompute_if_freed(&mut self, now: Time, object: ObjectId) {
+        let record = &self.table[object.record];
+        if record.is_freed() || (self.owns(object.record) && record.has_trimmed(object.span().indices())) {
+            self.unavailable.insert_if_new(now, object.record);
+            self.unavailable.examine_soon(object.record);
+        }
+    }
+
+    /// Has `recovery` work out afresh whether the record can be read.
+    pub fn examine_soon(&mut self, id: RecordId) {
+        self.unavailable.examine_soon(id);
+    }
+
+    pub fn next_to_examine(&mut self) -> Option<RecordId> {
+        self.unavailable.next_to_examine()
+    }
+
+    /// Has everyone who is waiting look at their objects again, at the next tick.
+    pub fn request_recheck(&mut self) {
+        self.unavailable.request_recheck();
+    }
+
+    pub fn take_recheck(&mut self) -> Option<Recheck> {
+        self.unavailable.take_recheck()
+    }
+
+    /// Returns the unavailable records whose deadlines have passed since the last call.
+    pub fn take_newly_overdue(&mut self, now: Time) -> Vec<RecordId> {
+        self.unavailable.take_newly_overdue(now)
+    }
+
+    /// No replica of the record has been known to be good since `last_good`.
+    pub fn mark_unavailable(&mut self, now: Time, id: RecordId, last_good: Time) {
+        self.unavailable.insert(now, id, last_good);
+    }
+
+    /// If the record was unavailable, tells its waiters and borrowers that it can be read again.
+    pub fn mark_available(&mut self, cx: &mut Context, id: RecordId) {
+        if let Some(mut interested) = self.unavailable.remove(id) {
+            interested.extend(self.borrowers.of(id));
+            interested.into_iter().for_each(|borrower| self.send_location(cx, id, borrower));
+            self.table.fire_watchers(id);
+        }
+    }
+
+    pub fn declare_lost(&mut self, cx: &mut Context, id: RecordId, declared: DeclaredLoss) {
+        if let Some(interested) = self.unavailable.declare(cx.now(), id, declared, self.borrowers.of(id)) {
+            interested.into_iter().for_each(|borrower| self.send_any_loss(cx, id, borrower));
+            self.table.fire_watchers(id);
+        }
+    }
+
+    /// Tells a borrower where a record is, or that it is lost. If neither is known yet, the borrower is told later.
+    pub fn answer_locate(&mut self, cx: &mut Context, id: RecordId, borrower: OwnerId) {
+        if self.unavailable.add_interested(id, borrower) {
+            self.send_any_loss(cx, id, borrower);
+        } else {
+            self.send_location(cx, id, borrower);
+        }
+    }
+
+    fn send_location(&self, cx: &mut Context, id: RecordId, borrower: OwnerId) {
+        cx.send_to_owner(
+            borrower,
+            OwnerToOwner::Located { record: id, outcome: outcome_for_borrower(&self.table, id) },
+        );
+    }
+
+    pub(super) fn send_any_loss(&mut self, cx: &mut Context, id: RecordId, borrower: OwnerId) {
+        let message = match self.unavailable.declared(id).cloned() {
+            Some(DeclaredLoss::Whole(cause)) => OwnerToOwner::Lost { record: id, cause },
+            Some(DeclaredLoss::Pieces(pieces)) => {
+                OwnerToOwner::PartlyLost { record: id, outcome: self.outcome_of(id), pieces }
+            }
+            None => return,
+        };
+        self.unavailable.add_interested(id, borrower);
+        cx.send_to_owner(borrower, message);
+    }
+
+    pub fn on_located(&mut self, cx: &mut Context, id: RecordId, outcome: Outcome) {
+        if self.table.borrows(id) {
+            self.table[id].set_borrowed_state(outcome.into());
+            self.mark_available(cx, id);
+            self.table.fire_watchers(id);
+        }
+    }
+
+    pub fn on_lost(&mut self, cx: &mut Context, id: RecordId, cause: Loss) {
+        if self.table.borrows(id) {
+            self.declare_lost(cx, id, DeclaredLoss::Whole(cause));
+        }
+    }
+
+    pub fn on_partly_lost(
+        &mut self,
+        cx: &mut Context,
+        id: RecordId,
+        outcome: Outcome,
+        pieces: Vec<(Range<u32>, Loss)>,
+    ) {
+        if self.table.borrows(id) {
+            self.table[id].set_borrowed_state(outcome.into());
+            self.declare_lost(cx, id, DeclaredLoss::Pieces(pieces));
+        }
+    }
+
+    pub fn on_piece_freed(&mut self, object: ObjectId) {
+        if let Some(record) = self.table.get_mut(object.record).filter(|it| !it.has_trimmed(object.span().indices())) {
+            record.mark_trimmed(object.index);
+        }
+    }
+}
+
+/// The lists of holders, which `recovery` keeps true.
+impl Objects {
+    pub fn set_holders(&mut self, id: RecordId, stripe: u32, holders: Holders) {
+        self.table.set_holders(id, stripe, holders);
+        self.unavailable.examine_soon(id);
+    }
+
+    /// Has this process's node watch the holders of a record that this process judges but does not own.
+    pub fn watch_holders_of(&mut self, id: RecordId) {
+        self.table.watch_holders_of(id);
+    }
+
+    /// Tells the holders again which pieces they may delete, if any of the record's pieces have been freed.
+    pub fn repeat_trim(&mut self, id: RecordId) {
+        if self.table[id].has_trimmed_any() {
+            self.table.trim_at_next_tick(id);
+        }
+    }
+
+    /// The result is forgotten when the record gets other replicas or another owner.
+    pub fn set_search_result(&mut self, id: RecordId, result: Option<SearchResult>) {
+        if let Some(record) = self.table.get_mut(id) {
+            record.set_search_result(result);
+        }
+    }
+}
+
+/// Pending records whose tasks are blocked by a transient loss.
+impl Objects {
+    pub fn blocked_by(&self, id: RecordId) -> Option<&Arc<Failure>> {
+        self.blocked.loss(id)
+    }
+
+    pub fn has_been_blocked_too_long(&self, now: Time, id: RecordId) -> bool {
+        self.blocked.has_expired(now, id)
+    }
+
+    /// Sets what blocks a record, if anything does. If that is a change, tells the record's waiters and returns true.
+    #[inline]
+    pub fn set_blocked_by(&mut self, cx: &mut Context, id: RecordId, loss: Option<&Arc<Failure>>) -> bool {
+        let news = match loss {
+            Some(loss) => {
+                let concerns_borrowers = self.block_concerns_borrowers(id);
+                self.blocked.block(cx.now(), id, loss, self.borrowers.of(id).filter(|_| concerns_borrowers))
+            }
+            None => self.blocked.unblock(id),
+        };
+        let Some(borrowers) = news else { return false };
+        for borrower in borrowers {
+            cx.send_to_owner(borrower, OwnerToOwner::RecordBlocked { record: id, loss: loss.cloned() });
+        }
+        self.table.fire_local_watchers(id);
+        true
+    }
+
+    /// A task that is run again can be blocked while its record is saved. A borrower that has not yet asked for that record
+    /// would fail its reads, although a replica may be within reach. It hears of a saved record's loss separately.
+    pub(super) fn block_concerns_borrowers(&self, id: RecordId) -> bool {
+        self.get(id).is_none_or(Record::is_pending)
+    }
+
+    /// The owner of a borrowed record says that the record is blocked, or that it no longer is.
+    pub fn on_borrowed_record_blocked(&mut self, cx: &mut Context, id: RecordId, loss: Option<Arc<Failure>>) {
+        match loss {
+            _ if !self.contains(id) => {}
+            Some(loss) if is_own_silence(cx, &loss) => self.blocked.defer(cx.now(), id, loss),
+            loss => _ = self.set_blocked_by(cx, id, loss.as_ref()),
+        }
+    }
+
+    pub fn tick_blocked_records(&mut self, cx: &mut Context) {
+        for (id, loss) in self.blocked.take_due(cx.now()) {
+            self.set_blocked_by(cx, id, Some(&loss));
+        }
+        // A task that has been blocked for too long is dropped if nobody refers to its result any more.
+        self.blocked.check_expiry(cx.now()).into_iter().for_each(|id| self.table.mark_for_gc(id));
+    }
+}
+
+/// Whether this loss says that another process could not hear this one. Such a report usually dates from a pause that has
+/// just ended, and must then cause no error. But it can also come across a partition that is open in one direction.
+pub fn is_own_silence(cx: &Context, loss: &Failure) -> bool {
+    matches!(*loss, Failure::Lost { object, cause } if cause.is_owners_silence() && object.record.owner == cx.id())
+}

@@ -1,0 +1,78 @@
+//! The sender's side of distributed reference counting. Refs that were handed to another process stay pinned here until
+//! that process has registered them, has been dead for the grace period, or has been silent for an hour.
+
+use super::barrier::BorrowBarrier;
+use super::table::{ObjectTable, Record};
+use crate::Map;
+use crate::owner::session::Context;
+use crate::protocol::ids::{AttemptId, Endpoint, InputListId, Span};
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+
+/// The message in which the refs travelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Carrier {
+    Arguments(AttemptId),
+    Result(AttemptId),
+}
+
+#[derive(Debug)]
+pub struct RefsInTransit {
+    /// A process, or the node that an abandoned attempt was sent to if this process never learnt which worker ran it.
+    pub to: Endpoint,
+    pub spans: Vec<Span>,
+    /// The attempt's inputs, if their values may have refs inside.
+    pub input_list: Option<InputListId>,
+}
+
+#[derive(Debug, Default)]
+pub struct InTransitPins {
+    /// Each entry has the time at which its grace period began, if it has begun.
+    all: Map<Carrier, (RefsInTransit, Option<Time>)>,
+}
+
+impl InTransitPins {
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn receivers(&self) -> impl Iterator<Item = Endpoint> {
+        self.all.values().map(|(refs, _)| refs.to)
+    }
+
+    pub fn grace_period_starts(&self) -> impl Iterator<Item = Time> {
+        self.all.values().filter_map(|(_, since)| *since)
+    }
+
+    pub fn insert(&mut self, carrier: Carrier, refs: RefsInTransit) {
+        self.all.insert(carrier, (refs, None));
+    }
+
+    pub fn remove(&mut self, carrier: Carrier) -> Option<RefsInTransit> {
+        self.all.remove(&carrier).map(|(refs, _)| refs)
+    }
+
+    /// Starts or stops each grace period according to the receiver's health. Returns the entries that have expired.
+    pub fn find_expired(&mut self, cx: &Context, barrier: &BorrowBarrier) -> Vec<Carrier> {
+        let mut expired = Vec::new();
+        for (carrier, (RefsInTransit { to, .. }, grace_since)) in &mut self.all {
+            // A worker on a silent node cannot register anything and may yet come back, so its grace period does not run.
+            let is_in_grace = matches!((*to, cx.health(*to)), (_, Health::Dead) | (Endpoint::Node(_), Health::Healthy));
+            *grace_since = is_in_grace.then(|| grace_since.unwrap_or(cx.now()));
+            let is_over = grace_since.is_some_and(|since| barrier.is_grace_over(cx.now(), since));
+            expired.extend((is_over || cx.is_long_silent(*to)).then_some(*carrier));
+        }
+        expired
+    }
+
+    pub fn check_invariants(&self, table: &ObjectTable) {
+        for span in self.all.values().flat_map(|(refs, _)| &refs.spans) {
+            let is_kept = |record: &Record| record.is_pinned() || record.refs().covers(span.indices());
+            assert!(table.get(span.record).is_some_and(is_kept), "a ref in transit is not kept alive: {span:?}");
+        }
+    }
+}

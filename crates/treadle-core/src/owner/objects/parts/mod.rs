@@ -1,0 +1,17 @@
+//! The parts of the `objects` component. Each keeps its state private. `table` is the lowest, and the others are given it
+//! when they need it.
+
+pub mod barrier;
+pub mod blocked;
+pub mod borrowed_refs;
+pub mod borrowers;
+mod deadlines;
+mod deferral;
+pub mod driver_lookups;
+pub mod in_transit;
+pub mod nested_refs;
+pub mod puts;
+pub mod standby;
+pub mod subscriptions;
+pub mod table;
+pub mod unavailable;

@@ -1,0 +1,161 @@
+//! Where a put's value goes.
+//!
+//! A small value stays in its owner's memory, where it is lost only together with its owner. Small values that follow each
+//! other share one record, which is called a run of puts. A large value goes to the store, like a task's result.
+
+use std::mem;
+
+use bytes::{Bytes, BytesMut};
+
+use super::table::{ObjectTable, RecordState};
+use crate::Map;
+use crate::owner::session::Context;
+use crate::protocol::ids::{Attempt, AttemptId, ObjectId, RecordId};
+use crate::protocol::message::OwnerToNode;
+use crate::protocol::segment::Segment;
+
+const SMALL_PUT_BYTES: usize = 64 << 10;
+/// Once a process has this many bytes of values in its memory, small values go to the store too, where they can spill.
+pub const MOST_BYTES_IN_MEMORY: usize = 512 << 20;
+const MOST_PIECES_IN_RUN: usize = 2048;
+const MOST_BYTES_IN_RUN: usize = 4 << 20;
+/// The pieces of a run are cut from blocks of up to this size, because allocating each piece cost more than writing it.
+const BLOCK_BYTES: usize = 64 << 10;
+
+#[derive(Debug, Default)]
+pub struct Puts {
+    /// The record that the next small value joins, and the bytes that it has so far.
+    open_run: Option<(RecordId, usize)>,
+    /// What is left of the block that the latest run's last pieces were cut from. No two runs share a block.
+    rest_of_block: BytesMut,
+    /// The values that this process's node has been asked to store.
+    storing: Map<RecordId, LargePut>,
+}
+
+#[derive(Debug)]
+struct LargePut {
+    attempt: Attempt,
+    piece: Bytes,
+    second_copy: bool,
+}
+
+fn may_keep_in_memory(table: &ObjectTable, piece_bytes: usize) -> bool {
+    piece_bytes <= SMALL_PUT_BYTES && table.value_bytes() < MOST_BYTES_IN_MEMORY
+}
+
+impl Puts {
+    pub fn is_idle(&self) -> bool {
+        self.storing.is_empty()
+    }
+
+    /// The attempt under which this record's value is on its way to the store.
+    pub fn attempt_being_stored(&self, id: RecordId) -> Option<Attempt> {
+        if self.storing.is_empty() { None } else { self.storing.get(&id).map(|put| put.attempt) }
+    }
+
+    pub fn next_id(&self, cx: &Context, table: &ObjectTable, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
+        let new = cx.own_record(cx.next_serial());
+        // A value with refs inside has a record to itself, so that a neighbour never keeps those refs alive.
+        if has_refs_inside || !may_keep_in_memory(table, piece_bytes) {
+            return new.object(0);
+        }
+        if let Some((id, ..MOST_BYTES_IN_RUN)) = self.open_run
+            && let Some(record) = table.get(id).filter(|record| !record.is_pinned() && !record.is_in_lineage())
+            && let RecordState::Pieces(pieces) = record.state()
+            && pieces.len() < MOST_PIECES_IN_RUN
+        {
+            return id.object(pieces.len() as u32);
+        }
+        RecordId { item: RecordId::RUN_OF_PUTS, ..new }.object(0)
+    }
+
+    /// Memory for a small piece. A block is never larger than the run before it, so a short run wastes little.
+    pub fn buffer(&mut self, object: ObjectId, piece_bytes: usize) -> BytesMut {
+        let run_bytes = self.open_run.filter(|_| object.index > 0).map_or(0, |(_, bytes)| bytes);
+        if run_bytes == 0 || piece_bytes > BLOCK_BYTES / 4 {
+            return BytesMut::zeroed(piece_bytes);
+        }
+        if self.rest_of_block.len() < piece_bytes {
+            self.rest_of_block = BytesMut::zeroed(run_bytes.clamp(piece_bytes, BLOCK_BYTES));
+        }
+        self.rest_of_block.split_to(piece_bytes)
+    }
+
+    /// Saves a value under the id that [`Self::next_id`] has just returned, or begins to store it.
+    pub fn put(
+        &mut self,
+        cx: &mut Context,
+        table: &mut ObjectTable,
+        object: ObjectId,
+        piece: Bytes,
+        second_copy: bool,
+    ) {
+        let id = object.record;
+        if let Some((_, run_bytes)) = self.open_run.as_mut().filter(|_| object.index > 0) {
+            *run_bytes += piece.len();
+            return table.append_piece(object, piece);
+        }
+        cx.reserve_serials(1);
+        table.create(id, 1);
+        if id.is_run_of_puts() {
+            (self.open_run, self.rest_of_block) = (Some((id, piece.len())), BytesMut::new());
+            table.set_state(cx, id, RecordState::Pieces(vec![piece]));
+        } else if may_keep_in_memory(table, piece.len()) {
+            table.set_state(cx, id, RecordState::Value(piece));
+        } else {
+            table[id].set_wants_one_replica(!second_copy);
+            cx.subscribe_to_membership();
+            self.store(cx, id, LargePut { attempt: Attempt::default(), piece, second_copy });
+        }
+    }
+
+    /// Lets no more values join this record.
+    pub fn close_run(&mut self, id: RecordId) {
+        self.open_run.take_if(|(open, _)| *open == id);
+    }
+
+    fn store(&mut self, cx: &mut Context, record: RecordId, put: LargePut) {
+        let (attempt_id, segment) = (AttemptId { record, attempt: put.attempt }, Segment::single(put.piece.clone()));
+        cx.send_to_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: put.second_copy });
+        self.storing.insert(record, put);
+    }
+
+    /// Sends the unstored values to a driver's new node, because the old node may never answer.
+    pub fn store_again(&mut self, cx: &mut Context) {
+        for (record, put) in mem::take(&mut self.storing) {
+            self.store(cx, record, LargePut { attempt: Attempt(put.attempt.0 + 1), ..put });
+        }
+    }
+
+    pub fn on_store_ended(&mut self, id: RecordId) {
+        self.storing.remove(&id);
+    }
+
+    /// Stops waiting for the node, and returns the values that were on their way to it.
+    pub fn take_unstored(&mut self) -> impl Iterator<Item = (RecordId, Bytes)> + use<> {
+        mem::take(&mut self.storing).into_iter().map(|(id, put)| (id, put.piece))
+    }
+
+    pub fn check_invariants(&self, table: &ObjectTable) {
+        let is_resolved = |&id: &RecordId| table.get(id).is_some_and(|record| !record.is_pending());
+        assert!(!self.storing.keys().any(is_resolved), "a put has an outcome while it is being stored");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::owner::samples::sample_record;
+
+    #[test]
+    fn a_run_holds_little_more_memory_than_its_pieces_need() {
+        let record = RecordId { item: RecordId::RUN_OF_PUTS, ..sample_record(1) };
+        let (mut puts, mut run_bytes) = (Puts::default(), 0);
+        for (index, bytes) in (0..500).zip([48, 2048, 16, BLOCK_BYTES / 4, SMALL_PUT_BYTES].into_iter().cycle()) {
+            assert_eq!(puts.buffer(record.object(index), bytes).len(), bytes);
+            run_bytes += bytes;
+            puts.open_run = Some((record, run_bytes));
+            assert!(puts.rest_of_block.len() <= run_bytes.min(BLOCK_BYTES));
+        }
+    }
+}

@@ -1,0 +1,428 @@
+//! What is known of one record. A process may have millions of records, so what is rarely needed is kept out of line.
+//!
+//! Other components are only ever given a shared reference to a record, so they cannot call its setters.
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{InputListId, NodeId, OperationId, Span};
+use crate::protocol::member::Health;
+use crate::protocol::message::RefsByPiece;
+use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::ref_counts::RefCounts;
+
+#[derive(Debug, Default)]
+pub struct Record {
+    /// The refs in this process and, if this process owns the record, in its borrowers.
+    pub(super) refs: RefCounts,
+    /// One pin for each input list in use, each inline input and each long list of refs that names the record. While the
+    /// record has any pin, no ref is taken off `refs`.
+    pub(super) pins: u32,
+    /// The number of input lists that name the record, if only for a rerun. While any does, the record is not removed,
+    /// although its replicas may be deleted.
+    pub(super) lineage_refs: u32,
+    pub(super) state: RecordState,
+    pub(super) counted_by: CountedBy,
+    pub(super) heir: HeirStatus,
+    /// Whether the task that makes the record is unfinished, or is kept so that it can be run again.
+    pub(super) has_task: bool,
+    /// Each watcher is fired once, when the record can be used or has failed.
+    pub(super) watchers: SmallVec<[Watcher; 1]>,
+    pub(super) rare: Option<Box<RareFields>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RareFields {
+    pub released_while_pinned: RefCounts,
+    /// The refs inside each piece. They are kept for as long as that piece is.
+    pub nested: RefsByPiece,
+    /// The pieces that the holders were told to delete. For a borrowed record, the pieces that are known to be freed.
+    pub trimmed: RefCounts,
+    /// For a borrowed record, the objects that this process has registered as borrowed.
+    pub registered: RefCounts,
+    pub wants_one_replica: bool,
+    /// The record has been recomputed, or has released some of the refs inside it, so an heir's copy may be out of date.
+    pub has_changed_since_saved: bool,
+    pub is_living_actor: bool,
+    pub is_removal_reported: bool,
+    /// The result of the last search for replicas, if no listed holder has been within reach since that search.
+    pub search_result: Option<SearchResult>,
+}
+
+#[derive(Debug, Default)]
+pub enum RecordState {
+    #[default]
+    Pending,
+    /// The record is borrowed and pending, and this process has asked to be told when it is ready.
+    Subscribed,
+    Value(Bytes),
+    /// The record is owned, and its pieces are in this process's memory. A piece that has been freed is empty.
+    Pieces(Vec<Bytes>),
+    /// The record is borrowed, and its pieces are in its owner's memory.
+    WithOwner,
+    Stored(Arc<ReplicaLocations>),
+    Failed(Arc<Failure>),
+    /// The record's replicas are deleted. Only the rerun of a task that read the record could want it again.
+    Freed,
+}
+
+/// Something that waits for a record to change. The `Owner` routes each kind to the component that added it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Watcher {
+    InputList(InputListId),
+    /// A task whose inputs are inline, by its serial.
+    Task(u64),
+    /// A `wait` or a `get`, with the number of its objects that are in this record.
+    Operation(OperationId, u32),
+    CompletionQueue {
+        queue: u32,
+        token: u64,
+    },
+    Subscriber(NodeId),
+    /// The callers that were returned a ref to the record while it was pending, and are to be sent a standby record.
+    Heirs,
+}
+
+impl Watcher {
+    pub(super) fn is_local(self) -> bool {
+        !matches!(self, Self::Subscriber(_) | Self::Heirs)
+    }
+}
+
+/// The process that counts this process's refs to a record which another worker created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CountedBy {
+    #[default]
+    Creator,
+    /// The job's driver has inherited the record, or else the driver's own borrow from the creator covers this process's.
+    Driver,
+    /// This process is the driver, and has inherited the record.
+    ThisProcess,
+}
+
+/// What a borrower knows about the heir of a record that another worker created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum HeirStatus {
+    #[default]
+    Unknown,
+    /// This process or the driver has a standby record, or the driver has inherited the record.
+    Known,
+    /// The driver knew of no heir while the creator was silent.
+    NoneDuringSilence,
+    /// The driver knew of no heir after the creator died, when every heir had had time to report.
+    NoneAfterDeath,
+}
+
+impl HeirStatus {
+    /// Whether the driver has yet to say if a record whose creator has this health is lost.
+    pub fn is_awaited(self, creator: Health) -> bool {
+        match creator {
+            Health::Healthy | Health::Suspect => false,
+            Health::GivenUp => self == Self::Unknown,
+            Health::Dead => matches!(self, Self::Unknown | Self::NoneDuringSilence),
+        }
+    }
+}
+
+/// How a search of all nodes for a record's replicas ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SearchResult {
+    /// A node that may be alive did not answer, so it may have a replica.
+    Incomplete,
+    Complete,
+}
+
+impl Record {
+    pub(super) fn rare(&mut self) -> &mut RareFields {
+        self.rare.get_or_insert_default()
+    }
+
+    fn rare_is(&self, predicate: impl FnOnce(&RareFields) -> bool) -> bool {
+        self.rare.as_deref().is_some_and(predicate)
+    }
+
+    pub fn state(&self) -> &RecordState {
+        &self.state
+    }
+
+    pub fn refs(&self) -> &RefCounts {
+        &self.refs
+    }
+
+    pub fn has_refs(&self) -> bool {
+        !self.refs.is_empty()
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.pins > 0
+    }
+
+    pub fn is_in_lineage(&self) -> bool {
+        self.lineage_refs > 0
+    }
+
+    pub fn is_pending(&self) -> bool {
+        matches!(self.state, RecordState::Pending | RecordState::Subscribed)
+    }
+
+    pub fn is_freed(&self) -> bool {
+        matches!(self.state, RecordState::Freed)
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        matches!(self.state, RecordState::Value(_) | RecordState::Pieces(_))
+    }
+
+    pub fn locations(&self) -> Option<&Arc<ReplicaLocations>> {
+        if let RecordState::Stored(locations) = &self.state { Some(locations) } else { None }
+    }
+
+    pub fn watchers(&self) -> &[Watcher] {
+        &self.watchers
+    }
+
+    pub fn counted_by(&self) -> CountedBy {
+        self.counted_by
+    }
+
+    pub fn heir(&self) -> HeirStatus {
+        self.heir
+    }
+
+    pub fn has_task(&self) -> bool {
+        self.has_task
+    }
+
+    pub fn is_living_actor(&self) -> bool {
+        self.rare_is(|rare| rare.is_living_actor)
+    }
+
+    pub fn wants_one_replica(&self) -> bool {
+        self.rare_is(|rare| rare.wants_one_replica)
+    }
+
+    pub fn has_changed_since_saved(&self) -> bool {
+        self.rare_is(|rare| rare.has_changed_since_saved)
+    }
+
+    pub fn search_result(&self) -> Option<SearchResult> {
+        self.rare.as_ref()?.search_result
+    }
+
+    pub fn has_registered_borrows(&self) -> bool {
+        self.rare_is(|rare| !rare.registered.is_empty())
+    }
+
+    pub fn is_registered(&self, indices: Range<u32>) -> bool {
+        self.rare_is(|rare| rare.registered.covers(indices))
+    }
+
+    pub fn nested_refs(&self) -> &[(u32, Vec<Span>)] {
+        self.rare.as_ref().map_or(&[], |rare| &rare.nested)
+    }
+
+    pub fn has_refs_inside(&self) -> bool {
+        !self.nested_refs().is_empty()
+    }
+
+    pub fn has_trimmed_any(&self) -> bool {
+        self.rare_is(|rare| !rare.trimmed.is_empty())
+    }
+
+    pub fn has_trimmed(&self, indices: Range<u32>) -> bool {
+        self.rare_is(|rare| rare.trimmed.covers(indices))
+    }
+
+    /// Whether the piece was deleted from the record's replicas or from this process's memory.
+    pub fn has_freed_piece(&self, index: u32) -> bool {
+        self.has_trimmed(index..index + 1)
+            || (matches!(self.state, RecordState::Pieces(_)) && self.piece(index).is_none())
+    }
+
+    /// Whether a rerun would bring back the freed pieces. A task is rerun only for pieces that were in replicas.
+    pub fn can_recompute_pieces(&self) -> bool {
+        self.has_task && !matches!(self.state, RecordState::Pieces(_))
+    }
+
+    /// Whether someone, in practice a rerun, refers to a piece that has been trimmed.
+    pub fn lacks_wanted_pieces(&self) -> bool {
+        self.rare_is(|rare| rare.trimmed.runs().any(|(trimmed, _)| self.refs.overlaps(trimmed)))
+    }
+
+    /// Whether anyone refers to a piece in this range that has not been trimmed.
+    pub fn wants_kept_pieces(&self, indices: Range<u32>) -> bool {
+        match self.rare.as_ref().filter(|_| self.lacks_wanted_pieces()) {
+            Some(rare) => {
+                self.refs.without(&rare.trimmed).iter().any(|kept| kept.start < indices.end && indices.start < kept.end)
+            }
+            None => self.refs.overlaps(indices),
+        }
+    }
+
+    /// The number of pieces that a resolved record has.
+    pub fn piece_count(&self) -> u32 {
+        match &self.state {
+            RecordState::Stored(locations) => locations.pieces,
+            RecordState::Pieces(pieces) => pieces.len() as u32,
+            _ => 1,
+        }
+    }
+
+    /// The piece, if it is in this process's memory.
+    pub fn piece(&self, index: u32) -> Option<&Bytes> {
+        match &self.state {
+            RecordState::Value(piece) => Some(piece),
+            RecordState::Pieces(pieces) => pieces.get(index as usize).filter(|piece| !piece.is_empty()),
+            _ => None,
+        }
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        match &self.state {
+            RecordState::Pending | RecordState::Subscribed | RecordState::Freed => None,
+            RecordState::Value(piece) => Some(Outcome::Value(piece.clone().into())),
+            RecordState::Pieces(_) | RecordState::WithOwner => Some(Outcome::WithOwner),
+            RecordState::Stored(locations) => Some(Outcome::Stored(locations.clone())),
+            RecordState::Failed(failure) => Some(Outcome::Failed(failure.clone())),
+        }
+    }
+
+    /// A borrower is not given a value that has refs inside, and reads it from its owner each time. A copy of the value
+    /// would stay readable after its owner had died, when nothing would keep those refs alive.
+    pub fn outcome_for_borrower(&self) -> Option<Outcome> {
+        match self.state {
+            RecordState::Value(_) if self.has_refs_inside() && self.counted_by == CountedBy::Creator => {
+                Some(Outcome::WithOwner)
+            }
+            _ => self.outcome(),
+        }
+    }
+}
+
+/// Setters for the fields that no total depends on.
+impl Record {
+    /// Takes in news of a borrowed record. An owned record's state is set by the table, which counts its bytes.
+    pub fn set_borrowed_state(&mut self, state: RecordState) {
+        debug_assert_ne!(self.counted_by, CountedBy::ThisProcess);
+        self.state = state;
+    }
+
+    /// Moves this process's borrow to the driver. Returns whether the creator counted the borrow until now.
+    pub fn move_borrow_to_driver(&mut self) -> bool {
+        let is_change = mem::replace(&mut self.counted_by, CountedBy::Driver) == CountedBy::Creator;
+        if is_change {
+            self.take_registered();
+        }
+        is_change
+    }
+
+    /// Returns the previous status.
+    pub fn set_heir(&mut self, heir: HeirStatus) -> HeirStatus {
+        mem::replace(&mut self.heir, heir)
+    }
+
+    pub fn set_has_task(&mut self, has_task: bool) {
+        self.has_task = has_task;
+    }
+
+    pub fn set_living_actor(&mut self, is_alive: bool) {
+        self.rare().is_living_actor = is_alive;
+    }
+
+    pub fn report_removal(&mut self) {
+        self.rare().is_removal_reported = true;
+    }
+
+    pub fn set_wants_one_replica(&mut self, wants_one: bool) {
+        if wants_one || self.rare.is_some() {
+            self.rare().wants_one_replica = wants_one;
+        }
+    }
+
+    pub fn set_search_result(&mut self, result: Option<SearchResult>) {
+        if result.is_some() || self.rare.is_some() {
+            self.rare().search_result = result;
+        }
+    }
+
+    pub fn mark_changed_since_saved(&mut self) {
+        self.rare().has_changed_since_saved = true;
+    }
+
+    /// Lists refs inside a piece. The caller has counted them, and they are released when the piece is freed.
+    pub fn add_nested_refs(&mut self, index: u32, spans: Vec<Span>) {
+        self.rare().nested.push((index, spans));
+    }
+
+    pub fn mark_trimmed(&mut self, index: u32) {
+        self.rare().trimmed.add(index..index + 1);
+    }
+
+    pub fn clear_trimmed(&mut self) {
+        self.rare().trimmed = RefCounts::default();
+    }
+
+    /// Marks these objects as registered. Returns those that were not registered before.
+    pub fn register(&mut self, indices: Range<u32>) -> Vec<Range<u32>> {
+        let (registered, mut wanted) = (&mut self.rare().registered, RefCounts::default());
+        wanted.add(indices);
+        let added = wanted.without(registered);
+        added.iter().for_each(|indices| registered.add(indices.clone()));
+        added
+    }
+
+    /// Marks exactly the objects that have refs as registered. Returns the objects added, and the objects removed.
+    pub fn update_registered(&mut self) -> (Vec<Range<u32>>, Vec<Range<u32>>) {
+        let registered = &mut self.rare.get_or_insert_default().registered;
+        let added = self.refs.without(registered);
+        added.iter().for_each(|indices| registered.add(indices.clone()));
+        let removed = registered.without(&self.refs);
+        removed.iter().for_each(|indices| registered.subtract(indices.clone(), 1));
+        (added, removed)
+    }
+
+    pub fn take_registered(&mut self) -> RefCounts {
+        self.rare.as_mut().map(|rare| mem::take(&mut rare.registered)).unwrap_or_default()
+    }
+}
+
+impl RecordState {
+    /// The bytes of the values that this state keeps in this process's memory.
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Self::Value(piece) => piece.len(),
+            Self::Pieces(pieces) => pieces.iter().map(Bytes::len).sum(),
+            _ => 0,
+        }
+    }
+}
+
+impl From<Outcome> for RecordState {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Value(piece) => Self::Value(piece.0),
+            Outcome::WithOwner => Self::WithOwner,
+            Outcome::Stored(locations) => Self::Stored(locations),
+            Outcome::Failed(failure) => Self::Failed(failure),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_from_before_the_death_does_not_fail_waiters_since_heirs_report_after_it() {
+        assert!(HeirStatus::Unknown.is_awaited(Health::GivenUp) && HeirStatus::Unknown.is_awaited(Health::Dead));
+        assert!(!HeirStatus::NoneDuringSilence.is_awaited(Health::GivenUp));
+        assert!(HeirStatus::NoneDuringSilence.is_awaited(Health::Dead));
+        assert!(!HeirStatus::NoneAfterDeath.is_awaited(Health::Dead));
+    }
+}

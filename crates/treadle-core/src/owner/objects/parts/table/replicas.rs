@@ -1,0 +1,105 @@
+//! The totals of the owned records' replicas, and telling their holders to delete them.
+
+use std::sync::Arc;
+
+use crate::Set;
+use crate::owner::session::Context;
+use crate::protocol::ids::{AttemptId, NodeId, RecordId};
+use crate::protocol::message::OwnerToNode;
+use crate::protocol::replica_locations::ReplicaLocations;
+
+/// The replicas of a record with this many stripes are deleted only at the next tick. The end of a shuffle then costs each
+/// node a packet or two, instead of one for every record.
+const BATCH_DELETIONS_FROM_STRIPES: u32 = 8;
+
+type Deletion = (AttemptId, Arc<ReplicaLocations>);
+
+#[derive(Debug, Default)]
+pub struct OwnedReplicas {
+    stored_records: usize,
+    /// What those records take up, with two replicas of each.
+    stored_bytes: u64,
+    /// Every node that has had a replica since this process last had no stored record.
+    holders: Set<NodeId>,
+    deletions_for_next_tick: Vec<Deletion>,
+    due_deletions: Vec<Deletion>,
+}
+
+impl OwnedReplicas {
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_bytes
+    }
+
+    pub fn has_any(&self) -> bool {
+        self.stored_records > 0
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.holders.iter().copied()
+    }
+
+    pub fn has_deletions_for_next_tick(&self) -> bool {
+        !self.deletions_for_next_tick.is_empty()
+    }
+
+    pub fn has_due_deletions(&self) -> bool {
+        !self.due_deletions.is_empty()
+    }
+
+    pub(super) fn add(&mut self, locations: &ReplicaLocations) {
+        self.stored_records += 1;
+        self.stored_bytes += 2 * locations.bytes;
+        self.watch_holders_of(locations);
+    }
+
+    pub(super) fn remove(&mut self, locations: &ReplicaLocations) {
+        self.stored_bytes -= 2 * locations.bytes;
+        self.stored_records -= 1;
+        if self.stored_records == 0 {
+            self.holders.clear();
+        }
+    }
+
+    pub(super) fn watch_holders_of(&mut self, locations: &ReplicaLocations) {
+        let moved = locations.moved.iter().flat_map(|(_, holders)| holders);
+        self.watch(locations.row.iter().chain(moved).chain([&locations.home]).copied());
+    }
+
+    pub(super) fn watch(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.holders.extend(nodes);
+    }
+
+    /// No later attempt has the same id, so it does not matter what overtakes a deletion.
+    pub(super) fn delete(&mut self, cx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
+        let deletion = (locations.attempt_id(id), locations);
+        if deletion.1.stripes() < BATCH_DELETIONS_FROM_STRIPES {
+            send_deletion(cx, deletion);
+        } else {
+            self.deletions_for_next_tick.push(deletion);
+        }
+    }
+
+    pub(super) fn make_deletions_due(&mut self) {
+        self.due_deletions.append(&mut self.deletions_for_next_tick);
+    }
+
+    pub(super) fn send_one_deletion(&mut self, cx: &mut Context) {
+        if let Some(deletion) = self.due_deletions.pop() {
+            send_deletion(cx, deletion);
+        }
+    }
+
+    pub(super) fn check_invariants<'a>(&self, stored: impl Iterator<Item = &'a ReplicaLocations>) {
+        let (mut records, mut bytes) = (0, 0);
+        for locations in stored {
+            (records, bytes) = (records + 1, bytes + 2 * locations.bytes);
+            let is_watched = |node| self.holders.contains(node);
+            assert!(locations.all_holders().iter().all(is_watched), "a holder is not watched: {locations:?}");
+        }
+        assert_eq!((self.stored_records, self.stored_bytes), (records, bytes), "the stored records are miscounted");
+    }
+}
+
+fn send_deletion(cx: &mut Context, (attempt_id, locations): Deletion) {
+    locations.all_holders().into_iter().for_each(|node| cx.send_to_node(node, OwnerToNode::DeleteReplicas(attempt_id)));
+}

@@ -1,0 +1,152 @@
+//! Whether a record can be read, and telling whoever waits for it when that changes.
+
+use std::sync::Arc;
+
+use super::parts::table::{Record, RecordState, Watcher};
+use super::{ObjectEvent, Objects};
+use crate::owner::session::Context;
+use crate::owner::types::Status;
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{NodeId, ObjectId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::outcome::Outcome;
+
+/// What a reader may do with an object just now.
+#[derive(Debug)]
+pub enum Readability {
+    Pending,
+    /// The object is saved, but no replica is known to be within reach. Readers wait until it is found, computed again or
+    /// declared lost.
+    BeingLocated,
+    Readable,
+    Failed(Arc<Failure>),
+}
+
+impl Objects {
+    /// The status of the record as a whole. A record of which only some pieces are lost is `Saved`.
+    pub fn status(&self, cx: &Context, id: RecordId) -> Status {
+        match self.readability(cx, id.object(0)) {
+            Readability::Pending => Status::Pending,
+            Readability::BeingLocated | Readability::Readable => Status::Saved,
+            Readability::Failed(failure) => Status::Failed(failure),
+        }
+    }
+
+    /// The readability of the object's whole record, for a `get` or a `wait`. [`Self::lost_parts`] lists the lost pieces of
+    /// a readable record.
+    pub fn readability(&self, cx: &Context, object: ObjectId) -> Readability {
+        match self.readability_as_input(cx, object) {
+            // Nothing that is pending can arrive while this process has no node.
+            Readability::Pending if cx.has_no_node() => Readability::Failed(lost(object, Loss::Unreachable)),
+            readability => readability,
+        }
+    }
+
+    /// The readability for a task that has not started. Such a task can wait until this process has a node again, because
+    /// nobody can wait for the task meanwhile.
+    pub fn readability_as_input(&self, cx: &Context, object: ObjectId) -> Readability {
+        let (id, failed) = (object.record, |cause| Readability::Failed(lost(object, cause)));
+        let Some(record) = self.get(id) else { return failed(Loss::Freed) };
+        match record.state() {
+            RecordState::Value(_) | RecordState::Pieces(_) => return Readability::Readable,
+            RecordState::Failed(failure) => return Readability::Failed(failure.clone()),
+            _ => {}
+        }
+        let owner_health = self.required_owner(cx, id).map_or(Health::Healthy, |owner| cx.health(owner));
+        match (owner_health, self.unavailable.loss(id)) {
+            (Health::Dead, _) => failed(Loss::OwnerDied),
+            (Health::GivenUp, _) => failed(Loss::OwnerSilent),
+            (_, Some(cause)) => failed(cause),
+            _ if record.is_pending() => {
+                self.blocked.loss(id).map_or(Readability::Pending, |loss| Readability::Failed(loss.clone()))
+            }
+            _ if self.unavailable.is_being_located(id) => Readability::BeingLocated,
+            _ if record.is_freed() => failed(Loss::Freed),
+            _ => Readability::Readable,
+        }
+    }
+
+    /// The outcome of a record that is not pending. A record that is not here has been freed.
+    pub fn outcome_of(&self, id: RecordId) -> Outcome {
+        self.get(id).and_then(Record::outcome).unwrap_or_else(|| Outcome::Failed(lost(id.object(0), Loss::Freed)))
+    }
+
+    /// Has a watcher fired when the record changes. The caller has found that the record is pending or being located.
+    pub fn watch(&mut self, cx: &Context, id: RecordId, watcher: Watcher) {
+        if id.owner != cx.id() && matches!(self.table[id].state(), RecordState::Pending) {
+            self.table[id].set_borrowed_state(RecordState::Subscribed);
+            self.subscriptions.subscribe_to(id);
+        }
+        // Waits that timed out leave their watchers behind. Pruning those before the list grows keeps the list bounded.
+        if self.table.add_watcher(id, watcher) {
+            self.events.push_back(ObjectEvent::WatchersAtCapacity(id));
+        }
+    }
+
+    pub fn retain_watchers(&mut self, id: RecordId, is_wanted: impl Fn(Watcher) -> bool) {
+        self.table.retain_watchers(id, is_wanted);
+    }
+
+    pub fn fire_watchers(&mut self, id: RecordId) {
+        self.table.fire_watchers(id);
+    }
+
+    /// Fires this process's own waiters and tasks, but not those in other processes.
+    pub fn fire_local_watchers(&mut self, id: RecordId) {
+        self.table.fire_local_watchers(id);
+    }
+
+    pub fn has_fired_watchers(&self) -> bool {
+        self.table.has_fired_watchers()
+    }
+
+    pub fn next_fired_watcher(&mut self) -> Option<(RecordId, Watcher)> {
+        self.table.next_fired_watcher()
+    }
+
+    /// Takes in the outcome of a borrowed record. If this process has asked to be the record's heir, the record becomes
+    /// ready here only when the standby record arrives.
+    pub fn learn_outcome(&mut self, cx: &Context, id: RecordId, outcome: Outcome) {
+        if self.standby.is_requested(id) {
+            return;
+        }
+        if let Some(record) = self.table.get_mut(id).filter(|record| record.is_pending() && id.owner != cx.id()) {
+            record.set_borrowed_state(outcome.into());
+            self.table.fire_watchers(id);
+        }
+    }
+
+    pub fn on_subscribe(&mut self, cx: &Context, node: NodeId, records: Vec<RecordId>) {
+        for id in records {
+            if self.get(id).is_some_and(Record::is_pending) {
+                self.watch(cx, id, Watcher::Subscriber(node));
+            } else {
+                self.subscriptions.notify_first(node, id);
+            }
+        }
+    }
+
+    pub fn notify_subscriber(&mut self, node: NodeId, id: RecordId) {
+        self.subscriptions.notify(node, id);
+    }
+
+    pub fn forget_subscriber(&mut self, node: NodeId) {
+        self.subscriptions.forget_subscriber(node);
+    }
+
+    pub fn has_unsent_subscriptions(&self) -> bool {
+        self.subscriptions.has_unsent_subscriptions()
+    }
+
+    pub fn send_subscriptions(&mut self, cx: &mut Context) {
+        self.subscriptions.send_subscriptions(cx);
+    }
+
+    pub fn can_send_notifications(&self, cx: &Context) -> bool {
+        self.subscriptions.can_send_notifications(cx)
+    }
+
+    pub fn send_notifications(&mut self, cx: &mut Context) {
+        self.subscriptions.send_notifications(cx, &self.table);
+    }
+}

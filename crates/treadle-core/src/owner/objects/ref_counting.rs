@@ -1,0 +1,177 @@
+//! Adding and releasing refs, and collecting the records that have none left.
+//!
+//! A record whose count may have run out is only put on a worklist, and is looked at later under the poll's budget.
+
+use super::parts::borrowed_refs::counting_process;
+use super::parts::table::{NewBorrow, Record};
+use super::{ObjectEvent, Objects};
+use crate::BUDGET;
+use crate::owner::session::Context;
+use crate::protocol::ids::{RecordId, Span};
+
+/// A list of refs this long is most likely one reducer's column of a shuffle. The neighbouring objects in its records are
+/// then wanted for just as long, so the records are pinned whole.
+const PIN_LISTS_FROM: usize = 16;
+
+impl Objects {
+    /// Makes a pending record that this process owns, with one ref to each of its objects.
+    pub fn create(&mut self, id: RecordId, pieces: u32) {
+        self.table.create(id, pieces);
+    }
+
+    /// Counts one more ref to each object.
+    pub fn add_refs(&mut self, cx: &Context, spans: &[Span]) {
+        for &span in spans {
+            let Some(borrow) = self.table.add_refs(span) else { continue };
+            self.borrowed.on_borrowed(span.record, borrow);
+            if borrow == NewBorrow::Record && !span.record.owner.is_driver() {
+                self.on_borrowed_from_worker(cx, span.record);
+            }
+        }
+    }
+
+    pub fn release(&mut self, cx: &Context, span: Span) {
+        // A borrowed record is removed at once, so that a task that has dropped its arguments is seen to have kept nothing.
+        if self.table.release(span) {
+            self.collect_borrowed(cx, span.record);
+        }
+    }
+
+    /// Releasing late is always safe, so the end of a long list goes on a worklist.
+    pub fn release_all(&mut self, cx: &Context, spans: &[Span]) {
+        let (now, later) = spans.split_at(spans.len().min(BUDGET));
+        now.iter().for_each(|&span| self.release(cx, span));
+        self.table.release_later(later.iter().copied());
+    }
+
+    pub fn has_refs_to_release(&self) -> bool {
+        self.table.has_refs_to_release()
+    }
+
+    pub fn release_one(&mut self, cx: &Context) {
+        if let Some(span) = self.table.next_to_release() {
+            self.release(cx, span);
+        }
+    }
+
+    /// Keeps objects that the caller has refs to alive, until [`Self::stop_keeping_alive`] is given the same list.
+    pub fn keep_alive(&mut self, cx: &Context, spans: &[Span]) {
+        if spans.len() < PIN_LISTS_FROM { self.add_refs(cx, spans) } else { self.table.pin_list(spans) }
+    }
+
+    pub fn stop_keeping_alive(&mut self, cx: &Context, spans: &[Span]) {
+        if spans.len() < PIN_LISTS_FROM { self.release_all(cx, spans) } else { self.table.unpin_list(spans) }
+    }
+
+    /// Keeps alive every object of the record that has a ref now.
+    pub fn pin(&mut self, id: RecordId) {
+        self.table.pin(id);
+    }
+
+    pub fn unpin(&mut self, id: RecordId) {
+        self.table.unpin(id);
+    }
+
+    pub fn unpin_later(&mut self, records: impl IntoIterator<Item = RecordId>) {
+        self.table.unpin_later(records);
+    }
+
+    pub fn has_records_to_unpin(&self) -> bool {
+        self.table.has_records_to_unpin()
+    }
+
+    pub fn unpin_one(&mut self) {
+        self.table.unpin_one();
+    }
+
+    /// Keeps an owned record, though not its replicas, for the sake of a task that may have to be run again.
+    pub fn add_lineage_ref(&mut self, id: RecordId) {
+        self.table.add_lineage_ref(id);
+    }
+
+    pub fn release_lineage_ref(&mut self, id: RecordId) {
+        self.table.release_lineage_ref(id);
+    }
+
+    /// Has the garbage collector look at the record, because something that kept it may have gone.
+    pub fn mark_for_gc(&mut self, id: RecordId) {
+        self.table.mark_for_gc(id);
+    }
+
+    pub fn has_gc_candidates(&self) -> bool {
+        self.table.has_gc_candidates()
+    }
+
+    /// Looks at one record that may be garbage. Returns it if this process owns it and it has no refs or pins. The caller
+    /// then calls [`Self::free`], unless a task or an actor still needs the record.
+    pub fn next_unreferenced(&mut self, cx: &Context) -> Option<RecordId> {
+        let id = self.table.next_gc_candidate()?;
+        match self.table.get(id)? {
+            _ if !self.owns(id) => self.collect_borrowed(cx, id),
+            record if record.is_pinned() => {}
+            record if record.has_refs() => self.table.trim_at_next_tick(id),
+            _ => return Some(id),
+        }
+        None
+    }
+
+    /// Frees an owned record's value or replicas. Returns whether the record was removed too. It stays while the lineage
+    /// of another record names it.
+    pub fn free(&mut self, cx: &mut Context, id: RecordId) -> bool {
+        self.unavailable.remove(id);
+        let may_remove = self.table.free(cx, id);
+        if may_remove {
+            self.remove(id);
+        }
+        may_remove
+    }
+
+    /// Removes a borrowed record that nothing needs any more. If its owner must be told first, that is arranged instead.
+    pub(super) fn collect_borrowed(&mut self, cx: &Context, id: RecordId) {
+        let record = &self.table[id];
+        if record.has_refs() || record.is_pinned() || record.has_registered_borrows() {
+            return self.borrowed.on_released(id);
+        }
+        self.borrowed.on_removed(id, counting_process(cx, id, record));
+        self.unavailable.remove(id);
+        self.remove(id);
+    }
+
+    fn remove(&mut self, id: RecordId) {
+        self.blocked.unblock(id);
+        if self.table.remove(id) {
+            self.events.push_back(ObjectEvent::ActorHandleRemoved(id));
+        }
+    }
+
+    /// Frees the pieces that nobody refers to, in the records that still have some refs.
+    pub fn trim_records(&mut self, cx: &mut Context) {
+        for id in self.table.take_records_to_trim() {
+            if !self.table.get(id).is_some_and(Record::has_refs) {
+                continue;
+            }
+            if self.table.trim(cx, id) {
+                self.on_saved_record_changed(id);
+            }
+            if self.unavailable.contains(id) {
+                self.unavailable.examine_soon(id);
+            }
+        }
+    }
+
+    pub fn has_deletions_for_next_tick(&self) -> bool {
+        self.table.replicas().has_deletions_for_next_tick()
+    }
+
+    pub fn make_deletions_due(&mut self) {
+        self.table.make_deletions_due();
+    }
+
+    pub fn has_due_deletions(&self) -> bool {
+        self.table.replicas().has_due_deletions()
+    }
+
+    pub fn send_one_deletion(&mut self, cx: &mut Context) {
+        self.table.send_one_deletion(cx);
+    }
+}

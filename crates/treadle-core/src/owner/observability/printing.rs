@@ -1,0 +1,143 @@
+//! What workers print, on its way to their job's driver.
+//!
+//! The lines pass two rate limits. Each worker has one, so that a flood costs the network little. The driver has the other,
+//! so that a thousand workers cannot bury its terminal. The lines that are left out are counted, and the count is shown.
+
+use std::mem;
+use std::time::Duration;
+
+use crate::owner::session::Context;
+use crate::protocol::message::{OwnerToOwner, PrintedLines};
+use crate::protocol::time::Time;
+
+const WORKER_LIMIT: LineRateLimit = LineRateLimit { burst: 1000, per_second: 50 };
+const DRIVER_LIMIT: LineRateLimit = LineRateLimit { burst: 10_000, per_second: 500 };
+/// The most that the driver keeps while Python is too busy to show it.
+const MOST_UNSHOWN_BYTES: usize = 8 << 20;
+const REFILL_EVERY: Duration = Duration::from_secs(1);
+
+/// The parameters of a token bucket, in lines.
+#[derive(Clone, Copy, Debug)]
+struct LineRateLimit {
+    burst: u64,
+    per_second: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Printing {
+    /// The tokens that have been taken from the bucket and not refilled.
+    spent: u64,
+    refilled_at: Time,
+    /// Whether [`Self::report_omissions`] has been heeded since the last refill.
+    has_reported_early: bool,
+    /// The count of the lines that were left out since the last report. This has no lines of its own.
+    omitted: Option<PrintedLines>,
+    /// In the driver, the lines that Python has yet to take.
+    unshown: Vec<PrintedLines>,
+    unshown_bytes: usize,
+}
+
+fn rate_limit(cx: &Context) -> LineRateLimit {
+    if cx.is_driver() { DRIVER_LIMIT } else { WORKER_LIMIT }
+}
+
+impl Printing {
+    /// A worker sends the lines to the driver. The driver keeps them for [`Self::take_unshown`].
+    pub fn print(&mut self, cx: &mut Context, mut printed: PrintedLines) {
+        self.tick(cx);
+        let room = if self.can_pass_on(cx) { rate_limit(cx).burst.saturating_sub(self.spent) } else { 0 };
+        let (given, kept) = (printed.lines.len() as u64, room.min(printed.lines.len() as u64));
+        printed.lines.truncate(kept as usize);
+        if kept < given || room == 0 {
+            let label = if cx.is_driver() { "treadle" } else { &printed.label };
+            let empty = || PrintedLines { label: label.to_owned(), is_stderr: true, lines: Vec::new(), omitted: 0 };
+            self.omitted.get_or_insert_with(empty).omitted += given - kept + printed.omitted;
+            printed.omitted = 0;
+        }
+        if room > 0 {
+            self.spent += kept.max(1);
+            self.pass_on(cx, printed);
+        }
+    }
+
+    /// Sends one of a worker's own warnings to the driver.
+    pub fn print_warning(&mut self, cx: &mut Context, warning: String) {
+        self.print(cx, PrintedLines { label: "treadle".to_owned(), is_stderr: true, lines: vec![warning], omitted: 0 });
+    }
+
+    pub fn has_unshown(&self) -> bool {
+        !self.unshown.is_empty()
+    }
+
+    pub fn take_unshown(&mut self) -> Vec<PrintedLines> {
+        self.unshown_bytes = 0;
+        mem::take(&mut self.unshown)
+    }
+
+    /// Reports now how many lines have been left out, as each refill does. This is heeded only once between two refills.
+    pub fn report_omissions(&mut self, cx: &mut Context) {
+        if self.omitted.is_some() && !mem::replace(&mut self.has_reported_early, true) {
+            self.pass_on_omissions(cx);
+        }
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        self.omitted.is_some()
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        let refills = (cx.now() - self.refilled_at).div_duration_f64(REFILL_EVERY) as u64;
+        if refills > 0 {
+            self.spent = self.spent.saturating_sub(refills * rate_limit(cx).per_second);
+            (self.refilled_at, self.has_reported_early) = (cx.now(), false);
+            self.pass_on_omissions(cx);
+        }
+    }
+
+    fn pass_on_omissions(&mut self, cx: &mut Context) {
+        if self.can_pass_on(cx)
+            && let Some(omitted) = self.omitted.take()
+        {
+            self.pass_on(cx, omitted);
+        }
+    }
+
+    fn can_pass_on(&self, cx: &Context) -> bool {
+        if cx.is_driver() {
+            return self.unshown_bytes < MOST_UNSHOWN_BYTES;
+        }
+        cx.job().is_some_and(|job| cx.has_credit(job.id.driver))
+    }
+
+    fn pass_on(&mut self, cx: &mut Context, printed: PrintedLines) {
+        if cx.is_driver() {
+            self.unshown_bytes += printed.bytes();
+            self.unshown.push(printed);
+        } else {
+            cx.send_to_owner(cx.driver_id(), OwnerToOwner::Printed(printed));
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        let bytes: usize = self.unshown.iter().map(PrintedLines::bytes).sum();
+        assert_eq!(self.unshown_bytes, bytes, "the unshown lines are miscounted");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_line_of_a_flood_is_either_shown_or_counted() {
+        let (mut cx, mut printing, flood) = (Context::sample_driver(), Printing::default(), 3 * DRIVER_LIMIT.burst);
+        let lines = vec![String::new(); flood as usize];
+        printing.print(&mut cx, PrintedLines { label: "task".to_owned(), is_stderr: false, lines, omitted: 7 });
+        assert!(printing.needs_ticks());
+        cx.pass_time(REFILL_EVERY);
+        printing.tick(&mut cx);
+        printing.check_invariants();
+        let shown: Vec<_> = printing.take_unshown().iter().map(|it| (it.lines.len() as u64, it.omitted)).collect();
+        assert_eq!(shown, [(DRIVER_LIMIT.burst, 0), (0, flood - DRIVER_LIMIT.burst + 7)]);
+    }
+}

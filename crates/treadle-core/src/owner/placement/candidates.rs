@@ -1,0 +1,154 @@
+//! Which nodes may take the tasks of each scheduling class, and what becomes of the tasks that no node may take.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Placement;
+use super::class::{ClassKey, SchedulingClass};
+use crate::owner::session::Context;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::{Health, Member, MemberStatus};
+use crate::protocol::resources::Resources;
+use crate::protocol::task::Strategy;
+
+/// Even tasks that need no resources need a process each.
+const MOST_SLOTS: u64 = 1024;
+/// How long the news of a node that has just joined may take to reach this process.
+const MEMBERSHIP_LAG: Duration = Duration::from_secs(2);
+const FORGET_CLASS_AFTER: Duration = Duration::from_secs(30);
+
+/// The nodes that could run such a task if they were healthy, each with how many it could run at once.
+fn feasible_nodes(cx: &Context, ClassKey { demand, strategy }: &ClassKey) -> Vec<(NodeId, u32)> {
+    // A worker does not wait for the membership. Its children must reach its node before it blocks, or the node would start
+    // a shallower task.
+    let may_use_own_node = !cx.is_driver() && *strategy == Strategy::Default;
+    if !cx.cluster().has_membership() && !may_use_own_node {
+        return Vec::new();
+    }
+    let is_feasible = |member: &&Arc<Member>| member.resources.fits(demand) > 0 && cx.health(member.id) != Health::Dead;
+    let mut feasible: Vec<_> = cx.cluster().members().filter(is_feasible).collect();
+    match *strategy {
+        Strategy::OnNode { node, soft } if !soft || (cx.is_usable(node) && feasible.iter().any(|it| it.id == node)) => {
+            feasible.retain(|member| member.id == node);
+        }
+        // A node with no CPUs was started that way in order to keep work off it.
+        _ if *demand == Resources::default() && feasible.iter().any(|member| member.resources.cpu > 0) => {
+            feasible.retain(|member| member.resources.cpu > 0);
+        }
+        _ => {}
+    }
+    feasible.iter().map(|member| (member.id, member.resources.fits(demand).min(MOST_SLOTS) as u32)).collect()
+}
+
+/// A degraded node that this process can reach is still given the tasks that no other node can take.
+fn is_last_resort(cx: &Context, node: NodeId) -> bool {
+    cx.cluster().status(node) == Some(MemberStatus::Degraded) && cx.health(node) == Health::Healthy
+}
+
+/// What to do about queued tasks that no node can take just now.
+enum Stuck {
+    Wait,
+    Warn(String),
+    Fail(String),
+}
+
+fn judge_stuck_class(cx: &Context, key: &ClassKey, class: &SchedulingClass, waited: Duration) -> Stuck {
+    let demand = &key.demand;
+    match key.strategy {
+        _ if cx.has_no_node() => Stuck::Wait,
+        Strategy::OnNode { node, soft: false } => match cx.cluster().status(node) {
+            Some(MemberStatus::Dead) => Stuck::Fail(format!("node {node} is dead")),
+            Some(MemberStatus::Draining) => Stuck::Fail(format!("node {node} is leaving the cluster")),
+            Some(_) if cx.health(node) == Health::Dead => Stuck::Fail(format!("node {node} is dead")),
+            // Silence may end, so it fails no task.
+            Some(_) if cx.is_given_up(node) => Stuck::Warn(format!(
+                "Node {node} does not answer, so work that is tied to it is waiting. Bring the node back, or cancel the \
+                 work and submit it with soft=True."
+            )),
+            Some(_) if !class.is_feasible() && cx.cluster().has_membership() => {
+                Stuck::Fail(format!("node {node} lacks {demand}"))
+            }
+            None if waited >= MEMBERSHIP_LAG => Stuck::Fail(format!("node {node} is not in this cluster")),
+            _ => Stuck::Wait,
+        },
+        _ if class.has_warned || class.is_feasible() || waited < MEMBERSHIP_LAG / 2 => Stuck::Wait,
+        _ => Stuck::Warn(format!(
+            "No node has {demand}, so work that needs it is waiting. Add such a node, or ask for less."
+        )),
+    }
+}
+
+impl Placement {
+    pub(super) fn add_class(&mut self, cx: &mut Context, key: ClassKey) -> usize {
+        let (index, _) = self.classes.insert_full(key, SchedulingClass::default());
+        self.update_candidates_of(cx, index);
+        index
+    }
+
+    /// Call this when the membership, or the health of a node, has changed.
+    pub fn update_candidates(&mut self, cx: &mut Context) {
+        (0..self.classes.len()).for_each(|index| self.update_candidates_of(cx, index));
+    }
+
+    fn update_candidates_of(&mut self, cx: &mut Context, index: usize) {
+        let (key, class) = self.classes.get_index_mut(index).expect("the index is in range");
+        let mut feasible = feasible_nodes(cx, key);
+        let has_usable = feasible.iter().any(|&(node, _)| cx.is_usable(node));
+        let takes_tasks = |node| if has_usable { cx.is_usable(node) } else { is_last_resort(cx, node) };
+        feasible.iter_mut().filter(|(node, _)| !takes_tasks(*node)).for_each(|(_, slots)| *slots = 0);
+        let usable_in_set = feasible.iter().filter(|&&(node, slots)| slots > 0 && self.demand.includes(node)).count();
+        let (is_confined, spared) =
+            (key.is_confined() && usable_in_set > 0, self.demand.spared_node(cx, usable_in_set));
+        let had_nodes = !class.nodes.is_empty();
+        class.nodes.values_mut().for_each(|capacity| (capacity.slots, capacity.is_feasible) = (0, false));
+        for &(node, slots) in &feasible {
+            let capacity = class.nodes.entry(node).or_default();
+            (capacity.slots, capacity.is_feasible) = (slots, true);
+            capacity.is_outside_set = is_confined && (!self.demand.includes(node) || Some(node) == spared);
+        }
+        class.requeue_tasks_of_unusable_nodes(|node| !cx.is_usable(node) && cx.is_usable_or_suspect(node));
+        if !had_nodes && !class.nodes.is_empty() {
+            let own_node = class.nodes.get_index_of(&cx.id().home).filter(|_| !cx.is_driver() || self.prefers_own_node);
+            class.first_node = own_node.unwrap_or_else(|| cx.rng().usize(..class.nodes.len()));
+        }
+        (class.is_dirty, self.is_dirty) = (true, true);
+    }
+
+    pub fn tick_classes(&mut self, cx: &mut Context) {
+        let now = cx.now();
+        self.classes.retain(|_, class| !class.has_been_idle_for(now, FORGET_CLASS_AFTER));
+        for (key, class) in &mut self.classes {
+            class.tick(now);
+            self.is_dirty |= class.is_dirty;
+            if class.queued() == 0 || class.nodes.values().any(|capacity| capacity.slots > 0) {
+                (class.stuck_since, class.has_warned) = (None, false);
+                continue;
+            }
+            let waited = now - *class.stuck_since.get_or_insert(now);
+            match judge_stuck_class(cx, key, class, waited) {
+                Stuck::Warn(warning) if !class.has_warned => {
+                    class.has_warned = true;
+                    cx.warn(warning);
+                }
+                Stuck::Fail(reason) => {
+                    let failure = Arc::new(Failure::Unschedulable { actor: None, reason });
+                    self.unschedulable.push((class.take_all(), failure));
+                }
+                Stuck::Wait | Stuck::Warn(_) => {}
+            }
+        }
+    }
+
+    pub fn has_unschedulable_tasks(&self) -> bool {
+        !self.unschedulable.is_empty()
+    }
+
+    /// Returns the serial of a task that no node will ever take, with the failure that the task should end with.
+    pub fn next_unschedulable(&mut self) -> Option<(u64, Arc<Failure>)> {
+        let (serials, failure) = self.unschedulable.last_mut()?;
+        let next = serials.pop_front().map(|serial| (serial, failure.clone()));
+        self.unschedulable.pop_if(|(serials, _)| serials.is_empty());
+        next
+    }
+}

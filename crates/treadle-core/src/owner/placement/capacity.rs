@@ -1,0 +1,271 @@
+//! One node's room for the tasks of one scheduling class, and how long the node keeps the tasks that prefer it.
+//!
+//! A reader of a shuffle is kept in the column of the grid that has its stripe. In any other column it would need a link to
+//! every node of that column, and those links would stay. So a column shares out its own work, and other columns help only
+//! with work that has been seen to be long. A cluster that is merely slow gains nothing by moving work.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use crate::protocol::ids::FunctionId;
+use crate::protocol::time::Time;
+use crate::protocol::timing::TICK;
+
+/// The expected run time that may be on its way to one slot, or waiting for it.
+pub(super) const WINDOW: Duration = Duration::from_millis(8);
+/// An idle slot is given at least this much work at once, if that much is queued.
+pub(super) const LEAST_BATCH_WORK: Duration = Duration::from_micros(500);
+/// A node keeps its readers while it is expected to finish them within this time.
+const KEEP_FOR: Duration = Duration::from_secs(2);
+/// A node that has finished no reader for this long is running a long one, and any idle node may take the rest.
+const BIND_FOR: Duration = Duration::from_secs(20);
+/// Starting a worker on another node takes about this many times as long as a task's round trip, on an idle cluster and on
+/// a saturated one alike.
+const ROUND_TRIPS_PER_WORKER_START: u32 = 8;
+const LEAST_WORKER_START: Duration = Duration::from_millis(100);
+/// A node may fall this far behind with its readers, as it does when one of them is large, before other nodes take them.
+const MOST_CREDIT: Duration = Duration::from_secs(1);
+
+/// What a task would lose by leaving the node that it was queued for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Affinity {
+    /// Another node would have to start a worker for the task.
+    WarmWorker,
+    /// The node would be busy for this long sending the task's inputs to another node.
+    Inputs(Duration),
+}
+
+/// The nodes of the grid that take one stripe. A column is named by that stripe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Column(pub u32);
+
+#[derive(Debug, Default)]
+pub(super) struct NodeCapacity {
+    /// How many of these tasks the node can run at once. It is zero if the node is not to be given any.
+    pub slots: u32,
+    /// Whether the node could run one of these tasks if it were healthy.
+    pub is_feasible: bool,
+    /// The node is not in the job's node set, so it is given only tasks whose inputs it has.
+    pub is_outside_set: bool,
+    /// The serials of the queued tasks that prefer this node. The class counts them.
+    pub preferred: VecDeque<u64>,
+    /// The number of attempts that take up room on the node, and their expected run time.
+    placed: u32,
+    placed_work: Duration,
+    /// When one of the node's tasks last ended, or the node was given one while it had none.
+    progressed_at: Time,
+    latest_function: Option<FunctionId>,
+    /// The column whose readers the node has been given since the class last had nothing to do.
+    column: Option<Column>,
+    /// Why the tasks that were last queued for the node are better off there, if the node has no column.
+    affinity: Option<Affinity>,
+    /// The longest round trip that the node's tasks have lately had. It is `None` until one of them has ended.
+    round_trip: Option<Duration>,
+    /// Until then the node's tasks are not recalled, and only its own column may steal them.
+    keeps_until: Option<Time>,
+    /// Until then the node's tasks go only to its own column.
+    bound_until: Option<Time>,
+    /// The node has said that this process's tasks are waiting there, and has not yet said otherwise.
+    is_full: bool,
+    /// Some of the tasks that wait on the node may be worth recalling.
+    has_waiting: bool,
+    /// The number of idle slots elsewhere that a recall from this node is meant to fill.
+    recalling: u32,
+    /// The node could not read an input that this process can reach, had no room for a result, or could start no worker.
+    excluded_until: Option<Time>,
+}
+
+/// Room.
+impl NodeCapacity {
+    pub fn placed(&self) -> u32 {
+        self.placed
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.preferred.len() + self.placed as usize
+    }
+
+    pub fn is_excluded(&self) -> bool {
+        self.excluded_until.is_some()
+    }
+
+    pub fn excluded_until(&self) -> Option<Time> {
+        self.excluded_until
+    }
+
+    pub fn exclude_until(&mut self, until: Time) {
+        self.excluded_until = self.excluded_until.max(Some(until));
+    }
+
+    pub fn set_full(&mut self, is_full: bool) {
+        (self.is_full, self.has_waiting) = (is_full, is_full);
+    }
+
+    pub fn occupy(&mut self, now: Time, function: FunctionId, work: Duration) {
+        if self.placed == 0 {
+            self.progressed_at = now;
+        }
+        (self.placed, self.placed_work, self.latest_function) =
+            (self.placed + 1, self.placed_work + work, Some(function));
+        self.has_waiting |= self.is_full;
+    }
+
+    pub fn vacate(&mut self, work: Duration) {
+        (self.placed, self.placed_work) = (self.placed - 1, self.placed_work - work);
+    }
+
+    pub fn idle_slots(&self) -> u32 {
+        if self.is_full || self.is_outside_set || self.is_excluded() {
+            0
+        } else {
+            self.slots.saturating_sub(self.placed)
+        }
+    }
+
+    /// Whether a task that was sent now would start at once, or nearly so.
+    pub fn would_start_at_once(&self) -> bool {
+        self.idle_slots() > 0 || (!self.is_full && self.has_less_work_than(LEAST_BATCH_WORK))
+    }
+
+    /// An excluded node never has.
+    pub fn has_less_work_than(&self, work_per_slot: Duration) -> bool {
+        !self.is_excluded() && self.placed_work < work_per_slot * self.slots
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.is_excluded() || (self.placed > 0 && now - self.progressed_at >= TICK)
+    }
+
+    pub fn has_warm_worker(&self, function: FunctionId) -> bool {
+        self.latest_function == Some(function) && self.slots > 0 && !self.is_excluded() && !self.is_outside_set
+    }
+
+    /// Returns whether any period has ended.
+    pub fn tick(&mut self, now: Time, is_class_busy: bool) -> bool {
+        self.column.take_if(|_| !is_class_busy);
+        let periods = [&mut self.keeps_until, &mut self.bound_until, &mut self.excluded_until];
+        periods.into_iter().filter_map(|until| until.take_if(|until| *until <= now)).count() > 0
+    }
+}
+
+/// Recalling tasks that wait on the node.
+impl NodeCapacity {
+    pub fn may_recall(&self) -> bool {
+        self.has_waiting && self.recalling == 0 && self.slots > 0 && self.placed > 0 && self.keeps_until.is_none()
+    }
+
+    pub fn recalling(&self) -> u32 {
+        self.recalling
+    }
+
+    /// Claims some of the idle slots elsewhere, and returns how many tasks to recall in order to fill those slots.
+    pub fn begin_recall(&mut self, idle_slots: &mut u32) -> u32 {
+        self.recalling = (*idle_slots).min(self.placed.saturating_sub(self.slots).max(1));
+        *idle_slots -= self.recalling;
+        self.recalling * LEAST_BATCH_WORK.div_duration_f32(self.placed_work / self.placed).clamp(1.0, 64.0) as u32
+    }
+
+    pub fn on_recalled(&mut self, has_more: bool) {
+        (self.recalling, self.has_waiting) = (0, has_more && self.is_full);
+    }
+}
+
+/// Keeping the tasks that prefer the node.
+impl NodeCapacity {
+    pub fn column(&self) -> Option<Column> {
+        self.column
+    }
+
+    pub fn is_bound_to_column(&self) -> bool {
+        self.bound_until.is_some()
+    }
+
+    /// Whether any node at all may be given the tasks that prefer this one.
+    pub fn may_give_to_anyone(&self) -> bool {
+        self.keeps_until.is_none() && self.bound_until.is_none()
+    }
+
+    pub fn join_column(&mut self, now: Time, column: Column) {
+        (self.column, self.keeps_until, self.bound_until) = (Some(column), Some(now + KEEP_FOR), Some(now + BIND_FOR));
+    }
+
+    /// Keeps the node's tasks from other nodes for a while, unless they are being kept already.
+    pub fn keep(&mut self, now: Time, affinity: Affinity) {
+        self.affinity = Some(affinity);
+        let patience = if let Affinity::Inputs(_) = affinity { MOST_CREDIT } else { self.time_to_start_worker() };
+        self.keeps_until.get_or_insert(now + patience);
+    }
+
+    fn time_to_start_worker(&self) -> Duration {
+        (self.round_trip.unwrap_or_default() * ROUND_TRIPS_PER_WORKER_START).clamp(LEAST_WORKER_START, KEEP_FOR)
+    }
+
+    /// One of the node's tasks has ended, after running for this long.
+    pub fn note_progress(&mut self, now: Time, took: Duration) {
+        let last_progress = mem::replace(&mut self.progressed_at, now);
+        // The first task also waited for a worker to start, so its round trip is not counted.
+        let latest_round_trip = (now - last_progress).saturating_sub(took);
+        self.round_trip =
+            Some(self.round_trip.map_or(Duration::ZERO, |longest| latest_round_trip.max(longest * 7 / 8)));
+        let time_left = took.saturating_mul(self.backlog() as u32) / self.slots.max(1);
+        let keeps_until = self.keeps_until.take();
+        self.bound_until = None;
+        match (self.column, self.affinity) {
+            _ if self.backlog() == 0 => self.affinity = None,
+            (Some(column), _) if time_left < KEEP_FOR => self.join_column(now, column),
+            (None, Some(Affinity::WarmWorker)) if time_left < self.time_to_start_worker() => {
+                self.keeps_until = Some(now + self.time_to_start_worker());
+            }
+            // Each reader earns the time that sending its inputs would have taken, so the node keeps its readers for as
+            // long as it finishes them faster than it could give them away.
+            (None, Some(Affinity::Inputs(time_to_send))) => {
+                let earned = keeps_until.unwrap_or(last_progress) + time_to_send / self.slots.max(1);
+                self.keeps_until = Some(earned.min(now + MOST_CREDIT)).filter(|&until| until > now);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.placed == 0, self.placed_work.is_zero(), "the work on a node is miscounted");
+        assert!(self.is_feasible || self.slots == 0, "a node that lacks the resources has slots");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// Whether a node still keeps its readers, whose inputs take 40 ms to send, after finishing some in these times.
+    fn keeps_readers_after(millis: &[u32]) -> bool {
+        let (mut capacity, mut now) = (NodeCapacity { slots: 1, placed: 4, ..NodeCapacity::default() }, Time(0));
+        capacity.keep(now, Affinity::Inputs(40 * MILLISECOND));
+        for &took in millis {
+            now = now + took * MILLISECOND;
+            capacity.note_progress(now, took * MILLISECOND);
+        }
+        !capacity.may_give_to_anyone()
+    }
+
+    #[test]
+    fn a_node_keeps_its_readers_while_it_finishes_them_faster_than_it_could_send_their_inputs() {
+        assert!(keeps_readers_after(&[15; 500]));
+        assert!(keeps_readers_after(&[10, 800, 10]));
+        assert!(!keeps_readers_after(&[100; 20]));
+        assert!(!keeps_readers_after(&[2000]));
+    }
+
+    #[test]
+    fn short_tasks_wait_longer_for_a_warm_worker_when_all_tasks_are_delayed() {
+        let patience = |delay: Duration| {
+            let mut capacity = NodeCapacity { slots: 1, placed: 1, ..NodeCapacity::default() };
+            (1..=2).for_each(|nth| capacity.note_progress(Time(0) + delay * nth, Duration::ZERO));
+            capacity.keep(Time(0), Affinity::WarmWorker);
+            capacity.keeps_until.unwrap() - Time(0)
+        };
+        assert_eq!([1, 50].map(|millis| patience(millis * MILLISECOND)), [LEAST_WORKER_START, 400 * MILLISECOND]);
+    }
+}

@@ -1,0 +1,147 @@
+//! Which node a task is best run on, going by where its inputs are.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::capacity::Column;
+use super::class::{Preference, SchedulingClass};
+use super::demand::ClusterDemand;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::protocol::ids::{NodeId, ObjectId};
+use crate::protocol::replica_locations::{ReplicaLocations, StripeRow};
+
+/// It is not worth going to a node for less input than this.
+const LOCAL_FROM_BYTES: u64 = 64 << 10;
+const INPUTS_SAMPLED: usize = 8;
+/// This is about what a core can encrypt and send in a second, if its machine is small and its network is virtual.
+const SENT_BYTES_PER_SECOND: f64 = 100e6;
+
+/// One of a task's inputs.
+pub(super) struct Sample<'a> {
+    locations: &'a ReplicaLocations,
+    stripe: u32,
+    /// The size of all the task's inputs, if the others are like this one.
+    all_bytes: u64,
+    /// The node on which this stripe of every sibling result is gathered, if the task has enough inputs for that to matter.
+    gathered_on: Option<NodeId>,
+}
+
+/// The largest of a few of a task's stored inputs. Sibling tasks sample different positions, and so share out a column.
+pub(super) fn sample_inputs(
+    objects: &Objects,
+    serial: u64,
+    inputs: usize,
+    input_at: impl Fn(usize) -> ObjectId,
+) -> SmallVec<[Sample<'_>; INPUTS_SAMPLED]> {
+    let count = inputs.min(INPUTS_SAMPLED);
+    let offset = (serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+    let sample = |nth: usize| {
+        let input = input_at((offset + nth * inputs / count) % inputs);
+        let locations = objects.get(input.record)?.locations()?;
+        let all_bytes = locations.mean_piece_bytes() * inputs as u64;
+        let stripe = (all_bytes >= LOCAL_FROM_BYTES).then(|| locations.stripe_of(input.index))?;
+        let gathered_on = locations.row.get(stripe as usize).copied().filter(|_| inputs > count);
+        Some(Sample { locations, stripe, all_bytes, gathered_on })
+    };
+    let mut samples: SmallVec<[Sample; INPUTS_SAMPLED]> = (0..count).filter_map(sample).collect();
+    let size = |sample: &Sample| sample.locations.mean_piece_bytes().checked_ilog(4);
+    let largest = samples.iter().map(size).max();
+    samples.retain(|sample| Some(size(sample)) == largest);
+    samples
+}
+
+pub(super) fn preference_by_inputs(
+    cx: &Context,
+    demand: &ClusterDemand,
+    class: &SchedulingClass,
+    samples: &[Sample],
+    was_handed_back: bool,
+) -> Option<Preference> {
+    let column = column_of(samples);
+    if was_handed_back || samples.is_empty() {
+        return Some(Preference::InColumn(class.node_in_column(column?)?, column?));
+    }
+    let load =
+        |node: &NodeId| class.nodes.get(node).map_or((None, usize::MAX), |it| (it.excluded_until(), it.backlog()));
+    let least_loaded_in_column = || {
+        let column = column?;
+        let nodes = samples.iter().filter(|it| it.stripe == column.0).filter_map(|it| it.gathered_on);
+        let allowed = nodes.filter(|&node| cx.is_usable_or_suspect(node) && demand.may_read_on(node));
+        Some(Preference::InColumn(allowed.min_by_key(|node| (!cx.is_usable(*node), load(node)))?, column))
+    };
+    let holder_of = |sample: &Sample| {
+        // A task with few inputs goes to them wherever they are. A task with many would find most of them elsewhere.
+        let is_allowed = |node| sample.gathered_on.is_none() || demand.may_read_on(node);
+        let mut holders = sample.gathered_on.into_iter().chain(sample.locations.holders(sample.stripe));
+        holders.find(|&node| cx.is_usable(node) && is_allowed(node))
+    };
+    where_most_are_gathered(cx, demand, samples, column)
+        .or_else(least_loaded_in_column)
+        .or_else(|| samples.iter().filter_map(holder_of).min_by_key(load).map(Preference::Holder))
+}
+
+/// A job's first results may be striped over another row than the rest. The nodes of that row have few readers, so a choice
+/// by load would send every reader to where only a small part of its inputs is.
+fn where_most_are_gathered(
+    cx: &Context,
+    demand: &ClusterDemand,
+    samples: &[Sample],
+    column: Option<Column>,
+) -> Option<Preference> {
+    let best = most_gathered(samples, |row| demand.is_present_row(row))?;
+    let node = best.gathered_on.filter(|&node| cx.is_usable(node))?;
+    Some(match column {
+        Some(column) if column.0 == best.stripe => Preference::InColumn(node, column),
+        _ if samples.iter().all(|it| it.locations.home.machine() == node.machine()) => Preference::Holder(node),
+        _ => Preference::Gathered(node, Duration::from_secs_f64(best.all_bytes as f64 / SENT_BYTES_PER_SECOND)),
+    })
+}
+
+/// A sample from the node on which most of the inputs are gathered. The job's present row needs only a plurality.
+fn most_gathered<'s, 'a>(
+    samples: &'s [Sample<'a>],
+    is_present_row: impl Fn(&StripeRow) -> bool,
+) -> Option<&'s Sample<'a>> {
+    let count = |sample: &Sample| samples.iter().filter(|other| other.gathered_on == sample.gathered_on).count();
+    let striped = samples.iter().filter(|it| it.gathered_on.is_some() && it.locations.stripes() > 1);
+    striped.max_by_key(|it| count(it)).filter(|it| 2 * count(it) > samples.len() || is_present_row(&it.locations.row))
+}
+
+/// A cluster of one row has no columns, because each stripe is then all on one node, which every node has a link to.
+fn column_of(samples: &[Sample]) -> Option<Column> {
+    let first = samples.iter().find(|sample| sample.gathered_on.is_some() && sample.locations.stripes() > 1)?;
+    let is_elsewhere_in_column = |other: &Sample| {
+        other.stripe == first.stripe && other.gathered_on.is_some() && other.gathered_on != first.gathered_on
+    };
+    samples.iter().any(is_elsewhere_in_column).then_some(Column(first.stripe))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::ids::Attempt;
+
+    /// Where a reader goes whose samples were striped over rows that begin at these nodes. The present row begins at 0.
+    fn chosen_node(first_nodes: [u64; INPUTS_SAMPLED]) -> Option<u64> {
+        let locations = first_nodes.map(|first| {
+            let (home, row) = (NodeId::from_bits(first), (first..first + 4).map(NodeId::from_bits).collect());
+            ReplicaLocations { attempt: Attempt(0), pieces: 4, bytes: 0, home, row, moved: Vec::new() }
+        });
+        let samples = locations.each_ref().map(|it| Sample {
+            locations: it,
+            stripe: 0,
+            all_bytes: 0,
+            gathered_on: Some(it.home),
+        });
+        most_gathered(&samples, |row| row[0].bits() == 0)?.gathered_on.map(NodeId::bits)
+    }
+
+    #[test]
+    fn a_reader_goes_to_the_node_that_has_most_of_its_inputs() {
+        assert_eq!(chosen_node([0, 10, 10, 10, 0, 10, 10, 20]), Some(10));
+        assert_eq!(chosen_node([10, 0, 20, 0, 30, 0, 40, 50]), Some(0));
+        assert_eq!(chosen_node([10, 10, 20, 20, 30, 30, 40, 50]), None);
+    }
+}

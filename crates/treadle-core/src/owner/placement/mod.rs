@@ -1,0 +1,248 @@
+//! Choosing a node for each task that is ready to run.
+//!
+//! Tasks that need the same resources and have the same strategy form a scheduling class, which has its own queues. A node
+//! is sent only enough of a class to cover the round trip, measured in expected run time: a few long tasks for each slot,
+//! or hundreds of brief ones. The rest stay queued here, where any node can still be given them.
+//!
+//! **Guarantees.** A task is offered only to a node that has the resources for it. An idle slot comes before a busy one,
+//! and a node that has a task's inputs comes before any other. A task that waits on one node while another node has an idle
+//! slot is recalled. Silence never makes a task unschedulable.
+//!
+//! **Left to others.** This component knows a task only by its serial and its template. `tasks` sends the attempts, and
+//! skips an offered task that is no longer queued. Each node decides which of the tasks that it was sent runs next.
+//!
+//! **Where a new rule goes.**
+//!
+//! - `candidates`: which nodes may take a class's tasks, and what happens when none may.
+//! - `locality`: which node one task is best run on.
+//! - `round`: the order in which nodes are filled, and when tasks are recalled.
+//! - `class` and `capacity`: work stealing, the fan-out limit, and how long a node keeps the tasks that prefer it.
+//! - `demand`: this process's share of a busy cluster.
+
+mod candidates;
+mod capacity;
+mod class;
+mod demand;
+mod estimates;
+mod locality;
+mod round;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+
+use self::capacity::NodeCapacity;
+use self::class::{ClassKey, SchedulingClass};
+use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
+use self::estimates::Estimates;
+use self::locality::{preference_by_inputs, sample_inputs};
+pub use self::round::Terms;
+use super::objects::Objects;
+use super::session::Context;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{FunctionId, NodeId, ObjectId};
+use crate::protocol::message::{NodeSet, OwnerToNode};
+use crate::protocol::resources::Resources;
+use crate::protocol::task::{Strategy, Template};
+use crate::protocol::time::Time;
+
+/// With this many unfinished tasks, it is worth a moment to learn how long they take before using every node.
+const SAMPLE_FROM_TASKS: usize = 1 << 16;
+
+/// What this component needs to know of a function or a constructor whose inputs are ready.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadyTask<'a> {
+    pub serial: u64,
+    pub template: &'a Template,
+    pub has_been_sent: bool,
+    pub may_retry: bool,
+    /// How often a node has handed the task back without starting it.
+    pub spillbacks: u8,
+}
+
+#[derive(Debug, Default)]
+pub struct Placement {
+    classes: IndexMap<ClassKey, SchedulingClass, FxBuildHasher>,
+    /// Whether any class is dirty.
+    is_dirty: bool,
+    /// The queued tasks that no node will ever take, with the reason. They are failed under the poll's budget.
+    unschedulable: Vec<(VecDeque<u64>, Arc<Failure>)>,
+    estimates: Estimates,
+    demand: ClusterDemand,
+    /// How many unfinished tasks this process had at the latest round or tick.
+    unfinished_tasks: usize,
+    /// Whether no other driver uses this driver's node. Drivers that share a node do not all start their tasks there.
+    prefers_own_node: bool,
+}
+
+impl Placement {
+    /// Queues a task. `input_at` gives each of the `input_count` objects that the task is expected to read.
+    pub fn enqueue(
+        &mut self,
+        cx: &mut Context,
+        objects: &Objects,
+        task: ReadyTask,
+        input_count: usize,
+        input_at: impl Fn(usize) -> ObjectId,
+    ) {
+        let (key, function) = (ClassKey::of(task.template), task.template.function);
+        let may_choose = key.strategy == Strategy::Default;
+        let index = self.classes.get_index_of(&key).unwrap_or_else(|| self.add_class(cx, key));
+        let class = &mut self.classes[index];
+        let preference = may_choose.then(|| {
+            let samples = sample_inputs(objects, task.serial, input_count, input_at);
+            preference_by_inputs(cx, &self.demand, class, &samples, task.spillbacks > 0).or_else(|| {
+                let run_time = self.estimates.if_short(function).filter(|_| !task.has_been_sent)?;
+                class.warm_node_for_sparse_task(cx.now(), function, run_time)
+            })
+        });
+        class.enqueue(cx.now(), task.serial, function, preference.flatten(), task.has_been_sent);
+        self.is_dirty = true;
+    }
+
+    pub fn has_tasks_to_place(&self) -> bool {
+        self.is_dirty
+    }
+
+    /// An attempt no longer takes up room on its node. `took` is its run time, if it ran to its end.
+    pub fn vacate(&mut self, cx: &Context, template: &Template, node: NodeId, work: Duration, took: Option<Duration>) {
+        self.update_capacity(template, node, |capacity| {
+            capacity.vacate(work);
+            took.into_iter().for_each(|took| capacity.note_progress(cx.now(), took));
+        });
+    }
+
+    /// Gives a node no tasks of this template's class until the given time.
+    pub fn exclude(&mut self, template: &Template, node: NodeId, until: Time) {
+        self.update_capacity(template, node, |capacity| capacity.exclude_until(until));
+    }
+
+    fn update_capacity(&mut self, template: &Template, node: NodeId, update: impl FnOnce(&mut NodeCapacity)) {
+        if let Some(class) = self.classes.get_mut(&ClassKey::of(template)) {
+            class.nodes.get_mut(&node).map(update);
+            (class.is_dirty, self.is_dirty) = (true, true);
+        }
+    }
+
+    /// The node says whether this process's tasks that need these resources are waiting there.
+    pub fn on_backpressure(&mut self, node: NodeId, demand: &Resources, is_full: bool) {
+        self.update_capacities(node, demand, |capacity| capacity.set_full(is_full));
+    }
+
+    pub fn on_tasks_recalled(&mut self, node: NodeId, demand: &Resources, has_more: bool) {
+        self.update_capacities(node, demand, |capacity| capacity.on_recalled(has_more));
+    }
+
+    fn update_capacities(&mut self, node: NodeId, demand: &Resources, update: impl Fn(&mut NodeCapacity)) {
+        for (_, class) in self.classes.iter_mut().filter(|(key, _)| key.demand == *demand) {
+            class.nodes.get_mut(&node).map(&update);
+            (class.is_dirty, self.is_dirty) = (true, true);
+        }
+    }
+
+    pub fn prefer_own_node(&mut self) {
+        self.prefers_own_node = true;
+    }
+
+    fn capacities(&self, template: &Template) -> impl Iterator<Item = (&NodeId, &NodeCapacity)> {
+        self.classes.get(&ClassKey::of(template)).into_iter().flat_map(|class| &class.nodes)
+    }
+
+    /// The nodes that may be given such a task just now.
+    pub fn nodes_for(&self, template: &Template) -> impl Iterator<Item = NodeId> {
+        self.capacities(template).filter(|(_, capacity)| capacity.slots > 0).map(|(&node, _)| node)
+    }
+
+    pub fn has_other_node(&self, template: &Template, than: NodeId) -> bool {
+        self.capacities(template).any(|(&node, capacity)| node != than && capacity.slots > 0 && !capacity.is_excluded())
+    }
+
+    /// If no node has the resources for such a task, returns for how long tasks are known to have waited for one.
+    pub fn infeasible_for(&self, now: Time, template: &Template) -> Option<Option<Duration>> {
+        let class = self.classes.get(&ClassKey::of(template)).filter(|class| !class.is_feasible())?;
+        Some(class.stuck_since.map(|since| now - since))
+    }
+
+    pub fn note_run_time(&mut self, function: FunctionId, took: Duration) {
+        self.estimates.note(function, took);
+    }
+
+    /// How long the function usually takes, and whether it is short.
+    pub fn estimate(&self, function: FunctionId) -> (Option<Duration>, bool) {
+        (self.estimates.usual(function), self.estimates.if_short(function).is_some())
+    }
+
+    /// The number of slots that this process can keep busy with a class's tasks, or `None` if there is no known limit.
+    fn slots_worth_using(&self, class: &SchedulingClass) -> Option<u32> {
+        let untried = (self.unfinished_tasks >= SAMPLE_FROM_TASKS).then_some(Duration::ZERO);
+        class.slots_worth_using(|function| self.estimates.usual(function).or(untried))
+    }
+
+    /// The number of attempts that take up room on nodes.
+    pub fn placed_count(&self) -> usize {
+        self.classes.values().map(SchedulingClass::placed).sum()
+    }
+
+    pub fn check_invariants(&self) {
+        self.classes.values().for_each(SchedulingClass::check_invariants);
+        assert!(self.is_dirty || self.classes.values().all(|class| !class.is_dirty), "a dirty class would be missed");
+    }
+}
+
+/// Sharing a busy cluster.
+impl Placement {
+    fn confined_classes(&self) -> impl Iterator<Item = (&ClassKey, &SchedulingClass)> {
+        self.classes.iter().filter(|(key, _)| key.is_confined())
+    }
+
+    /// The CPUs that the ready tasks could use, or zero if those tasks are few.
+    fn cpu_demand(&self) -> u64 {
+        let (mut tasks, mut cpu) = (0, 0);
+        for (key, class) in self.confined_classes() {
+            let ready = class.ready_tasks();
+            tasks += ready;
+            cpu += key.demand.cpu * (ready as u64).min(self.slots_worth_using(class).map_or(u64::MAX, u64::from));
+        }
+        if tasks < DECLARE_FROM_TASKS { 0 } else { cpu }
+    }
+
+    pub fn has_declared_demand(&self) -> bool {
+        self.demand.is_declared()
+    }
+
+    pub fn tick_demand(&mut self, cx: &mut Context, objects: &Objects, unfinished_tasks: usize) {
+        self.unfinished_tasks = unfinished_tasks;
+        if self.demand.is_declared() && self.demand.tick(cx, self.cpu_demand(), objects.stored_bytes()) {
+            self.update_candidates(cx);
+        }
+    }
+
+    /// A driver's demand was known only to its old node.
+    pub fn on_reattached(&mut self, cx: &mut Context, objects: &Objects) {
+        self.demand.declare_again(cx, objects.stored_bytes());
+    }
+
+    pub fn on_node_set(&mut self, cx: &mut Context, set: NodeSet) {
+        if self.demand.is_declared() {
+            let ready_tasks = self.confined_classes().map(|(_, class)| class.ready_tasks()).sum();
+            self.demand.adopt(set, ready_tasks, cx.cluster().known_nodes().len());
+            self.update_candidates(cx);
+        }
+    }
+
+    pub fn note_stored_result(&mut self) {
+        self.demand.note_stored_result();
+    }
+
+    /// Tells a node where to stripe this process's results, unless it knows. Call this before a task is sent to the node.
+    pub fn send_stripe_row(&mut self, cx: &mut Context, node: NodeId) {
+        if let Some(row) = self.demand.row_to_send(node) {
+            cx.send_to_node(node, OwnerToNode::SetStripeRow(row));
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! One round of placement, which offers a bounded number of queued tasks to nodes.
+//!
+//! Each dirty class is given five passes, so that idle slots are filled before busy ones, and tasks go to the nodes that they
+//! prefer before any task is stolen. If slots are still idle afterwards, tasks that wait on other nodes are recalled.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use super::capacity::{NodeCapacity, WINDOW};
+use super::class::{ClassKey, SchedulingClass};
+use super::demand::{DECLARE_FROM_TASKS, DIVIDE_FROM_NODES};
+use super::{Placement, ReadyTask};
+use crate::BUDGET;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::protocol::ids::NodeId;
+use crate::protocol::message::OwnerToNode;
+use crate::protocol::task::{Kind, Strategy};
+
+/// A task counts for its expected run time in a node's window, within these bounds. The upper bound makes four long tasks
+/// for each slot: one running, one that its worker has in hand, one whose result is being replicated, and one whose inputs
+/// are on their way.
+const LEAST_WORK: Duration = Duration::from_micros(20);
+const MOST_WORK: Duration = Duration::from_millis(2);
+/// A task this long is worth an idle node, even at the price of starting a worker there.
+const SPILL_BACK_FROM: Duration = Duration::from_millis(20);
+/// How often a node may hand a task back because another node might be idle.
+const MOST_SPILLBACKS: u8 = 2;
+
+/// The terms on which a task is sent to a node.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// The room that the task takes up on the node. Pass it to [`Placement::vacate`] when the attempt ends.
+    pub work: Duration,
+    /// Whether the node should hand the task back if it cannot start the task soon.
+    pub may_spill_back: bool,
+}
+
+/// Which nodes a pass fills, and from which queue. A busy node has room in its window, although it has no idle slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Pass {
+    IdlePreferred,
+    IdleAnywhere,
+    BusyPreferred,
+    BusyAnywhere,
+    /// Idle slots take the tasks that prefer other nodes, once those nodes have all the tasks that they can use.
+    IdleSteal,
+}
+
+const PASSES: [Pass; 5] =
+    [Pass::IdlePreferred, Pass::IdleAnywhere, Pass::BusyPreferred, Pass::BusyAnywhere, Pass::IdleSteal];
+
+impl Pass {
+    fn has_room(self, capacity: &NodeCapacity) -> bool {
+        match self {
+            Self::IdleAnywhere | Self::BusyAnywhere | Self::IdleSteal if capacity.is_outside_set => false,
+            Self::BusyPreferred | Self::BusyAnywhere => capacity.has_less_work_than(WINDOW),
+            Self::IdlePreferred | Self::IdleAnywhere | Self::IdleSteal => capacity.would_start_at_once(),
+        }
+    }
+
+    fn is_for_anywhere(self) -> bool {
+        matches!(self, Self::IdleAnywhere | Self::BusyAnywhere)
+    }
+
+    fn has_tasks(self, class: &SchedulingClass) -> bool {
+        if self.is_for_anywhere() { class.has_tasks_for_anywhere() } else { class.has_tasks_with_preference() }
+    }
+
+    fn take(self, class: &mut SchedulingClass, position: usize) -> Option<u64> {
+        match self {
+            Self::IdleAnywhere | Self::BusyAnywhere => class.take_for_anywhere(),
+            Self::IdlePreferred | Self::BusyPreferred => class.take_preferred(position),
+            Self::IdleSteal => class.steal(position),
+        }
+    }
+}
+
+/// How far a round has got.
+#[derive(Debug)]
+pub struct Round {
+    class: usize,
+    /// How many of the class's passes have begun.
+    passes_begun: usize,
+    /// The positions of the nodes that the current pass has yet to fill, in order.
+    with_room: VecDeque<usize>,
+    /// The position of the node in the latest offer.
+    offered: Option<usize>,
+    budget: usize,
+}
+
+impl Round {
+    fn pass(&self) -> Pass {
+        PASSES[self.passes_begun - 1]
+    }
+}
+
+impl Placement {
+    /// Returns `None` if nothing has changed that could let a task be placed.
+    pub fn begin_round(&mut self, cx: &mut Context, objects: &Objects, unfinished_tasks: usize) -> Option<Round> {
+        if !mem::take(&mut self.is_dirty) {
+            return None;
+        }
+        self.unfinished_tasks = unfinished_tasks;
+        if cx.cluster().known_nodes().len() >= DIVIDE_FROM_NODES && unfinished_tasks >= DECLARE_FROM_TASKS {
+            self.demand.raise(cx, self.cpu_demand(), objects.stored_bytes());
+        }
+        Some(Round { class: 0, passes_begun: 0, with_room: VecDeque::new(), offered: None, budget: 2 * BUDGET })
+    }
+
+    /// Takes the next task off its queue, and returns its serial with the node for it. The caller accepts the offer, unless
+    /// the task is no longer queued, and must keep calling until this returns `None`.
+    pub fn next_offer(&mut self, cx: &mut Context, round: &mut Round) -> Option<(u64, NodeId)> {
+        loop {
+            let (key, class) = self.classes.get_index_mut(round.class)?;
+            if round.budget == 0 {
+                (class.is_dirty, self.is_dirty) = (true, true);
+                return None;
+            }
+            if round.passes_begun > 0 {
+                if let Some(offer) = continue_pass(key, class, round) {
+                    return Some(offer);
+                }
+            } else if !mem::take(&mut class.is_dirty) || (self.demand.is_undecided() && key.is_confined()) {
+                round.class += 1;
+                continue;
+            }
+            if round.passes_begun < PASSES.len() {
+                round.passes_begun += 1;
+                self.begin_pass(cx, round);
+            } else {
+                self.recall_waiting_tasks(cx, round.class);
+                (round.class, round.passes_begun) = (round.class + 1, 0);
+            }
+        }
+    }
+
+    fn begin_pass(&self, cx: &Context, round: &mut Round) {
+        let ((key, class), pass) = (self.classes.get_index(round.class).expect("the index is in range"), round.pass());
+        round.with_room.clear();
+        if !pass.has_tasks(class) {
+            return;
+        }
+        let is_limited = pass.is_for_anywhere() && key.strategy != Strategy::Spread;
+        let fan_out = class.fan_out(cx.now(), is_limited.then(|| self.slots_worth_using(class)).flatten());
+        round.with_room.extend(class.positions().take(fan_out).filter(|&it| pass.has_room(&class.nodes[it])));
+        if pass == Pass::IdleSteal && !round.with_room.is_empty() {
+            let can_steal = class.can_steal();
+            round.with_room.retain(|&position| can_steal(&class.nodes[position]));
+        }
+    }
+
+    /// Counts the task of the latest offer against its node's room.
+    pub fn accept_offer(&mut self, cx: &Context, round: &Round, task: ReadyTask) -> Terms {
+        let (key, class) = self.classes.get_index_mut(round.class).expect("the index is in range");
+        let (position, function) = (round.offered.expect("an offer was made"), task.template.function);
+        let estimate = self.estimates.usual(function);
+        // A task that cannot be tried again is not left waiting on a node, because that node might die.
+        let fills_window = !task.may_retry || task.template.kind == Kind::Actor;
+        let work = if fills_window { WINDOW } else { estimate.map_or(MOST_WORK, |it| it.clamp(LEAST_WORK, MOST_WORK)) };
+        let has_choice = round.pass() == Pass::IdleAnywhere && class.nodes.len() > 1;
+        let is_long = |usual| usual >= SPILL_BACK_FROM && self.estimates.if_short(function).is_none();
+        let may_spill_back = has_choice && task.spillbacks < MOST_SPILLBACKS && estimate.is_none_or(is_long);
+        class.nodes[position].occupy(cx.now(), function, work);
+        if key.strategy == Strategy::Spread {
+            class.first_node = (position + 1) % class.nodes.len();
+        }
+        self.demand.note_launch();
+        Terms { work, may_spill_back }
+    }
+
+    fn recall_waiting_tasks(&mut self, cx: &mut Context, index: usize) {
+        let class = &self.classes[index];
+        if class.queued() > 0 || !class.nodes.values().any(NodeCapacity::may_recall) {
+            return;
+        }
+        let claimed: u32 =
+            class.nodes.values().filter(|capacity| capacity.slots > 0).map(NodeCapacity::recalling).sum();
+        let positions = class.positions().take(class.fan_out(cx.now(), self.slots_worth_using(class)));
+        let mut idle =
+            positions.map(|position| class.nodes[position].idle_slots()).sum::<u32>().saturating_sub(claimed);
+        let columns = class.columns_with_idle_slots();
+        let has_taker =
+            |it: &NodeCapacity| it.may_give_to_anyone() || it.column().is_some_and(|column| columns.contains(&column));
+        let (key, class) = self.classes.get_index_mut(index).expect("the index is in range");
+        for (&node, capacity) in class.nodes.iter_mut().filter(|(_, it)| it.may_recall() && has_taker(it)) {
+            let most = capacity.begin_recall(&mut idle);
+            if most > 0 {
+                cx.send_to_node(node, OwnerToNode::RecallQueuedTasks { demand: key.demand.clone(), most });
+            }
+        }
+    }
+}
+
+fn continue_pass(key: &ClassKey, class: &mut SchedulingClass, round: &mut Round) -> Option<(u64, NodeId)> {
+    let pass = round.pass();
+    if let Some(position) = round.offered.take().filter(|&position| pass.has_room(&class.nodes[position])) {
+        // Filling one node before the next keeps a light job on few workers.
+        let takes_turns = key.strategy == Strategy::Spread || matches!(pass, Pass::BusyAnywhere | Pass::IdleSteal);
+        if takes_turns { round.with_room.push_back(position) } else { round.with_room.push_front(position) }
+    }
+    while pass.has_tasks(class) {
+        let position = round.with_room.pop_front()?;
+        if let Some(serial) = pass.take(class, position) {
+            (round.offered, round.budget) = (Some(position), round.budget - 1);
+            return class.nodes.get_index(position).map(|(&node, _)| (serial, node));
+        }
+    }
+    None
+}

@@ -1,0 +1,93 @@
+use std::sync::Arc;
+
+use super::capacity::WINDOW;
+use super::{Placement, ReadyTask};
+use crate::Set;
+use crate::owner::objects::{Objects, RecordState};
+use crate::owner::samples::{sample_node, sample_template, stored_on};
+use crate::owner::session::Context;
+use crate::protocol::ids::{NodeId, ObjectId};
+use crate::protocol::member::Health;
+use crate::protocol::message::OwnerToNode;
+use crate::protocol::task::{Kind, Strategy, Template};
+
+struct Scheduler {
+    cx: Context,
+    objects: Objects,
+    placement: Placement,
+    template: Arc<Template>,
+}
+
+impl Scheduler {
+    /// A driver in a cluster of four nodes with one CPU each.
+    fn new(strategy: Strategy) -> Self {
+        let (cx, mut template) = (Context::sample_driver(), sample_template(Kind::Function, 1));
+        Arc::make_mut(&mut template).strategy = strategy;
+        Self { objects: Objects::new(cx.id()), cx, placement: Placement::default(), template }
+    }
+
+    /// Queues this many more tasks, and returns the node of each task that is placed.
+    fn place(&mut self, count: u64, inputs: &[ObjectId]) -> Vec<NodeId> {
+        let Self { cx, objects, placement, template } = self;
+        let task = |serial| ReadyTask { serial, template, has_been_sent: false, may_retry: true, spillbacks: 0 };
+        (0..count).for_each(|serial| placement.enqueue(cx, objects, task(serial), inputs.len(), |at| inputs[at]));
+        let (mut round, mut nodes) =
+            (placement.begin_round(cx, objects, 0).expect("something has changed"), Vec::new());
+        while let Some((serial, node)) = placement.next_offer(cx, &mut round) {
+            placement.accept_offer(cx, &round, task(serial));
+            nodes.push(node);
+        }
+        placement.check_invariants();
+        nodes
+    }
+}
+
+#[test]
+fn idle_slots_are_filled_first_and_no_node_is_sent_more_than_its_window() {
+    let mut scheduler = Scheduler::new(Strategy::Default);
+    let nodes = scheduler.place(100, &[]);
+    assert_eq!((nodes[..4].iter().collect::<Set<_>>().len(), nodes.len()), (4, 16));
+    scheduler.placement.vacate(&scheduler.cx, &scheduler.template, sample_node(3), WINDOW / 4, None);
+    assert_eq!(scheduler.place(0, &[]), [sample_node(3)]);
+}
+
+#[test]
+fn a_task_goes_to_a_holder_of_its_input_unless_that_holder_is_suspect() {
+    for (suspect, expected) in [(3, 2), (2, 3)] {
+        let mut scheduler = Scheduler::new(Strategy::Default);
+        let Scheduler { cx, objects, .. } = &mut scheduler;
+        let input = cx.own_record(1);
+        objects.create(input, 1);
+        objects.resolve(cx, input, RecordState::Stored(stored_on(0, [2, 3])));
+        cx.set_health(&[sample_node(suspect).into()], Health::Suspect);
+        assert_eq!(scheduler.place(1, &[input.object(0)]), [sample_node(expected)]);
+    }
+}
+
+#[test]
+fn a_task_that_waits_on_a_full_node_is_recalled_once_another_node_is_idle() {
+    let mut scheduler = Scheduler::new(Strategy::Default);
+    let nodes = scheduler.place(4, &[]);
+    scheduler.placement.on_backpressure(nodes[0], &scheduler.template.demand, true);
+    let recalls = |scheduler: &mut Scheduler| {
+        scheduler.place(0, &[]);
+        let sent = scheduler.cx.take_sent_to_nodes().into_iter();
+        sent.filter(|(_, it)| matches!(it, OwnerToNode::RecallQueuedTasks { .. }))
+            .map(|(node, _)| node)
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(recalls(&mut scheduler), []);
+    scheduler.placement.vacate(&scheduler.cx, &scheduler.template, nodes[1], WINDOW / 4, None);
+    assert_eq!(recalls(&mut scheduler), [nodes[0]]);
+}
+
+#[test]
+fn a_task_that_is_tied_to_a_node_is_unschedulable_after_its_death_but_not_during_its_silence() {
+    for health in [Health::GivenUp, Health::Dead] {
+        let mut scheduler = Scheduler::new(Strategy::OnNode { node: sample_node(2), soft: false });
+        scheduler.cx.set_health(&[sample_node(2).into()], health);
+        assert_eq!(scheduler.place(1, &[]), []);
+        scheduler.placement.tick_classes(&mut scheduler.cx);
+        assert_eq!(scheduler.placement.next_unschedulable().is_some(), health == Health::Dead);
+    }
+}

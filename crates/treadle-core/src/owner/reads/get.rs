@@ -1,0 +1,298 @@
+//! A `get` waits until all of its objects can be read, takes the pieces that are in this process, and asks this process's
+//! node for the rest. A read that misses is reported to `objects`, and is tried again at the next tick.
+
+use std::mem;
+
+use bytes::Bytes;
+
+use crate::Map;
+use crate::owner::objects::{Objects, Readability, Watcher};
+use crate::owner::outage::Outage;
+use crate::owner::session::Context;
+use crate::owner::types::{Answer, Step};
+use crate::protocol::failure::{Loss, lost};
+use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
+use crate::protocol::time::Time;
+use crate::protocol::wire::Blobs;
+
+#[derive(Debug, Default)]
+pub(super) struct Gets {
+    /// The gets that have no answer yet.
+    unanswered: Map<OperationId, Get>,
+    /// The reads that the node has been asked for. An entry lasts until the node answers, even if its caller has gone.
+    reads: Map<RequestId, Read>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Read {
+    operation: OperationId,
+    /// The running task whose inputs are being read again, if the read is not for a `get`.
+    inputs_of: Option<RecordId>,
+}
+
+/// How reading a running task's inputs again has ended.
+#[derive(Clone, Copy, Debug)]
+pub struct RereadResult {
+    pub task: RecordId,
+    pub unreadable: Option<ObjectId>,
+}
+
+#[derive(Debug)]
+struct Get {
+    spans: Vec<Span>,
+    /// Whether the holders must verify their replicas first, because a checksum has failed in the caller.
+    verify: bool,
+    unfired_watchers: usize,
+    stage: GetStage,
+    outage: Outage,
+}
+
+#[derive(Debug)]
+enum GetStage {
+    Waiting,
+    /// The node has been asked for the pieces that are empty in `pieces`.
+    Reading {
+        id: RequestId,
+        pieces: Vec<Bytes>,
+        since: Time,
+    },
+    RetryAtNextTick,
+}
+
+/// What a `get` must do next.
+enum NextStep {
+    Answer(Answer),
+    WaitFor(Vec<Span>),
+    /// The pieces that are in this process, with an empty piece for each of the listed objects, which are not.
+    Read(Vec<Bytes>, Vec<ObjectId>),
+}
+
+impl Get {
+    /// The first object that the node has been asked for, and when it was asked.
+    fn first_being_read(&self) -> Option<(ObjectId, Time)> {
+        let GetStage::Reading { pieces, since, .. } = &self.stage else { return None };
+        let position = pieces.iter().position(Bytes::is_empty)?;
+        Some((self.spans.iter().flat_map(|span| span.objects()).nth(position)?, *since))
+    }
+}
+
+fn lost_answer(object: ObjectId, cause: Loss) -> Answer {
+    Answer::Failed(object, lost(object, cause))
+}
+
+fn next_step(cx: &Context, objects: &Objects, spans: &[Span]) -> NextStep {
+    let mut unready = Vec::new();
+    for &span in spans {
+        match objects.readability(cx, span.first()) {
+            Readability::Readable => {
+                if let Some((part, loss)) = objects.lost_parts(span).next() {
+                    return NextStep::Answer(Answer::Failed(part.first(), loss));
+                }
+            }
+            Readability::Pending | Readability::BeingLocated => unready.push(span),
+            Readability::Failed(failure) => return NextStep::Answer(Answer::Failed(span.first(), failure)),
+        }
+    }
+    if !unready.is_empty() {
+        return NextStep::WaitFor(unready);
+    }
+    let (mut pieces, mut elsewhere) = (Vec::with_capacity(spans.len()), Vec::new());
+    for span in spans {
+        let record = &objects[span.record];
+        for object in span.objects() {
+            let piece = record.piece(object.index).cloned();
+            if piece.is_none() && objects.owns(span.record) && record.locations().is_none() {
+                return NextStep::Answer(lost_answer(object, Loss::Freed));
+            }
+            elsewhere.extend(piece.is_none().then_some(object));
+            pieces.push(piece.unwrap_or_default());
+        }
+    }
+    if elsewhere.is_empty() {
+        NextStep::Answer(Answer::Pieces(pieces, Outage::default()))
+    } else {
+        NextStep::Read(pieces, elsewhere)
+    }
+}
+
+impl Gets {
+    pub fn start(&mut self, cx: &mut Context, objects: &mut Objects, spans: &[Span], retry: Option<Outage>) -> Step {
+        let step = match next_step(cx, objects, spans) {
+            NextStep::Answer(answer) => return Step::Done(answer),
+            step => step,
+        };
+        let (operation, verify, outage) = (cx.open_operation(), retry.is_some(), retry.unwrap_or_default());
+        let get = Get { spans: spans.to_vec(), verify, unfired_watchers: 0, stage: GetStage::Waiting, outage };
+        self.unanswered.insert(operation, get);
+        self.take_step(cx, objects, operation, step);
+        Step::Pending(operation)
+    }
+
+    pub fn reread_inputs(&mut self, cx: &mut Context, attempt_id: AttemptId) -> OperationId {
+        let (id, operation) = (cx.new_request(), cx.open_operation());
+        self.reads.insert(id, Read { operation, inputs_of: Some(attempt_id.record) });
+        cx.send_to_own_node(OwnerToNode::Reread { id, attempt_id });
+        operation
+    }
+
+    pub fn is_unanswered(&self, operation: OperationId) -> bool {
+        self.unanswered.contains_key(&operation)
+    }
+
+    pub fn is_read_wanted(&self, cx: &Context, id: RequestId) -> bool {
+        self.reads.get(&id).is_some_and(|read| cx.is_open(read.operation))
+    }
+
+    pub fn oldest_read(&self) -> Option<Time> {
+        let since = |get: &Get| if let GetStage::Reading { since, .. } = get.stage { Some(since) } else { None };
+        self.unanswered.values().filter_map(since).min()
+    }
+
+    pub fn answer(&mut self, cx: &mut Context, operation: OperationId, answer: Answer) {
+        self.forget(operation);
+        cx.answer(operation, answer);
+    }
+
+    pub fn forget(&mut self, operation: OperationId) {
+        self.unanswered.remove(&operation);
+    }
+
+    pub fn on_record_changed(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        operation: OperationId,
+        readability: &Readability,
+    ) {
+        let Some(get) = self.unanswered.get_mut(&operation) else { return };
+        get.unfired_watchers = get.unfired_watchers.saturating_sub(1);
+        if get.unfired_watchers == 0 || matches!(readability, Readability::Failed(_)) {
+            self.advance(cx, objects, operation);
+        }
+    }
+
+    /// Looks at the get's objects again. A failure ends the get even while it is waiting or reading.
+    fn advance(&mut self, cx: &mut Context, objects: &mut Objects, operation: OperationId) {
+        let Some(get) = self.unanswered.get(&operation) else { return };
+        let is_busy = matches!(get.stage, GetStage::Reading { .. }) || get.unfired_watchers > 0;
+        let step = next_step(cx, objects, &get.spans);
+        if !is_busy || matches!(step, NextStep::Answer(_)) {
+            self.take_step(cx, objects, operation, step);
+        }
+    }
+
+    fn take_step(&mut self, cx: &mut Context, objects: &mut Objects, operation: OperationId, step: NextStep) {
+        let get = self.unanswered.get_mut(&operation).expect("the caller has just worked out its next step");
+        match step {
+            NextStep::Answer(answer) => self.answer(cx, operation, answer),
+            NextStep::WaitFor(spans) => {
+                (get.unfired_watchers, get.stage) = (spans.len(), GetStage::Waiting);
+                spans.into_iter().for_each(|span| objects.watch(cx, span.record, Watcher::Operation(operation, 1)));
+            }
+            NextStep::Read(pieces, wanted) => {
+                let id = cx.new_request();
+                get.stage = GetStage::Reading { id, pieces, since: cx.now() };
+                let input_indices = InputIndices::of(wanted.iter().map(|object| object.index));
+                let sources = Sources(wanted.iter().map(|it| (it.record, objects.outcome_of(it.record))).collect());
+                cx.send_to_own_node(OwnerToNode::Read { id, sources, input_indices, verify: get.verify });
+                self.reads.insert(id, Read { operation, inputs_of: None });
+                if cx.has_no_node() {
+                    self.answer(cx, operation, lost_answer(wanted[0], Loss::Unreachable));
+                }
+            }
+        }
+    }
+
+    pub fn on_read_result(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        id: RequestId,
+        result: Result<Blobs, ReadMiss>,
+    ) -> Option<RereadResult> {
+        let Read { operation, inputs_of } = self.reads.remove(&id)?;
+        if let Some(task) = inputs_of {
+            let unreadable = result.as_ref().err().map(|miss| miss.object);
+            let answer = match result {
+                Ok(Blobs(pieces)) => Answer::Pieces(pieces, Outage::default()),
+                Err(miss) => lost_answer(miss.object, Loss::NoCopy),
+            };
+            cx.answer(operation, answer);
+            return cx.is_open(operation).then_some(RereadResult { task, unreadable });
+        }
+        let get = self.unanswered.get_mut(&operation)?;
+        let GetStage::Reading { id: asked, mut pieces, .. } = mem::replace(&mut get.stage, GetStage::RetryAtNextTick)
+        else {
+            return None;
+        };
+        debug_assert_eq!(asked, id);
+        let answer = match result {
+            Ok(Blobs(read)) => {
+                pieces.iter_mut().filter(|piece| piece.is_empty()).zip(read).for_each(|(gap, piece)| *gap = piece);
+                Answer::Pieces(pieces, get.outage)
+            }
+            Err(miss) if objects.is_piece_freed(miss.object) => lost_answer(miss.object, Loss::Freed),
+            Err(miss) if objects.count_miss(cx.now(), &mut get.outage, miss.object.record, miss.sought_for) => {
+                lost_answer(miss.object, Loss::Unreachable)
+            }
+            Err(miss) => {
+                objects.report_miss(cx, miss.object);
+                return None;
+            }
+        };
+        self.answer(cx, operation, answer);
+        None
+    }
+
+    pub fn retry_missed(&mut self, cx: &mut Context, objects: &mut Objects) {
+        let missed = self.unanswered.iter().filter(|(_, get)| matches!(get.stage, GetStage::RetryAtNextTick));
+        for operation in missed.map(|(operation, _)| *operation).collect::<Vec<_>>() {
+            self.advance(cx, objects, operation);
+        }
+    }
+
+    pub fn advance_all(&mut self, cx: &mut Context, objects: &mut Objects) {
+        for operation in self.unanswered.keys().copied().collect::<Vec<_>>() {
+            self.advance(cx, objects, operation);
+        }
+    }
+
+    /// Repeats every read at a driver's new node. An abandoned read counts as a miss. Otherwise a driver whose own machine
+    /// loses packets could move from node to node for ever, and begin its wait again each time.
+    pub fn read_again(&mut self, cx: &mut Context, objects: &mut Objects) {
+        for Read { operation, .. } in mem::take(&mut self.reads).into_values() {
+            let Some(get) = self.unanswered.get_mut(&operation) else { continue };
+            let abandoned = get.first_being_read();
+            get.stage = GetStage::RetryAtNextTick;
+            if let Some((object, since)) = abandoned {
+                get.outage.add_abandoned_read(cx.now(), object.record, since);
+                if get.outage.is_overdue(cx.now()) {
+                    self.answer(cx, operation, lost_answer(object, Loss::Unreachable));
+                }
+            }
+            self.advance(cx, objects, operation);
+        }
+    }
+
+    pub fn fail_reads(&mut self, cx: &mut Context) {
+        for Read { operation, .. } in self.reads.values().copied().collect::<Vec<_>>() {
+            if let Some((object, _)) = self.unanswered.get(&operation).and_then(Get::first_being_read) {
+                self.answer(cx, operation, lost_answer(object, Loss::Unreachable));
+            }
+        }
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        for (&operation, get) in &self.unanswered {
+            assert!(cx.is_unanswered(operation), "a get outlived its operation");
+            if let GetStage::Reading { id, .. } = get.stage {
+                let read = self.reads.get(&id);
+                assert!(
+                    read.is_some_and(|read| read.operation == operation),
+                    "a get awaits a read that nobody expects"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! A long get is a `get` of so many objects that it is read one chunk at a time. Its early chunks could hold it up for
+//! longer than the deadline for reporting a loss in a later chunk, so this module looks ahead.
+//!
+//! While a long get lasts, its unread chunks are scanned every [`LOOK_AHEAD_EVERY`], one chunk in each poll. A failure in
+//! any of them ends the get at once. A partition is found only by trying to cross it, so a borrowed object whose holders
+//! are all silent is read ahead of its turn. That is done once for each owner, because the bytes are thrown away.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::get::Gets;
+use super::wait::Waits;
+use crate::owner::objects::{Objects, Readability};
+use crate::owner::outage::Outage;
+use crate::owner::session::Context;
+use crate::owner::types::{Answer, Step};
+use crate::protocol::ids::{NodeId, OperationId, OwnerId, Span};
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{LONGEST_GAP_BETWEEN_MISSES, LOOK_AHEAD_EVERY};
+use crate::{Map, Set};
+
+/// A long get's completion queue is given this token when the get has failed. `take_answer` then returns the failure.
+pub const LONG_GET_FAILED: u64 = u64::MAX;
+
+#[derive(Debug, Default)]
+pub(super) struct LookAhead {
+    /// The long gets that have neither failed nor been forgotten.
+    long_gets: Map<OperationId, LongGet>,
+    /// The long gets that are being scanned, each with the next chunk to look at.
+    scans: VecDeque<(OperationId, usize)>,
+    /// The holders of borrowed objects that a long get has yet to read, each with the time when a scan last came to it.
+    holders: Map<NodeId, Time>,
+    /// The owners for which one such object has been read ahead.
+    probed_owners: Set<OwnerId>,
+}
+
+#[derive(Debug)]
+struct LongGet {
+    chunks: Vec<Arc<[Span]>>,
+    first_unread: usize,
+    /// The operation that the caller is blocked on: its completion queue at first, and then the get of each chunk in turn.
+    blocked_on: OperationId,
+    /// This is `None` while a scan is under way.
+    next_scan_at: Option<Time>,
+    /// The get that is reading ahead, if there is one.
+    probe: Option<OperationId>,
+}
+
+impl LookAhead {
+    pub fn begin(&mut self, cx: &mut Context, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
+        let (operation, next_scan_at) = (cx.open_operation(), Some(cx.now() + LOOK_AHEAD_EVERY));
+        self.long_gets
+            .insert(operation, LongGet { chunks, first_unread: 0, blocked_on: queue, next_scan_at, probe: None });
+        operation
+    }
+
+    pub fn get_chunk(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        gets: &mut Gets,
+        operation: OperationId,
+        chunk: usize,
+        retry: Option<Outage>,
+    ) -> Step {
+        let Some(long_get) = self.long_gets.get_mut(&operation) else {
+            return Step::Done(cx.take_answer(operation).expect("a long get is open until it fails"));
+        };
+        let step = gets.start(cx, objects, &long_get.chunks[chunk], retry);
+        long_get.first_unread = chunk + 1;
+        if let Step::Pending(get) = step {
+            long_get.blocked_on = get;
+        }
+        step
+    }
+
+    pub fn forget(&mut self, cx: &mut Context, gets: &mut Gets, operation: OperationId) {
+        if let Some(probe) = self.long_gets.remove(&operation).and_then(|long_get| long_get.probe) {
+            gets.forget(probe);
+            cx.close_operation(probe);
+        }
+    }
+
+    pub fn watched_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.holders.keys().copied()
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, gets: &mut Gets, waits: &mut Waits) {
+        let now = cx.now();
+        self.holders.retain(|_, at| now - *at <= LONGEST_GAP_BETWEEN_MISSES);
+        if self.holders.is_empty() {
+            self.probed_owners = Set::default();
+        }
+        let mut failed = Vec::new();
+        for (&operation, long_get) in &mut self.long_gets {
+            if long_get.next_scan_at.take_if(|at| *at <= now).is_some() {
+                self.scans.push_back((operation, 0));
+            }
+            if let Some(answer) = long_get.probe.and_then(|probe| cx.take_answer(probe)) {
+                long_get.probe = None;
+                failed.extend(matches!(answer, Answer::Failed(..)).then_some((operation, answer)));
+            }
+        }
+        failed.into_iter().for_each(|(operation, failure)| self.fail(cx, gets, waits, operation, failure));
+    }
+
+    pub fn has_chunks_to_scan(&self) -> bool {
+        !self.scans.is_empty()
+    }
+
+    pub fn scan_one_chunk(&mut self, cx: &mut Context, objects: &mut Objects, gets: &mut Gets, waits: &mut Waits) {
+        let Some((operation, position)) = self.scans.pop_front() else { return };
+        let Some(long_get) = self.long_gets.get_mut(&operation) else { return };
+        let position = position.max(long_get.first_unread);
+        let Some(chunk) = long_get.chunks.get(position).cloned() else {
+            long_get.next_scan_at = Some(cx.now() + LOOK_AHEAD_EVERY);
+            return;
+        };
+        let may_probe = long_get.probe.is_none();
+        self.scans.push_back((operation, position + 1));
+
+        let mut to_probe = Vec::new();
+        for &span in chunk.iter() {
+            let failure = match objects.readability(cx, span.first()) {
+                Readability::Failed(failure) => Some((span, failure)),
+                Readability::Readable => objects.lost_parts(span).next(),
+                Readability::Pending | Readability::BeingLocated => continue,
+            };
+            if let Some((span, failure)) = failure {
+                return self.fail(cx, gets, waits, operation, Answer::Failed(span.first(), failure));
+            }
+            let is_silent = self.watch_holders(cx, objects, span);
+            if is_silent && may_probe && self.probed_owners.insert(objects.current_owner(cx, span.record)) {
+                to_probe.push(span);
+            }
+        }
+        if !to_probe.is_empty() {
+            match gets.start(cx, objects, &to_probe, None) {
+                Step::Pending(probe) => _ = self.long_gets.entry(operation).and_modify(|it| it.probe = Some(probe)),
+                Step::Done(failure @ Answer::Failed(..)) => self.fail(cx, gets, waits, operation, failure),
+                Step::Done(_) => {}
+            }
+        }
+    }
+
+    /// Has this process's node watch the holders of a borrowed span. Returns whether some piece has only silent holders.
+    fn watch_holders(&mut self, cx: &Context, objects: &Objects, span: Span) -> bool {
+        let Some(locations) = objects[span.record].locations().filter(|_| !objects.owns(span.record)) else {
+            return false;
+        };
+        let mut is_silent = false;
+        for stripe in locations.stripe_of(span.start)..=locations.stripe_of(span.end - 1) {
+            let holders = locations.holders(stripe);
+            self.holders.extend(holders.iter().map(|&node| (node, cx.now())));
+            is_silent |= holders.iter().all(|&node| cx.health(node) != Health::Healthy);
+        }
+        is_silent
+    }
+
+    /// Gives the failure to whatever the caller is blocked on. A caller that is not blocked finds it at its next chunk.
+    fn fail(&mut self, cx: &mut Context, gets: &mut Gets, waits: &mut Waits, operation: OperationId, failure: Answer) {
+        let blocked_on = self.long_gets[&operation].blocked_on;
+        self.forget(cx, gets, operation);
+        if gets.is_unanswered(blocked_on) {
+            cx.close_operation(operation);
+            gets.answer(cx, blocked_on, failure);
+        } else {
+            waits.push_token(cx, blocked_on, LONG_GET_FAILED);
+            cx.answer(operation, failure);
+        }
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        for (&operation, long_get) in &self.long_gets {
+            assert!(cx.is_unanswered(operation), "a long get outlived its operation");
+            let is_being_scanned = self.scans.iter().any(|&(scanned, _)| scanned == operation);
+            assert_eq!(
+                is_being_scanned,
+                long_get.next_scan_at.is_none(),
+                "a long get must have one scan, now or later"
+            );
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! The calls with which Python waits for objects and reads them: `get`, `wait` and completion queues.
+//!
+//! **Guarantees.** Each call checks and subscribes in one step, and queues nothing for an object that is ready. A `get`
+//! whose reads keep missing fails at its deadline, however often the cause changes or the driver moves to another node.
+//!
+//! **Left to others.** `objects` says whether a record can be read, and `recovery` decides that it is lost. This
+//! process's node finds the bytes. The caller verifies the checksums.
+//!
+//! **Where a new rule goes.** A rule about when a `get` reads, retries or fails goes in `get`. A rule about what counts
+//! as ready goes in `wait`.
+
+mod get;
+mod look_ahead;
+mod streamed;
+#[cfg(test)]
+mod tests;
+mod wait;
+
+use std::sync::Arc;
+
+use self::get::Gets;
+pub use self::get::RereadResult;
+pub use self::look_ahead::LONG_GET_FAILED;
+use self::look_ahead::LookAhead;
+use self::streamed::StreamedPieces;
+use self::wait::Waits;
+use super::objects::Objects;
+use super::outage::Outage;
+use super::session::Context;
+use super::types::{Step, Waited};
+use crate::protocol::ids::{AttemptId, NodeId, OperationId, RecordId, Span};
+use crate::protocol::message::{Execution, ReadMiss, RequestId, StreamId};
+use crate::protocol::time::Time;
+use crate::protocol::wire::Blobs;
+
+#[derive(Debug, Default)]
+pub struct Reads {
+    gets: Gets,
+    waits: Waits,
+    look_ahead: LookAhead,
+    streamed: StreamedPieces,
+}
+
+/// The calls. [`Owner`](super::Owner) documents each of them.
+impl Reads {
+    pub fn get(&mut self, cx: &mut Context, objects: &mut Objects, spans: &[Span], retry: Option<Outage>) -> Step {
+        self.gets.start(cx, objects, spans, retry)
+    }
+
+    pub fn wait(&mut self, cx: &mut Context, objects: &mut Objects, spans: &[Span], needed: usize) -> Waited {
+        self.waits.wait(cx, objects, spans, needed)
+    }
+
+    pub fn open_completion_queue(&mut self, cx: &mut Context) -> OperationId {
+        self.waits.open_queue(cx)
+    }
+
+    pub fn follow(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        queue: OperationId,
+        record: RecordId,
+        token: u64,
+    ) {
+        self.waits.follow(cx, objects, queue, record, token);
+    }
+
+    pub fn take_tokens(&mut self, queue: OperationId, most: usize) -> Vec<u64> {
+        self.waits.take_tokens(queue, most)
+    }
+
+    pub fn begin_long_get(&mut self, cx: &mut Context, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
+        self.look_ahead.begin(cx, chunks, queue)
+    }
+
+    pub fn get_chunk(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        long_get: OperationId,
+        chunk: usize,
+        retry: Option<Outage>,
+    ) -> Step {
+        self.look_ahead.get_chunk(cx, objects, &mut self.gets, long_get, chunk, retry)
+    }
+
+    /// Asks the node for a running task's inputs again, because one of them failed its checksum.
+    pub fn reread_inputs(&mut self, cx: &mut Context, attempt_id: AttemptId) -> OperationId {
+        self.gets.reread_inputs(cx, attempt_id)
+    }
+
+    /// Drops what this component keeps for an operation. Any other kind of operation is ignored.
+    pub fn forget(&mut self, cx: &mut Context, operation: OperationId) {
+        self.gets.forget(operation);
+        self.waits.forget(operation);
+        self.look_ahead.forget(cx, &mut self.gets, operation);
+    }
+}
+
+/// Events.
+impl Reads {
+    /// A [`Watcher::Operation`] has fired.
+    pub fn on_awaited_record_changed(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        operation: OperationId,
+        record: RecordId,
+        object_count: u32,
+    ) {
+        if cx.is_unanswered(operation) {
+            let readability = objects.readability(cx, record.object(0));
+            self.waits.on_record_changed(cx, operation, &readability, object_count);
+            self.gets.on_record_changed(cx, objects, operation, &readability);
+        }
+    }
+
+    /// A [`Watcher::CompletionQueue`] has fired.
+    pub fn on_followed_record_changed(&mut self, cx: &mut Context, queue: u32, token: u64) {
+        self.waits.push_token(cx, OperationId(queue.into()), token);
+    }
+
+    /// The node has finished a read. If the read was of a task's inputs, the worker must be told the returned result.
+    pub fn on_read_result(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        id: RequestId,
+        result: Result<Blobs, ReadMiss>,
+    ) -> Option<RereadResult> {
+        let result = self.streamed.complete_read(id, result);
+        self.gets.on_read_result(cx, objects, id, result)
+    }
+
+    pub fn on_streamed(&mut self, cx: &Context, stream: StreamId, positions: Vec<u32>, pieces: Blobs) {
+        match stream {
+            StreamId::Read(id) if !self.gets.is_read_wanted(cx, id) => self.streamed.discard(stream),
+            _ => self.streamed.add(stream, positions, pieces),
+        }
+    }
+
+    /// Puts the inputs that were streamed ahead into the tasks that have now arrived.
+    pub fn complete_inputs(&mut self, executions: &mut [Execution]) {
+        self.streamed.complete_inputs(executions);
+    }
+
+    pub fn drop_inputs(&mut self, attempt_id: AttemptId) {
+        self.streamed.discard(StreamId::Task(attempt_id));
+    }
+
+    /// A driver has moved to another node, so its old node may never finish the reads that it was asked for.
+    pub fn on_reattached(&mut self, cx: &mut Context, objects: &mut Objects) {
+        self.streamed.discard_reads();
+        self.gets.read_again(cx, objects);
+    }
+
+    /// This process has given up on its node, so every read that is under way fails with a transient loss.
+    pub fn fail_reads(&mut self, cx: &mut Context) {
+        self.gets.fail_reads(cx);
+    }
+
+    /// Has every `wait` and `get` look at its objects again. See [`Recheck`].
+    pub fn recheck(&mut self, cx: &mut Context, objects: &mut Objects) {
+        self.waits.wake_all(cx);
+        self.gets.advance_all(cx, objects);
+    }
+}
+
+/// Deferred and periodic work.
+impl Reads {
+    pub fn retry_missed_reads(&mut self, cx: &mut Context, objects: &mut Objects) {
+        self.gets.retry_missed(cx, objects);
+    }
+
+    pub fn tick_long_gets(&mut self, cx: &mut Context) {
+        self.look_ahead.tick(cx, &mut self.gets, &mut self.waits);
+    }
+
+    pub fn has_chunks_to_scan(&self) -> bool {
+        self.look_ahead.has_chunks_to_scan()
+    }
+
+    pub fn scan_one_chunk(&mut self, cx: &mut Context, objects: &mut Objects) {
+        self.look_ahead.scan_one_chunk(cx, objects, &mut self.gets, &mut self.waits);
+    }
+
+    /// The holders whose health a long get must know.
+    pub fn watched_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.look_ahead.watched_holders()
+    }
+
+    /// When the `get` that has been reading for longest began to read.
+    pub fn oldest_read(&self) -> Option<Time> {
+        self.gets.oldest_read()
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        self.gets.check_invariants(cx);
+        self.waits.check_invariants(cx);
+        self.look_ahead.check_invariants(cx);
+    }
+}

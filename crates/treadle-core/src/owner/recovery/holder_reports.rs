@@ -1,0 +1,99 @@
+//! Keeping the owner's lists of holders true, while the holders replace lost replicas by themselves.
+//!
+//! Each node reports its own replicas, at once when it takes one in a repair, and again whenever it looks for orphans. The
+//! owner lists any node that has a replica of the attempt that counts. It never has such a replica deleted, because other
+//! holders may be counting on it.
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::Set;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::protocol::ids::{AttemptId, NodeId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::replica_locations::ReplicaLocations;
+
+#[derive(Debug, Default)]
+pub(super) struct HolderReports {
+    /// The reports that overtook the result which they are about. Each is applied once that result has arrived.
+    early: Set<(NodeId, AttemptId, Range<u32>)>,
+}
+
+/// Where an attempt's replicas are, if this is the attempt that counts.
+fn locations_of(objects: &Objects, attempt_id: AttemptId) -> Option<Arc<ReplicaLocations>> {
+    objects.get(attempt_id.record)?.locations().filter(|locations| locations.attempt == attempt_id.attempt).cloned()
+}
+
+impl HolderReports {
+    /// Takes in that a node has a replica, and returns whether the replica is wanted. `is_expected` says whether the
+    /// attempt's result is still on its way.
+    pub fn on_replica(
+        &mut self,
+        cx: &Context,
+        objects: &mut Objects,
+        node: NodeId,
+        (attempt_id, indices): (AttemptId, Range<u32>),
+        is_expected: bool,
+    ) -> bool {
+        let id = attempt_id.record;
+        let is_named_by_standby_record = objects.add_standby_holder(node, attempt_id, indices.clone());
+        if let Some(locations) = locations_of(objects, attempt_id) {
+            add_holder(cx, objects, id, &locations, node, indices);
+            // The driver may know where a dead worker's replicas are only because it once read them as a borrower.
+            return is_named_by_standby_record || objects.owns(id) || !cx.is_dead(id.owner);
+        }
+        if is_expected {
+            self.early.insert((node, attempt_id, indices));
+        }
+        is_named_by_standby_record || is_expected
+    }
+
+    pub fn take_early_reports(&mut self) -> Set<(NodeId, AttemptId, Range<u32>)> {
+        mem::take(&mut self.early)
+    }
+
+    pub fn on_replica_lost(&mut self, objects: &mut Objects, node: NodeId, attempt_id: AttemptId, indices: Range<u32>) {
+        let Some(locations) = locations_of(objects, attempt_id) else {
+            return self.early.retain(|report| (report.0, report.1) != (node, attempt_id));
+        };
+        if objects[attempt_id.record].has_trimmed(indices.clone()) {
+            return;
+        }
+        for stripe in locations.stripes_with(indices) {
+            let holders = locations.holders(stripe);
+            if holders.contains(&node) {
+                objects.set_holders(attempt_id.record, stripe, holders.into_iter().filter(|&it| it != node).collect());
+            }
+        }
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        let is_own = |(_, attempt_id, _): &(_, AttemptId, _)| attempt_id.record.owner == cx.id();
+        assert!(self.early.iter().all(is_own), "a result is expected for another process's record");
+    }
+}
+
+fn add_holder(
+    cx: &Context,
+    objects: &mut Objects,
+    id: RecordId,
+    locations: &ReplicaLocations,
+    node: NodeId,
+    indices: Range<u32>,
+) {
+    if node == locations.home && locations.moved.is_empty() {
+        return;
+    }
+    for stripe in locations.stripes_with(indices) {
+        let mut holders = locations.holders(stripe);
+        if !holders.contains(&node) {
+            holders.retain(|&mut holder| cx.health(holder) != Health::Dead);
+            holders.push(node);
+            objects.set_holders(id, stripe, holders);
+            // The new holder was not among those who were told to delete the pieces that have been freed.
+            objects.repeat_trim(id);
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! What happens when no replica of a saved record can be reached.
+//!
+//! Only the record's owner decides. It runs the record's task again if it can, and otherwise waits for the holders until
+//! it gives up on them. The driver also decides in place of a silent worker whose heir it is.
+//!
+//! **Guarantees.** The waiters of an unavailable record are told by its deadline. A declared loss fails those waiters and
+//! deletes nothing, so later readers get the record if a replica comes back. Only the stripes that have no replica within
+//! reach are lost. A loss is final only when every node that may be alive has said that it has no replica.
+//!
+//! **Left to others.** The holders replace lost replicas by themselves (`node/replicator`). `objects` keeps the deadlines
+//! and tells the waiters and borrowers. `tasks` reruns a task, and accepts the result only if its digest is the same.
+//!
+//! **Where a new rule goes.** A rule about what is declared lost, and when, goes in this file. `stripes` judges each
+//! stripe's replicas, `holder_reports` keeps the lists of holders true, and `search` asks every node for missing replicas.
+
+mod holder_reports;
+mod search;
+mod stripes;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use self::holder_reports::HolderReports;
+use self::search::ReplicaSearch;
+use self::stripes::{StalledDisks, Stripes};
+use super::inheritance::InheritanceProtocol;
+use super::objects::{DeclaredLoss, Objects, Record, RecordScan, SearchResult};
+use super::placement::Placement;
+use super::session::{Context, HealthChanges};
+use super::tasks::Tasks;
+use crate::protocol::failure::Loss;
+use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{OwnerToNode, OwnerToOwner, RequestId};
+
+#[derive(Debug, Default)]
+pub struct Recovery {
+    /// The records that have yet to be examined since someone's health last changed.
+    scan: RecordScan,
+    stalled_disks: StalledDisks,
+    holder_reports: HolderReports,
+    search: ReplicaSearch,
+    reruns: u64,
+}
+
+/// Messages and events.
+impl Recovery {
+    /// Some node or process has become healthy, silent or dead, so every record is examined again.
+    pub fn on_health_changed(&mut self, objects: &mut Objects, changes: HealthChanges) {
+        self.scan = RecordScan::over(objects.len());
+        if changes.owners {
+            objects.request_recheck();
+        }
+    }
+
+    /// Handles [`ObjectEvent::ReadMissed`].
+    pub fn on_read_missed(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+        id: RecordId,
+    ) {
+        // An heir's list of holders may be out of date, even if every node on the list is healthy.
+        if id.owner != cx.id() {
+            self.search.request(id);
+        }
+        self.examine(cx, objects, placement, tasks, id);
+    }
+
+    /// A borrower's read of this object has missed, and the borrower asks where the object is.
+    pub fn on_locate(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+        from: OwnerId,
+        object: ObjectId,
+    ) {
+        let (id, creator_is_healthy) = (object.record, cx.health(object.record.owner) == Health::Healthy);
+        if objects.is_piece_freed(object) {
+            cx.send_to_owner(from, OwnerToOwner::PieceFreed(object));
+        }
+        if objects.judges_replicas_of(cx, id) {
+            self.on_read_missed(cx, objects, placement, tasks, id);
+        } else if creator_is_healthy && objects.borrowers().of(id).any(|borrower| borrower == from) {
+            // The driver counts this borrow without owning the record. It asks the creator, and passes the answer on.
+            objects.report_miss(cx, object);
+        } else {
+            // The holders may have changed since this heir was told of them. The reader asks again if it misses again.
+            self.search.request(id);
+            let cause = if creator_is_healthy { Loss::Freed } else { Loss::OwnerDied };
+            let answer = match objects.outcome_as_heir(id) {
+                Some(outcome) => OwnerToOwner::Located { record: id, outcome },
+                None => OwnerToOwner::Lost { record: id, cause },
+            };
+            return cx.send_to_owner(from, answer);
+        }
+        objects.answer_locate(cx, id, from);
+    }
+
+    /// A node reports replicas that it has. It is told to delete those that nobody wants.
+    pub fn on_replica_report(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        (tasks, inheritance): (&Tasks, &mut InheritanceProtocol),
+        (node, stamp): (NodeId, u64),
+        replicas: Vec<(AttemptId, Range<u32>)>,
+    ) {
+        let mut attempt_ids = Vec::new();
+        for (attempt_id, indices) in replicas {
+            let is_expected = is_result_expected(cx, objects, tasks, inheritance, attempt_id);
+            let is_wanted = self.holder_reports.on_replica(cx, objects, node, (attempt_id, indices), is_expected);
+            if !is_wanted && !inheritance.defer_unclaimed_replica(cx, node, stamp, attempt_id) {
+                attempt_ids.push(attempt_id);
+            }
+        }
+        if !attempt_ids.is_empty() {
+            cx.send_to_node(node, OwnerToNode::DeleteOrphans { stamp, attempt_ids });
+        }
+    }
+
+    pub fn on_replica_lost(&mut self, objects: &mut Objects, node: NodeId, attempt_id: AttemptId, indices: Range<u32>) {
+        self.holder_reports.on_replica_lost(objects, node, attempt_id, indices);
+    }
+
+    pub fn on_reports_flushed(&mut self, node: NodeId, id: RequestId) {
+        self.search.on_answer(node, id);
+    }
+
+    pub fn on_disk_stalled(
+        &mut self,
+        cx: &Context,
+        node: NodeId,
+        stalled_for: Duration,
+        replicas: Vec<(AttemptId, Range<u32>)>,
+    ) {
+        self.stalled_disks.insert(node, cx.now().earlier_by(stalled_for), replicas);
+    }
+
+    /// The node's disk has made progress, or the node has died.
+    pub fn on_disk_stall_ended(&mut self, objects: &mut Objects, node: NodeId) {
+        self.stalled_disks.remove(node).for_each(|id| objects.examine_soon(id));
+    }
+}
+
+/// Deferred and periodic work.
+impl Recovery {
+    pub fn has_records_to_examine(&self, objects: &Objects) -> bool {
+        objects.unavailable().has_records_to_examine() || self.scan.is_running()
+    }
+
+    pub fn examine_one(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+    ) {
+        if let Some(id) = objects.next_to_examine() {
+            return self.examine(cx, objects, placement, tasks, id);
+        }
+        let Some(id) = objects.next_in_scan(&mut self.scan) else { return };
+        if objects.owns(id) && cx.has_no_node() && objects[id].is_pending() {
+            objects.fire_local_watchers(id);
+        } else if objects.judges_replicas_of(cx, id) {
+            self.examine(cx, objects, placement, tasks, id);
+        } else {
+            // Replicas move while a creator is back, so an heir's last search says nothing of that creator's next silence.
+            objects.set_search_result(id, None);
+            if objects.has_lost_required_owner(cx, id) {
+                objects.fire_watchers(id);
+            }
+        }
+    }
+
+    /// Acts on the deadlines that have passed. A borrower whose owner has not answered by then tells its own waiters.
+    pub fn tick_deadlines(&mut self, cx: &mut Context, objects: &mut Objects) {
+        let now = cx.now();
+        for id in objects.take_newly_overdue(now).into_iter().chain(self.stalled_disks.tick(now)) {
+            if objects.judges_replicas_of(cx, id) {
+                objects.examine_soon(id);
+            } else if objects.unavailable().is_being_located(id) && objects.unavailable().is_overdue(now, id) {
+                objects.on_lost(cx, id, Loss::Unreachable);
+            }
+        }
+    }
+
+    pub fn tick_holders(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        tasks: &Tasks,
+        inheritance: &InheritanceProtocol,
+    ) {
+        for (node, attempt_id, indices) in self.holder_reports.take_early_reports() {
+            let is_expected = is_result_expected(cx, objects, tasks, inheritance, attempt_id);
+            self.holder_reports.on_replica(cx, objects, node, (attempt_id, indices), is_expected);
+        }
+        self.search.tick(cx, objects);
+    }
+
+    /// The number of times that a task has been run again because its result was out of reach.
+    pub fn reruns(&self) -> u64 {
+        self.reruns
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        self.holder_reports.check_invariants(cx);
+        self.search.check_invariants();
+    }
+}
+
+/// Deciding what is lost.
+impl Recovery {
+    /// Works out afresh whether a record can be read, from where its replicas are and from the health of their holders.
+    fn examine(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+        id: RecordId,
+    ) {
+        if !objects.get(id).is_some_and(Record::has_refs) || !objects.judges_replicas_of(cx, id) {
+            return;
+        }
+        if !objects.owns(id) {
+            objects.watch_holders_of(id);
+        }
+        let Some(health) = Stripes::of(cx, &self.stalled_disks, objects, id).worst_health() else { return };
+        let search = self.search.result_for(cx, objects, id, health);
+        if health != Health::Healthy || objects[id].lacks_wanted_pieces() {
+            tasks.forget_if_its_refs_are_gone(cx, objects, id);
+        }
+        // Only a rerun wants pieces that were trimmed. If they cannot be made in time, that rerun has to wait, while the
+        // pieces that were kept are as readable as ever.
+        let (record, now) = (&objects[id], cx.now());
+        let needs_rerun =
+            record.lacks_wanted_pieces() && record.has_task() && !objects.unavailable().is_overdue(now, id);
+        if health == Health::Healthy && !needs_rerun {
+            return objects.mark_available(cx, id);
+        }
+        let may_rerun = record.has_task() && !tasks.is_unfinished(id);
+        let last_good = Stripes::of(cx, &self.stalled_disks, objects, id).last_good();
+        objects.mark_unavailable(now, id, last_good);
+        if may_rerun && search.is_some() {
+            self.reruns += 1;
+            tasks.rerun(cx, objects, placement, id);
+        }
+        if let Some(declared) = self.what_is_lost(cx, objects, id, search) {
+            objects.declare_lost(cx, id, declared);
+        } else if search.is_some() && objects.unavailable().declared(id).is_some() {
+            // What was lost is back, and another stripe has only just become suspect.
+            objects.mark_available(cx, id);
+            objects.examine_soon(id);
+        }
+    }
+
+    /// What the waiters of an unavailable record must be told now. `search` is `None` while the nodes are being asked.
+    fn what_is_lost(
+        &self,
+        cx: &Context,
+        objects: &Objects,
+        id: RecordId,
+        search: Option<SearchResult>,
+    ) -> Option<DeclaredLoss> {
+        let (record, unavailable) = (&objects[id], objects.unavailable());
+        let is_overdue = unavailable.is_overdue(cx.now(), id);
+        let loss = |pieces: &Range<u32>, health| {
+            // The deadline of a stripe that was lost long ago says nothing of a stripe that has been readable until now.
+            let is_new =
+                unavailable.is_partly_lost(id) && unavailable.lost_parts(id.span(pieces.clone())).next().is_none();
+            let cause = match health {
+                Health::Healthy => None,
+                Health::Suspect if is_new => None,
+                _ if record.has_task() => is_overdue.then_some(Loss::RerunTooSlow),
+                Health::Dead if search == Some(SearchResult::Complete) => Some(Loss::NoCopy),
+                Health::Dead | Health::GivenUp if search.is_some() => Some(Loss::Unreachable),
+                _ => is_overdue.then_some(Loss::Unreachable),
+            };
+            // A silent creator may yet come back and compute the record again.
+            cause.map(|cause| if objects.owns(id) { cause } else { Loss::OwnerSilent })
+        };
+        if record.is_freed() {
+            return loss(&(0..0), Health::Dead).map(DeclaredLoss::Whole);
+        }
+        let stripes = Stripes::of(cx, &self.stalled_disks, objects, id).health_of_each();
+        let losses = stripes.iter().filter_map(|(pieces, health)| Some((pieces.clone(), loss(pieces, *health)?)));
+        let losses: Vec<_> = losses.collect();
+        let &(_, cause) = losses.first()?;
+        let is_whole = losses.len() == stripes.len() && losses.iter().all(|&(_, other)| other == cause);
+        Some(if is_whole { DeclaredLoss::Whole(cause) } else { DeclaredLoss::Pieces(losses) })
+    }
+}
+
+/// Whether this attempt's result has yet to arrive, and may still be accepted.
+fn is_result_expected(
+    cx: &Context,
+    objects: &Objects,
+    tasks: &Tasks,
+    inheritance: &InheritanceProtocol,
+    attempt_id: AttemptId,
+) -> bool {
+    attempt_id.record.owner == cx.id()
+        && (objects.is_storing_put(attempt_id)
+            || inheritance.is_storing(attempt_id)
+            || tasks.in_flight().contains(attempt_id))
+}

@@ -1,0 +1,134 @@
+//! Asking every node for a record's replicas, before the owner concludes that the record has none.
+//!
+//! A node's report of a new replica can lag behind the news of another node's death, above all when the owner has been
+//! paused. So the owner makes one round trip to every node, which flushes out any report that is on its way. The round trip
+//! also asks who has the replicas, because an heir has missed the reports that went to the record's creator, and because a
+//! push that was abandoned for a faster one may have arrived after all.
+//!
+//! A node that does not answer may have a replica too. The search is then incomplete, and is repeated when that node can
+//! answer or is known to be gone.
+
+use std::mem;
+
+use crate::Set;
+use crate::owner::objects::{Objects, Record, SearchResult};
+use crate::owner::session::Context;
+use crate::protocol::ids::{AttemptId, NodeId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{LIST_LIMIT, OwnerToNode, RequestId};
+use crate::protocol::time::Time;
+use crate::protocol::timing::FLUSH_REPORTS_WITHIN;
+
+#[derive(Debug, Default)]
+pub(super) struct ReplicaSearch {
+    round: Option<SearchRound>,
+    /// The records for the next round. A round that had begun before a record was missed says nothing about it.
+    requested: Set<RecordId>,
+    /// The records whose last search was incomplete, and the nodes that did not answer it.
+    incomplete: Set<RecordId>,
+    unanswered: Set<NodeId>,
+}
+
+/// One round trip to every node.
+#[derive(Debug)]
+struct SearchRound {
+    id: RequestId,
+    records: Set<RecordId>,
+    asked: Set<NodeId>,
+    answered: Set<NodeId>,
+    ends_at: Time,
+}
+
+impl ReplicaSearch {
+    pub fn request(&mut self, id: RecordId) {
+        self.requested.insert(id);
+    }
+
+    /// Whether a record's list of holders is known to be complete. `health` is that of the listed holders. If none of them
+    /// is within reach, this starts a search and returns `None`, and the record is examined again when the search ends.
+    pub fn result_for(
+        &mut self,
+        cx: &Context,
+        objects: &mut Objects,
+        id: RecordId,
+        health: Health,
+    ) -> Option<SearchResult> {
+        if health < Health::GivenUp || objects[id].locations().is_none() {
+            objects.set_search_result(id, None);
+            return Some(SearchResult::Complete);
+        }
+        let result = objects[id].search_result().or(cx.has_no_node().then_some(SearchResult::Incomplete));
+        if result.is_none() && self.round.as_ref().is_none_or(|round| !round.records.contains(&id)) {
+            self.request(id);
+        }
+        result
+    }
+
+    pub fn on_answer(&mut self, node: NodeId, id: RequestId) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.id == id) {
+            round.answered.insert(node);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, objects: &mut Objects) {
+        let is_incomplete =
+            |id: &RecordId| objects.get(*id).and_then(Record::search_result) == Some(SearchResult::Incomplete);
+        self.incomplete.retain(is_incomplete);
+        if self.round.is_none() && self.unanswered.iter().any(|&node| cx.may_answer(node) || !cx.may_be_alive(node)) {
+            self.requested.extend(self.incomplete.drain());
+            self.unanswered.clear();
+        }
+        if self.round.is_none() && !self.requested.is_empty() {
+            cx.subscribe_to_membership();
+            let (id, records, ends_at) =
+                (cx.new_request(), mem::take(&mut self.requested), cx.now() + FLUSH_REPORTS_WITHIN);
+            self.round = Some(SearchRound { id, records, asked: Set::default(), answered: Set::default(), ends_at });
+        }
+        let Some(mut round) = self.round.take() else { return };
+        // A node that is learnt of during the round is asked too, because after a pause the membership may be out of date.
+        let is_unanswered = |node: &NodeId| cx.may_be_alive(*node) && !round.answered.contains(node);
+        let unanswered: Vec<NodeId> = cx.cluster().known_nodes().filter(is_unanswered).collect();
+        let awaited: Vec<NodeId> = unanswered.iter().copied().filter(|&node| cx.may_answer(node)).collect();
+        if awaited.is_empty() || cx.now() >= round.ends_at {
+            self.finish(cx, objects, round.records, unanswered);
+        } else {
+            round.ask(cx, objects, awaited);
+            self.round = Some(round);
+        }
+    }
+
+    fn finish(&mut self, cx: &Context, objects: &mut Objects, records: Set<RecordId>, unanswered: Vec<NodeId>) {
+        let result = if unanswered.is_empty() { SearchResult::Complete } else { SearchResult::Incomplete };
+        self.unanswered.extend(unanswered);
+        for id in records {
+            let is_judged = objects.judges_replicas_of(cx, id) && objects.get(id).and_then(Record::locations).is_some();
+            objects.set_search_result(id, is_judged.then_some(result));
+            if is_judged {
+                self.incomplete.extend((result == SearchResult::Incomplete).then_some(id));
+                objects.examine_soon(id);
+            }
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(
+            self.incomplete.is_empty() || !self.unanswered.is_empty(),
+            "an incomplete search would never be repeated"
+        );
+        assert!(self.round.iter().all(|round| round.answered.is_subset(&round.asked)), "a node answered unasked");
+    }
+}
+
+impl SearchRound {
+    fn ask(&mut self, cx: &mut Context, objects: &Objects, nodes: Vec<NodeId>) {
+        let own_attempt = |id: RecordId| Some(objects.get(id)?.locations()?.attempt_id(id));
+        let sought = self.records.iter().filter_map(|&id| objects.attempt_as_heir(cx, id).or_else(|| own_attempt(id)));
+        let sought: Vec<AttemptId> = sought.collect();
+        for node in nodes.into_iter().filter(|&node| self.asked.insert(node)) {
+            for attempt_ids in sought.chunks(LIST_LIMIT) {
+                cx.send_to_node(node, OwnerToNode::FindReplicas(attempt_ids.to_vec()));
+            }
+            cx.send_to_node(node, OwnerToNode::FlushReports(self.id));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Made-up values for the components' unit tests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::types::{Submission, Target};
+use crate::protocol::ids::{Attempt, FunctionId, JobId, NodeId, ObjectId, OwnerId, RecordId};
+use crate::protocol::member::Member;
+use crate::protocol::message::{AttemptResult, OutputBody, TaskOutput};
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::resources::Resources;
+use crate::protocol::segment::Segment;
+use crate::protocol::task::{Function, Job, Kind, Returns, Strategy, Template};
+use crate::protocol::time::Time;
+
+/// Each node is on a machine of its own. The process under test is attached to node 1.
+pub fn sample_node(number: u32) -> NodeId {
+    NodeId::new(number, 0)
+}
+
+pub fn sample_member(number: u32, cpus: u64) -> Arc<Member> {
+    let mut member = Member::sample(sample_node(number));
+    Arc::make_mut(&mut member).resources = cpus_of(cpus);
+    member
+}
+
+fn cpus_of(count: u64) -> Resources {
+    let mut resources = Resources::default();
+    resources.cpu = count;
+    resources
+}
+
+/// A worker on node 2, and so never the process under test.
+pub fn other_worker(nth: u32) -> OwnerId {
+    OwnerId::worker(sample_node(2), nth)
+}
+
+/// A record that `other_worker(1)` created.
+pub fn sample_record(serial: u64) -> RecordId {
+    RecordId { owner: other_worker(1), serial, item: 0 }
+}
+
+pub fn sample_job() -> Job {
+    let id = JobId { driver: OwnerId::driver(sample_node(1), 0) };
+    Job { id, origin: Default::default(), setup: Default::default() }
+}
+
+/// The clock starts late enough that any outage can be dated back.
+pub fn at_second(second: u64) -> Time {
+    Time(0) + Duration::from_secs(1000 + second)
+}
+
+/// A template that needs one CPU, and returns one object.
+pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
+    Arc::new(Template {
+        kind,
+        function: FunctionId([1; 16]),
+        name: "sample".to_owned(),
+        returns: Returns::Fixed(1),
+        demand: cpus_of(u64::from(kind != Kind::Method)),
+        strategy: Strategy::Default,
+        retries,
+        max_calls: 0,
+        timeout: None,
+        second_copy: true,
+        may_be_passed: false,
+        details: Default::default(),
+        preload: Default::default(),
+        environment: Default::default(),
+    })
+}
+
+pub fn sample_submission(template: Arc<Template>, inputs: Vec<ObjectId>) -> Submission {
+    let target = Target::Function(Arc::new(Function { id: template.function, code: Default::default() }));
+    Submission { template, target, arguments: Bytes::new(), inputs, put_bytes: 0, nested: Vec::new(), parent: None }
+}
+
+/// The locations of one piece of 1 MiB, whose replicas are on these two nodes.
+pub fn stored_on(attempt: u32, [home, second]: [u32; 2]) -> Arc<ReplicaLocations> {
+    let (attempt, home, row) = (Attempt(attempt), sample_node(home), [sample_node(second)].into());
+    Arc::new(ReplicaLocations { attempt, pieces: 1, bytes: 1 << 20, home, row, moved: Vec::new() })
+}
+
+pub fn inline_result(value: &'static str) -> AttemptResult {
+    let body = OutputBody::Inline(Segment::single(Bytes::from(value)));
+    AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None })
+}
+
+pub fn stored_result(locations: Arc<ReplicaLocations>, digest: u64) -> AttemptResult {
+    AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), digest, nested: None })
+}

@@ -1,0 +1,353 @@
+//! All of an owner's deferred and periodic work, and the order in which it runs.
+//!
+//! A poll takes a bounded number of items from the [`Worklist`]s, and then runs each [`Flush`] step that is due. Once in
+//! each `TICK` it first runs every [`Periodic`] step. The events that one step raises are routed before the next begins.
+//!
+//! The time of the next poll is computed last, from the components' state. A step may therefore create work for an earlier
+//! step without losing a wake-up. To add a worklist or a timer, add a variant here. The compiler then requires both the code
+//! that runs it and the code that says when it is due.
+
+use super::Owner;
+use super::types::Effect;
+use crate::protocol::ids::Endpoint;
+use crate::protocol::time::Time;
+use crate::protocol::timing::TICK;
+use crate::steps::steps;
+use crate::{BUDGET, Set};
+
+steps! {
+    /// Queues whose items can cascade. Each item is taken from the first list that has any.
+    enum Worklist {
+        MessagesToSelf,
+        FiredWatchers,
+        RecordsToInherit,
+        CreatorScan,
+        /// This comes before `TasksToAdvance`, so that a task is judged by an input list that is up to date.
+        InputLists,
+        TasksToAdvance,
+        UnschedulableTasks,
+        RefsToRelease,
+        ExpiredBorrows,
+        RecordsToUnpin,
+        GarbageCollection,
+        ReplicaDeletions,
+        /// This comes after `GarbageCollection`, so that nothing is computed again for a record that nobody wants.
+        RecordsToExamine,
+        InlineInputScan,
+        ParkedTasks,
+    }
+}
+
+steps! {
+    /// Work that is put off until the end of the poll, so that one pass serves a whole batch of events.
+    enum Flush {
+        LookAhead,
+        Placement,
+        Calls,
+        NestedRefs,
+        /// This comes after every step that adds refs.
+        Borrows,
+        Subscriptions,
+        Exit,
+        Inheritance,
+        DriverLookups,
+        HandBack,
+        Warnings,
+        /// This comes last, because it uses whatever credit the other steps have left.
+        Notifications,
+    }
+}
+
+steps! {
+    /// Work that compares the state with the clock.
+    enum Periodic {
+        Retransmission,
+        RegistrationDeferral,
+        Link,
+        TaskCounts,
+        /// This comes before the steps that ask whether a grace period is over.
+        BorrowBarrier,
+        Inheritance,
+        CachedLookups,
+        Borrows,
+        InTransitPins,
+        LongGets,
+        Partitions,
+        LossDeadlines,
+        /// This comes after `Partitions` and `LossDeadlines`, which may ask for it.
+        Recheck,
+        Holders,
+        MissedReads,
+        BlockedRecords,
+        ParkedTasks,
+        Trimming,
+        ReplicaDeletions,
+        SchedulingClasses,
+        Demand,
+        Functions,
+        Actors,
+        Calls,
+        Printing,
+        Interrupts,
+        Retirement,
+    }
+}
+
+impl Owner {
+    /// Does a bounded amount of work, and returns when to poll again. That is `now` or earlier if work is left, and `None` if
+    /// only a frame or a call can bring more work.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Option<Time> {
+        self.session.advance_clock(&mut self.cx, now);
+        self.route_component_events();
+        self.handle_queued_inbound();
+        self.session.renew_inbound_allowance();
+        // What a tick decides must not rest on news of health that has arrived and has not been acted on.
+        self.apply_health_changes();
+        if self.cx.now() >= self.next_tick {
+            self.next_tick = self.cx.now() + TICK;
+            for &step in Periodic::ALL {
+                self.run_periodic(step);
+                self.route_component_events();
+            }
+            self.apply_health_changes();
+        }
+        self.work_off_worklists(2 * BUDGET);
+        for &step in Flush::ALL {
+            self.run_flush(step);
+            self.route_component_events();
+        }
+        self.session.flush(&mut self.cx, effects);
+        self.next_poll().map(|at| self.cx.to_real(at))
+    }
+
+    /// Returns when to poll again, on the running clock.
+    fn next_poll(&self) -> Option<Time> {
+        if self.session.has_inbound() || self.first_nonempty_worklist().is_some() {
+            return Some(self.cx.now());
+        }
+        // An idle worker sleeps until a frame arrives.
+        let next_tick = Periodic::ALL.iter().any(|&step| self.needs_ticks(step)).then_some(self.next_tick);
+        Flush::ALL.iter().filter_map(|&step| self.due_at(step)).chain(next_tick).min()
+    }
+
+    /// Hands the tasks that are ready to the outbox now, without waiting for the poll.
+    pub(super) fn launch_ready_tasks(&mut self) {
+        self.work_off_worklists(BUDGET);
+        self.run_flush(Flush::Placement);
+        self.route_component_events();
+    }
+
+    fn apply_health_changes(&mut self) {
+        let changes = self.session.take_health_changes(&mut self.cx);
+        if changes.nodes || changes.owners {
+            self.on_health_changes(changes);
+            self.route_component_events();
+        }
+    }
+
+    fn work_off_worklists(&mut self, budget: usize) {
+        for _ in 0..budget {
+            let Some(worklist) = self.first_nonempty_worklist() else { return };
+            self.take_one_item(worklist);
+            self.route_component_events();
+        }
+    }
+
+    fn first_nonempty_worklist(&self) -> Option<Worklist> {
+        Worklist::ALL.iter().copied().find(|&worklist| self.has_items(worklist))
+    }
+
+    #[inline(always)]
+    fn has_items(&self, worklist: Worklist) -> bool {
+        let Self { cx, session, objects, inheritance, placement, tasks, recovery, .. } = self;
+        match worklist {
+            Worklist::MessagesToSelf => session.has_messages_to_self(cx),
+            Worklist::FiredWatchers => objects.has_fired_watchers(),
+            Worklist::RecordsToInherit => inheritance.has_records_to_inherit(),
+            Worklist::CreatorScan => objects.is_scanning_creators(),
+            Worklist::InputLists => tasks.input_lists().has_lists_to_examine(),
+            Worklist::TasksToAdvance => tasks.has_tasks_to_advance(),
+            Worklist::UnschedulableTasks => placement.has_unschedulable_tasks(),
+            Worklist::RefsToRelease => objects.has_refs_to_release(),
+            Worklist::ExpiredBorrows => objects.has_expired_borrows(),
+            Worklist::RecordsToUnpin => objects.has_records_to_unpin(),
+            Worklist::GarbageCollection => objects.has_gc_candidates(),
+            Worklist::ReplicaDeletions => objects.has_due_deletions(),
+            Worklist::RecordsToExamine => recovery.has_records_to_examine(objects),
+            Worklist::InlineInputScan => tasks.is_scanning_inline_inputs(),
+            Worklist::ParkedTasks => tasks.has_parked_tasks_to_check(),
+        }
+    }
+
+    fn take_one_item(&mut self, worklist: Worklist) {
+        let Self { cx, session, objects, inheritance, placement, tasks, recovery, .. } = self;
+        match worklist {
+            Worklist::MessagesToSelf => {
+                if let Some(message) = session.next_message_to_self(cx) {
+                    self.on_owner_message(self.id(), message);
+                }
+            }
+            Worklist::FiredWatchers => {
+                if let Some((id, watcher)) = objects.next_fired_watcher() {
+                    self.on_watcher_fired(id, watcher);
+                }
+            }
+            Worklist::RecordsToInherit => inheritance.inherit_one(cx, objects),
+            Worklist::CreatorScan => objects.scan_one_creator(cx),
+            Worklist::InputLists => tasks.examine_one_input_list(cx, objects),
+            Worklist::TasksToAdvance => tasks.advance_one(cx, objects, placement),
+            Worklist::UnschedulableTasks => tasks.fail_one_unschedulable_task(cx, objects, placement),
+            Worklist::RefsToRelease => objects.release_one(cx),
+            Worklist::ExpiredBorrows => objects.release_one_expired_borrow(cx),
+            Worklist::RecordsToUnpin => objects.unpin_one(),
+            Worklist::GarbageCollection => {
+                if let Some(id) = objects.next_unreferenced(cx) {
+                    self.on_record_unreferenced(id);
+                }
+            }
+            Worklist::ReplicaDeletions => objects.send_one_deletion(cx),
+            Worklist::RecordsToExamine => recovery.examine_one(cx, objects, placement, tasks),
+            Worklist::InlineInputScan => tasks.scan_one_record_for_inline_inputs(cx, objects, placement),
+            Worklist::ParkedTasks => tasks.check_one_parked_task(cx, objects, placement),
+        }
+    }
+
+    fn run_flush(&mut self, step: Flush) {
+        let Self { cx, session, objects, reads, inheritance, placement, tasks, worker, printing, .. } = self;
+        match step {
+            Flush::LookAhead => reads.scan_one_chunk(cx, objects),
+            Flush::Placement => tasks.launch_queued_tasks(cx, objects, placement),
+            Flush::Calls => tasks.send_calls(cx, objects, placement),
+            Flush::NestedRefs => objects.count_more_nested_refs(cx),
+            Flush::Borrows => objects.register_borrows(cx),
+            Flush::Subscriptions => objects.send_subscriptions(cx),
+            Flush::Exit if worker.is_retiring_at_once() => self.exit_if_ready(),
+            Flush::Exit => {}
+            Flush::Inheritance => inheritance.send(cx, objects),
+            Flush::DriverLookups => objects.send_lookups(cx),
+            Flush::HandBack => worker.hand_back_if_overdue(cx),
+            Flush::Warnings => {
+                while let Some(warning) = session.next_warning(cx) {
+                    printing.print_warning(cx, warning);
+                }
+            }
+            Flush::Notifications => objects.send_notifications(cx),
+        }
+    }
+
+    /// Returns when a step next has something to do, if no frame or call comes first.
+    fn due_at(&self, step: Flush) -> Option<Time> {
+        let Self { cx, objects, reads, inheritance, placement, tasks, worker, .. } = self;
+        let now_if = |has_work: bool| has_work.then_some(cx.now());
+        match step {
+            Flush::LookAhead => now_if(reads.has_chunks_to_scan()),
+            Flush::Placement => now_if(placement.has_tasks_to_place()),
+            Flush::Calls => now_if(tasks.calls().has_dirty_queues()),
+            Flush::NestedRefs => now_if(objects.has_uncounted_nested_refs()),
+            Flush::Borrows => now_if(objects.has_borrows_to_register()),
+            Flush::Subscriptions => now_if(objects.has_unsent_subscriptions()),
+            Flush::Inheritance => now_if(inheritance.has_unsent(objects)),
+            Flush::DriverLookups => now_if(objects.has_unsent_lookups()),
+            Flush::HandBack => worker.hand_back_at(cx),
+            Flush::Notifications => now_if(objects.can_send_notifications(cx)),
+            // No later step of a poll gives these steps more to do.
+            Flush::Exit | Flush::Warnings => None,
+        }
+    }
+
+    fn run_periodic(&mut self, step: Periodic) {
+        let Self { cx, session, objects, reads, inheritance, placement, tasks, worker, recovery, actors, .. } = self;
+        match step {
+            Periodic::Retransmission => session.tick_transport(cx),
+            Periodic::RegistrationDeferral => objects.tick_registration_deferral(cx, || reads.oldest_read()),
+            Periodic::Link => {
+                if session.tick(cx) {
+                    self.send_watch_request();
+                }
+            }
+            Periodic::TaskCounts => self.task_count_reporter.tick(cx, *tasks.counts()),
+            Periodic::BorrowBarrier => objects.tick_barrier(cx, inheritance.grace_period_starts()),
+            Periodic::Inheritance => inheritance.tick(cx, objects),
+            Periodic::CachedLookups => objects.expire_cached_lookups(cx.now()),
+            Periodic::Borrows => objects.tick_borrows(cx),
+            Periodic::InTransitPins => objects.expire_in_transit_pins(cx),
+            Periodic::LongGets => reads.tick_long_gets(cx),
+            Periodic::Partitions => tasks.tick_partitions(cx, objects),
+            Periodic::LossDeadlines => recovery.tick_deadlines(cx, objects),
+            Periodic::Recheck => {
+                if let Some(recheck) = objects.take_recheck() {
+                    tasks.recheck_inputs(recheck);
+                    reads.recheck(cx, objects);
+                }
+            }
+            Periodic::Holders => recovery.tick_holders(cx, objects, tasks, inheritance),
+            Periodic::MissedReads => reads.retry_missed_reads(cx, objects),
+            Periodic::BlockedRecords => objects.tick_blocked_records(cx),
+            Periodic::ParkedTasks => tasks.start_checking_parked_tasks(),
+            Periodic::Trimming => objects.trim_records(cx),
+            Periodic::ReplicaDeletions => objects.make_deletions_due(),
+            Periodic::SchedulingClasses => placement.tick_classes(cx),
+            Periodic::Demand => placement.tick_demand(cx, objects, tasks.unfinished_count()),
+            Periodic::Functions => tasks.forget_unused_functions(cx),
+            Periodic::Actors => actors.check_all(cx, objects, placement, tasks),
+            Periodic::Calls => tasks.recheck_calls(),
+            Periodic::Printing => self.printing.tick(cx),
+            Periodic::Interrupts => worker.repeat_interrupts(cx),
+            Periodic::Retirement => self.exit_if_ready(),
+        }
+    }
+
+    /// Returns whether a step is timing something, so that this process must not sleep past the next tick.
+    fn needs_ticks(&self, step: Periodic) -> bool {
+        let Self { cx, session, objects, inheritance, placement, tasks, worker, .. } = self;
+        match step {
+            Periodic::Retransmission => session.transport_needs_ticks(cx),
+            Periodic::Link => session.needs_ticks(cx) || cx.open_operations() > 0 || !objects.is_empty(),
+            Periodic::TaskCounts => self.task_count_reporter.has_news(*tasks.counts()),
+            Periodic::Inheritance => inheritance.needs_ticks(objects),
+            Periodic::CachedLookups => objects.has_cached_lookups(),
+            Periodic::Borrows => objects.has_unconfirmed_requests(),
+            Periodic::InTransitPins => !objects.in_transit().is_empty(),
+            Periodic::ReplicaDeletions => objects.has_deletions_for_next_tick(),
+            Periodic::Demand => placement.has_declared_demand(),
+            Periodic::Printing => self.printing.needs_ticks(),
+            Periodic::Interrupts => worker.has_interrupted_tasks(),
+            Periodic::Retirement => worker.is_retiring(),
+            // These steps matter only while there is a record or an operation, for which `Link` needs ticks anyway.
+            Periodic::RegistrationDeferral
+            | Periodic::BorrowBarrier
+            | Periodic::LongGets
+            | Periodic::Partitions
+            | Periodic::LossDeadlines
+            | Periodic::Recheck
+            | Periodic::Holders
+            | Periodic::MissedReads
+            | Periodic::BlockedRecords
+            | Periodic::ParkedTasks
+            | Periodic::Trimming
+            | Periodic::SchedulingClasses
+            | Periodic::Functions
+            | Periodic::Actors
+            | Periodic::Calls => false,
+        }
+    }
+
+    pub(super) fn exit_if_ready(&mut self) {
+        let Self { cx, objects, inheritance, tasks, worker, .. } = self;
+        worker.exit_if_ready(cx, objects, inheritance, tasks.unfinished_count() > 0);
+    }
+
+    /// Asks this process's node about the health of every node and process that some component depends on.
+    pub(super) fn send_watch_request(&mut self) {
+        let Self { cx, session, objects, reads, inheritance, tasks, actors, queries, .. } = self;
+        let mut watching: Set<Endpoint> = objects.in_transit().receivers().collect();
+        watching
+            .extend(objects.holders().chain(reads.watched_nodes()).chain(queries.watched_nodes()).map(Endpoint::Node));
+        watching
+            .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
+        watching.extend(objects.owners_of_borrowed_records().map(Endpoint::Owner));
+        watching.extend(inheritance.watched_processes(cx, objects).map(Endpoint::Owner));
+        watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(cx.driver_id())));
+        session.send_watch_request(cx, watching, objects.borrowers().iter());
+    }
+}

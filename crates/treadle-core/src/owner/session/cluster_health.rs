@@ -1,0 +1,245 @@
+//! This process's copy of the membership, and the health reports of its node.
+//!
+//! The membership is gossip, and only guides placement. A health report is what this process's own node has observed, and
+//! can fail a waiter. Proof of death is kept by the transport, so ask [`Context::health`](super::Context::health) for the
+//! whole truth about an endpoint.
+
+use std::mem;
+use std::sync::Arc;
+
+use crate::protocol::frame::HealthReport;
+use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
+use crate::protocol::time::Time;
+use crate::protocol::timing::SUSPECT_AFTER;
+use crate::{Map, Set};
+
+/// Which kinds of endpoint have changed in health or status since the components last acted on that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HealthChanges {
+    pub nodes: bool,
+    pub owners: bool,
+}
+
+impl HealthChanges {
+    pub const NODES: Self = Self { nodes: true, owners: false };
+    pub const OWNERS: Self = Self { nodes: false, owners: true };
+    pub const EVERYONE: Self = Self { nodes: true, owners: true };
+}
+
+#[derive(Debug)]
+pub struct ClusterHealth {
+    me: OwnerId,
+    own_node: Arc<Member>,
+    own_node_health: Health,
+    /// Since when this process's node has owed it an answer.
+    own_node_silent_since: Option<Time>,
+    member_states: Map<NodeId, MemberState>,
+    has_membership: bool,
+    /// The endpoints that are not healthy, each with the time when it was last known to be good.
+    unhealthy: Map<Endpoint, (Health, Time)>,
+    /// The node that a driver has just left, and the other nodes of that machine if the driver has left the machine.
+    /// Each stays suspect until it is heard from, or until the new node has had time to judge it.
+    just_left: Map<NodeId, Time>,
+    /// The nodes that gossip has just called silent, and that may yet refute that. When a partition heals, each side
+    /// brings stale news of the other.
+    newly_accused: Map<NodeId, Time>,
+    /// The nodes that gossip calls silent, but that still answer this process's node.
+    still_reachable: Set<NodeId>,
+    changes: HealthChanges,
+}
+
+impl ClusterHealth {
+    pub(super) fn new(me: OwnerId, own_node: Arc<Member>) -> Self {
+        let own_state = MemberState { member: own_node.clone(), incarnation: 0, status: MemberStatus::Alive };
+        Self {
+            me,
+            member_states: Map::from_iter([(own_node.id, own_state)]),
+            own_node,
+            own_node_health: Health::Healthy,
+            own_node_silent_since: None,
+            has_membership: false,
+            unhealthy: Map::default(),
+            just_left: Map::default(),
+            newly_accused: Map::default(),
+            still_reachable: Set::default(),
+            changes: HealthChanges::default(),
+        }
+    }
+
+    /// Until the membership arrives, this process knows only of its own node.
+    pub fn has_membership(&self) -> bool {
+        self.has_membership
+    }
+
+    /// Every node that this process has heard of, including the dead ones.
+    pub fn known_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.member_states.keys().copied()
+    }
+
+    pub fn member_states(&self) -> impl Iterator<Item = &MemberState> {
+        self.member_states.values()
+    }
+
+    pub fn member_state(&self, node: NodeId) -> Option<&MemberState> {
+        self.member_states.get(&node)
+    }
+
+    /// Every node that the membership calls neither dead nor expired.
+    pub fn members(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.member_states().filter(|state| state.status < MemberStatus::Expired).map(|state| &state.member)
+    }
+
+    /// The node's gossiped status, except that a node which still answers this process's node is not silent.
+    pub fn status(&self, node: NodeId) -> Option<MemberStatus> {
+        self.member_state(node).map(|state| match state.status {
+            MemberStatus::Silent if self.still_reachable.contains(&node) => MemberStatus::Alive,
+            status => status,
+        })
+    }
+
+    /// Whether the node was called silent so recently that its refutation may still be on its way.
+    pub fn may_refute_silence(&self, node: NodeId) -> bool {
+        self.newly_accused.contains_key(&node)
+            && self.member_state(node).is_some_and(|state| state.status == MemberStatus::Silent)
+    }
+
+    pub(super) fn own_node(&self) -> &Arc<Member> {
+        &self.own_node
+    }
+
+    pub(super) fn own_node_health(&self) -> Health {
+        self.own_node_health
+    }
+
+    /// The health of another endpoint whose death has not been proved.
+    pub(super) fn health_of_living(&self, endpoint: Endpoint) -> Health {
+        // A process without a node can reach nobody.
+        if endpoint == self.own_node.id.into() || self.own_node_health == Health::GivenUp {
+            self.own_node_health
+        } else {
+            self.reported_health(endpoint)
+        }
+    }
+
+    /// Whether the node was healthy in the last report, even if the link to the reporting node has failed since.
+    pub(super) fn looked_healthy_to_own_node(&self, node: NodeId) -> bool {
+        self.status(node) == Some(MemberStatus::Alive) && self.reported_health(node.into()) == Health::Healthy
+    }
+
+    pub(super) fn is_reported_unhealthy(&self, endpoint: Endpoint) -> bool {
+        self.unhealthy.contains_key(&endpoint)
+    }
+
+    fn reported_health(&self, endpoint: Endpoint) -> Health {
+        let unreported = if self.left_at(endpoint).is_some() { Health::Suspect } else { Health::Healthy };
+        self.unhealthy.get(&endpoint).map_or(unreported, |&(health, _)| health)
+    }
+
+    pub(super) fn last_known_good(&self, now: Time, endpoint: Endpoint) -> Time {
+        let reported = self.unhealthy.get(&endpoint).map(|&(_, at)| at).or(self.left_at(endpoint)).unwrap_or(now);
+        let own_node = self.own_node_silent_since.filter(|_| self.own_node_health != Health::Healthy).unwrap_or(now);
+        match endpoint {
+            _ if endpoint == self.me.into() => now,
+            _ if endpoint == self.own_node.id.into() => own_node,
+            // A process without a node can reach nobody.
+            _ if self.own_node_health == Health::GivenUp => reported.min(own_node),
+            _ => reported,
+        }
+    }
+
+    fn left_at(&self, endpoint: Endpoint) -> Option<Time> {
+        if let Endpoint::Node(node) = endpoint { self.just_left.get(&node).copied() } else { None }
+    }
+
+    pub(super) fn nodes_just_left(&self) -> impl Iterator<Item = NodeId> {
+        self.just_left.keys().copied()
+    }
+
+    pub(super) fn set_own_node_health(&mut self, health: Health, silent_since: Option<Time>) {
+        self.own_node_silent_since = silent_since;
+        if mem::replace(&mut self.own_node_health, health) != health {
+            self.note_changes(HealthChanges::EVERYONE);
+        }
+    }
+
+    /// Returns whether this entry is newer than the known one, and says that the node is dead.
+    pub(super) fn update_member(&mut self, now: Time, state: MemberState) -> bool {
+        let (node, status) = (state.member.id, state.status);
+        if self.member_state(node).is_some_and(|known| !state.supersedes(known)) {
+            return false;
+        }
+        if status == MemberStatus::Silent && self.status(node) == Some(MemberStatus::Alive) {
+            self.newly_accused.insert(node, now);
+        }
+        self.member_states.insert(node, state);
+        status == MemberStatus::Dead
+    }
+
+    pub(super) fn finish_membership_update(&mut self) {
+        self.has_membership = true;
+        self.note_changes(HealthChanges::NODES);
+    }
+
+    pub(super) fn set_still_reachable(&mut self, nodes: Vec<NodeId>) {
+        self.still_reachable = nodes.into_iter().collect();
+        self.note_changes(HealthChanges::NODES);
+    }
+
+    /// Returns the endpoints whose reported health has changed. Dead endpoints in the report are ignored.
+    pub(super) fn set_unhealthy(&mut self, now: Time, report: HealthReport) -> Vec<Endpoint> {
+        let living = report.into_iter().filter(|peer| peer.health != Health::Dead);
+        let unhealthy = living.map(|peer| (peer.endpoint, (peer.health, now.earlier_by(peer.silent_for)))).collect();
+        let before = mem::replace(&mut self.unhealthy, unhealthy);
+        let health_in = |report: &Map<Endpoint, (Health, Time)>, endpoint| report.get(&endpoint).map(|entry| entry.0);
+        let has_changed = |&endpoint: &Endpoint| health_in(&before, endpoint) != health_in(&self.unhealthy, endpoint);
+        before.keys().chain(self.unhealthy.keys()).copied().filter(has_changed).collect()
+    }
+
+    /// A driver has attached to another node.
+    pub(super) fn on_moved(&mut self, now: Time, node: Arc<Member>) {
+        let (to, from) = (node.id, mem::replace(&mut self.own_node, node).id);
+        (self.own_node_health, self.own_node_silent_since) = (Health::Healthy, None);
+        let has_left_the_machine = from.machine() != to.machine();
+        let is_left =
+            |&node: &NodeId| node != to && (node == from || has_left_the_machine && node.machine() == from.machine());
+        let left = self.members().map(|member| member.id).chain([from]).filter(is_left);
+        self.just_left = left.map(|node| (node, now)).collect();
+        // The old node's gossip said who was silent. The new node may never have heard that, and so would never refute it.
+        for state in self.member_states.values_mut().filter(|state| state.status == MemberStatus::Silent) {
+            state.status = MemberStatus::Alive;
+        }
+        self.still_reachable.clear();
+        self.note_changes(HealthChanges::EVERYONE);
+    }
+
+    /// A node that reaches a driver at its new node must have learnt of the move, so it can hear as well as send.
+    pub(super) fn heard_from(&mut self, endpoint: Endpoint) {
+        self.changes.nodes |= matches!(endpoint, Endpoint::Node(node) if self.just_left.remove(&node).is_some());
+    }
+
+    pub(super) fn tick(&mut self, now: Time) {
+        self.newly_accused.retain(|_, at| now - *at < SUSPECT_AFTER);
+        self.changes.nodes |= self.just_left.extract_if(|_, at| now - *at > SUSPECT_AFTER * 3 / 2).count() > 0;
+    }
+
+    pub(super) fn needs_ticks(&self) -> bool {
+        !self.newly_accused.is_empty()
+    }
+
+    pub(super) fn note_changes(&mut self, changes: HealthChanges) {
+        self.changes.nodes |= changes.nodes;
+        self.changes.owners |= changes.owners;
+    }
+
+    pub(super) fn take_changes(&mut self) -> HealthChanges {
+        mem::take(&mut self.changes)
+    }
+
+    pub(super) fn check_invariants(&self) {
+        assert!(self.member_states.iter().all(|(node, state)| *node == state.member.id), "a member is misfiled");
+        assert!(self.own_node_health != Health::Dead, "a process must keep a node to talk to");
+        assert!(!self.just_left.contains_key(&self.own_node.id), "a driver has left the node that it is attached to");
+        assert!(self.unhealthy.values().all(|(health, _)| *health != Health::Dead), "only the transport keeps deaths");
+    }
+}

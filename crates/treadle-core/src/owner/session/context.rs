@@ -1,0 +1,325 @@
+//! What every component is given: who this process is, the time, random numbers, fresh ids, the outbox, and a read-only
+//! view of the cluster's health. The context knows nothing of objects, tasks or actors.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::cluster_health::ClusterHealth;
+use super::operations::Operations;
+use super::outbox::{Outbox, OutgoingTask};
+use crate::Set;
+use crate::owner::types::{Answer, Effect};
+use crate::protocol::ids::{AttemptId, Endpoint, JobId, NodeId, OperationId, OwnerId, RecordId};
+use crate::protocol::member::{Health, Member, MemberStatus};
+use crate::protocol::message::{Inheritance, OwnerToNode, OwnerToOwner, RequestId};
+use crate::protocol::task::Job;
+use crate::protocol::time::{RunningClock, Time};
+use crate::protocol::timing::FORGET_AFTER;
+
+#[derive(Debug)]
+pub struct Context {
+    id: OwnerId,
+    pub(super) job: Option<Arc<Job>>,
+    pub(super) clock: RunningClock,
+    pub(super) now: Time,
+    rng: fastrand::Rng,
+    last_serial: u64,
+    last_request: u64,
+    pub(super) outbox: Outbox,
+    operations: Operations,
+    pub(super) cluster: ClusterHealth,
+    pub(super) is_subscribed_to_membership: bool,
+    /// The nodes that have been sent the job as it is now.
+    pub(super) nodes_with_job: Set<NodeId>,
+    /// A worker's warnings that have yet to be forwarded to the driver.
+    pub(super) worker_warnings: VecDeque<String>,
+}
+
+/// Identity, time and fresh ids.
+impl Context {
+    pub fn new(id: OwnerId, node: Arc<Member>, seed: u64, now: Time) -> Self {
+        Self {
+            id,
+            job: None,
+            clock: RunningClock::new(now),
+            now,
+            rng: fastrand::Rng::with_seed(seed),
+            last_serial: 0,
+            last_request: 0,
+            outbox: Outbox::new(id),
+            operations: Operations::default(),
+            cluster: ClusterHealth::new(id, node),
+            is_subscribed_to_membership: false,
+            nodes_with_job: Set::default(),
+            worker_warnings: VecDeque::new(),
+        }
+    }
+
+    pub fn id(&self) -> OwnerId {
+        self.id
+    }
+
+    pub fn is_driver(&self) -> bool {
+        self.id.is_driver()
+    }
+
+    /// A worker is told its job just before its first task.
+    pub fn job(&self) -> Option<&Arc<Job>> {
+        self.job.as_ref()
+    }
+
+    pub fn job_id(&self) -> JobId {
+        self.job.as_ref().expect("a worker runs nothing before it has a job").id
+    }
+
+    pub fn driver_id(&self) -> OwnerId {
+        self.job_id().driver
+    }
+
+    /// The node that this process is attached to.
+    pub fn node(&self) -> &Arc<Member> {
+        self.cluster.own_node()
+    }
+
+    /// The time on the running clock, which stands still while this process is paused. Every time in the owner is on
+    /// that clock, unless its comment says otherwise.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// The time on the machine's clock, which counts pauses.
+    pub fn real_now(&self) -> Time {
+        self.clock.real()
+    }
+
+    /// When the running clock will show `time`, on the machine's clock.
+    pub fn to_real(&self, time: Time) -> Time {
+        self.clock.to_real(time)
+    }
+
+    pub fn rng(&mut self) -> &mut fastrand::Rng {
+        &mut self.rng
+    }
+
+    pub fn own_record(&self, serial: u64) -> RecordId {
+        RecordId { owner: self.id, serial, item: 0 }
+    }
+
+    /// The first serial that [`Self::reserve_serials`] would return now.
+    pub fn next_serial(&self) -> u64 {
+        self.last_serial + 1
+    }
+
+    pub fn reserve_serials(&mut self, count: u64) -> Range<u64> {
+        let first = self.next_serial();
+        self.last_serial += count;
+        first..first + count
+    }
+
+    /// Request ids ascend, so they also tell which of two requests was made first.
+    pub fn new_request(&mut self) -> RequestId {
+        self.last_request += 1;
+        self.last_request()
+    }
+
+    pub fn last_request(&self) -> RequestId {
+        RequestId(self.last_request)
+    }
+}
+
+/// Messages and effects. Nothing leaves the process until the next poll.
+impl Context {
+    pub fn send_to_node(&mut self, node: NodeId, message: OwnerToNode) {
+        self.outbox.send_to_node(node, message);
+    }
+
+    pub fn send_to_own_node(&mut self, message: OwnerToNode) {
+        self.send_to_node(self.node().id, message);
+    }
+
+    /// A process may send to itself, so that its own actors and names work like any other process's.
+    pub fn send_to_owner(&mut self, owner: OwnerId, message: OwnerToOwner) {
+        self.outbox.send_to_owner(owner, message);
+    }
+
+    pub fn send_inheritance(&mut self, owner: OwnerId, message: Inheritance) {
+        self.send_to_owner(owner, OwnerToOwner::Inheritance(message));
+    }
+
+    /// Adds a task to a batch for the node. If that takes a new batch, `estimate` is asked how long such tasks usually
+    /// take, and whether they are short.
+    pub fn send_task(&mut self, node: NodeId, task: OutgoingTask, estimate: impl FnOnce() -> (Option<Duration>, bool)) {
+        self.outbox.send_task(node, task, estimate);
+    }
+
+    /// Sends the job to a node, unless the node has it already.
+    pub fn send_job(&mut self, node: NodeId) {
+        if self.nodes_with_job.insert(node) {
+            let job = self.job.clone().expect("a worker submits nothing before it has a job");
+            self.send_to_node(node, OwnerToNode::DefineJob(job));
+        }
+    }
+
+    /// Asks the node to keep this process informed of the membership. Most workers never need that.
+    pub fn subscribe_to_membership(&mut self) {
+        if !mem::replace(&mut self.is_subscribed_to_membership, true) {
+            self.send_to_own_node(OwnerToNode::SubscribeToMembership);
+        }
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.outbox.emit(effect);
+    }
+
+    /// Shows a warning to the user. Nobody watches a worker's own output, so a worker's warning goes to the driver.
+    pub fn warn(&mut self, warning: String) {
+        if self.is_driver() { self.emit(Effect::Warn(warning)) } else { self.worker_warnings.push_back(warning) }
+    }
+
+    /// Whether the channel to this endpoint has room for more messages.
+    pub fn has_credit(&self, endpoint: impl Into<Endpoint>) -> bool {
+        self.outbox.transport().has_credit(endpoint.into())
+    }
+
+    /// Whether any message to this endpoint waits for a poll or for credit.
+    pub fn has_unsent(&self, endpoint: impl Into<Endpoint>) -> bool {
+        self.outbox.transport().has_unsent(endpoint.into())
+    }
+
+    /// The attempts that were sent to this node, and that the node has not acknowledged.
+    pub fn unacknowledged_attempts(&mut self, node: NodeId) -> Vec<AttemptId> {
+        self.outbox.unacknowledged_attempts(node)
+    }
+
+    pub fn messages_sent(&self) -> u64 {
+        self.outbox.transport().messages_sent
+    }
+
+    pub fn packets_sent(&self) -> u64 {
+        self.outbox.transport().packets_sent
+    }
+}
+
+/// Operations, which are the calls that could not be answered at once.
+impl Context {
+    pub fn open_operation(&mut self) -> OperationId {
+        self.operations.open()
+    }
+
+    /// Opens an operation whose id fits in 32 bits.
+    pub fn open_small_operation(&mut self) -> OperationId {
+        self.operations.open_small()
+    }
+
+    /// Whether the operation's caller has neither taken its answer nor forgotten it.
+    pub fn is_open(&self, operation: OperationId) -> bool {
+        self.operations.is_open(operation)
+    }
+
+    pub fn is_unanswered(&self, operation: OperationId) -> bool {
+        self.operations.is_unanswered(operation)
+    }
+
+    pub fn open_operations(&self) -> usize {
+        self.operations.len()
+    }
+
+    /// Keeps an answer for the operation's caller, and wakes the caller.
+    pub fn answer(&mut self, operation: OperationId, answer: Answer) {
+        if self.operations.set_answer(operation, answer) {
+            self.emit(Effect::Wake(operation));
+        }
+    }
+
+    /// Closes an operation that has no answer, and wakes its caller, which then makes its call again.
+    pub fn wake_and_close(&mut self, operation: OperationId) {
+        if self.operations.close(operation) {
+            self.emit(Effect::Wake(operation));
+        }
+    }
+
+    /// Closes the operation if it has been answered.
+    pub fn take_answer(&mut self, operation: OperationId) -> Option<Answer> {
+        self.operations.take_answer(operation)
+    }
+
+    pub fn close_operation(&mut self, operation: OperationId) {
+        self.operations.close(operation);
+    }
+}
+
+/// The health of nodes and of other processes.
+impl Context {
+    pub fn cluster(&self) -> &ClusterHealth {
+        &self.cluster
+    }
+
+    /// Whether the endpoint's death has been proved. Silence, however long, is not proof.
+    pub fn is_dead(&self, endpoint: impl Into<Endpoint>) -> bool {
+        self.outbox.transport().is_dead(endpoint.into())
+    }
+
+    pub fn health(&self, endpoint: impl Into<Endpoint>) -> Health {
+        match endpoint.into() {
+            endpoint if endpoint == self.id.into() => Health::Healthy,
+            endpoint if self.is_dead(endpoint) => Health::Dead,
+            endpoint => self.cluster.health_of_living(endpoint),
+        }
+    }
+
+    /// When the endpoint was last known to be good. That is now for a healthy endpoint. For a dead endpoint it is the
+    /// start of its last silence if this process still knows that, and otherwise now.
+    pub fn last_known_good(&self, endpoint: impl Into<Endpoint>) -> Time {
+        self.cluster.last_known_good(self.now, endpoint.into())
+    }
+
+    /// Whether this process has given up on its own node. Its waiters are then told that what they wait for is out of
+    /// reach. Its tasks keep their attempts and retries, and continue if the process finds a node again.
+    pub fn has_no_node(&self) -> bool {
+        self.cluster.own_node_health() == Health::GivenUp
+    }
+
+    /// Whether a node should be given tasks and replicas.
+    pub fn is_usable(&self, node: NodeId) -> bool {
+        self.cluster.status(node) == Some(MemberStatus::Alive) && self.health(node) == Health::Healthy
+    }
+
+    pub fn is_usable_or_suspect(&self, node: NodeId) -> bool {
+        self.cluster.status(node) == Some(MemberStatus::Alive) && self.health(node) <= Health::Suspect
+    }
+
+    /// Whether this process's node or the membership has given up on a node whose death has not been proved.
+    pub fn is_given_up(&self, node: NodeId) -> bool {
+        match self.health(node) {
+            Health::Healthy | Health::Suspect => {
+                matches!(self.cluster.status(node), Some(MemberStatus::Silent | MemberStatus::Expired))
+                    && !self.cluster.may_refute_silence(node)
+            }
+            health => health == Health::GivenUp,
+        }
+    }
+
+    /// Whether an endpoint has been silent for so long that nothing is kept for it any more.
+    pub fn is_long_silent(&self, endpoint: impl Into<Endpoint> + Copy) -> bool {
+        self.health(endpoint) == Health::GivenUp && self.now - self.last_known_good(endpoint) >= FORGET_AFTER
+    }
+
+    /// Whether a node is not known to be dead, and has not been silent for so long that it has left the cluster.
+    pub fn may_be_alive(&self, node: NodeId) -> bool {
+        self.cluster.member_state(node).is_some_and(|state| state.status < MemberStatus::Expired)
+            && self.health(node) != Health::Dead
+    }
+
+    /// Whether a node can be expected to answer a request.
+    pub fn may_answer(&self, node: NodeId) -> bool {
+        self.cluster.status(node).is_some_and(MemberStatus::is_running) && self.health(node) == Health::Healthy
+    }
+
+    /// Whether every node that may be alive is in touch. A node that is not may have what seems to be lost.
+    pub fn every_node_may_answer(&self) -> bool {
+        self.cluster.known_nodes().all(|node| !self.may_be_alive(node) || self.may_answer(node))
+    }
+}

@@ -1,0 +1,117 @@
+//! The state of the one link between this process and its node, and this process's failure detector for that node.
+
+use std::mem;
+use std::time::Duration;
+
+use crate::protocol::member::{Health, health_after};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{HEARTBEAT_INTERVAL, SUSPECT_AFTER};
+
+/// Borrowers are included in one of this many watch requests.
+const WATCH_BORROWERS_EVERY: u64 = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct Link {
+    is_broken: bool,
+    /// Whether the node was degraded when it last asked its drivers to move.
+    is_node_degraded: bool,
+    /// The cluster has ended this driver's job, so no node will accept the driver.
+    has_job_ended: bool,
+    /// The driver has asked for its job to end.
+    has_said_goodbye: bool,
+    /// When the oldest watch request that the node has not answered was sent.
+    unanswered_since: Option<Time>,
+    heard_at: Time,
+    keep_alive_sent_at: Time,
+    watch_request_sent_at: Option<Time>,
+    watch_requests: u64,
+}
+
+impl Link {
+    pub fn health(&self, now: Time) -> Health {
+        // Other frames from the node postpone suspicion, because the node's answer may be queued behind them.
+        let silence = self.silence(now);
+        let is_unheard = silence.min(now - self.heard_at) >= SUSPECT_AFTER;
+        match health_after(silence) {
+            _ if self.has_job_ended => Health::GivenUp,
+            Health::Healthy if is_unheard || self.is_broken => Health::Suspect,
+            health => health,
+        }
+    }
+
+    fn silence(&self, now: Time) -> Duration {
+        self.unanswered_since.map(|since| now - since).unwrap_or_default()
+    }
+
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.unanswered_since
+    }
+
+    pub fn node_hears_us(&self, now: Time) -> bool {
+        self.silence(now) < SUSPECT_AFTER
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    pub fn is_node_degraded(&self) -> bool {
+        self.is_node_degraded
+    }
+
+    pub fn has_job_ended(&self) -> bool {
+        self.has_job_ended
+    }
+
+    pub fn set_node_degraded(&mut self, is_degraded: bool) {
+        self.is_node_degraded = is_degraded;
+    }
+
+    pub fn on_broken(&mut self, now: Time) {
+        self.is_broken = true;
+        self.expect_answer(now);
+    }
+
+    pub fn on_goodbye_sent(&mut self) {
+        self.has_said_goodbye = true;
+    }
+
+    /// Returns whether the end of the job is news, and the driver did not ask for it.
+    pub fn on_job_ended(&mut self) -> bool {
+        !mem::replace(&mut self.has_job_ended, true) && !self.has_said_goodbye
+    }
+
+    /// Returns whether the link's health may have changed.
+    pub fn on_sign_of_life(&mut self, now: Time, is_answer: bool) -> bool {
+        let is_relevant = !self.is_broken && self.unanswered_since.is_some();
+        if is_relevant {
+            self.heard_at = now;
+            self.unanswered_since.take_if(|_| is_answer);
+        }
+        is_relevant
+    }
+
+    /// Returns whether a keep-alive is due. If it is, it is counted as sent.
+    pub fn take_keep_alive_turn(&mut self, now: Time, is_ping: bool) -> bool {
+        let is_due = is_ping || now - self.keep_alive_sent_at >= HEARTBEAT_INTERVAL;
+        if is_due {
+            self.keep_alive_sent_at = now;
+        }
+        is_due
+    }
+
+    pub fn is_watch_request_due(&self, now: Time) -> bool {
+        self.watch_request_sent_at.is_none_or(|at| now - at >= HEARTBEAT_INTERVAL)
+    }
+
+    /// Returns whether this watch request should include the borrowers.
+    pub fn count_watch_request(&mut self, now: Time) -> bool {
+        self.watch_request_sent_at = Some(now);
+        self.watch_requests += 1;
+        self.watch_requests.is_multiple_of(WATCH_BORROWERS_EVERY)
+    }
+
+    pub fn expect_answer(&mut self, now: Time) {
+        self.unanswered_since.get_or_insert(now);
+    }
+}

@@ -1,0 +1,231 @@
+//! Whether a task that has not started may start, given what has become of its inputs.
+
+use std::mem;
+use std::sync::Arc;
+
+use super::Tasks;
+use super::parts::input_lists::InputState;
+use super::parts::table::{Stage, Task};
+use crate::owner::objects::{Objects, Readability, Recheck, Record, RecordScan, Watcher};
+use crate::owner::placement::Placement;
+use crate::owner::session::Context;
+use crate::protocol::failure::{Failure, lost};
+use crate::protocol::ids::{InputListId, RecordId};
+use crate::protocol::message::OwnerToNode;
+
+pub(super) fn watch_inline_input(cx: &Context, objects: &mut Objects, task: RecordId, input: RecordId) {
+    if matches!(objects.readability_as_input(cx, input.object(0)), Readability::Pending) {
+        objects.watch(cx, input, Watcher::Task(task.serial));
+    }
+}
+
+impl Tasks {
+    /// Queues a task if its inputs are ready, blocks it if they are out of reach, or fails it if they are gone for good.
+    /// It is always safe to call this.
+    pub(super) fn advance(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
+        let Some(task) = self.table.get(id) else { return };
+        match task.stage() {
+            Stage::Waiting => {}
+            Stage::Queued if !self.in_flight.has_any(id.serial) => {}
+            Stage::Placed => return self.advance_placed(cx, objects, placement, id),
+            _ => return,
+        }
+        let Some(state) = self.input_state(cx, objects, task) else {
+            self.give_input_list(cx, objects, id);
+            return self.advance(cx, objects, placement, id);
+        };
+        let (may_start, loss) = match (state, self.lost_piece_among_inputs(objects, task)) {
+            _ if task.is_cancelled => return self.fail_as_cancelled(cx, objects, placement, id),
+            (InputState::Failed(record, failure), _) => {
+                return self.fail(cx, objects, placement, id, self.failure_of_input(task, record, failure));
+            }
+            (_, Some(loss)) if !loss.is_transient() => return self.fail(cx, objects, placement, id, loss),
+            (_, Some(loss)) => (false, Some(loss)),
+            (InputState::Blocked(record, loss), _) => (false, Some(self.failure_of_input(task, record, loss))),
+            (state, None) => match (self.parked.get(id.serial), state) {
+                (Some(parking), _) => (false, parking.loss.clone()),
+                (None, InputState::Ready) => match self.input_beyond_partition(cx, objects, placement, id) {
+                    Some(input) => (false, self.confirm_beyond_partition(cx, objects, input)),
+                    None => (true, None),
+                },
+                (None, _) => (false, None),
+            },
+        };
+        let task = &mut self.table[id];
+        let (was_queued, actor) = (task.stage() == Stage::Queued, task.target.actor());
+        task.set_stage(if may_start { Stage::Queued } else { Stage::Waiting });
+        match actor {
+            _ if was_queued || !may_start => {}
+            Some(actor) => self.calls.on_inputs_ready(actor, id.serial),
+            None => self.enqueue(cx, objects, placement, id),
+        }
+        // Any attempt that is still in flight has fallen silent, so it is no reason to keep the loss from the waiters.
+        let loss = loss.or_else(|| self.loss_of_actor(cx, objects, actor?, id));
+        self.set_blocked_by(cx, objects, id, loss.as_ref());
+    }
+
+    /// A call stays with its actor, and is blocked while the actor is out of reach. Any other task is recalled if it cannot
+    /// get its inputs, because it may be waiting for a slot on its node and not have looked for them yet.
+    fn advance_placed(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
+        let task = &self.table[id];
+        if let Some(actor) = task.target.actor() {
+            return match self.loss_of_actor(cx, objects, actor, id) {
+                Some(_) if task.is_cancelled => self.fail_as_cancelled(cx, objects, placement, id),
+                loss => self.set_blocked_by(cx, objects, id, loss.as_ref()),
+            };
+        }
+        let Some(list) = task.input_list() else { return };
+        let cannot_get_inputs = match self.input_lists.state(list) {
+            _ if self.lost_piece_among_inputs(objects, task).is_some() => true,
+            InputState::Ready => self.input_beyond_partition(cx, objects, placement, id).is_some(),
+            InputState::Pending => false,
+            InputState::Blocked(..) | InputState::Failed(..) => true,
+        };
+        for attempt in self.in_flight.of(id.serial).iter().filter(|_| cannot_get_inputs) {
+            cx.send_to_node(attempt.node, OwnerToNode::RecallAttempt(attempt.attempt_id(id)));
+        }
+    }
+
+    /// Returns `None` if the task's inputs are inline, and one of them is unavailable or has failed.
+    fn input_state(&self, cx: &Context, objects: &Objects, task: &Task) -> Option<InputState<'_>> {
+        if let Some(list) = task.input_list() {
+            return Some(self.input_lists.state(list));
+        }
+        let add_input = |state, &input| match objects.readability_as_input(cx, input) {
+            Readability::Readable => Some(state),
+            Readability::Pending => Some(InputState::Pending),
+            Readability::BeingLocated | Readability::Failed(_) => None,
+        };
+        task.inline_inputs().iter().try_fold(InputState::Ready, add_input)
+    }
+
+    /// Replaces a task's inline inputs with an input list, and brings that list up to date.
+    pub(super) fn give_input_list(&mut self, cx: &Context, objects: &mut Objects, id: RecordId) {
+        let (list, indices) = self.input_lists.intern(cx, objects, self.table[id].inline_inputs());
+        let inline_inputs = self.table.set_input_list(id, (list, indices));
+        self.input_lists.add_task(cx, objects, &self.table, list, id.serial);
+        inline_inputs.iter().for_each(|input| objects.unpin(input.record));
+        self.input_lists.examine(cx, objects, list, &mut self.to_advance);
+    }
+
+    /// The loss of an input whose record is only partly lost, which an input list cannot see. A final loss comes first.
+    fn lost_piece_among_inputs(&self, objects: &Objects, task: &Task) -> Option<Arc<Failure>> {
+        let inputs = objects.unavailable().has_partial_losses().then(|| self.inputs(task))?;
+        let losses = inputs.flat_map(|input| objects.lost_parts(input.span())).map(|(_, loss)| loss);
+        losses.min_by_key(|loss| loss.is_transient())
+    }
+
+    /// An input list knows only which record failed, but a loss must name the object of that record which this task wanted.
+    fn failure_of_input(&self, task: &Task, record: RecordId, failure: &Arc<Failure>) -> Arc<Failure> {
+        match **failure {
+            Failure::Lost { object, cause } if object.record == record => {
+                lost(self.inputs(task).find(|input| input.record == record).expect("the record is an input"), cause)
+            }
+            _ => failure.clone(),
+        }
+    }
+
+    /// The transient loss of a call's actor, or of an earlier call that this call must not pass.
+    fn loss_of_actor(&self, cx: &Context, objects: &Objects, actor: RecordId, id: RecordId) -> Option<Arc<Failure>> {
+        let task = &self.table[id];
+        let is_queued = task.stage() == Stage::Queued;
+        let loss = self.calls.loss_for(actor, id.serial, is_queued)?;
+        // The same fault may have struck one of the call's own inputs, and the input list may not have been told yet.
+        let own_loss = |input| match objects.readability_as_input(cx, input) {
+            Readability::Failed(loss) if loss.is_transient() && is_queued => Some(loss),
+            _ => None,
+        };
+        self.inputs(task).find_map(own_loss).or(Some(loss))
+    }
+
+    /// Sets the transient loss that blocks a task, and with it the items that the caller of a generator waits for.
+    #[inline]
+    pub(super) fn set_blocked_by(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        id: RecordId,
+        loss: Option<&Arc<Failure>>,
+    ) {
+        if !objects.set_blocked_by(cx, id, loss) {
+            return;
+        }
+        if let Some(actor) = self.table[id].target.actor() {
+            self.calls.mark_dirty(actor);
+        }
+        for item in self.streams.get(id.serial).into_iter().flat_map(|stream| stream.awaited_items(id)) {
+            if objects.get(item).is_some_and(Record::is_pending) {
+                objects.set_blocked_by(cx, item, loss);
+            }
+        }
+    }
+}
+
+/// Watchers and worklists.
+impl Tasks {
+    pub fn has_inline_inputs(&self, id: RecordId) -> bool {
+        self.table.get(id).is_some_and(|task| !task.inline_inputs().is_empty())
+    }
+
+    pub fn on_inline_input_changed(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+        input: RecordId,
+    ) {
+        if self.has_inline_inputs(id) {
+            // The input may be pending again, if its owner was given up on and has come back since.
+            watch_inline_input(cx, objects, id, input);
+            self.advance(cx, objects, placement, id);
+        }
+    }
+
+    pub fn on_listed_input_changed(&mut self, cx: &Context, objects: &mut Objects, list: InputListId, input: RecordId) {
+        self.input_lists.on_record_changed(cx, objects, list, input, &mut self.to_advance);
+    }
+
+    pub fn examine_one_input_list(&mut self, cx: &Context, objects: &mut Objects) {
+        if let Some(list) = self.input_lists.next_to_examine() {
+            self.input_lists.examine(cx, objects, list, &mut self.to_advance);
+        }
+    }
+
+    pub fn has_tasks_to_advance(&self) -> bool {
+        !self.to_advance.is_empty()
+    }
+
+    pub fn advance_one(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+        if let Some(serial) = self.to_advance.pop_front() {
+            self.advance(cx, objects, placement, cx.own_record(serial));
+        }
+    }
+
+    /// Has every unfinished task look at its inputs again, because an input that was readable may no longer be.
+    pub fn recheck_inputs(&mut self, recheck: Recheck) {
+        self.input_lists.restart_all_walks();
+        self.is_another_inline_scan_due |= self.table.totals().with_inline_inputs > 0;
+        if recheck.partial_losses_changed {
+            self.to_advance.extend(self.input_lists.all_tasks());
+        }
+    }
+
+    pub fn is_scanning_inline_inputs(&self) -> bool {
+        self.inline_scan.is_running() || self.is_another_inline_scan_due
+    }
+
+    pub fn scan_one_record_for_inline_inputs(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+    ) {
+        if !self.inline_scan.is_running() && mem::take(&mut self.is_another_inline_scan_due) {
+            self.inline_scan = RecordScan::over(objects.len());
+        }
+        if let Some(id) = objects.next_in_scan(&mut self.inline_scan).filter(|&id| self.has_inline_inputs(id)) {
+            self.advance(cx, objects, placement, id);
+        }
+    }
+}

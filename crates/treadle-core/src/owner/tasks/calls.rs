@@ -1,0 +1,198 @@
+//! Sending calls to actors. Calls go straight to the actor's node, in order, unless a call that waits for an input may be
+//! passed.
+//!
+//! A call that may have run is never sent again, unless its options allow that. When an actor has moved, nothing more is
+//! sent until every call in flight has come back or has been abandoned, so the order of calls survives a restart.
+//!
+//! Silence fails no call. While an actor's node or owner does not answer, its calls are blocked, whether or not they have
+//! been sent. They continue in order when the silence ends.
+
+use std::sync::Arc;
+
+use super::Tasks;
+use super::launching::Destination;
+use super::parts::call_queues::{Blocker, NextAction};
+use super::parts::table::Stage;
+use crate::BUDGET;
+use crate::owner::objects::Objects;
+use crate::owner::placement::Placement;
+use crate::owner::session::Context;
+use crate::owner::types::Status;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::RecordId;
+use crate::protocol::member::Health;
+use crate::protocol::message::{ActorCall, ActorState};
+
+impl Tasks {
+    pub fn on_actor_state(&mut self, actor: RecordId, actor_state: ActorState) {
+        self.calls.set_actor_state(actor, actor_state);
+    }
+
+    /// This process has asked for the actor to be killed, so its later calls must not reach the running instance.
+    pub fn expect_actor_death(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId, restart: bool) {
+        self.calls.expect_death(cx, objects, actor, restart);
+    }
+
+    pub fn on_actor_handle_removed(&mut self, objects: &mut Objects, actor: RecordId) {
+        // Another handle may have arrived before this event was routed.
+        if objects.contains(actor) { objects.report_removal_of_handle(actor) } else { self.calls.forget(actor) }
+    }
+
+    /// Has every actor that has unfinished calls looked at again, because time has passed or someone's health has changed.
+    pub fn recheck_calls(&mut self) {
+        self.calls.mark_all_dirty();
+    }
+
+    /// Whether a call to this actor, to which this process has a handle, would have to wait for the actor.
+    pub(super) fn is_actor_out_of_reach(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId) -> bool {
+        match *self.calls.subscribe(cx, objects, actor).actor_state() {
+            _ if cx.health(actor.owner) == Health::Dead => false,
+            ActorState::Starting | ActorState::Unavailable(_) => true,
+            ActorState::At { node, .. } => cx.health(node) == Health::Suspect || cx.is_given_up(node),
+            ActorState::Dead(_) => false,
+        }
+    }
+
+    pub fn send_calls(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+        for actor in self.calls.take_dirty() {
+            let Some(queue) = self.calls.with_unfinished_calls(actor) else { continue };
+            let action = queue.next_action(cx, actor);
+            let may_old_instance_answer = self.calls.queue(actor).may_old_instance_answer(cx, &self.in_flight, &action);
+            if may_old_instance_answer == Some(false) {
+                self.abandon_calls_in_flight(cx, objects, placement, actor);
+            }
+            if may_old_instance_answer != Some(true) {
+                self.settle_calls_in_doubt(cx, objects, placement, actor, &action);
+                self.work_off_queue(cx, objects, placement, actor, &action);
+            }
+            let blocker = self.blocker(cx, objects, actor, action);
+            self.calls.set_blocker(actor, blocker, &mut self.to_advance);
+        }
+    }
+
+    fn blocker(&self, cx: &Context, objects: &Objects, actor: RecordId, action: NextAction) -> Option<Blocker> {
+        let queue = self.calls.with_unfinished_calls(actor)?;
+        if let NextAction::Block(loss) = action {
+            return Some(Blocker::Actor(loss));
+        }
+        let first = cx.own_record(queue.first_unsent()?);
+        let loss = objects.blocked_by(first)?;
+        let delays_others = self.table.get(first)?.stage() == Stage::Waiting && !self.may_be_passed(cx, objects, first);
+        delays_others.then(|| Blocker::Call(first.serial, loss.clone()))
+    }
+
+    fn abandon_calls_in_flight(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        actor: RecordId,
+    ) {
+        for serial in self.calls.queue(actor).take_sent() {
+            if let Some(attempt_id) = self.in_flight.oldest_of(cx.own_record(serial)) {
+                self.abandon(cx, objects, placement, attempt_id);
+                self.calls.queue(actor).add_call_in_doubt(serial, true);
+            }
+        }
+        self.calls.forget_withdrawn(actor);
+    }
+
+    fn settle_calls_in_doubt(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        actor: RecordId,
+        action: &NextAction,
+    ) {
+        if matches!(action, NextAction::AwaitNews | NextAction::Block(_)) {
+            return;
+        }
+        for (serial, may_have_run) in self.calls.queue(actor).take_calls_in_doubt() {
+            let id = cx.own_record(serial);
+            match action {
+                _ if self.table.get(id).is_none() => {}
+                NextAction::Fail(failure) => self.fail(cx, objects, placement, id, failure.clone()),
+                _ if !may_have_run || self.table[id].take_retry() => self.try_again(cx, objects, placement, id),
+                _ if self.table[id].is_cancelled => self.fail_as_cancelled(cx, objects, placement, id),
+                _ => {
+                    let reason = "it was interrupted with this call outstanding".to_owned();
+                    self.fail(cx, objects, placement, id, Arc::new(Failure::ActorUnavailable { actor, reason }));
+                }
+            }
+        }
+    }
+
+    fn work_off_queue(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        actor: RecordId,
+        action: &NextAction,
+    ) {
+        if matches!(action, NextAction::Fail(_)) {
+            self.calls.requeue_calls_set_aside(actor);
+        }
+        for _ in 0..BUDGET {
+            let queue = self.calls.queue(actor);
+            let (Some(serial), has_room) = (queue.first_unsent(), queue.has_room_in_flight()) else { return };
+            let id = cx.own_record(serial);
+            match *action {
+                _ if self.table.get(id).is_none() => queue.skip_first(),
+                NextAction::Fail(ref failure) => {
+                    queue.skip_first();
+                    self.fail(cx, objects, placement, id, failure.clone());
+                }
+                NextAction::Send(node, epoch) => {
+                    if has_room && self.prepare_to_launch(cx, objects, id) {
+                        let round = self.calls.queue(actor).mark_first_sent(epoch);
+                        self.send_attempt(
+                            cx,
+                            objects,
+                            placement,
+                            id,
+                            node,
+                            Destination::Actor(ActorCall { actor, epoch, round }),
+                        );
+                    } else if self.may_be_passed(cx, objects, id) {
+                        self.calls.queue(actor).set_first_aside();
+                    } else {
+                        return;
+                    }
+                }
+                _ => return,
+            }
+        }
+        self.calls.mark_dirty(actor);
+    }
+
+    /// Whether later calls may pass this one. A put that is being stored does not count as a missing input, because its
+    /// caller regards it as made already, and it may be only a large argument.
+    fn may_be_passed(&self, cx: &Context, objects: &Objects, id: RecordId) -> bool {
+        let is_missing =
+            |input: RecordId| objects.status(cx, input) == Status::Pending && !objects.is_unstored_put(input);
+        let Some(task) = self.table.get(id).filter(|task| task.stage() == Stage::Waiting) else { return false };
+        let has_had_its_turn = self.parked.get(id.serial).is_some_and(|parking| parking.source.is_some());
+        let lacks_input =
+            || objects.blocked_by(id).is_some() || self.inputs(task).any(|input| is_missing(input.record));
+        has_had_its_turn || (task.template.may_be_passed && lacks_input())
+    }
+
+    /// The node has dropped every call that was sent after this one, without running any, so those are queued again.
+    pub(super) fn take_back_calls_after(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        actor: RecordId,
+        serial: u64,
+    ) {
+        for later in self.calls.void_round_after(actor, serial).into_iter().rev() {
+            if let Some(attempt_id) = self.in_flight.oldest_of(cx.own_record(later)) {
+                self.remove_attempt(cx, placement, attempt_id, None);
+                self.try_again(cx, objects, placement, attempt_id.record);
+            }
+        }
+    }
+}

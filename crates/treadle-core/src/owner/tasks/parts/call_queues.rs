@@ -1,0 +1,385 @@
+//! What this process knows of each actor that it calls, whoever created the actor, and the order of its calls to that actor.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+use std::sync::Arc;
+
+use super::in_flight::InFlight;
+use super::table::TaskTable;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{ActorState, OwnerToOwner};
+use crate::protocol::time::Time;
+use crate::protocol::timing::LATE_ANSWERS_WITHIN;
+use crate::{BUDGET, Map, Set};
+
+/// An async actor's calls may wait for each other, so this limit is far more than a round trip needs.
+const MOST_CALLS_IN_FLIGHT: usize = 1 << 16;
+
+pub fn actor_died(actor: RecordId, reason: &str) -> Arc<Failure> {
+    Arc::new(Failure::ActorDied { actor, reason: reason.to_owned(), cause: None })
+}
+
+#[derive(Debug, Default)]
+pub struct CallQueues {
+    by_actor: Map<RecordId, CallQueue>,
+    /// The actors whose queues have changed in a way that may let a call be sent or failed.
+    dirty: Set<RecordId>,
+    /// Only the actors that have blocked calls are listed.
+    blockers: Map<RecordId, Blocker>,
+    /// No node has voided this round, or will do so because of a call that has been withdrawn. A queue that is new, or that
+    /// has abandoned its calls, starts from this round.
+    fresh_round: u32,
+}
+
+/// The transient loss that blocks calls to one actor.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Blocker {
+    /// The actor is out of reach, which blocks every call, whether or not it has been sent.
+    Actor(Arc<Failure>),
+    /// The call with this serial is blocked, and later calls must not pass it.
+    Call(u64, Arc<Failure>),
+}
+
+/// What can be done with the calls to an actor just now.
+#[derive(Debug)]
+pub enum NextAction {
+    Send(NodeId, Attempt),
+    /// The instance has ended or cannot be reached, and the actor's owner has yet to say what follows.
+    AwaitNews,
+    AwaitStart,
+    /// The actor is out of reach because of this transient loss.
+    Block(Arc<Failure>),
+    Fail(Arc<Failure>),
+}
+
+/// Calls are listed by their serials. A call that has finished may still be listed, and is skipped when its turn comes.
+#[derive(Debug)]
+pub struct CallQueue {
+    actor_state: ActorState,
+    /// An instance that is known to have ended, although the actor's owner has not said so yet.
+    ended_epoch: Option<Attempt>,
+    /// The instance that the calls in flight were sent to.
+    sent_to: Option<Attempt>,
+    /// See [`ActorCall::round`].
+    round: u32,
+    /// While any call is unfinished, this process keeps a ref to the actor.
+    unfinished: usize,
+    in_flight: usize,
+    unsent: VecDeque<u64>,
+    /// The calls that have left `unsent` while they wait for their inputs, so that later calls can pass them.
+    set_aside: BTreeSet<u64>,
+    /// In the order in which the calls were sent.
+    sent: VecDeque<u64>,
+    /// The calls that were cancelled without waiting for the node. Each keeps its place in `sent` until the node reports on
+    /// it, because that report may say that the node has dropped every later call.
+    withdrawn: Map<u64, Attempt>,
+    /// The calls that came back without an answer, each with whether it may have run.
+    in_doubt: Vec<(u64, bool)>,
+    /// When the actor was found not to be where the calls in flight were sent.
+    interrupted_at: Option<Time>,
+}
+
+impl CallQueues {
+    pub fn has_dirty_queues(&self) -> bool {
+        !self.dirty.is_empty()
+    }
+
+    pub fn mark_dirty(&mut self, actor: RecordId) {
+        self.dirty.insert(actor);
+    }
+
+    pub fn mark_all_dirty(&mut self) {
+        self.dirty.extend(self.by_actor.iter().filter(|(_, queue)| queue.unfinished > 0).map(|(id, _)| id));
+    }
+
+    pub fn take_dirty(&mut self) -> Set<RecordId> {
+        mem::take(&mut self.dirty)
+    }
+
+    /// The nodes of the actors that have unfinished calls.
+    pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
+        self.by_actor.values().filter(|queue| queue.unfinished > 0).filter_map(CallQueue::host)
+    }
+
+    pub fn host_of(&self, actor: RecordId) -> Option<NodeId> {
+        self.by_actor.get(&actor)?.host()
+    }
+
+    /// The serials of the calls to an actor that is running, oldest first. Some of those calls may have finished.
+    pub fn calls_to_running_actor(&self, actor: RecordId) -> impl Iterator<Item = u64> {
+        let queue = self.by_actor.get(&actor).filter(|queue| queue.host().is_some());
+        queue.into_iter().flat_map(|queue| queue.sent.iter().chain(&queue.unsent)).copied()
+    }
+
+    pub fn with_unfinished_calls(&self, actor: RecordId) -> Option<&CallQueue> {
+        self.by_actor.get(&actor).filter(|queue| queue.unfinished > 0)
+    }
+
+    pub fn queue(&mut self, actor: RecordId) -> &mut CallQueue {
+        self.by_actor.get_mut(&actor).expect("an unfinished call keeps its actor's record")
+    }
+
+    fn dirty_queue(&mut self, actor: RecordId) -> &mut CallQueue {
+        self.mark_dirty(actor);
+        self.queue(actor)
+    }
+
+    /// Returns the actor's queue. For a new queue, the actor's owner is asked to report the actor's state from now on.
+    pub fn subscribe(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId) -> &mut CallQueue {
+        self.by_actor.entry(actor).or_insert_with(|| {
+            cx.send_to_owner(actor.owner, OwnerToOwner::SubscribeToActor(actor));
+            objects.report_removal_of_handle(actor);
+            CallQueue::new(self.fresh_round)
+        })
+    }
+
+    pub fn forget(&mut self, actor: RecordId) {
+        self.by_actor.remove(&actor);
+    }
+
+    /// An actor that is dead stays dead, whatever is said of it later.
+    pub fn set_actor_state(&mut self, actor: RecordId, actor_state: ActorState) {
+        if let Some(queue) = self.by_actor.get_mut(&actor).filter(|it| !matches!(it.actor_state, ActorState::Dead(_))) {
+            queue.actor_state = actor_state;
+            self.mark_dirty(actor);
+        }
+    }
+
+    /// This process has asked for the actor to be killed, so its later calls must not reach the running instance.
+    pub fn expect_death(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId, restart: bool) {
+        let queue = self.subscribe(cx, objects, actor);
+        match queue.actor_state {
+            ActorState::At { epoch, .. } if restart => queue.ended_epoch = Some(epoch),
+            _ if restart => {}
+            _ => self.set_actor_state(actor, ActorState::Dead(actor_died(actor, "it was killed by `kill`"))),
+        }
+    }
+
+    /// The transient loss that blocks a call, apart from any loss of its own inputs. `is_ready` says whether those inputs
+    /// would let the call be sent.
+    pub fn loss_for(&self, actor: RecordId, serial: u64, is_ready: bool) -> Option<Arc<Failure>> {
+        match self.blockers.get(&actor)? {
+            Blocker::Actor(loss) => Some(loss.clone()),
+            Blocker::Call(first, loss) => (is_ready && serial > *first).then(|| loss.clone()),
+        }
+    }
+
+    /// If this is a change, every call to the actor is added to `to_advance`.
+    pub fn set_blocker(&mut self, actor: RecordId, blocker: Option<Blocker>, to_advance: &mut VecDeque<u64>) {
+        if self.blockers.get(&actor) == blocker.as_ref() {
+            return;
+        }
+        match blocker {
+            Some(blocker) => self.blockers.insert(actor, blocker),
+            None => self.blockers.remove(&actor),
+        };
+        let CallQueue { sent, in_doubt, set_aside, unsent, .. } = &self.by_actor[&actor];
+        to_advance.extend(sent.iter().chain(in_doubt.iter().map(|(serial, _)| serial)).chain(set_aside).chain(unsent));
+    }
+
+    pub fn add_call(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId, serial: u64) {
+        let queue = self.subscribe(cx, objects, actor);
+        queue.unsent.push_back(serial);
+        queue.unfinished += 1;
+        if queue.unfinished == 1 {
+            objects.add_refs(cx, &[actor.span(0..1)]);
+        }
+    }
+
+    pub fn on_call_finished(&mut self, cx: &Context, objects: &mut Objects, actor: RecordId, serial: u64) {
+        let queue = self.dirty_queue(actor);
+        queue.set_aside.remove(&serial);
+        queue.unfinished -= 1;
+        if queue.unfinished == 0 {
+            queue.interrupted_at = None;
+            self.blockers.remove(&actor);
+            objects.release(cx, actor.span(0..1));
+        }
+    }
+
+    pub fn on_inputs_ready(&mut self, actor: RecordId, serial: u64) {
+        if self.dirty_queue(actor).set_aside.remove(&serial) {
+            self.requeue(actor, serial);
+        }
+    }
+
+    /// Puts a call back among the unsent calls, in the order of submission.
+    pub fn requeue(&mut self, actor: RecordId, serial: u64) {
+        let unsent = &mut self.dirty_queue(actor).unsent;
+        unsent.insert(unsent.partition_point(|&queued| queued < serial), serial);
+    }
+
+    pub fn requeue_calls_set_aside(&mut self, actor: RecordId) {
+        mem::take(&mut self.queue(actor).set_aside).into_iter().rev().for_each(|serial| self.requeue(actor, serial));
+    }
+
+    pub fn on_attempt_removed(&mut self, actor: RecordId) {
+        self.dirty_queue(actor).in_flight -= 1;
+    }
+
+    /// The node says that the instance which this call was sent to has ended.
+    pub fn on_instance_gone(&mut self, actor: RecordId, serial: u64, may_have_run: bool) {
+        let queue = self.dirty_queue(actor);
+        queue.ended_epoch = queue.ended_epoch.max(queue.sent_to);
+        queue.add_call_in_doubt(serial, may_have_run);
+    }
+
+    pub fn withdraw(&mut self, actor: RecordId, call: AttemptId) {
+        self.fresh_round += 1;
+        self.queue(actor).withdrawn.insert(call.record.serial, call.attempt);
+    }
+
+    /// The node has reported on a call that is not in flight. Returns the call's actor, if the call was withdrawn.
+    pub fn take_withdrawn(&mut self, call: AttemptId) -> Option<RecordId> {
+        let serial = call.record.serial;
+        let (&actor, queue) =
+            self.by_actor.iter_mut().find(|(_, it)| it.withdrawn.get(&serial) == Some(&call.attempt))?;
+        queue.withdrawn.remove(&serial);
+        Some(actor)
+    }
+
+    /// Stops waiting for reports on the withdrawn calls. One of those reports may have said that the node has voided the
+    /// round, so a fresh round begins.
+    pub fn forget_withdrawn(&mut self, actor: RecordId) {
+        let round = self.fresh_round;
+        let queue = self.queue(actor);
+        queue.withdrawn.clear();
+        queue.round = round;
+    }
+
+    /// The node has dropped every call that was sent after this one, without running any. Returns those calls.
+    pub fn void_round_after(&mut self, actor: RecordId, serial: u64) -> VecDeque<u64> {
+        self.fresh_round += 1;
+        let queue = self.dirty_queue(actor);
+        queue.round += 1;
+        let position = queue.sent.iter().rposition(|&sent| sent == serial).expect("the call was in flight until now");
+        let later = queue.sent.split_off(position + 1);
+        later.iter().for_each(|serial| _ = queue.withdrawn.remove(serial));
+        later
+    }
+
+    pub fn check_invariants(&self, cx: &Context, table: &TaskTable, in_flight: &InFlight) {
+        let mut counts = Map::<RecordId, (usize, usize)>::default();
+        for (id, actor) in table.iter().filter_map(|(id, task)| Some((id, task.target.actor()?))) {
+            let (unfinished, sent) = counts.entry(actor).or_default();
+            (*unfinished, *sent) = (*unfinished + 1, *sent + in_flight.of(id.serial).len());
+        }
+        for (actor, queue) in &self.by_actor {
+            let expected = counts.remove(actor).unwrap_or_default();
+            assert_eq!((queue.unfinished, queue.in_flight), expected, "the calls to {actor:?} are miscounted");
+            assert!(queue.unsent.iter().is_sorted(), "the calls to {actor:?} are out of order");
+            assert!(queue.set_aside.iter().all(|&it| table.get(cx.own_record(it)).is_some()), "a finished call waits");
+        }
+        assert!(counts.is_empty(), "a call has no queue");
+    }
+}
+
+impl CallQueue {
+    fn new(round: u32) -> Self {
+        Self {
+            actor_state: ActorState::Starting,
+            ended_epoch: None,
+            sent_to: None,
+            round,
+            unfinished: 0,
+            in_flight: 0,
+            unsent: VecDeque::new(),
+            set_aside: BTreeSet::new(),
+            sent: VecDeque::new(),
+            withdrawn: Map::default(),
+            in_doubt: Vec::new(),
+            interrupted_at: None,
+        }
+    }
+
+    pub fn actor_state(&self) -> &ActorState {
+        &self.actor_state
+    }
+
+    fn host(&self) -> Option<NodeId> {
+        if let ActorState::At { node, .. } = self.actor_state { Some(node) } else { None }
+    }
+
+    pub fn next_action(&self, cx: &Context, actor: RecordId) -> NextAction {
+        let block = |cause| NextAction::Block(lost(actor.object(0), cause));
+        match (&self.actor_state, cx.health(actor.owner)) {
+            (ActorState::Dead(failure), _) => NextAction::Fail(failure.clone()),
+            (_, Health::Dead) => NextAction::Fail(actor_died(actor, "the process that created it died")),
+            (_, Health::GivenUp) => block(Loss::ActorOwnerSilent),
+            (ActorState::Unavailable(loss), _) => NextAction::Block(loss.clone()),
+            (ActorState::Starting, _) => NextAction::AwaitStart,
+            (&ActorState::At { node, .. }, _) if cx.health(node) >= Health::GivenUp => {
+                let has_waited = self.interrupted_at.is_some_and(|at| cx.now() - at >= LATE_ANSWERS_WITHIN);
+                if has_waited { block(Loss::ActorSilent) } else { NextAction::AwaitNews }
+            }
+            (&ActorState::At { epoch, .. }, _) if self.ended_epoch >= Some(epoch) => NextAction::AwaitNews,
+            (&ActorState::At { node, epoch }, _) => NextAction::Send(node, epoch),
+        }
+    }
+
+    /// If calls are in flight to an instance that is no longer the one to call, returns whether they may yet be answered.
+    pub fn may_old_instance_answer(&mut self, cx: &Context, in_flight: &InFlight, action: &NextAction) -> Option<bool> {
+        let is_unanswered = |serial: &u64| in_flight.has_any(*serial) || self.withdrawn.contains_key(serial);
+        while self.sent.pop_front_if(|serial| !is_unanswered(serial)).is_some() {}
+        if self.sent.len() > 2 * (self.in_flight + self.withdrawn.len()) + BUDGET {
+            self.sent.retain(is_unanswered);
+        }
+        let is_undisturbed = match *action {
+            NextAction::Send(_, epoch) => self.in_flight == 0 || self.sent_to == Some(epoch),
+            NextAction::AwaitStart => self.in_flight == 0,
+            NextAction::AwaitNews | NextAction::Block(_) | NextAction::Fail(_) => false,
+        };
+        if is_undisturbed {
+            self.interrupted_at = None;
+            return None;
+        }
+        let has_waited = cx.now() - *self.interrupted_at.get_or_insert(cx.now()) >= LATE_ANSWERS_WITHIN;
+        let node = self.sent.iter().find_map(|&serial| Some(in_flight.of(serial).last()?.node))?;
+        Some(match action {
+            NextAction::AwaitNews | NextAction::Block(_) => cx.health(node) < Health::Dead,
+            _ => !has_waited && cx.health(node) < Health::GivenUp,
+        })
+    }
+
+    pub fn take_sent(&mut self) -> VecDeque<u64> {
+        mem::take(&mut self.sent)
+    }
+
+    pub fn add_call_in_doubt(&mut self, serial: u64, may_have_run: bool) {
+        self.in_doubt.push((serial, may_have_run));
+    }
+
+    /// Returns the latest call first.
+    pub fn take_calls_in_doubt(&mut self) -> Vec<(u64, bool)> {
+        self.in_doubt.sort_unstable_by_key(|&call| Reverse(call));
+        mem::take(&mut self.in_doubt)
+    }
+
+    pub fn first_unsent(&self) -> Option<u64> {
+        self.unsent.front().copied()
+    }
+
+    pub fn has_room_in_flight(&self) -> bool {
+        self.in_flight < MOST_CALLS_IN_FLIGHT
+    }
+
+    pub fn skip_first(&mut self) {
+        self.unsent.pop_front();
+    }
+
+    pub fn set_first_aside(&mut self) {
+        self.set_aside.extend(self.unsent.pop_front());
+    }
+
+    /// Counts the first unsent call as sent to this instance, and returns the round that it belongs to.
+    pub fn mark_first_sent(&mut self, epoch: Attempt) -> u32 {
+        (self.sent_to, self.in_flight) = (Some(epoch), self.in_flight + 1);
+        self.sent.extend(self.unsent.pop_front());
+        self.round
+    }
+}

@@ -1,0 +1,121 @@
+//! The attempts in flight, which have been sent to a node and have been neither reported on nor abandoned.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::table::{Task, TaskTable};
+use crate::owner::session::Context;
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::serial_map::SerialMap;
+use crate::{Map, count_down};
+
+#[derive(Debug, Default)]
+pub struct InFlight {
+    /// Each task's attempts by its serial, oldest first. Only speculative execution gives a task more than one.
+    by_task: SerialMap<u64, SmallVec<[AttemptInFlight; 1]>>,
+    count_by_node: Map<NodeId, usize>,
+    speculative_attempts: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct AttemptInFlight {
+    pub node: NodeId,
+    pub attempt: Attempt,
+    /// The expected run time that the attempt counts for in `placement`, for as long as it takes up room there.
+    pub work: Option<Duration>,
+    /// Whether the node had not acknowledged the attempt when the node died or was given up on. It is false until then.
+    pub is_unacknowledged: bool,
+    /// Whether the attempt has fallen silent, so that a speculative attempt has been queued.
+    pub is_straggler: bool,
+}
+
+impl AttemptInFlight {
+    pub fn attempt_id(&self, record: RecordId) -> AttemptId {
+        AttemptId { record, attempt: self.attempt }
+    }
+}
+
+impl InFlight {
+    /// The nodes that have attempts in flight.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.count_by_node.keys().copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u64, AttemptInFlight)> {
+        self.by_task.iter().flat_map(|(&serial, attempts)| attempts.iter().map(move |&attempt| (serial, attempt)))
+    }
+
+    pub fn of(&self, serial: u64) -> &[AttemptInFlight] {
+        self.by_task.get(&serial).map_or(&[], |attempts| attempts)
+    }
+
+    pub fn has_any(&self, serial: u64) -> bool {
+        self.by_task.contains_key(&serial)
+    }
+
+    pub fn oldest_of(&self, task: RecordId) -> Option<AttemptId> {
+        Some(self.of(task.serial).first()?.attempt_id(task))
+    }
+
+    /// The id may name the task's own record, or an item of its stream.
+    pub fn get(&self, attempt_id: AttemptId) -> Option<&AttemptInFlight> {
+        self.of(attempt_id.record.serial).iter().find(|it| it.attempt == attempt_id.attempt)
+    }
+
+    fn get_mut(&mut self, attempt_id: AttemptId) -> Option<&mut AttemptInFlight> {
+        self.by_task.get_mut(&attempt_id.record.serial)?.iter_mut().find(|it| it.attempt == attempt_id.attempt)
+    }
+
+    pub fn contains(&self, attempt_id: AttemptId) -> bool {
+        self.get(attempt_id).is_some()
+    }
+
+    /// How many speculative attempts have ever been queued.
+    pub fn speculative_attempts(&self) -> u64 {
+        self.speculative_attempts
+    }
+
+    pub fn add(&mut self, serial: u64, attempt: Attempt, node: NodeId, work: Option<Duration>) {
+        let attempt = AttemptInFlight { node, attempt, work, is_unacknowledged: false, is_straggler: false };
+        self.by_task.entry(serial).or_default().push(attempt);
+        *self.count_by_node.entry(node).or_default() += 1;
+    }
+
+    pub fn remove(&mut self, attempt_id: AttemptId) -> Option<AttemptInFlight> {
+        let attempts = self.by_task.get_mut(&attempt_id.record.serial)?;
+        let removed = attempts.remove(attempts.iter().position(|it| it.attempt == attempt_id.attempt)?);
+        if attempts.is_empty() {
+            self.by_task.remove(&attempt_id.record.serial);
+        }
+        count_down(&mut self.count_by_node, removed.node);
+        Some(removed)
+    }
+
+    /// Notes that the attempt takes up no more room on its node. Returns the node and that room, if it had any.
+    pub fn take_work(&mut self, attempt_id: AttemptId) -> Option<(NodeId, Duration)> {
+        let attempt = self.get_mut(attempt_id)?;
+        Some((attempt.node, attempt.work.take()?))
+    }
+
+    pub fn mark_unacknowledged(&mut self, attempt_id: AttemptId) {
+        if let Some(attempt) = self.get_mut(attempt_id) {
+            attempt.is_unacknowledged = true;
+        }
+    }
+
+    pub fn mark_straggler(&mut self, attempt_id: AttemptId) {
+        self.get_mut(attempt_id).expect("the caller has seen the attempt").is_straggler = true;
+        self.speculative_attempts += 1;
+    }
+
+    pub fn check_invariants(&self, cx: &Context, table: &TaskTable) {
+        let mut count_by_node = Map::default();
+        for (serial, attempt) in self.iter() {
+            *count_by_node.entry(attempt.node).or_default() += 1;
+            let task = table.get(cx.own_record(serial));
+            assert!(task.is_some_and(Task::is_unfinished), "an attempt has outlasted its task: {attempt:?}");
+        }
+        assert_eq!(self.count_by_node, count_by_node, "the attempts on each node are miscounted");
+    }
+}

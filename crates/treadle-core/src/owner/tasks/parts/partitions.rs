@@ -1,0 +1,90 @@
+//! What the misses of this process's tasks have shown: which nodes cannot reach which holders, and for how long.
+//!
+//! Such a partition may be invisible to this process, which can often reach both sides. Its clock belongs to the pair of
+//! nodes, so tasks that have not had a turn to miss are blocked together with those that have.
+
+use std::mem;
+use std::time::Duration;
+
+use crate::owner::outage::Outage;
+use crate::protocol::ids::{Endpoint, NodeId, RecordId};
+use crate::protocol::time::Time;
+use crate::protocol::timing::GIVE_UP_AFTER;
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub struct Partitions {
+    /// By the reader's node, and the holder that it cannot reach.
+    pairs: Map<(NodeId, Endpoint), Partition>,
+    /// The outage of each task that has lately missed an input, by the task's serial.
+    task_outages: Map<u64, Outage>,
+    /// The borrowed inputs whose owners have been asked where they are, because they seemed to lie beyond a partition.
+    located_inputs: Set<RecordId>,
+    /// The stripes that have been given an extra replica, by record and stripe, with the time of their latest miss. A
+    /// stripe is given only one for as long as it keeps being missed.
+    extra_replicas: Map<(RecordId, u32), Time>,
+}
+
+#[derive(Debug, Default)]
+struct Partition {
+    outage: Outage,
+    was_overdue_at_last_tick: bool,
+}
+
+impl Partitions {
+    pub fn is_empty(&self) -> bool {
+        self.pairs.is_empty()
+    }
+
+    /// The reader's node has missed a record, because it has heard nothing from the holder for `silent_for`.
+    pub fn add_miss(&mut self, now: Time, reader: NodeId, holder: Endpoint, record: RecordId, silent_for: Duration) {
+        let outage = &mut self.pairs.entry((reader, holder)).or_default().outage;
+        outage.add_miss(now, record, silent_for);
+        // Unlike a record, a holder was good whenever the reader's node last heard from it.
+        outage.was_good_at(now.earlier_by(silent_for));
+    }
+
+    /// Whether this reader has lately found this holder silent.
+    pub fn contains(&self, reader: NodeId, holder: Endpoint) -> bool {
+        self.pairs.contains_key(&(reader, holder))
+    }
+
+    /// Whether the partition has outlasted the deadline, and has just caused a miss. Nobody announces that it has healed.
+    pub fn is_overdue(&self, now: Time, reader: NodeId, holder: Endpoint) -> bool {
+        self.pairs.get(&(reader, holder)).is_some_and(|partition| partition.outage.is_overdue(now))
+    }
+
+    pub fn outage_of_task(&mut self, serial: u64) -> &mut Outage {
+        self.task_outages.entry(serial).or_default()
+    }
+
+    /// Returns whether the input's owner has yet to be asked where the input is, and counts it as asked.
+    pub fn take_turn_to_locate(&mut self, input: RecordId) -> bool {
+        self.located_inputs.insert(input)
+    }
+
+    pub fn has_extra_replica(&self, stripe: (RecordId, u32)) -> bool {
+        self.extra_replicas.contains_key(&stripe)
+    }
+
+    /// Notes that the stripe has been given an extra replica, and was missed just now.
+    pub fn note_extra_replica(&mut self, now: Time, stripe: (RecordId, u32)) {
+        self.extra_replicas.insert(stripe, now);
+    }
+
+    /// Returns whether any partition has become overdue, or has ceased to be.
+    pub fn tick(&mut self, now: Time) -> bool {
+        let mut has_changed = false;
+        self.pairs.retain(|_, partition| {
+            let is_overdue = partition.outage.is_overdue(now);
+            has_changed |= mem::replace(&mut partition.was_overdue_at_last_tick, is_overdue) != is_overdue;
+            partition.outage.is_current(now)
+        });
+        if self.pairs.is_empty() {
+            self.located_inputs = Set::default();
+        }
+        self.task_outages.retain(|_, outage| outage.is_current(now));
+        self.extra_replicas.retain(|_, missed_at| now - *missed_at <= GIVE_UP_AFTER);
+        has_changed
+    }
+}

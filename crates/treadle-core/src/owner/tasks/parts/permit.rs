@@ -1,0 +1,47 @@
+//! Room in the backlog is handed out in advance, together with ids, so that a thread can submit a burst of tasks and have
+//! their refs without waiting for the owner each time.
+
+use std::ops::Range;
+
+use crate::owner::session::Context;
+use crate::owner::types::Submission;
+use crate::protocol::ids::{OwnerId, RecordId};
+
+/// One permit admits this many tasks and bytes, which bounds how much the owner may have to take in at once.
+const PERMIT_TASKS: u64 = 1024;
+const PERMIT_BYTES: usize = 1 << 20;
+
+/// Permission to submit some tasks. A process has only one permit, so that ids ascend in the order of submission.
+#[derive(Debug)]
+pub struct Permit {
+    owner: OwnerId,
+    serials: Range<u64>,
+    bytes: usize,
+}
+
+impl Permit {
+    /// A new permit admits nothing until it is renewed.
+    pub fn new(owner: OwnerId) -> Self {
+        Self { owner, serials: 0..0, bytes: 0 }
+    }
+
+    /// Returns the task's id, unless the permit is used up. The owner must be given the task before it is told of that id,
+    /// or of the release of anything that the task needs.
+    pub fn admit(&mut self, submission: &Submission) -> Option<RecordId> {
+        if self.bytes == 0 {
+            return None;
+        }
+        let serial = self.serials.next()?;
+        let Submission { arguments, inputs, nested, put_bytes, .. } = submission;
+        let bytes = arguments.len() + size_of_val(&inputs[..]) + size_of_val(&nested[..]) + *put_bytes as usize;
+        self.bytes = self.bytes.saturating_sub(bytes);
+        Some(RecordId { owner: self.owner, serial, item: 0 })
+    }
+
+    pub(crate) fn refill(&mut self, cx: &mut Context) {
+        if self.serials.is_empty() {
+            self.serials = cx.reserve_serials(PERMIT_TASKS);
+        }
+        self.bytes = PERMIT_BYTES;
+    }
+}

@@ -1,0 +1,309 @@
+//! The table of tasks, and the totals of the memory that they take.
+//!
+//! Every field that a total depends on is private to this module, and changes only inside [`TaskTable::update`], so the
+//! totals are always right.
+
+use std::mem;
+use std::ops::{AddAssign, Index, IndexMut, SubAssign};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+
+use crate::owner::objects::{Objects, Record};
+use crate::owner::types::Target;
+use crate::protocol::ids::{Attempt, InputListId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::message::{InputIndices, TaskSpec};
+use crate::protocol::task::Template;
+use crate::serial_map::SerialMap;
+
+/// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
+const TASK_BYTES: usize = 400;
+const LEAST_CAPACITY: usize = 1024;
+
+#[derive(Debug)]
+pub struct Task {
+    pub template: Arc<Template>,
+    pub target: Target,
+    arguments: Box<[u8]>,
+    dependencies: Option<Arc<Dependencies>>,
+    /// The task's inputs, for as long as it has no input list. Such a task has no other dependencies.
+    inline_inputs: Box<[ObjectId]>,
+    stage: Stage,
+    /// The digest of the result that became the outcome. A rerun is accepted only if its result has the same digest.
+    pub digest: u64,
+    /// How many attempts have been sent.
+    pub attempts: u32,
+    pub retries_left: u32,
+    depth: u16,
+    pub is_cancelled: bool,
+    /// How often a node has handed the task back without starting it.
+    pub spillbacks: u8,
+    /// Whether the task is a constructor that has succeeded before.
+    pub has_constructed: bool,
+}
+
+/// What a task needs in order to run. Consecutive tasks that need the same share one of these.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Dependencies {
+    pub inputs: Option<(InputListId, InputIndices)>,
+    /// The refs inside the task's arguments and inside its function.
+    pub nested: Vec<Span>,
+    /// The total size of the inputs that were large arguments.
+    pub put_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The task waits for its inputs, or is blocked or parked.
+    Waiting,
+    /// The task waits for room on a node, or for its turn with its actor.
+    Queued,
+    /// An attempt has been sent.
+    Placed,
+    /// The task is a constructor whose actor is running. It runs again if the actor is restarted.
+    ActorRunning,
+    /// The task has finished, and is kept only so that it can be run again.
+    Lineage,
+}
+
+impl Dependencies {
+    pub fn input_list(&self) -> Option<InputListId> {
+        self.inputs.as_ref().map(|(input_list, _)| *input_list)
+    }
+}
+
+impl Task {
+    /// Makes a waiting task. It has either `dependencies` or `inline_inputs`, but not both.
+    pub fn new(
+        template: Arc<Template>,
+        target: Target,
+        arguments: Bytes,
+        depth: u16,
+        (dependencies, inline_inputs): (Option<Arc<Dependencies>>, Box<[ObjectId]>),
+    ) -> Self {
+        Self {
+            retries_left: template.retries,
+            template,
+            target,
+            arguments: Vec::from(arguments).into(),
+            dependencies,
+            inline_inputs,
+            stage: Stage::Waiting,
+            digest: 0,
+            attempts: 0,
+            depth,
+            is_cancelled: false,
+            spillbacks: 0,
+            has_constructed: false,
+        }
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    /// Moves an unfinished task to another unfinished stage.
+    pub fn set_stage(&mut self, stage: Stage) {
+        debug_assert!(self.is_unfinished() && stage != Stage::Lineage, "only the table finishes or reopens a task");
+        self.stage = stage;
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.stage != Stage::Lineage
+    }
+
+    pub fn dependencies(&self) -> Option<&Arc<Dependencies>> {
+        self.dependencies.as_ref()
+    }
+
+    pub fn inline_inputs(&self) -> &[ObjectId] {
+        &self.inline_inputs
+    }
+
+    pub fn input_list(&self) -> Option<InputListId> {
+        self.dependencies.as_ref()?.input_list()
+    }
+
+    pub fn nested_refs(&self) -> &[Span] {
+        self.dependencies.as_ref().map_or(&[], |dependencies| &dependencies.nested)
+    }
+
+    pub fn has_spent_a_retry(&self) -> bool {
+        self.retries_left < self.template.retries
+    }
+
+    pub fn may_retry(&self) -> bool {
+        self.retries_left > 0 && !self.is_cancelled
+    }
+
+    /// Spends one retry, and returns whether there was one to spend.
+    pub fn take_retry(&mut self) -> bool {
+        let may_retry = self.may_retry();
+        self.retries_left -= u32::from(may_retry && self.retries_left != u32::MAX);
+        may_retry
+    }
+
+    pub fn begin_attempt(&mut self, serial: u64, may_spill_back: bool) -> TaskSpec {
+        let attempt = Attempt(self.attempts);
+        self.attempts += 1;
+        self.set_stage(Stage::Placed);
+        let inputs = self.dependencies.as_ref().and_then(|dependencies| dependencies.inputs.clone());
+        let arguments = self.arguments.clone().into();
+        TaskSpec { serial, attempt, depth: self.depth, may_spill_back, arguments, inputs }
+    }
+
+    /// The bytes that the task counts for in the backlog, or in the lineage.
+    fn bytes(&self) -> usize {
+        let dependencies = self.dependencies.as_ref().map_or(0, |dependencies| {
+            let indices = match &dependencies.inputs {
+                Some((_, InputIndices::Each(indices))) => size_of_val(&indices[..]),
+                _ => 0,
+            };
+            size_of::<Dependencies>() + size_of_val(&dependencies.nested[..]) + indices
+        });
+        TASK_BYTES + self.arguments.len() + size_of_val(&self.inline_inputs[..]) + dependencies
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub unfinished: usize,
+    pub with_inline_inputs: usize,
+    /// The memory that the unfinished tasks take in this process.
+    pub backlog_bytes: usize,
+    /// The large arguments of the unfinished tasks. They are in the nodes' stores, but a flood of them would fill a disk.
+    pub put_bytes: usize,
+    /// The memory that the finished tasks take in this process.
+    pub lineage_bytes: usize,
+}
+
+impl Totals {
+    /// Adds the task to the totals, or subtracts it.
+    #[inline]
+    fn apply(&mut self, task: &Task, operation: impl Fn(&mut usize, usize)) {
+        if task.is_unfinished() {
+            operation(&mut self.unfinished, 1);
+            operation(&mut self.with_inline_inputs, usize::from(!task.inline_inputs.is_empty()));
+            operation(&mut self.backlog_bytes, task.bytes());
+            operation(&mut self.put_bytes, task.dependencies.as_ref().map_or(0, |it| it.put_bytes as usize));
+        } else {
+            operation(&mut self.lineage_bytes, task.bytes());
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct TaskTable {
+    me: OwnerId,
+    by_serial: SerialMap<u64, Box<Task>>,
+    totals: Totals,
+    latest_dependencies: Weak<Dependencies>,
+}
+
+impl TaskTable {
+    pub fn new(me: OwnerId) -> Self {
+        Self { me, by_serial: Default::default(), totals: Totals::default(), latest_dependencies: Weak::new() }
+    }
+
+    pub fn totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    #[inline]
+    pub fn get(&self, id: RecordId) -> Option<&Task> {
+        if id.owner == self.me && id.item == 0 { self.by_serial.get(&id.serial).map(Box::as_ref) } else { None }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (RecordId, &Task)> {
+        self.by_serial.iter().map(|(&serial, task)| (RecordId { owner: self.me, serial, item: 0 }, &**task))
+    }
+
+    /// Returns the previous task's dependencies if they are the same as these.
+    pub fn share(&mut self, dependencies: Dependencies) -> Arc<Dependencies> {
+        let latest = self.latest_dependencies.upgrade().filter(|latest| **latest == dependencies);
+        let shared = latest.unwrap_or_else(|| Arc::new(dependencies));
+        self.latest_dependencies = Arc::downgrade(&shared);
+        shared
+    }
+
+    pub fn insert(&mut self, id: RecordId, task: Task) {
+        self.totals.apply(&task, usize::add_assign);
+        self.by_serial.insert(id.serial, Box::new(task));
+    }
+
+    pub fn remove(&mut self, id: RecordId) -> Option<Box<Task>> {
+        let task = (id.owner == self.me && id.item == 0).then(|| self.by_serial.remove(&id.serial)).flatten()?;
+        self.totals.apply(&task, usize::sub_assign);
+        if self.by_serial.len() < self.by_serial.capacity() / 8 && self.by_serial.capacity() > 2 * LEAST_CAPACITY {
+            self.by_serial.shrink_to((2 * self.by_serial.len()).max(LEAST_CAPACITY));
+        }
+        Some(task)
+    }
+
+    fn update<T>(&mut self, id: RecordId, change: impl FnOnce(&mut Task) -> T) -> T {
+        let task = self.by_serial.get_mut(&id.serial).expect("the caller has seen the task");
+        self.totals.apply(task, usize::sub_assign);
+        let result = change(task);
+        self.totals.apply(task, usize::add_assign);
+        result
+    }
+
+    /// Moves the task from the backlog to the lineage. Returns its inline inputs, which the caller unpins.
+    pub fn finish(&mut self, id: RecordId) -> Box<[ObjectId]> {
+        self.update(id, |task| {
+            (task.stage, task.is_cancelled) = (Stage::Lineage, false);
+            mem::take(&mut task.inline_inputs)
+        })
+    }
+
+    /// Moves a finished task back to the backlog.
+    pub fn reopen(&mut self, id: RecordId) {
+        self.update(id, |task| task.stage = Stage::Waiting);
+    }
+
+    /// Gives a task an input list. Returns the inline inputs that the list replaces.
+    pub fn set_input_list(&mut self, id: RecordId, inputs: (InputListId, InputIndices)) -> Box<[ObjectId]> {
+        let dependencies = self.share(Dependencies { inputs: Some(inputs), ..Dependencies::default() });
+        self.update(id, |task| {
+            task.dependencies = Some(dependencies);
+            mem::take(&mut task.inline_inputs)
+        })
+    }
+
+    /// Drops the arguments of a constructor that will not run again, and returns what they depended on.
+    pub fn drop_arguments(&mut self, id: RecordId) -> Option<Arc<Dependencies>> {
+        self.update(id, |task| {
+            task.arguments = Box::default();
+            task.dependencies.take()
+        })
+    }
+
+    pub fn check_invariants(&self, objects: &Objects) {
+        let mut totals = Totals::default();
+        for (id, task) in self.iter() {
+            totals.apply(task, usize::add_assign);
+            assert!(objects.get(id).is_some_and(Record::has_task), "a task's record does not know of it: {id:?}");
+            assert!(task.is_unfinished() || !objects[id].is_pending(), "a finished task has no outcome: {id:?}");
+            assert!(task.inline_inputs.is_empty() || task.dependencies.is_none(), "a task has two lists of inputs");
+            let is_pinned = |input: &ObjectId| objects.get(input.record).is_some_and(Record::is_pinned);
+            assert!(task.inline_inputs.iter().all(is_pinned), "an inline input is not pinned: {id:?}");
+        }
+        assert_eq!(self.totals, totals, "the tasks are miscounted");
+    }
+}
+
+impl Index<RecordId> for TaskTable {
+    type Output = Task;
+
+    #[inline]
+    fn index(&self, id: RecordId) -> &Task {
+        self.by_serial.get(&id.serial).expect("the caller has seen the task")
+    }
+}
+
+impl IndexMut<RecordId> for TaskTable {
+    #[inline]
+    fn index_mut(&mut self, id: RecordId) -> &mut Task {
+        self.by_serial.get_mut(&id.serial).expect("the caller has seen the task")
+    }
+}

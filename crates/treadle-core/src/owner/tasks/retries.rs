@@ -1,0 +1,161 @@
+//! What follows an attempt that gave no result: whether its task is tried again, when, and which node it avoids.
+
+use std::sync::Arc;
+
+use super::Tasks;
+use super::parts::parked::Parking;
+use super::parts::table::Stage;
+use crate::owner::objects::{Objects, Readability, is_own_silence};
+use crate::owner::placement::Placement;
+use crate::owner::session::Context;
+use crate::owner::types::Target;
+use crate::protocol::failure::{Failure, Interruption, Loss, lost};
+use crate::protocol::ids::{NodeId, ObjectId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::task::Kind;
+use crate::protocol::timing::AVOID_UNFIT_NODE_FOR;
+
+/// Releases the ref that this process kept while a task was parked.
+pub(super) fn release_source(cx: &Context, objects: &mut Objects, parking: Option<Parking>) {
+    if let Some((object, _)) = parking.and_then(|parking| parking.source) {
+        objects.release(cx, object.span());
+    }
+}
+
+impl Tasks {
+    pub(super) fn retry_or_fail(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+        failure: Failure,
+        is_retryable: bool,
+    ) {
+        let task = &mut self.table[id];
+        let has_other_attempt = self.in_flight.has_any(id.serial) || task.stage() != Stage::Placed;
+        if is_retryable && (task.take_retry() || (has_other_attempt && !task.is_cancelled)) {
+            self.try_again(cx, objects, placement, id);
+        } else if task.is_cancelled && !matches!(failure, Failure::Raised(_)) {
+            self.fail_as_cancelled(cx, objects, placement, id);
+        } else {
+            self.fail(cx, objects, placement, id, Arc::new(failure));
+        }
+    }
+
+    /// Queues a task again without spending a retry, unless it is queued already or has an attempt that is no straggler.
+    pub(super) fn try_again(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        let task = &mut self.table[id];
+        if task.stage() == Stage::Placed && self.in_flight.of(id.serial).iter().all(|attempt| attempt.is_straggler) {
+            task.set_stage(Stage::Waiting);
+            if let Target::Actor(actor) = task.target {
+                self.calls.requeue(actor, id.serial);
+            }
+        }
+        self.advance(cx, objects, placement, id);
+    }
+
+    /// Keeps tasks like this one off a node for a while, if another node can take them. Returns whether one can.
+    pub(super) fn prefer_other_nodes(
+        &self,
+        cx: &Context,
+        placement: &mut Placement,
+        id: RecordId,
+        than: NodeId,
+    ) -> bool {
+        let template = &self.table[id].template;
+        let has_choice = template.kind != Kind::Method && placement.has_other_node(template, than);
+        if has_choice {
+            placement.exclude(template, than, cx.now() + AVOID_UNFIT_NODE_FOR);
+        }
+        has_choice
+    }
+}
+
+/// Parking.
+impl Tasks {
+    /// The task's code has raised an error because of a transient loss. Returns whether the task was parked for that.
+    pub(super) fn park_interrupted_task(
+        &mut self,
+        cx: &Context,
+        objects: &mut Objects,
+        id: RecordId,
+        interruption: Interruption,
+    ) -> bool {
+        let task = &self.table[id];
+        if task.template.retries == 0 || task.is_cancelled || self.parked.is_repeat(id.serial, interruption) {
+            return false;
+        }
+        let loss = lost(interruption.object, interruption.cause);
+        // If this process's own silence is over, the next attempt will succeed. Otherwise that attempt is back at once.
+        let may_be_over = is_own_silence(cx, &loss) && !self.parked.was_ever_parked(id.serial);
+        self.park(cx, objects, id, Some(interruption), (!may_be_over).then_some(loss));
+        true
+    }
+
+    /// Parks a task whose attempt has just ended. Its waiters are told of `loss` while it is parked.
+    pub(super) fn park(
+        &mut self,
+        cx: &Context,
+        objects: &mut Objects,
+        id: RecordId,
+        interruption: Option<Interruption>,
+        loss: Option<Arc<Failure>>,
+    ) {
+        // A speculative attempt may have ended in the same way.
+        if self.parked.get(id.serial).is_some() {
+            return;
+        }
+        self.parked.park(cx.now(), id.serial, interruption, loss);
+        if let Some(interruption) = interruption {
+            objects.add_refs(cx, &[interruption.object.span()]);
+        }
+        if self.parked.has_expired(cx.now(), id.serial) {
+            objects.mark_for_gc(id);
+        }
+    }
+
+    pub fn start_checking_parked_tasks(&mut self) {
+        self.parked.start_checks();
+    }
+
+    pub fn has_parked_tasks_to_check(&self) -> bool {
+        self.parked.has_tasks_to_check()
+    }
+
+    pub fn check_one_parked_task(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+        let Some(serial) = self.parked.next_to_check() else { return };
+        let Some(&Parking { not_before, source, .. }) = self.parked.get(serial) else { return };
+        if cx.now() < not_before || source.is_some_and(|source| self.is_still_out_of_reach(cx, objects, source)) {
+            return self.parked.check_again_at_next_tick(serial);
+        }
+        release_source(cx, objects, self.parked.unpark(serial));
+        self.advance(cx, objects, placement, cx.own_record(serial));
+    }
+
+    /// A source that is gone for good is not out of reach, because the task must then run again to meet the final error.
+    fn is_still_out_of_reach(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        (object, cause): (ObjectId, Loss),
+    ) -> bool {
+        let is_silent = |owner| matches!(cx.health(owner), Health::Suspect | Health::GivenUp);
+        match cause {
+            _ if objects.required_owner(cx, object.record).is_some_and(is_silent) => true,
+            Loss::ActorSilent | Loss::ActorOwnerSilent => self.is_actor_out_of_reach(cx, objects, object.record),
+            _ => match objects.readability(cx, object) {
+                Readability::Failed(failure) => failure.is_transient(),
+                Readability::BeingLocated => true,
+                Readability::Readable => objects.lost_parts(object.span()).any(|(_, loss)| loss.is_transient()),
+                Readability::Pending => false,
+            },
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The start of a task: backpressure, and what a task keeps alive when it is submitted or run again.
+
+use super::Tasks;
+use super::advancing::watch_inline_input;
+use super::parts::permit::Permit;
+use super::parts::table::{Dependencies, Stage, Task, Totals};
+use crate::owner::objects::Objects;
+use crate::owner::placement::Placement;
+use crate::owner::session::Context;
+use crate::owner::types::{Backpressure, Submission, Target};
+use crate::protocol::ids::{ObjectId, OperationId, RecordId, Span};
+use crate::protocol::task::Returns;
+
+/// This is room for well over a million small tasks.
+const MOST_BACKLOG_BYTES: usize = 768 << 20;
+const MOST_INLINE_INPUTS: usize = 8;
+
+/// Backpressure.
+impl Tasks {
+    /// Makes the permit admit at least one more task, if the backlog has room.
+    pub fn renew(&mut self, cx: &mut Context, permit: &mut Permit) -> Result<(), Backpressure> {
+        if !self.has_room(cx) {
+            let operation = cx.open_operation();
+            self.blocked_submitters.push(operation);
+            return Err(Backpressure(operation));
+        }
+        permit.refill(cx);
+        Ok(())
+    }
+
+    pub fn forget_operation(&mut self, operation: OperationId) {
+        self.blocked_submitters.retain(|&blocked| blocked != operation);
+    }
+
+    fn has_room(&self, cx: &Context) -> bool {
+        let Totals { unfinished, backlog_bytes, put_bytes, .. } = *self.table.totals();
+        let all_stores = || cx.cluster().members().map(|member| member.store_bytes).sum();
+        let puts_fit = put_bytes < MOST_BACKLOG_BYTES || (put_bytes as u64) < all_stores();
+        (backlog_bytes + self.input_lists.bytes() < MOST_BACKLOG_BYTES && puts_fit) || unfinished == 0
+    }
+
+    pub(super) fn wake_submitters_if_room(&mut self, cx: &mut Context) {
+        if !self.blocked_submitters.is_empty() && self.has_room(cx) {
+            self.blocked_submitters.drain(..).for_each(|operation| cx.wake_and_close(operation));
+        }
+    }
+}
+
+impl Tasks {
+    /// Starts the task that makes a pending record, which the caller has created. `depth` is the number of tasks that
+    /// the new task is nested in.
+    pub fn submit(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+        submission: Submission,
+        depth: u16,
+    ) {
+        let Submission { template, target, arguments, inputs, put_bytes, nested, .. } = submission;
+        cx.subscribe_to_membership();
+        self.counts.submitted += 1;
+        let dependencies = if nested.is_empty() && put_bytes == 0 && self.may_keep_inputs_inline(id, &inputs) {
+            (None, inputs.into())
+        } else {
+            let inputs = (!inputs.is_empty()).then(|| self.input_lists.intern(cx, objects, &inputs));
+            (Some(self.table.share(Dependencies { inputs, nested, put_bytes })), Box::default())
+        };
+        if template.returns == Returns::Stream {
+            self.streams.open(id.serial);
+        }
+        if !template.second_copy {
+            objects.set_wants_one_replica(id);
+        }
+        if let Target::Actor(actor) = target {
+            self.calls.add_call(cx, objects, actor, id.serial);
+        }
+        objects.set_has_task(id, true);
+        self.table.insert(id, Task::new(template, target, arguments, depth, dependencies));
+        self.keep_dependencies_alive(cx, objects, id);
+        self.advance(cx, objects, placement, id);
+    }
+
+    /// An input list costs more than a task does. So a task with a few inputs, which it does not share with the task before
+    /// it, pins and watches them itself. It is given a list when it is about to be sent, or as soon as one of its inputs is
+    /// unavailable or has failed, so only lists have to deal with failures.
+    fn may_keep_inputs_inline(&self, id: RecordId, inputs: &[ObjectId]) -> bool {
+        let is_same_as_previous = || {
+            let previous =
+                self.table.get(RecordId { serial: id.serial - 1, ..id }).map_or(&[][..], Task::inline_inputs);
+            previous.iter().map(|input| input.record).eq(inputs.iter().map(|input| input.record))
+        };
+        let is_shared = || self.input_lists.latest_matching(inputs).is_some() || is_same_as_previous();
+        inputs.is_empty() || (inputs.len() <= MOST_INLINE_INPUTS && !is_shared())
+    }
+
+    fn keep_dependencies_alive(&mut self, cx: &Context, objects: &mut Objects, id: RecordId) {
+        let task = &self.table[id];
+        for input in task.inline_inputs() {
+            objects.pin(input.record);
+            watch_inline_input(cx, objects, id, input.record);
+        }
+        objects.keep_alive(cx, task.nested_refs());
+        if let Some(list) = task.input_list() {
+            self.input_lists.add_task(cx, objects, &self.table, list, id.serial);
+        }
+    }
+
+    /// A finished task does not keep the refs inside its arguments alive. If this process has released one of those refs
+    /// since, its object may no longer exist, and so the task cannot be run again.
+    pub fn forget_if_its_refs_are_gone(&mut self, cx: &Context, objects: &mut Objects, id: RecordId) {
+        // Another rerun may have a ref to an object that has been freed, in the hope of computing that object again.
+        let is_alive = |span: &Span| {
+            objects.get(span.record).filter(|record| !record.is_freed()).is_some_and(|record| {
+                record.refs().covers(span.indices()) && !span.indices().any(|index| record.has_freed_piece(index))
+            })
+        };
+        if self.table.get(id).is_some_and(|task| !task.is_unfinished() && !task.nested_refs().iter().all(is_alive)) {
+            self.forget(cx, objects, id);
+        }
+    }
+
+    /// Runs a finished task again. Any of its inputs that have been freed are computed again in their turn.
+    pub fn rerun(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
+        let task = &self.table[id];
+        let inputs: Vec<Span> = self.inputs(task).map(ObjectId::span).collect();
+        // A pin keeps only the objects that have refs, and the task has had no refs since it ended.
+        objects.add_refs(cx, &inputs);
+        inputs.iter().for_each(|span| objects.recompute_if_freed(cx.now(), span.first()));
+        if let Some(list) = task.input_list() {
+            self.input_lists.restart_walk(list);
+        }
+        self.table.reopen(id);
+        self.keep_dependencies_alive(cx, objects, id);
+        self.advance(cx, objects, placement, id);
+        objects.release_all(cx, &inputs);
+    }
+
+    /// Runs the constructor of an actor whose instance has ended. The caller has spent one of the constructor's retries.
+    pub fn restart_constructor(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        self.table[id].set_stage(Stage::Waiting);
+        self.advance(cx, objects, placement, id);
+    }
+
+    /// Spends one of the task's retries, and returns whether there was one to spend.
+    pub fn take_retry(&mut self, id: RecordId) -> bool {
+        self.table.get(id).is_some() && self.table[id].take_retry()
+    }
+}

@@ -1,0 +1,185 @@
+use super::Tasks;
+use crate::owner::objects::{DeclaredLoss, Objects, Watcher};
+use crate::owner::placement::Placement;
+use crate::owner::samples::{
+    inline_result, sample_node, sample_record, sample_submission, sample_template, stored_on, stored_result,
+};
+use crate::owner::session::Context;
+use crate::owner::types::{Status, Submission, Target};
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::{ActorState, AttemptReport, AttemptResult, OwnerToNode};
+use crate::protocol::task::Kind;
+
+/// A driver in a cluster of four nodes with one CPU each.
+struct Submitter {
+    cx: Context,
+    objects: Objects,
+    placement: Placement,
+    tasks: Tasks,
+}
+
+impl Submitter {
+    fn new() -> Self {
+        let cx = Context::sample_driver();
+        Self { objects: Objects::new(cx.id()), placement: Placement::default(), tasks: Tasks::new(cx.id()), cx }
+    }
+
+    fn submit(&mut self, submission: Submission) -> RecordId {
+        let Self { cx, objects, placement, tasks } = self;
+        let serial = cx.reserve_serials(1).start;
+        objects.create(cx.own_record(serial), 1);
+        tasks.submit(cx, objects, placement, cx.own_record(serial), submission, 0);
+        cx.own_record(serial)
+    }
+
+    fn submit_function(&mut self, retries: u32, inputs: &[RecordId]) -> RecordId {
+        let inputs = inputs.iter().map(|input| input.object(0)).collect();
+        self.submit(sample_submission(sample_template(Kind::Function, retries), inputs))
+    }
+
+    /// Does what the `Owner`'s poll would do for tasks, and returns the attempts that were sent.
+    fn poll(&mut self) -> Vec<(NodeId, AttemptId)> {
+        let Self { cx, objects, placement, tasks } = self;
+        while objects.has_fired_watchers() || tasks.has_tasks_to_advance() || tasks.input_lists().has_lists_to_examine()
+        {
+            match objects.next_fired_watcher() {
+                Some((input, Watcher::Task(serial))) => {
+                    tasks.on_inline_input_changed(cx, objects, placement, cx.own_record(serial), input)
+                }
+                Some((input, Watcher::InputList(list))) => tasks.on_listed_input_changed(cx, objects, list, input),
+                _ => {}
+            }
+            tasks.examine_one_input_list(cx, objects);
+            tasks.advance_one(cx, objects, placement);
+        }
+        tasks.launch_queued_tasks(cx, objects, placement);
+        tasks.send_calls(cx, objects, placement);
+        tasks.check_invariants(cx, objects, placement);
+        let mut attempts = Vec::new();
+        for (node, message) in cx.take_sent_to_nodes() {
+            let OwnerToNode::RunTasks { specs, .. } = message else { continue };
+            attempts.extend(
+                specs.iter().map(|it| (node, AttemptId { record: cx.own_record(it.serial), attempt: it.attempt })),
+            );
+        }
+        attempts
+    }
+
+    fn only_attempt(&mut self) -> (NodeId, AttemptId) {
+        let sent = self.poll();
+        assert_eq!(sent.len(), 1, "{sent:?}");
+        sent[0]
+    }
+
+    fn report(&mut self, (node, attempt_id): (NodeId, AttemptId), result: AttemptResult) {
+        let Self { cx, objects, placement, tasks } = self;
+        tasks.on_attempt_ended(cx, objects, placement, node, AttemptReport::new(attempt_id, result));
+    }
+
+    fn set_health(&mut self, node: NodeId, health: Health) {
+        let Self { cx, objects, placement, tasks } = self;
+        cx.set_health(&[node.into()], health);
+        placement.update_candidates(cx);
+        tasks.on_node_health_changed(cx, objects, placement);
+    }
+
+    fn status(&self, id: RecordId) -> Status {
+        self.objects.status(&self.cx, id)
+    }
+}
+
+fn crash() -> AttemptResult {
+    AttemptResult::Failed { failure: Failure::WorkerCrashed { reason: String::new() }, retryable: true }
+}
+
+#[test]
+fn a_task_starts_only_when_its_inputs_are_saved_and_leaves_nothing_behind() {
+    let mut driver = Submitter::new();
+    let first = driver.submit_function(0, &[]);
+    let readers = [(); 3].map(|()| driver.submit_function(0, &[first]));
+    let attempt = driver.only_attempt();
+    driver.report(attempt, inline_result("input"));
+    driver.poll().into_iter().for_each(|attempt| driver.report(attempt, inline_result("output")));
+    assert!(driver.poll().is_empty() && readers.iter().all(|&reader| driver.status(reader) == Status::Saved));
+    assert_eq!((driver.tasks.backlog_bytes(), driver.tasks.input_lists().len()), (0, 0));
+    assert!(!driver.objects[first].is_pinned());
+}
+
+#[test]
+fn a_task_fails_when_its_retries_are_spent_and_its_dependents_fail_without_running() {
+    let mut driver = Submitter::new();
+    let first = driver.submit_function(2, &[]);
+    let dependent = driver.submit_function(2, &[first]);
+    for _ in 0..3 {
+        let attempt = driver.only_attempt();
+        driver.report(attempt, crash());
+    }
+    assert!(driver.poll().is_empty());
+    assert!(matches!(driver.status(first), Status::Failed(_)) && driver.status(dependent) == driver.status(first));
+}
+
+#[test]
+fn a_straggler_costs_no_retry_and_only_the_first_result_counts() {
+    let mut driver = Submitter::new();
+    driver.cx.set_member(1, MemberStatus::Draining);
+    let task = driver.submit_function(1, &[]);
+    let straggler = driver.only_attempt();
+    driver.set_health(straggler.0, Health::Suspect);
+    let speculative = driver.only_attempt();
+    assert!(speculative.0 != straggler.0 && driver.tasks.get(task).is_some_and(|task| task.retries_left == 1));
+    driver.report(straggler, inline_result("first"));
+    driver.report(speculative, inline_result("second"));
+    assert!(driver.poll().is_empty() && driver.objects[task].piece(0).is_some_and(|piece| piece == "first"));
+}
+
+#[test]
+fn a_transient_loss_of_an_input_blocks_a_task_until_the_input_is_back() {
+    let mut driver = Submitter::new();
+    let input = driver.submit_function(0, &[]);
+    let attempt = driver.only_attempt();
+    driver.report(attempt, stored_result(stored_on(0, [2, 3]), 0));
+    driver.objects.declare_lost(&mut driver.cx, input, DeclaredLoss::Whole(Loss::Unreachable));
+    let reader = driver.submit_function(0, &[input]);
+    assert!(driver.poll().is_empty());
+    assert_eq!(driver.status(reader), Status::Failed(lost(input.object(0), Loss::Unreachable)));
+    driver.objects.mark_available(&mut driver.cx, input);
+    assert_eq!((driver.only_attempt().1.record, driver.status(reader)), (reader, Status::Pending));
+}
+
+#[test]
+fn a_rerun_replaces_the_replicas_only_if_it_made_the_same_bytes() {
+    for (digest, accepted_attempt) in [(7, 1), (8, 0)] {
+        let mut driver = Submitter::new();
+        let task = driver.submit_function(1, &[]);
+        let attempt = driver.only_attempt();
+        driver.report(attempt, stored_result(stored_on(0, [2, 3]), 7));
+        let Submitter { cx, objects, placement, tasks } = &mut driver;
+        objects.mark_unavailable(cx.now(), task, cx.now());
+        tasks.rerun(cx, objects, placement, task);
+        let attempt = driver.only_attempt();
+        driver.report(attempt, stored_result(stored_on(1, [1, 4]), digest));
+        assert_eq!(driver.objects[task].locations().map(|it| it.attempt), Some(Attempt(accepted_attempt)));
+        assert_eq!(driver.tasks.get(task).is_some(), digest == 7);
+    }
+}
+
+#[test]
+fn calls_keep_their_order_across_a_restart_and_a_call_that_may_have_run_is_not_sent_again() {
+    let (mut driver, actor, template) = (Submitter::new(), sample_record(1), sample_template(Kind::Method, 0));
+    driver.objects.add_refs(&driver.cx, &[actor.span(0..1)]);
+    let call = || Submission { target: Target::Actor(actor), ..sample_submission(template.clone(), Vec::new()) };
+    let calls = [(); 3].map(|()| driver.submit(call()));
+    driver.tasks.on_actor_state(actor, ActorState::At { node: sample_node(2), epoch: Attempt(0) });
+    let sent = driver.poll();
+    driver.tasks.on_actor_state(actor, ActorState::At { node: sample_node(3), epoch: Attempt(1) });
+    let later = driver.submit(call());
+    for nth in [2, 0, 1] {
+        assert!(driver.poll().is_empty(), "a call overtook one that is in flight to the old instance");
+        driver.report(sent[nth], AttemptResult::ActorGone { may_have_run: nth == 0 });
+    }
+    let sent_again: Vec<_> = driver.poll().into_iter().map(|(_, attempt_id)| attempt_id.record).collect();
+    assert_eq!(sent_again, [calls[1], calls[2], later]);
+    assert!(matches!(driver.status(calls[0]), Status::Failed(_)));
+}

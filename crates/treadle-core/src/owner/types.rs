@@ -1,0 +1,201 @@
+//! The values that go into an owner and come out of it. Every component may use these types.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::outage::Outage;
+use crate::protocol::failure::{Failure, Interruption};
+use crate::protocol::frame::Frame;
+use crate::protocol::ids::{Attempt, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::member::{Member, MemberState};
+use crate::protocol::message::{Explanation, HistoryPage, NamedActor, Sources};
+use crate::protocol::piece::IdHash;
+use crate::protocol::report::NodeReport;
+use crate::protocol::segment::Segment;
+use crate::protocol::task::{Function, Template};
+use crate::protocol::wire::Blob;
+
+/// Something that the shell must do for the owner. Effects come out of [`Owner::poll`](super::Owner::poll).
+#[derive(Debug)]
+pub enum Effect {
+    /// Send this frame to the node that this process is attached to.
+    Send(Frame),
+    /// The caller that waits for this operation should look at it again.
+    Wake(OperationId),
+    /// `next_task` may have a new task to return.
+    TaskArrived,
+    /// Interrupt this running task, which was cancelled. For a function, the effect is repeated until the task ends.
+    Interrupt(RecordId),
+    /// Show this warning to the user.
+    Warn(String),
+    /// This driver must leave its node. Attach to one of these nodes, which are listed best first, and then call
+    /// `reattached`. The effect is repeated until that call.
+    Reattach(Vec<Arc<Member>>),
+    /// The cluster has ended this driver's job, so nothing that the driver waits for will arrive.
+    Stopped,
+    /// This worker is no longer needed. Release its refs, call `leave`, send the remaining frames, and exit.
+    Exit,
+}
+
+/// A task, an actor's constructor or a call to an actor, as its caller describes it.
+#[derive(Debug)]
+pub struct Submission {
+    pub template: Arc<Template>,
+    pub target: Target,
+    /// The encoded arguments, with gaps where `inputs` go.
+    pub arguments: Bytes,
+    /// The refs that were given as whole arguments. The task starts when they are saved, and is given their values.
+    pub inputs: Vec<ObjectId>,
+    /// The total size of the inputs that were large arguments, and were put for this task alone.
+    pub put_bytes: u64,
+    /// The refs inside `arguments` and inside the function. They are kept alive until the task ends.
+    pub nested: Vec<Span>,
+    /// The running task that is submitting this one. It decides the new task's depth, and cancels it recursively.
+    pub parent: Option<RecordId>,
+}
+
+/// What a task runs.
+#[derive(Clone, Debug)]
+pub enum Target {
+    /// A function or a constructor. Nodes are told to forget its code once every clone of this `Arc` is gone.
+    Function(Arc<Function>),
+    /// A method of this actor. A handle to an actor is a ref to object zero of its constructor's record.
+    Actor(RecordId),
+}
+
+impl Target {
+    pub fn actor(&self) -> Option<RecordId> {
+        if let Self::Actor(actor) = self { Some(*actor) } else { None }
+    }
+}
+
+/// The backlog of unfinished tasks is full, so nothing was submitted. The operation is woken when there is room.
+#[derive(Debug)]
+pub struct Backpressure(pub OperationId);
+
+/// A call to an actor cannot be cancelled by force.
+#[derive(Debug)]
+pub struct CannotForce;
+
+/// The known outcomes of refs that are being passed to another process. They save the receiver from asking.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Hints {
+    /// The records whose creators count the receiver's borrows.
+    pub(crate) from_creators: Sources,
+    /// The records that the job's driver has inherited or is an heir to. The receiver deals only with the driver about
+    /// these records.
+    pub(crate) from_driver: Sources,
+    /// This flag replaces a long `from_driver` that would list every record here that a worker created. The receiver
+    /// asks the driver where those records are, unless it remembers that from an earlier list.
+    pub(crate) all_from_driver: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Status {
+    Pending,
+    Saved,
+    /// A failed object counts as ready, unless the failure is a loss. After a transient loss the status can change again.
+    Failed(Arc<Failure>),
+}
+
+/// The result of `wait`.
+#[derive(Debug)]
+pub enum Waited {
+    /// Enough objects are ready. `status` says which ones.
+    Enough,
+    /// Too few objects are ready, and these objects are lost.
+    Lost(Vec<(Span, Arc<Failure>)>),
+    /// When this operation is woken, `forget` it and call `wait` again.
+    Pending(OperationId),
+}
+
+/// The result of a call that may not be able to answer at once.
+#[derive(Debug)]
+pub enum Step {
+    Done(Answer),
+    /// When this operation is woken, `take_answer` returns its answer.
+    Pending(OperationId),
+}
+
+#[derive(Debug)]
+pub enum Answer {
+    /// The pieces, in the order in which they were asked for. Their checksums have not been verified. If one is wrong,
+    /// the caller passes the outage to its next `get`, so that corruption does not restart the reader's deadline.
+    Pieces(Vec<Bytes>, Outage),
+    /// The first object that was found to have failed.
+    Failed(ObjectId, Arc<Failure>),
+    /// The actor that has the name. After a claim, `None` means that the claim succeeded.
+    Name(Option<NamedActor>),
+    Membership(Vec<MemberState>),
+    /// One report from each node that is answering.
+    Reports(Vec<NodeReport>),
+    Explanation(Explanation),
+    History(HistoryPage),
+}
+
+/// A task for this worker to run.
+#[derive(Debug)]
+pub struct Assignment {
+    pub task: RecordId,
+    pub attempt: Attempt,
+    pub template: Arc<Template>,
+    pub target: Target,
+    pub arguments: Bytes,
+    /// One piece for each of the submission's inputs. Their checksums have not been verified.
+    pub inputs: Vec<Bytes>,
+    /// The hash of the ids of `inputs`, against which their checksums are verified.
+    pub input_ids: IdHash,
+    pub gpus: Vec<u32>,
+    /// For a constructor, whether the actor has run before.
+    pub restarted: bool,
+}
+
+/// The values that a task returned or yielded.
+#[derive(Debug)]
+pub struct Output {
+    pub segment: Segment,
+    /// The refs inside each piece that has any. The caller keeps these refs until it has passed on this `Output`.
+    pub nested: Vec<(u32, Vec<Span>)>,
+}
+
+/// How a task ended in this worker.
+#[derive(Debug)]
+pub enum Ending {
+    Returned(Output),
+    Raised {
+        error: Blob,
+        retryable: bool,
+    },
+    /// The task raised `error` because of a transient loss. If it may be retried at all, it runs again and spends no retry.
+    Blocked {
+        error: Blob,
+        retryable: bool,
+        by: Interruption,
+    },
+    /// The task stopped because of [`Effect::Interrupt`].
+    Cancelled,
+    /// A method asked its actor to end. The actor is not restarted.
+    ActorExited,
+    /// `reread_inputs` failed, so the task was not run.
+    Unreadable,
+}
+
+/// The sizes of an owner's tables and the totals of its work, for tests and benchmarks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    pub owned_records: usize,
+    pub borrowed_records: usize,
+    /// The records that this process keeps as an heir, or has asked their creators for.
+    pub standby_records: usize,
+    pub input_lists: usize,
+    /// The attempts whose arguments or results are pinned until another process has registered the refs in them.
+    pub in_transit_pins: usize,
+    pub operations: usize,
+    pub backlog_bytes: usize,
+    pub messages_sent: u64,
+    pub packets_sent: u64,
+    pub reruns: u64,
+    pub speculative_attempts: u64,
+}

@@ -1,0 +1,117 @@
+//! The tasks that a worker has been sent and has not started.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::owner::session::Context;
+use crate::owner::types::{Effect, Target};
+use crate::protocol::ids::{AttemptId, FunctionId, OwnerId, RecordId};
+use crate::protocol::message::{AttemptReport, AttemptResult, Batch, Execution, OwnerToNode};
+use crate::protocol::task::{Function, Kind};
+use crate::protocol::time::Time;
+use crate::{Map, Set};
+
+/// Queued functions are handed back when the running one has taken this much longer than twice the expected time.
+const HAND_BACK_AFTER: Duration = Duration::from_millis(3);
+/// With fewer queued calls than this, an actor sends each result before it starts the next call, in case it then crashes.
+const BATCH_RESULTS_FROM_CALLS: usize = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct TaskQueue {
+    functions: Map<FunctionId, Arc<Function>>,
+    tasks: VecDeque<(Arc<Batch>, Target, Execution)>,
+    /// No call to this worker's actor may start after this time, which is on the machine's clock.
+    lease_until: Time,
+    /// The callers whose calls are dropped, because an earlier call could not be read and the node has yet to hear of that.
+    suspended_callers: Set<OwnerId>,
+}
+
+impl TaskQueue {
+    pub fn define_function(&mut self, function: Arc<Function>) {
+        self.functions.insert(function.id, function);
+    }
+
+    pub fn forget_functions(&mut self) {
+        self.functions.clear();
+    }
+
+    pub fn push(&mut self, cx: &mut Context, batch: Arc<Batch>, mut executions: Vec<Execution>) {
+        if !self.suspended_callers.is_empty() {
+            executions.retain(|execution| !self.suspended_callers.contains(&execution.attempt_id.record.owner));
+        }
+        let target = match batch.call {
+            Some(call) => Target::Actor(call.actor),
+            None => Target::Function(self.functions[&batch.template.function].clone()),
+        };
+        self.tasks.extend(executions.into_iter().map(|execution| (batch.clone(), target.clone(), execution)));
+        cx.emit(Effect::TaskArrived);
+    }
+
+    pub fn extend_lease(&mut self, cx: &mut Context, until: Time) {
+        self.lease_until = until;
+        if !self.is_empty() {
+            cx.emit(Effect::TaskArrived);
+        }
+    }
+
+    /// Takes the first task, unless it is a call whose lease has run out, or an earlier attempt at it is still running.
+    pub fn pop(&mut self, now: Time, is_running: impl Fn(RecordId) -> bool) -> Option<(Arc<Batch>, Target, Execution)> {
+        self.tasks.pop_front_if(|(batch, _, execution)| {
+            (batch.call.is_none() || now < self.lease_until) && !is_running(execution.attempt_id.record)
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
+    pub fn contains(&self, attempt_id: AttemptId) -> bool {
+        self.tasks.iter().any(|(.., queued)| queued.attempt_id == attempt_id)
+    }
+
+    /// Returns whether the attempt was queued.
+    pub fn remove(&mut self, attempt_id: AttemptId) -> bool {
+        let position = self.tasks.iter().position(|(.., queued)| queued.attempt_id == attempt_id);
+        position.and_then(|position| self.tasks.remove(position)).is_some()
+    }
+
+    pub fn is_next(&self, task: RecordId) -> bool {
+        self.tasks.front().is_some_and(|(.., next)| next.attempt_id.record == task)
+    }
+
+    /// Whether the next task is known to be so brief that the last result may wait for it, and share a packet with its result.
+    pub fn is_next_brief(&self) -> bool {
+        let Some((batch, ..)) = self.tasks.front() else { return false };
+        batch.is_brief() && (batch.call.is_none() || self.tasks.len() >= BATCH_RESULTS_FROM_CALLS)
+    }
+
+    /// How long the queued functions may wait behind another task. This is `None` if no function waits behind one.
+    pub fn patience(&self, running_tasks: usize) -> Option<Duration> {
+        let ((first, ..), (last, ..)) = self.tasks.front().zip(self.tasks.back())?;
+        let is_waiting = last.template.kind == Kind::Function && self.tasks.len() + running_tasks >= 2;
+        is_waiting.then(|| HAND_BACK_AFTER + 2 * first.estimate.unwrap_or_default())
+    }
+
+    /// Returns every queued task to the node, with this result.
+    pub fn hand_back(&mut self, cx: &mut Context, result: AttemptResult) {
+        for (.., execution) in self.tasks.drain(..) {
+            cx.send_to_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(execution.attempt_id, result.clone())));
+        }
+    }
+
+    pub fn suspend_calls(&mut self, caller: OwnerId) {
+        self.suspended_callers.insert(caller);
+        self.tasks.retain(|(.., queued)| queued.attempt_id.record.owner != caller);
+    }
+
+    pub fn resume_calls(&mut self, caller: OwnerId) {
+        self.suspended_callers.remove(&caller);
+    }
+
+    pub fn check_invariants(&self) {
+        let is_suspended =
+            |(.., queued): &(_, _, Execution)| self.suspended_callers.contains(&queued.attempt_id.record.owner);
+        assert!(!self.tasks.iter().any(is_suspended), "a call could overtake an earlier call whose input was missing");
+    }
+}

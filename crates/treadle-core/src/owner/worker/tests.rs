@@ -1,0 +1,94 @@
+use bytes::Bytes;
+
+use super::Worker;
+use super::retirement::Retirement;
+use crate::owner::inheritance::InheritanceProtocol;
+use crate::owner::objects::Objects;
+use crate::owner::samples::other_worker;
+use crate::owner::session::Context;
+use crate::protocol::ids::Span;
+use crate::protocol::member::Health;
+use crate::protocol::message::{IdRuns, Inheritance, OwnerToOwner, RetirePolicy};
+
+struct IdleWorker {
+    cx: Context,
+    objects: Objects,
+    inheritance: InheritanceProtocol,
+    worker: Worker,
+}
+
+impl IdleWorker {
+    fn new() -> Self {
+        let cx = Context::sample_worker();
+        Self { objects: Objects::new(cx.id()), cx, inheritance: Default::default(), worker: Default::default() }
+    }
+
+    fn put(&mut self, bytes: usize) -> Span {
+        self.objects.put(&mut self.cx, Bytes::from(vec![0; bytes]), Vec::new(), true).span()
+    }
+
+    fn hear_from_driver(&mut self, message: Inheritance) {
+        let driver = self.cx.driver_id();
+        self.inheritance.on_message(&mut self.cx, &mut self.objects, driver, message);
+    }
+
+    /// Returns whether the worker has decided to exit.
+    fn retire(&mut self, when: RetirePolicy) -> bool {
+        self.worker.on_retire(&mut self.cx, when);
+        self.worker.exit_if_ready(&mut self.cx, &mut self.objects, &mut self.inheritance, false);
+        self.worker.retirement == Retirement::Exiting
+    }
+
+    /// Returns a worker that is handing over its one object, that object, and the answer that the driver owes.
+    fn handing_over() -> (Self, Span, Inheritance) {
+        let mut idle = Self::new();
+        let span = idle.put(4);
+        idle.hear_from_driver(Inheritance::StandbyAccepted(IdRuns::of(&[span.record])));
+        assert!(!idle.retire(RetirePolicy::WhenUnneeded));
+        let answer = |(_, message)| match message {
+            OwnerToOwner::Inheritance(Inheritance::HandOver { id, .. }) => Some(Inheritance::HandedOver(id)),
+            _ => None,
+        };
+        let answer = idle.cx.take_sent_to_owners().into_iter().find_map(answer).expect("the record has an heir");
+        (idle, span, answer)
+    }
+}
+
+#[test]
+fn a_worker_does_not_exit_while_a_put_is_on_its_way_to_the_store() {
+    let mut idle = IdleWorker::new();
+    idle.put(1 << 20);
+    assert!(!idle.retire(RetirePolicy::WhenItsTasksEnd) && !idle.inheritance.has_handover_begun());
+}
+
+#[test]
+fn a_borrower_that_comes_during_the_handover_does_not_keep_the_worker() {
+    let (mut idle, span, answer) = IdleWorker::handing_over();
+    idle.objects.add_borrows(&idle.cx, other_worker(1), &[span]);
+    idle.hear_from_driver(answer);
+    assert!(idle.retire(RetirePolicy::WhenUnneeded));
+}
+
+#[test]
+fn a_worker_that_has_handed_over_stays_until_its_node_hears_the_driver() {
+    let (mut idle, _, answer) = IdleWorker::handing_over();
+    idle.cx.set_health(&[idle.cx.driver_id().into()], Health::GivenUp);
+    idle.hear_from_driver(answer);
+    assert!(!idle.retire(RetirePolicy::WhenUnneeded));
+    idle.cx.set_health(&[], Health::GivenUp);
+    assert!(idle.retire(RetirePolicy::WhenUnneeded));
+}
+
+#[test]
+fn a_worker_whose_node_is_leaving_waits_for_a_silent_driver_only_if_the_driver_lacks_a_record() {
+    for driver_is_heir in [false, true] {
+        let mut idle = IdleWorker::new();
+        let (driver, span) = (idle.cx.driver_id(), idle.put(4));
+        idle.objects.add_borrows(&idle.cx, driver, &[span]);
+        if driver_is_heir {
+            idle.hear_from_driver(Inheritance::StandbyAccepted(IdRuns::of(&[span.record])));
+        }
+        idle.cx.set_health(&[driver.into()], Health::GivenUp);
+        assert_eq!(idle.retire(RetirePolicy::BeforeItsNodeLeaves), driver_is_heir);
+    }
+}
