@@ -1,11 +1,13 @@
 # What the shuffle of puts costs beyond the plain form
 
-On one machine with 32 nodes, `bench/shuffle.py --form puts` should take at most 1.5 times as long as the plain form. **It does not yet.**
+## The problem
 
-## Where the time goes
+In `bench/shuffle.py --form puts`, each map calls `put` on its pieces and returns their refs, and each reducer is passed a list
+of refs. On one machine with 32 nodes, this form should take at most 1.5 times as long as the plain form. **It takes 1.75
+times as long, so the limit is missed.**
 
-We sampled every process with `perf`, and split the samples where the driver has all its refs. These are CPU seconds for 2,000 x 2,000, from one run
-of each form on a busy machine, before the changes below.
+We sampled every process with `perf`, and split the samples at the moment when the driver has all its refs. These are CPU
+seconds for 2,000 x 2,000, from one run of each form on a busy machine, before the changes below.
 
 | | Plain form | Puts: the maps | Puts: the reduces |
 |---|---|---|---|
@@ -13,17 +15,23 @@ of each form on a busy machine, before the changes below.
 | Workers | 27 | 39 | 11 to 21 |
 | Nodes | 32 to 42 | 44 | 16 |
 
-No one thing is to blame. The two phases cannot overlap, and the second waits for the driver, which builds and submits 2,000 lists of 2,000 refs on one thread.
+The program waits for all of its maps before it submits a reducer, so the two phases cannot overlap. The maps alone take about
+as long as the whole plain form. The second phase then waits for the driver, which builds and submits 2,000 lists of 2,000
+refs on one thread. The costs were these:
 
-- A map spent 9 s in `malloc` and `free`, against 3 s in the plain form. Each put made two allocations, which outlived the Python objects around them.
-- A map copies each piece three times: into its put, into one segment when its refs are returned, and into the hatch. The plain form copies it once.
-- The driver pinned and unpinned 2,000 records for each reducer, and visited each ref three times. A column's refs lie 64 KB apart, so each visit misses the cache.
-- Each reducer's `get` holds 2,000 records and sends their locations to its node, which looks each one up. Tasks' inputs share one table for all that.
+- A map spent 9 s in `malloc` and `free`, against 3 s in the plain form. Each put made two allocations, which outlived the
+  Python objects around them.
+- A map copies each piece three times: into its put, into one segment when its refs are returned, and into the shared-memory
+  arena. The plain form copies each piece once.
+- The driver pinned and unpinned 2,000 records for each reducer, and visited each ref three times. A column's refs lie 64 KB
+  apart, so each visit misses the cache.
+- Each reducer's `get` holds 2,000 records and sends their locations to its node, which looks each one up. In the plain form,
+  all reducers share one input list for that work.
 
-## What was changed
+## The options
 
-The pieces of a run of puts are now cut from blocks of up to 64 KiB (`owner/objects/parts/puts.rs`). Equal lists of records share one set of pins
-(`owner/objects/parts/table/pinned_lists.rs`), and a list of refs is encoded in one pass. These are three runs of each version in turn, at a load average of 30 to 125.
+**Cut small puts from shared blocks, and let equal lists of records share their pins (061bd87).** These are three runs of each
+version in turn, at a load average of 30 to 125.
 
 | `--form puts` | Before | After |
 |---|---|---|
@@ -31,11 +39,31 @@ The pieces of a run of puts are now cut from blocks of up to 64 KiB (`owner/obje
 | The driver's CPU seconds | 2.8, 3.4, 3.1 | 2.6, 2.5, 2.5 |
 | Seconds, over those of the plain form just before it | 1.61, 2.14, 1.92 | 1.73, 1.83, 1.81 |
 
-We had guessed that the pins were most of the driver's time. They were a fifth of it.
+**Let a run of puts grow to 32 MiB and 16,384 pieces, from 4 MiB and 2,048.** A map makes about 4 MiB, so many maps had a second,
+small record, which was striped separately. The columns then named different records, and could not share their pins. These are
+three alternating rounds of two runs each on a quiet machine, on top of e64216f, with every answer checked.
 
-## What would close the gap
+| Seconds | Before | After |
+|---|---|---|
+| `--form puts` | 4.92, 4.95, 4.66, 4.68, 4.63, 4.66 | 4.53, 4.72, 4.51, 4.36, 4.45, 4.38 |
+| The plain form | 3.12, 2.69, 2.66, 2.65, 2.54, 2.56 | 2.57, 2.89, 2.56, 2.54, 2.51, 2.69 |
+| The ratio of the medians | 1.76 | 1.75 |
+| The driver's CPU seconds, median | 2.11 | 1.90 |
 
-A reducer's list of refs could become a table, as its inputs would. The driver, the worker and the node would then each handle the 2,000 records once for all
-reducers. That changes how borrowed refs are counted, so it needs its own design. Using mimalloc in the extension was not tried.
+**Make a reducer's list of refs an input list,** so that the driver, the worker and the node each handle the 2,000 records once
+for all reducers. This was not built, because it changes how borrowed refs are counted. Using mimalloc in the extension was not
+tried either, because a forked child may start a session of its own.
 
-To measure it again, run `treadle up --nodes 32 --cpus 1`, and then `bench/shuffle.py` with each `--form`, after one job to warm the nodes.
+## The choice
+
+Both of the changes that were built are kept. The second makes the puts about 4% faster, which is little more than the noise of
+the plain form. Its price is that a pinned record can keep up to 32 MiB of unwanted pieces alive.
+
+## Wrong guesses
+
+- We guessed that the pins were most of the driver's time. They were a fifth of it.
+- We guessed that the second records explained the gap. They explained a tenth of the driver's time.
+
+## Measuring it again
+
+Run `treadle up --nodes 32 --cpus 1`. After one job to warm the nodes, run `python bench/shuffle.py --address auto` with each `--form`.

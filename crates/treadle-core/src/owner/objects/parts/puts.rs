@@ -17,8 +17,10 @@ use crate::protocol::segment::Segment;
 const SMALL_PUT_BYTES: usize = 64 << 10;
 /// Once a process has this many bytes of values in its memory, small values go to the store too, where they can spill.
 pub const MOST_BYTES_IN_MEMORY: usize = 512 << 20;
-const MOST_PIECES_IN_RUN: usize = 2048;
-const MOST_BYTES_IN_RUN: usize = 4 << 20;
+/// A run ends at either of these limits, because none of a pinned record's pieces is freed. The limits are high, because
+/// each further record of a task's puts is stored, striped and tracked separately.
+const MOST_PIECES_IN_RUN: usize = 16 << 10;
+const MOST_BYTES_IN_RUN: usize = 32 << 20;
 /// The pieces of a run are cut from blocks of up to this size, because allocating each piece cost more than writing it.
 const BLOCK_BYTES: usize = 64 << 10;
 
