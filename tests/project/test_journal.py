@@ -64,3 +64,10 @@ def test_every_script_that_is_named_exists():
         if not any((folder / script).exists() for folder in SCRIPT_FOLDERS)
     ]
     assert missing == []
+
+
+def test_every_source_file_and_folder_that_the_architecture_names_exists():
+    sources = {"py": ROOT / "crates/treadle-py/src", "": ROOT / "crates/treadle-core/src"}
+    named = re.findall(r"`(?:(py)/|(?=(?:owner|node|protocol)/))([\w/.]+)`", (ROOT / "ARCHITECTURE.md").read_text())
+    assert named
+    assert [path for crate, path in named if not (sources[crate] / path).exists()] == []
