@@ -15,7 +15,7 @@ use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, SPEED_TEST_LASTS};
 
 use super::disk::{Disk, corrupt_pushed_replica};
-use super::{SimEvent, Site, World};
+use super::{CHECK_INVARIANTS_EVERY, SimEvent, Site, World};
 use crate::event_queue::WakeTimer;
 use crate::oracle::End;
 use crate::python::ACTOR_RESOURCE;
@@ -25,9 +25,6 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A slow node runs only in the first tenth of each period of this length.
 const THROTTLE_PERIOD_MICROS: u64 = 100_000;
-/// A node's invariants are checked after one poll in this many. A check after every poll makes a run 60% slower, and a
-/// broken invariant nearly always stays broken for many polls.
-const CHECK_INVARIANTS_EVERY: u64 = 8;
 
 #[derive(Debug)]
 pub struct Daemon {

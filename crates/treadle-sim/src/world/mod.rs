@@ -45,6 +45,10 @@ use crate::plan::{Fault, Plan};
 use crate::rng::Rng;
 use crate::trace::Trace;
 
+/// The invariants of a node or an owner are checked after one poll in this many. A check after every poll makes a run
+/// two or three times as slow, and a broken invariant nearly always stays broken for many polls.
+const CHECK_INVARIANTS_EVERY: u64 = 8;
+
 #[derive(Debug)]
 enum SimEvent {
     NodeTurn(NodeId),

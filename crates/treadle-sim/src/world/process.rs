@@ -17,7 +17,7 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
 use super::links::Wire;
 use super::topology::Drops;
-use super::{SimEvent, Site, World};
+use super::{CHECK_INVARIANTS_EVERY, SimEvent, Site, World};
 use crate::event_queue::WakeTimer;
 use crate::oracle::{End, Outage};
 use crate::python::{Context, Interpreter};
@@ -34,6 +34,7 @@ pub struct Process {
     pub wake_timer: WakeTimer,
     inbox: VecDeque<Frame>,
     moves: u32,
+    polls: u64,
     /// When a frame last reached this process. The process knows of no node that started later.
     heard_at: Time,
     /// A driver can make no new link before this time.
@@ -82,6 +83,7 @@ impl World {
             wake_timer: WakeTimer::default(),
             inbox: VecDeque::new(),
             moves: 0,
+            polls: 0,
             heard_at: self.now(),
             offline_until: Time(0),
         };
@@ -119,7 +121,7 @@ impl World {
         if !process.wake_timer.fires(now) {
             return;
         }
-        let Process { owner, permit, python, inbox, .. } = process;
+        let Process { owner, permit, python, inbox, polls, .. } = process;
         let local = now + self.topology.uptime(process.site);
         let batch = Self::draw_batch(&mut self.rng, inbox.len());
         for frame in inbox.drain(..batch) {
@@ -132,7 +134,10 @@ impl World {
 
         let mut effects = Vec::new();
         let next_poll = owner.poll(local, &mut effects).map(|time| now + (time - local));
-        owner.check_invariants();
+        *polls += 1;
+        if polls.is_multiple_of(CHECK_INVARIANTS_EVERY) {
+            owner.check_invariants();
+        }
         let busy = !inbox.is_empty() || effects.iter().any(|effect| !matches!(effect, Effect::Send(_)));
         let next = [next_poll, python.next_due(), busy.then_some(now)].into_iter().flatten().min();
         let exits = python.has_left() && next_poll.is_none_or(|time| time > now);

@@ -16,6 +16,8 @@
 mod holder_reports;
 mod search;
 mod stripes;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -1,0 +1,86 @@
+use std::time::Duration;
+
+use super::Recovery;
+use crate::owner::objects::{Objects, Readability};
+use crate::owner::placement::Placement;
+use crate::owner::samples::{sample_node, sample_submission, sample_template, stored_on, stored_result};
+use crate::owner::session::{Context, HealthChanges};
+use crate::owner::tasks::Tasks;
+use crate::protocol::failure::Loss;
+use crate::protocol::ids::RecordId;
+use crate::protocol::member::Health;
+use crate::protocol::message::AttemptReport;
+use crate::protocol::task::Kind;
+use crate::protocol::timing::LOSS_DEADLINE;
+
+/// A driver with the result of one task, whose replicas are on nodes 2 and 3.
+struct SavedResult {
+    cx: Context,
+    objects: Objects,
+    placement: Placement,
+    tasks: Tasks,
+    recovery: Recovery,
+    id: RecordId,
+}
+
+impl SavedResult {
+    fn new(retries: u32) -> Self {
+        let mut cx = Context::sample_driver();
+        let (mut objects, mut placement, mut tasks) =
+            (Objects::new(cx.id()), Placement::default(), Tasks::new(cx.id()));
+        let (id, submission) =
+            (cx.own_record(1), sample_submission(sample_template(Kind::Function, retries), Vec::new()));
+        objects.create(id, 1);
+        tasks.submit(&mut cx, &mut objects, &mut placement, id, submission, 0);
+        tasks.launch_queued_tasks(&mut cx, &mut objects, &mut placement);
+        let attempt = tasks.in_flight().of(id.serial)[0];
+        let report = AttemptReport::new(attempt.attempt_id(id), stored_result(stored_on(0, [2, 3]), 0));
+        tasks.on_attempt_ended(&mut cx, &mut objects, &mut placement, attempt.node, report);
+        Self { cx, objects, placement, tasks, recovery: Recovery::default(), id }
+    }
+
+    fn set_health(&mut self, nodes: &[u32], health: Health) {
+        self.cx.set_health(&nodes.iter().map(|&number| sample_node(number).into()).collect::<Vec<_>>(), health);
+        self.recovery.on_health_changed(&mut self.objects, HealthChanges::NODES);
+    }
+
+    /// Returns the loss that a waiter is told of after this much time.
+    fn loss_after(&mut self, time: Duration) -> Option<Loss> {
+        let Self { cx, objects, placement, tasks, recovery, id } = self;
+        cx.pass_time(time);
+        recovery.tick_deadlines(cx, objects);
+        while recovery.has_records_to_examine(objects) {
+            recovery.examine_one(cx, objects, placement, tasks);
+        }
+        recovery.check_invariants(cx);
+        objects.check_invariants();
+        objects.unavailable().loss(*id)
+    }
+}
+
+#[test]
+fn nothing_is_run_again_while_one_holder_answers() {
+    let mut saved = SavedResult::new(1);
+    saved.set_health(&[2], Health::Dead);
+    assert_eq!((saved.loss_after(LOSS_DEADLINE), saved.recovery.reruns()), (None, 0));
+}
+
+#[test]
+fn a_task_is_run_again_once_both_holders_are_suspect_and_its_waiters_are_told_if_that_is_too_slow() {
+    let mut saved = SavedResult::new(1);
+    saved.set_health(&[2, 3], Health::Suspect);
+    assert_eq!(saved.loss_after(Duration::ZERO), None);
+    assert!(saved.tasks.is_unfinished(saved.id));
+    assert_eq!((saved.loss_after(LOSS_DEADLINE), saved.recovery.reruns()), (Some(Loss::RerunTooSlow), 1));
+}
+
+#[test]
+fn a_loss_is_declared_at_the_deadline_and_ends_when_a_holder_is_back() {
+    let mut saved = SavedResult::new(0);
+    saved.set_health(&[2, 3], Health::Suspect);
+    assert_eq!(saved.loss_after(LOSS_DEADLINE / 2), None);
+    assert_eq!(saved.loss_after(LOSS_DEADLINE / 2), Some(Loss::Unreachable));
+    saved.set_health(&[2], Health::Suspect);
+    assert_eq!(saved.loss_after(Duration::ZERO), None);
+    assert!(matches!(saved.objects.readability(&saved.cx, saved.id.object(0)), Readability::Readable));
+}
