@@ -40,6 +40,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. |
 | [draining](draining.md) | A draining node copies its own replicas away. | Two drains beside a paused driver take 1.1 s, and used to hang. |
 | [borrow-barrier](borrow-barrier.md) | A dead process's references are released after a job-wide barrier. | 14 of 20,000 simulated runs failed before, and none after. |
+| [job-history](job-history.md) | Three nodes keep the history of jobs, and any node that has a record offers it to them. | No rival was built. It adds 0.2 cores to 400 idle nodes, and listing takes 0.1 s. |
 
 ## Detecting and surviving failures
 

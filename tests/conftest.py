@@ -34,6 +34,9 @@ def pytest_configure(config: pytest.Config) -> None:
     home = tempfile.mkdtemp(prefix="treadle-", dir="/tmp")
     config.add_cleanup(lambda: shutil.rmtree(home, ignore_errors=True))
     os.environ["TREADLE_HOME"] = os.environ["RAY_TMPDIR"] = home
+    # A cluster that is given a key file keeps its job history here, beyond the life of its nodes.
+    os.environ["XDG_STATE_HOME"] = state = tempfile.mkdtemp(prefix="treadle-state-")
+    config.add_cleanup(lambda: shutil.rmtree(state, ignore_errors=True))
     for inherited in ("TREADLE_ADDRESS", "TREADLE_KEY_FILE", "RAY_ADDRESS"):
         os.environ.pop(inherited, None)
 

@@ -76,7 +76,8 @@ spec:
             - {name: state, mountPath: /state}
       volumes:
         - {name: key, secret: {secretName: treadle, defaultMode: 0440}}
-        # A node never reads the files of an earlier node, so the volume need not outlive its pod.
+        # The job history is copied between nodes, so the volume need not outlive its pod. Use a persistent volume if
+        # the history must survive a restart of all pods at once.
         - {name: state, emptyDir: {}}
 ---
 apiVersion: policy/v1

@@ -19,7 +19,7 @@ treadle key "$TREADLE_KEY_FILE" >/dev/null
 
 # This function runs on each machine. A node takes any free port and prints its address, so clusters can share machines.
 node() {
-    local options=(--listen 0.0.0.0 --cpus "$SLURM_CPUS_ON_NODE")
+    local options=(--listen 0.0.0.0 --cpus "$SLURM_CPUS_ON_NODE" --history-dir "$1/job-history")
     if ((SLURM_NODEID > 0)); then
         until [[ -s $1/address-0 ]]; do sleep 0.2; done
         options+=(--join "$(head -n 1 "$1/address-0")")

@@ -107,8 +107,14 @@ def flush() -> None:
     With no session it does nothing.
     """
 
-def disconnect() -> None:
-    """Leaves the cluster within two seconds, and makes blocked calls raise. With no session it does nothing."""
+def disconnect(error: str | None = None, exit_status: int | None = None) -> None:
+    """Leaves the cluster within two seconds, and makes blocked calls raise. With no session it does nothing.
+
+    A driver's `error` and `exit_status` go into the job history.
+    """
+
+def report_exit_status_later() -> None:
+    """Has the job listed as failed if this process, which is exiting, turns out to have a status other than zero."""
 
 def is_connected() -> bool:
     """Whether this process has a session. A forked child has none until it connects for itself."""

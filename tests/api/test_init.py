@@ -139,4 +139,5 @@ def test_a_node_keeps_nothing_for_the_past_jobs_of_a_process_that_lives_on(clust
     for _ in range(20):
         treadle.init(address=cluster.address)
         treadle.shutdown()
-    eventually(lambda: node.num_fds() <= before)
+    # The one descriptor that stays is that of the job history's database.
+    eventually(lambda: node.num_fds() <= before + 1 and any(it.path.endswith(".redb") for it in node.open_files()))

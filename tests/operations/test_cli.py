@@ -147,7 +147,8 @@ def test_a_foreground_node_clears_only_its_own_files_from_a_chosen_folder(home, 
             assert treadle.get(treadle.remote(abs).remote(-1)) == 1
         node.send_signal(ending)
     assert node.returncode == 0
-    for file in reversed(theirs):
+    [history] = chosen.glob("job-history/*")
+    for file in [history, *reversed(theirs)]:
         file.unlink()
         file.parent.rmdir()
 

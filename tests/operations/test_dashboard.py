@@ -75,3 +75,48 @@ def test_the_page_names_a_frozen_node_and_outlives_the_one_that_served_it(page):
     page.locator("#connection a").first.click()
     expect(page.locator(".tile.alive")).to_have_count(29)
     expect(page.locator("#failures")).to_contain_text(f"the node at {serving['address']} died")
+
+
+def test_a_jobs_page_shows_its_functions_and_only_with_details_its_errors_and_output(page, gate, monkeypatch):
+    @treadle.remote(max_retries=0)
+    def parse(row):
+        print("parsing", row)
+        return int(row)
+
+    @treadle.remote
+    def load():
+        return treadle.get(treadle.remote(lambda: gate.hold()).options(name="nested").remote())
+
+    address = up("--nodes=2")
+    monkeypatch.setenv("TREADLE_JOB_NAME", "nightly")
+    treadle.init(address)
+    treadle.wait([parse.options(name="parse").remote(row) for row in ("1", "2", MARKUP)], num_returns=3)
+    held = load.options(name="load").remote()
+    page.goto(run("dashboard", "--details").strip())
+    page.locator("#jobs a", has_text="nightly").click()
+    expect(page.locator("#totals .outcome")).to_have_text("running")
+    for function, ended in {"parse": "3 of 3", "load": "0 of 1", "nested": "0 of 1"}.items():
+        expect(page.locator("#functions tr", has_text=function)).to_contain_text(ended)
+    for words in ("ValueError: invalid literal", MARKUP, "return int(row)"):
+        expect(page.locator("#failed-tasks")).to_contain_text(words)
+    expect(page.locator("#output")).to_contain_text(f"parsing {MARKUP}")
+    assert page.locator("main img, main script").count() == 0
+
+    gate.open()
+    with pytest.raises(KeyError):
+        try:
+            {}[treadle.get(held)]
+        finally:
+            treadle.shutdown()
+    expect(page.locator("#totals .outcome")).to_have_text("failed")
+    expect(page.locator("#error")).to_contain_text("{}[treadle.get(held)]")
+    page.locator("#home").click()
+    expect(page.locator("#past-jobs")).to_contain_text("KeyError")
+
+    page.goto(run("dashboard", "--address", alive()[1]["address"]).strip())
+    expect(page.locator("#past-jobs .outcome")).to_have_text("failed")
+    assert "KeyError" not in page.content()
+    page.locator("#past-jobs a").click()
+    expect(page.locator("#functions tr", has_text="load")).to_contain_text("1 of 1")
+    expect(page.locator("#withheld")).to_be_visible()
+    assert not any(words in page.content() for words in ("KeyError", "ValueError", "parsing"))

@@ -12,7 +12,7 @@ LAYERS = [
     {"exceptions", "types"},
     {"job_config", "util.scheduling_strategies"},
     {"_daemon", "_options", "_runtime_env", "_serialization"},
-    {"_session", "cloudpickle", "util.check_serialize", "util.serialization"},
+    {"_job_runner", "_session", "cloudpickle", "util.check_serialize", "util.serialization"},
     {"_objects"},
     {"_submission", "util.helpers"},
     {"actor", "remote_function", "runtime_context"},

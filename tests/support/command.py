@@ -67,3 +67,13 @@ def _claim(first):
 def ask(command, *arguments):
     """Runs a command with `--json`, and returns its parsed output."""
     return json.loads(run(command, "--json", *arguments))
+
+
+def submit(name, script, *options):
+    """Submits a shell script without waiting for it, and returns its job's id."""
+    return run("submit", "--no-wait", "--name", name, *options, "--", "sh", "-c", script).strip()
+
+
+def past_job(id_or_name, *options):
+    """Returns what the job history says of a job, which may still be running."""
+    return ask("jobs", id_or_name, *options)

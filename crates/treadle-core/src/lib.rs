@@ -6,11 +6,13 @@
 //!
 //! The two machines share only what is below them: [`protocol`] has the ids and messages, and `transport` delivers the
 //! messages exactly once. `layers.txt` gives the order of the modules, and a test enforces that order.
+//! [`job_history`] stands beside the machines, and has the rules by which daemons remember past jobs.
 
 #![forbid(unsafe_code)]
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
 mod collections;
+pub mod job_history;
 pub mod node;
 pub mod owner;
 pub mod protocol;

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use treadle_core::protocol::frame::Lane;
-use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::wire;
 
@@ -34,6 +34,12 @@ pub enum Hello {
         number: u32,
     },
     Admin,
+    /// A driver that has already shut down, and whose process is now exiting with a status other than zero. Python
+    /// reveals that status only after its interpreter has ended. The driver closes the link after the handshake.
+    ExitingDriver {
+        job: JobId,
+        exit_status: i32,
+    },
 }
 
 /// The identity of the node that answered. If the caller is a driver or a worker, `owner` is the caller's id.

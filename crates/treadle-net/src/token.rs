@@ -9,6 +9,8 @@ pub enum Scope {
     Dashboard,
     /// The list of the nodes' addresses, for Prometheus.
     Targets,
+    /// The dashboard, together with jobs' commands, errors and output.
+    DashboardWithDetails,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,6 +2,7 @@
 //! describes.
 
 pub mod daemon;
+pub mod job_view;
 pub mod logs;
 pub mod memory_limits;
 pub mod overview;

@@ -30,7 +30,7 @@ fn main() -> ExitCode {
         Err(cli::Error::Reported) => ExitCode::FAILURE,
         Err(error) => {
             eprintln!("error: {error}");
-            ExitCode::FAILURE
+            error.exit_status().into()
         }
     }
 }

@@ -8,8 +8,9 @@ use serde::Serialize;
 use treadle_core::Map;
 use treadle_core::node::Incident;
 use treadle_core::protocol::ids::{JobId, NodeId};
-use treadle_core::protocol::job::{JobOrigin, TaskCounts};
+use treadle_core::protocol::job::{JobOrigin, JobStats};
 use treadle_core::protocol::member::{MemberState, MemberStatus};
+use treadle_core::protocol::progress::{Progress, TaskCounts};
 use treadle_core::protocol::report::Counters;
 use treadle_core::protocol::resources::{Resources, UNIT};
 
@@ -61,13 +62,20 @@ pub struct Usage {
     pub counters: Counters,
 }
 
+/// A driver, or a submitted command together with the drivers that it has started.
 #[derive(Debug, Serialize)]
 pub struct JobRow {
     #[serde(skip)]
     pub id: JobId,
+    /// The running drivers that the job's command has started.
+    #[serde(skip)]
+    pub drivers: Vec<JobId>,
+    /// This has the tasks' error messages, which an ordinary link to the dashboard must not show.
+    #[serde(skip)]
+    pub progress: Progress,
     pub job_id: String,
     /// This is `None` if the driver's node did not answer. The driver's own tasks are then missing from `tasks`.
-    pub driver: Option<JobOrigin>,
+    pub driver: Option<DriverRow>,
     /// The driver has stopped answering. Its job keeps its objects and actors, in case it comes back.
     pub driver_is_silent: bool,
     pub age_s: Option<u64>,
@@ -77,6 +85,22 @@ pub struct JobRow {
     pub cpus: f64,
     /// The job's fraction, from 0 to 1, of the CPUs of the nodes that answered.
     pub share: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct DriverRow {
+    pub name: String,
+    pub user: String,
+    pub host: String,
+    pub pid: u32,
+    /// The time at which the job started, in seconds since 1970.
+    pub started: u64,
+}
+
+impl From<JobOrigin> for DriverRow {
+    fn from(JobOrigin { name, user, host, pid, started, .. }: JobOrigin) -> Self {
+        Self { name, user, host, pid, started }
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -98,7 +122,8 @@ impl Overview {
             .iter()
             .map(|member_state| node(member_state, node_statuses.get(&member_state.member.id)))
             .collect();
-        Self { nodes, jobs: jobs(node_statuses), failures: failures(node_statuses) }
+        let submissions = submissions(node_statuses);
+        Self { nodes, jobs: jobs(node_statuses, &submissions), failures: failures(node_statuses, &submissions) }
     }
 }
 
@@ -135,27 +160,37 @@ fn usage(NodeStatus { report, slowest_heartbeat, .. }: &NodeStatus) -> Usage {
     }
 }
 
-fn jobs(node_statuses: &Map<NodeId, NodeStatus>) -> Vec<JobRow> {
+/// Maps each driver that a submitted command has started to that command's job.
+fn submissions(node_statuses: &Map<NodeId, NodeStatus>) -> Map<JobId, JobId> {
+    let job_stats = node_statuses.values().flat_map(|node_status| &node_status.job_stats);
+    job_stats.filter_map(|stats| Some((stats.job, stats.origin.as_ref()?.submission?))).collect()
+}
+
+fn jobs(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>) -> Vec<JobRow> {
     let all_cpu: u64 =
         node_statuses.values().map(|node_status| node_status.report.member_state.member.resources.cpu).sum();
     let now = treadle_net::unix_seconds();
-    let mut per_node = Map::<JobId, Vec<_>>::default();
+    let commands: Map<_, _> = node_statuses.values().flat_map(|node_status| node_status.commands.clone()).collect();
+    let mut per_node: Map<JobId, Vec<&JobStats>> = commands.keys().map(|&job| (job, Vec::new())).collect();
     for stats in node_statuses.values().flat_map(|node_status| &node_status.job_stats) {
-        per_node.entry(stats.job).or_default().push(stats);
+        per_node.entry(*submissions.get(&stats.job).unwrap_or(&stats.job)).or_default().push(stats);
     }
     let mut rows = Vec::new();
     for (id, per_node) in per_node {
-        let driver = per_node.iter().find_map(|stats| stats.origin.clone());
+        let origin = commands.get(&id).or_else(|| per_node.iter().find_map(|stats| stats.origin.as_ref()));
+        let driver = origin.cloned().map(DriverRow::from);
         let cpu: u64 = per_node.iter().map(|stats| stats.cpu).sum();
-        let mut tasks = TaskCounts::default();
-        per_node.iter().for_each(|stats| tasks += stats.task_counts);
+        let mut progress = Progress::default();
+        per_node.iter().for_each(|stats| progress.merge(&stats.progress));
         rows.push(JobRow {
             id,
-            job_id: id.driver.to_string(),
+            drivers: submissions.iter().filter(|(_, job)| **job == id).map(|(driver, _)| *driver).collect(),
+            job_id: id.to_string(),
             age_s: driver.as_ref().map(|driver| now.saturating_sub(driver.started)),
             driver,
             driver_is_silent: per_node.iter().any(|stats| stats.driver_is_silent),
-            tasks,
+            tasks: progress.total(),
+            progress,
             tasks_running: per_node.iter().map(|stats| stats.tasks_running).sum(),
             workers: per_node.iter().map(|stats| stats.workers).sum(),
             cpus: cpu as f64 / UNIT as f64,
@@ -166,7 +201,7 @@ fn jobs(node_statuses: &Map<NodeId, NodeStatus>) -> Vec<JobRow> {
     rows
 }
 
-fn failures(node_statuses: &Map<NodeId, NodeStatus>) -> Vec<FailureRow> {
+fn failures(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>) -> Vec<FailureRow> {
     let mut told: Vec<_> = node_statuses
         .values()
         .flat_map(|node_status| {
@@ -187,7 +222,7 @@ fn failures(node_statuses: &Map<NodeId, NodeStatus>) -> Vec<FailureRow> {
                     age_s: recent.age.as_secs(),
                     what: incident.to_string(),
                     count: recent.count,
-                    job_id: incident.job().map(|job| job.driver.to_string()),
+                    job_id: incident.job().map(|job| submissions.get(&job).unwrap_or(&job).to_string()),
                     seen_at: member.address(),
                 });
             }

@@ -38,6 +38,8 @@ export const count = (number) => number.toLocaleString("en", { maximumFractionDi
 export const workers = (number) => `${count(number)} worker${number === 1 ? "" : "s"}`;
 export const milliseconds = (seconds) => `${count(seconds < 0.01 ? seconds * 1000 : Math.round(seconds * 1000))} ms`;
 
+export const timeOfDay = (seconds) => new Date(seconds * 1000).toLocaleString("sv"); // As in 2030-01-31 23:59:00.
+
 export function bytes(number) {
   const power = Math.max(0, Math.min(4, Math.floor(Math.log2(number) / 10)));
   return `${count(number / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;

@@ -1,26 +1,62 @@
-// Draws the table of jobs and the list of failures.
+// Draws the tables of running and past jobs, and the list of failures.
 
-import { bar, byId, count, duration, element, ratio, show } from "./draw.js";
+import { bar, byId, count, duration, element, ratio, show, timeOfDay } from "./draw.js";
+import { pageUrl } from "./poll.js";
 
 const cell = (className, ...children) => element("td", className, ...children);
 
-export function drawJobs(jobs) {
-  const none = cell("quiet", "No job is running.");
-  none.colSpan = 9;
-  show(byId("jobs"), jobs.length ? jobs.map(jobRow) : [element("tr", "", none)]);
+export const outcome = (job) => element("span", `outcome ${job.outcome}`, job.outcome);
+
+export function emptyRow(columns, words) {
+  const only = cell("quiet", words);
+  only.colSpan = columns;
+  return element("tr", "", only);
 }
 
-function jobRow({ job_id, driver, driver_is_silent, age_s, tasks, tasks_running, share }) {
-  const { submitted, succeeded, failed } = tasks;
-  return element(
-    "tr",
-    "",
-    cell("name", element("b", "", driver?.name ?? "(its node is not answering)"), element("code", "", job_id)),
-    cell("name", driver ? `${driver.user}@${driver.host}${driver_is_silent ? " (silent)" : ""}` : ""),
-    cell("number", driver ? duration(age_s) : ""),
+export function progressCells({ submitted, succeeded, failed }) {
+  return [
     cell("progress", bar(["done", ratio(succeeded, submitted)], ["failed", ratio(failed, submitted)])),
     cell("amount", `${count(succeeded + failed)} of ${count(submitted)}`),
     cell(failed ? "number bad" : "number quiet", count(failed)),
+  ];
+}
+
+function nameCell(name, id) {
+  const link = element("a", "", element("b", "", name));
+  link.href = pageUrl("job", { id });
+  return cell("name", link, element("code", "", id));
+}
+
+export function drawJobs(jobs) {
+  show(byId("jobs"), jobs.length ? jobs.map(jobRow) : [emptyRow(9, "No job is running.")]);
+}
+
+export function drawPastJobs(jobs) {
+  show(byId("past-jobs"), jobs.length ? jobs.map(pastJobRow) : [emptyRow(7, "No job has ended yet.")]);
+}
+
+function pastJobRow(job) {
+  return element(
+    "tr",
+    "",
+    nameCell(job.name, job.job_id),
+    cell("name", job.user),
+    cell("", timeOfDay(job.started)),
+    cell("", job.ended ? timeOfDay(job.ended) : ""),
+    cell("number", job.ended ? duration(Math.max(0, job.ended - job.started)) : ""),
+    cell("", outcome(job)),
+    cell("exception", job.exception ?? (job.exit_status ? `exit status ${job.exit_status}` : "")),
+  );
+}
+
+function jobRow({ job_id, driver, driver_is_silent, age_s, tasks, tasks_running, share }) {
+  return element(
+    "tr",
+    "",
+    nameCell(driver?.name ?? "(its node is not answering)", job_id),
+    cell("name", driver ? `${driver.user}@${driver.host}${driver_is_silent ? " (silent)" : ""}` : ""),
+    cell("number", driver ? duration(age_s) : ""),
+    ...progressCells(tasks),
     cell("number", count(tasks_running)),
     cell("share", bar(["slots", share])),
     cell("number", `${Math.round(share * 100)}%`),

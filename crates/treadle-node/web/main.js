@@ -1,14 +1,14 @@
-// Asks this node for the overview while the page is visible. A hidden page asks nothing, so the node stops polling.
+// Draws the page of the whole cluster.
 
 import { byId, bytes, count, element, show, sum, workers } from "./draw.js";
 import { drawHeartbeats } from "./heartbeats.js";
-import { drawFailures, drawJobs } from "./jobs.js";
+import { drawFailures, drawJobs, drawPastJobs } from "./jobs.js";
 import { busy, cpus, current, drawNodes, health } from "./nodes.js";
+import { ask, repeat, report } from "./poll.js";
 
 const PERIOD_MS = 1000;
-const PATIENCE_MS = 15_000;
+const PAST_JOBS_PERIOD_MS = 3000;
 const MOST_ALTERNATIVES = 3;
-const token = new URLSearchParams(location.search).get("token");
 
 let alternatives = [];
 
@@ -45,11 +45,6 @@ function drawTotals(nodes, answering, jobs) {
   show(byId("totals"), totals.map(item));
 }
 
-function report(state, ...words) {
-  document.body.className = state;
-  show(byId("connection"), [element("span", "", ...words)]);
-}
-
 function link(host) {
   const made = element("a", "", host);
   made.href = `//${host}/${location.search}`;
@@ -57,10 +52,7 @@ function link(host) {
 }
 
 async function refresh() {
-  const request = { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(PATIENCE_MS) };
-  const answer = await fetch("overview", request)
-    .then(async (response) => ({ status: response.status, text: await response.text() }))
-    .catch(() => null);
+  const answer = await ask("overview");
   if (answer?.status === 200) {
     draw(JSON.parse(answer.text));
     report("live", `Live from ${location.host}`);
@@ -72,7 +64,8 @@ async function refresh() {
   }
 }
 
-for (;;) {
-  if (!document.hidden) await refresh();
-  await new Promise((resolve) => setTimeout(resolve, PERIOD_MS));
-}
+repeat(PERIOD_MS, refresh);
+repeat(PAST_JOBS_PERIOD_MS, async () => {
+  const answer = await ask("jobs");
+  if (answer?.status === 200) drawPastJobs(JSON.parse(answer.text).jobs);
+});

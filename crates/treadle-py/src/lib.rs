@@ -53,7 +53,8 @@ mod _native {
     use crate::refs::{ObjectRef, restore_ref};
     #[pymodule_export]
     use crate::session::connect::{
-        connect_driver, connect_worker, disconnect, flush, identity, is_connected, job_setup, set_job_setup,
+        connect_driver, connect_worker, disconnect, flush, identity, is_connected, job_setup, report_exit_status_later,
+        set_job_setup,
     };
     #[pymodule_export]
     use crate::values::table::{restore_table, table_buffers};

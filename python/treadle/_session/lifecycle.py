@@ -17,6 +17,7 @@ from treadle import _native, _options
 from treadle._options import checks
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
+from treadle._session import job_ending
 from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
 from treadle.job_config import JobConfig
 
@@ -122,6 +123,8 @@ def init(
     _options.checked("actor", {"namespace": namespace})
     runtime_env = runtime_env or job_config.runtime_env
     checks.runtime_env("runtime_env", runtime_env)
+    if submitted_folder := os.environ.get("TREADLE_WORKING_DIR"):  # `treadle submit --working-dir` sets this.
+        runtime_env = {"working_dir": submitted_folder, **runtime_env}
     if not isinstance(address, str | None):
         raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
     with _driver.lock:
@@ -236,7 +239,10 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
     with _driver.lock:
         if _native.is_connected() and _native.identity()["is_worker"]:
             return
-        _native.disconnect()
+        ending = job_ending.describe(_driver.exiting)
+        if _driver.exiting and ending == (None, None) and _driver.embedded is None:
+            _native.report_exit_status_later()
+        _native.disconnect(*ending)
         while _caches:
             _caches.pop()._end_session()
         output_printer, _driver.output_printer = _driver.output_printer, None

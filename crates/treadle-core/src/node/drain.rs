@@ -27,6 +27,8 @@ use crate::{Map, Set};
 #[derive(Debug, Default)]
 pub(crate) struct Drain {
     phase: Phase,
+    /// The number of submitted commands that are running on this node.
+    submitted_jobs: usize,
 }
 
 #[derive(Debug, Default)]
@@ -42,7 +44,7 @@ enum Phase {
 #[derive(Debug)]
 struct Draining {
     started_at: Time,
-    /// After this time the node no longer waits for tasks, actors or workers.
+    /// After this time the node no longer waits for tasks, actors, workers or submitted jobs.
     deadline: Time,
     /// The machine is shutting down, so the node does not wait if every other node is leaving too.
     is_shutdown: bool,
@@ -54,6 +56,10 @@ struct Draining {
 }
 
 impl Drain {
+    pub fn set_submitted_jobs(&mut self, count: usize) {
+        self.submitted_jobs = count;
+    }
+
     /// Begins a drain, or gives a new deadline to the drain that is under way.
     pub fn begin(
         &mut self,
@@ -110,6 +116,7 @@ impl Drain {
         let siblings_know = draining.tell_siblings(ctx, cluster.peers(), replicator);
         let is_idle = !is_delivering_results(ctx, cluster.peers_mut())
             && executor.worker_count() == 0
+            && self.submitted_jobs == 0
             && !executor.has_results_awaiting_commit();
         // However short the timeout, an idle worker is given a moment to hand over what it owns and to exit.
         let is_exiting = |idle_since: Time| ctx.now() - idle_since.max(draining.started_at) < SUSPECT_AFTER;
@@ -175,6 +182,7 @@ impl Drain {
             retryable_tasks: functions().filter(|template| template.retries > 0).count(),
             unretryable_tasks: functions().filter(|template| template.retries == 0).count(),
             actors: executor.actor_count(),
+            submitted_jobs: self.submitted_jobs,
             needed_workers: executor.idle_since_of_each_worker().count(),
             undelivered_results: owners_of_undelivered_results(ctx).count(),
             bytes_to_move: replicator.shortfall().to_move,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use crate::protocol::frame::{Frame, Lane};
 use crate::protocol::ids::RecordId;
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use crate::protocol::job::DriverReport;
 use crate::protocol::link_quality::{LinkSample, StallNotice};
 use crate::protocol::member::Member;
 use crate::protocol::piece;
@@ -60,6 +61,8 @@ pub enum Event {
     MemoryPressure,
     /// Someone has asked to end this job on every node. The job's driver is told so.
     StopJob(JobId),
+    /// This many submitted commands are now running on this node. A drain waits for them as it does for actors.
+    SubmittedJobs(usize),
     /// The machine is shutting down. The node drains with the default timeout, and leaves at once if no other node is
     /// staying.
     Drain,
@@ -96,10 +99,20 @@ pub enum Effect {
     Io { id: IoJobId, job: IoJob },
     /// The store no longer uses this file.
     Delete(FileId),
+    /// Record this in the job history, if it concerns one of this node's drivers or submitted commands.
+    Job { job: JobId, event: JobEvent },
     /// The node has received the membership of the cluster that it joined.
     Joined,
     /// The node has said goodbye. The shell sends what is queued, and exits.
     Left,
+}
+
+#[derive(Debug)]
+pub enum JobEvent {
+    /// The job's driver has sent this node a report.
+    Reported(Box<DriverReport>),
+    /// The job has ended. A job that was stopped is reported on every node, and any job on the nodes that served it.
+    Ended { was_stopped: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

@@ -3,11 +3,11 @@
 
 use super::Node;
 use super::borrow_barrier;
-use super::event::Event;
+use super::event::{Effect, Event, JobEvent};
 use super::replicator::Replica;
 use super::store::{LivePieces, PartId, StripeId};
 use crate::protocol::frame::{Frame, Packet};
-use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use crate::protocol::message::{FetchStatus, GossipUpdate, Message, NodeToNode, NodeToOwner, OwnerToNode};
 use crate::protocol::timing::TICK;
 
@@ -37,6 +37,7 @@ impl Node {
                 reader.shrink_cache(ctx.now(), TICK);
             }
             Event::StopJob(job) => cluster.stop_job(ctx, job),
+            Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),
             Event::Drain => drain.begin_for_shutdown(ctx, cluster, replicator, executor),
             Event::DrainWithin(timeout) => drain.begin(ctx, cluster, replicator, executor, timeout),
             Event::Leave => drain.leave(ctx, cluster, executor),
@@ -92,6 +93,9 @@ impl Node {
                     }
                 }
             }
+            (Frame::FinalReport(report), Endpoint::Owner(driver)) => {
+                ctx.emit(Effect::Job { job: JobId { driver }, event: JobEvent::Reported(report) });
+            }
             (Frame::Goodbye, Endpoint::Owner(owner)) => self.on_exited(owner, "it shut down"),
             (frame, _) => debug_assert!(false, "{link:?} sent a node {frame:?}"),
         }
@@ -143,7 +147,11 @@ impl Node {
                 executor.on_put(ctx, attempt_id, segment, second_copy, false)
             }
             OwnerToNode::PutForHeir { attempt_id, segment } => executor.on_put(ctx, attempt_id, segment, true, true),
-            OwnerToNode::TaskCounts(counts) => executor.on_task_counts(owner, counts),
+            OwnerToNode::Progress(progress) => executor.on_progress(owner, *progress),
+            OwnerToNode::DriverReport(report) => {
+                executor.on_progress(owner, report.progress.clone());
+                ctx.emit(Effect::Job { job: JobId { driver: owner }, event: JobEvent::Reported(report) });
+            }
 
             OwnerToNode::DeleteReplicas(attempt_id) => store.remove(attempt_id),
             OwnerToNode::CompactReplicas { attempt_id, live, must_delete } => {

@@ -44,7 +44,7 @@ use std::sync::Arc;
 use self::cluster::Cluster;
 use self::context::Context;
 use self::drain::Drain;
-pub use self::event::{Caching, Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
+pub use self::event::{Caching, Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult, JobEvent};
 use self::executor::Executor;
 pub use self::incident::Incident;
 use self::reader::Reader;

@@ -204,7 +204,11 @@ impl Node {
             }
             Periodic::Retransmission => ctx.transport.tick(now),
             Periodic::IsolationWarnings => cluster.warn_drivers_if_isolated(ctx),
-            Periodic::Expiry => cluster.review_silences(ctx, executor.jobs()),
+            Periodic::Expiry => {
+                // A submitted command dies with its node, so that node's death is proof that its drivers have ended.
+                executor.orphaned_jobs(ctx).into_iter().for_each(|job| cluster.end_job(ctx, job));
+                cluster.review_silences(ctx, executor.jobs());
+            }
             Periodic::Routes => router.tick(ctx, cluster.peers_mut()),
             Periodic::Neighbours => cluster.maintain_neighbours(ctx),
             Periodic::LinkTests => cluster.test_links(ctx),

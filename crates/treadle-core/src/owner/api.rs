@@ -18,6 +18,7 @@ use super::types::{
 };
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::job::JobEnding;
 use crate::protocol::message::{ChildPolicy, ExplainTarget, Explanation, NamedActor, PrintedLines};
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
@@ -286,6 +287,11 @@ impl Owner {
     /// Whether all that is wrong with this process's node is that it loses packets on the way to other machines.
     pub fn node_is_only_degraded(&self) -> bool {
         self.session.node_is_only_degraded(&self.cx)
+    }
+
+    /// Tells the job history how this driver's program has ended. Call [`Self::leave`] next.
+    pub fn report_ending(&mut self, ending: JobEnding) {
+        self.progress_reporter.report_ending(&mut self.cx, self.tasks.counter(), self.printing.tail(), ending);
     }
 
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.

@@ -39,6 +39,7 @@ impl Owner {
             | Frame::RelayStatus { .. }
             | Frame::UseDirectLink { .. }
             | Frame::Probes(_)
+            | Frame::FinalReport(_)
             | Frame::TestTransfer { .. } => debug_assert!(false, "a node sent an owner {frame:?}"),
         }
         self.session.on_sign_of_life(&mut self.cx, is_answer);
@@ -60,10 +61,10 @@ impl Owner {
 
     /// A driver has attached to this node. It repeats every request that its old node may never answer.
     pub fn reattached(&mut self, now: Time, node: Arc<Member>) {
-        let Self { cx, session, objects, reads, placement, task_count_reporter, .. } = self;
+        let Self { cx, session, objects, reads, placement, progress_reporter, .. } = self;
         session.advance_clock(cx, now);
         session.on_reattached(cx, node);
-        task_count_reporter.on_reattached();
+        progress_reporter.on_reattached();
         placement.on_reattached(cx, objects);
         reads.on_reattached(cx, objects);
         objects.on_reattached(cx);

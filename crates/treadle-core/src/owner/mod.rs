@@ -49,7 +49,7 @@ use std::sync::Arc;
 use self::actors::Actors;
 use self::inheritance::InheritanceProtocol;
 use self::objects::Objects;
-use self::observability::{ClusterQueries, Printing, TaskCountReporter};
+use self::observability::{ClusterQueries, Printing, ProgressReporter};
 pub use self::outage::Outage;
 use self::placement::Placement;
 pub use self::reads::LONG_GET_FAILED;
@@ -81,7 +81,7 @@ pub struct Owner {
     actors: Actors,
     queries: ClusterQueries,
     printing: Printing,
-    task_count_reporter: TaskCountReporter,
+    progress_reporter: ProgressReporter,
 }
 
 impl Owner {
@@ -107,7 +107,7 @@ impl Owner {
             actors: Actors::default(),
             queries: ClusterQueries::default(),
             printing: Printing::default(),
-            task_count_reporter: TaskCountReporter::default(),
+            progress_reporter: ProgressReporter::default(),
         }
     }
 

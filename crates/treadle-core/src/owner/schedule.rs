@@ -64,7 +64,7 @@ steps! {
         Retransmission,
         RegistrationDeferral,
         Link,
-        TaskCounts,
+        Progress,
         /// This comes before the steps that ask whether a grace period is over.
         BorrowBarrier,
         Inheritance,
@@ -265,7 +265,7 @@ impl Owner {
                     self.send_watch_request();
                 }
             }
-            Periodic::TaskCounts => self.task_count_reporter.tick(cx, *tasks.counts()),
+            Periodic::Progress => self.progress_reporter.tick(cx, tasks.counter(), self.printing.tail()),
             Periodic::BorrowBarrier => objects.tick_barrier(cx, inheritance.grace_period_starts()),
             Periodic::Inheritance => inheritance.tick(cx, objects),
             Periodic::CachedLookups => objects.expire_cached_lookups(cx.now()),
@@ -303,7 +303,7 @@ impl Owner {
         match step {
             Periodic::Retransmission => session.transport_needs_ticks(cx),
             Periodic::Link => session.needs_ticks(cx) || cx.open_operations() > 0 || !objects.is_empty(),
-            Periodic::TaskCounts => self.task_count_reporter.has_news(*tasks.counts()),
+            Periodic::Progress => self.progress_reporter.has_news(tasks.counter()),
             Periodic::Inheritance => inheritance.needs_ticks(objects),
             Periodic::CachedLookups => objects.has_cached_lookups(),
             Periodic::Borrows => objects.has_unconfirmed_requests(),

@@ -45,6 +45,28 @@ impl Failure {
         error.split(|&byte| byte == 0).next().map(String::from_utf8_lossy)
     }
 
+    /// Describes the failure for a list of a job's failures. The text starts with the type of the error, unless it is
+    /// an exception's traceback.
+    pub fn describe(&self) -> Cow<'_, str> {
+        let description = match self {
+            Self::Raised(_) => return self.exception_text().unwrap_or_default(),
+            Self::WorkerCrashed { reason } => format!("WorkerCrashedError: {reason}"),
+            Self::NodeDied(node) => format!("NodeDiedError: node {node} was lost while it ran the task"),
+            Self::Cancelled { .. } => "TaskCancelledError: the task, or a task that it needed, was cancelled".into(),
+            Self::TimedOut(limit) => format!("TaskTimeoutError: the task ran for more than {limit:?}"),
+            Self::Unschedulable { reason, .. } => format!("TaskUnschedulableError: {reason}"),
+            Self::ActorDied { reason, cause, .. } => {
+                let cause = cause.clone().map(|error| Self::Raised(error).describe().into_owned());
+                format!("ActorDiedError: {reason}\n{}", cause.unwrap_or_default())
+            }
+            Self::ActorUnavailable { reason, .. } => format!("ActorUnavailableError: {reason}"),
+            Self::NoRoom { node } => format!("OutOfDiskError: node {node} found no room for the result"),
+            Self::EndOfStream => "ObjectRefStreamEndOfStreamError: the generator ended before this item".into(),
+            Self::Lost { object, cause } => format!("ObjectLostError: object {object} is lost ({cause:?})"),
+        };
+        description.into()
+    }
+
     /// Whether this is a loss. Any other failure is a task's recorded outcome, and `wait` counts it as ready.
     pub fn is_loss(&self) -> bool {
         matches!(self, Self::Lost { .. })

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::job::DriverReport;
 use crate::protocol::member::Health;
 use crate::protocol::message::Message;
 use crate::protocol::wire::Blob;
@@ -40,6 +41,9 @@ pub enum Frame {
     /// From a driver to its node when the driver shuts down, or from a node to a driver whose job was stopped. It means
     /// that the job is over, and has no answer.
     Goodbye,
+    /// From a driver to its node, just before `Goodbye`: says how the job has ended. It is not a message on a channel,
+    /// because the driver does not wait for credit or for an acknowledgement.
+    FinalReport(Box<DriverReport>),
     /// From one node to a relay node, which is to forward `routed_frame` to `node`. If that frame is from a process,
     /// packets for the process are to be written to its node at most once in `interval`, so that they share writes.
     Relay { node: NodeId, routed_frame: RoutedFrame, interval: Duration },

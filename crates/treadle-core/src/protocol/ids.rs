@@ -84,7 +84,8 @@ impl OwnerId {
     }
 }
 
-/// Identifies a job, which is a driver and every worker that runs for it.
+/// Identifies a job, which is a driver and every worker that runs for it. A command that was submitted to a node has an
+/// id from the same series as that node's drivers, so the command is stopped in the same way as a driver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct JobId {
     pub driver: OwnerId,
@@ -232,6 +233,20 @@ impl fmt::Display for NodeId {
 impl fmt::Display for OwnerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}{:08x}", self.home, self.number)
+    }
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.driver)
+    }
+}
+
+impl JobId {
+    /// Parses an id in the form in which it is displayed.
+    pub fn parse(hex: &str) -> Option<Self> {
+        let bits = u128::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 24)?;
+        Some(Self { driver: OwnerId { home: NodeId::from_bits((bits >> 32) as u64), number: bits as u32 } })
     }
 }
 

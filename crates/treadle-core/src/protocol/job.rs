@@ -1,10 +1,13 @@
-//! The facts about a job that are shown to people. No decision depends on any of them.
-
-use std::ops::AddAssign;
+//! The facts about a job that are shown to people.
 
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::JobId;
+use crate::protocol::output_tail::OutputTail;
+use crate::protocol::progress::{Progress, shorten};
+
+const LONGEST_NAME: usize = 80;
+const LONGEST_ERROR_BYTES: usize = 8 << 10;
 
 /// Who started a job, as its driver reports it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,27 +18,44 @@ pub struct JobOrigin {
     pub pid: u32,
     /// The time at which the job started, in seconds since 1970.
     pub started: u64,
+    /// The submitted job whose command started this driver, if there is one. Such a driver cannot outlive the node that
+    /// runs the command, which is the `home` in this id.
+    pub submission: Option<JobId>,
 }
 
-/// Counts the tasks and actor calls that were submitted, and how they have ended. Retries and reruns do not count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TaskCounts {
-    pub submitted: u64,
-    pub succeeded: u64,
-    pub failed: u64,
-}
-
-impl TaskCounts {
-    pub fn ended(self) -> u64 {
-        self.succeeded + self.failed
+impl JobOrigin {
+    /// Truncates a job's or a user's name to the length that is worth showing.
+    pub fn truncate_name(name: &str) -> String {
+        name.chars().take(LONGEST_NAME).collect()
     }
 }
 
-impl AddAssign for TaskCounts {
-    fn add_assign(&mut self, other: Self) {
-        self.submitted += other.submitted;
-        self.succeeded += other.succeeded;
-        self.failed += other.failed;
+/// What a driver tells its node for the job history. Each report replaces the earlier ones, except for its `output`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DriverReport {
+    pub origin: JobOrigin,
+    /// The number of times that the driver has attached to a node since its first.
+    pub moves: u32,
+    /// Covers the tasks that the driver itself submitted.
+    pub progress: Progress,
+    /// What the job's workers have printed since the driver's last report to this node.
+    pub output: OutputTail,
+    /// This is set only in the report that a driver sends as it shuts down.
+    pub ending: Option<JobEnding>,
+}
+
+/// How a driver's program, or a submitted command, ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobEnding {
+    /// The exception that ended the program with its traceback, or a sentence that says what else went wrong.
+    pub error: Option<String>,
+    pub exit_status: Option<i32>,
+}
+
+impl JobEnding {
+    /// Shortens `error` if it is too long to keep.
+    pub fn new(error: Option<&str>, exit_status: Option<i32>) -> Self {
+        Self { error: error.map(|error| shorten(error, LONGEST_ERROR_BYTES)), exit_status }
     }
 }
 
@@ -47,7 +67,7 @@ pub struct JobStats {
     pub origin: Option<JobOrigin>,
     pub driver_is_silent: bool,
     /// Counts the tasks that this node's processes submitted, wherever those tasks ran.
-    pub task_counts: TaskCounts,
+    pub progress: Progress,
     /// The CPUs that the job is using on this node, in [`crate::protocol::resources::UNIT`]s.
     pub cpu: u64,
     pub workers: usize,

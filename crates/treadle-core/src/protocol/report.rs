@@ -63,6 +63,8 @@ pub struct DrainReport {
     /// Tasks that would fail, because they were submitted with no retries.
     pub unretryable_tasks: usize,
     pub actors: usize,
+    /// Submitted jobs whose commands run on the node.
+    pub submitted_jobs: usize,
     /// Workers that run nothing, but that stay because other processes still need something that they own.
     pub needed_workers: usize,
     /// Finished tasks whose owners have not yet acknowledged the result.

@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use treadle_core::job_history::{JobRecord, Query};
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
-use treadle_node::daemon::admin::{NodeStatus, Reply, Request};
+use treadle_node::daemon::admin::{JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Submission};
 use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
 
@@ -19,6 +20,8 @@ use super::Error;
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeout for each node when every node is asked, and the result is useful even without some answers.
 pub const TIMEOUT_FOR_EACH_NODE: Duration = Duration::from_secs(2);
+/// A submission carries the job's files, which may be large and may cross a slow link.
+const TIMEOUT_FOR_SUBMISSION: Duration = Duration::from_secs(600);
 
 /// The options that say which cluster a command is about.
 #[derive(Debug, clap::Args)]
@@ -67,11 +70,7 @@ impl ClusterOptions {
 
     fn overview_of(&self, membership: Vec<MemberState>, is_asked: impl Fn(&Member) -> bool) -> Result<Overview, Error> {
         let directory = self.directory()?;
-        let ask = |member: &&Member| {
-            let node = directory.connect(&member.id.to_string(), &member.address(), TIMEOUT_FOR_EACH_NODE).ok();
-            // Another node may have started at the member's address since the membership was read.
-            Some((member.id, node.filter(|node| node.member().id == member.id)?.node_status().ok()?))
-        };
+        let ask = |member: &&Member| Some((member.id, directory.connect_to(member)?.node_status().ok()?));
         let running = membership.iter().filter(|it| it.status.is_running()).map(|it| &*it.member);
         let running: Vec<_> = running.filter(|member| is_asked(member)).collect();
         let node_statuses = in_parallel(&running, ask).into_iter().flatten().collect();
@@ -97,6 +96,12 @@ impl Directory {
             None => treadle_net::connect_tls(address, &self.key, Hello::Admin, time_limit),
         };
         Admin::new(address, connection, time_limit)
+    }
+
+    /// Returns `None` if the member does not answer soon, or if another node has started at its address.
+    pub fn connect_to(&self, member: &Member) -> Option<Admin> {
+        let node = self.connect(&member.id.to_string(), &member.address(), TIMEOUT_FOR_EACH_NODE).ok();
+        node.filter(|node| node.member().id == member.id)
     }
 }
 
@@ -139,6 +144,31 @@ impl Admin {
     pub fn stop_job(&mut self, job: JobId) -> Result<(), Error> {
         let Reply::Accepted = self.ask(Request::StopJob(job))? else { return Err(self.wrong_reply()) };
         Ok(())
+    }
+
+    pub fn submit(&mut self, submission: Submission) -> Result<JobId, Error> {
+        self.time_limit = if submission.working_dir.is_empty() { PROMISED_LIMIT } else { TIMEOUT_FOR_SUBMISSION };
+        let reply = self.ask(Request::Jobs(JobRequest::Submit(submission)));
+        match reply.map_err(|error| Error::SubmitUnconfirmed(error.into()))? {
+            Reply::Jobs(JobReply::Submitted(outcome)) => {
+                outcome.map_err(|cause| Error::SubmitRefused { address: self.member().address(), cause })
+            }
+            _ => Err(self.wrong_reply()),
+        }
+    }
+
+    /// Waits up to a second for output from the position `from` on. Returns `None` if the node does not answer, or no
+    /// longer has the command's output.
+    pub fn live_output(&mut self, job: JobId, from: u64) -> Option<LiveOutput> {
+        self.time_limit = TIMEOUT;
+        let reply = self.ask(Request::Jobs(JobRequest::Output(job, from)));
+        if let Ok(Reply::Jobs(JobReply::Output(output))) = reply { output } else { None }
+    }
+
+    pub fn job_records(&mut self, query: Query) -> Result<Vec<JobRecord>, Error> {
+        self.time_limit = TIMEOUT;
+        let reply = self.ask(Request::Jobs(JobRequest::Records(query)))?;
+        if let Reply::Jobs(JobReply::Records(records)) = reply { Ok(records) } else { Err(self.wrong_reply()) }
     }
 
     /// Drains the node, and calls `on_progress` about once a second until the node has left. Returns the report of the

@@ -15,7 +15,7 @@ const BETWEEN_PROGRESS_LINES: Duration = Duration::from_secs(5);
 pub struct Drain {
     /// The node's address or id, as `treadle status` lists them
     node: String,
-    /// How long its running tasks and its actors are given before they are ended. Its copies are always moved first,
+    /// How long its running tasks, actors and submitted jobs are given before they are ended. Its copies are always moved first,
     /// however long that takes
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_DRAIN_TIMEOUT.as_secs() as u32)]
     timeout: u32,
@@ -88,6 +88,7 @@ fn work(report: &DrainReport) -> impl Iterator<Item = String> {
         counted(report.retryable_tasks, "task", " that can run again elsewhere at no cost in retries"),
         counted(report.unretryable_tasks, "task", " that cannot be retried"),
         counted(report.actors, "actor", " whose state has no copy"),
+        counted(report.submitted_jobs, "submitted job", " that cannot move to another node"),
     ];
     kinds.into_iter().flatten()
 }

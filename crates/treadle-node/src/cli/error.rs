@@ -4,8 +4,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
+use treadle_core::protocol::ids::JobId;
 use treadle_net::discovery::DiscoveryError;
 use treadle_node::daemon;
+use treadle_node::daemon::admin::SubmitError;
+
+/// The status that a shell reports for a process that SIGTERM has ended.
+const STATUS_OF_STOPPED_JOB: u8 = 143;
+/// This is `EX_TEMPFAIL` of `sysexits.h`.
+const STATUS_OF_UNKNOWN_OUTCOME: u8 = 75;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -59,8 +66,27 @@ pub enum Error {
     LostInDrain { address: String, lost: String },
     #[error("the node at {address} cannot read its log: {cause}")]
     Log { address: String, cause: String },
-    #[error("the cluster has no job {0}. `treadle jobs` lists those that it has")]
+    #[error("the cluster has no job {0}. `treadle jobs --all` lists those that it has")]
     NoSuchJob(String),
+    #[error("job {job} has already ended ({outcome}). `treadle jobs` lists those that are running")]
+    JobHasEnded { job: String, outcome: &'static str },
+    #[error("cannot pack --working-dir: {0}")]
+    Pack(String),
+    #[error("the node at {address} cannot run the job, because {cause}")]
+    SubmitRefused { address: String, cause: SubmitError },
+    #[error("{0}. The job may have started all the same, so look in `treadle jobs` before you submit it again")]
+    SubmitUnconfirmed(Box<Self>),
+    #[error("job {job} failed with exit status {status}. `treadle jobs {job}` says more")]
+    JobFailed { job: JobId, status: u8 },
+    #[error("job {0} was stopped")]
+    JobStopped(JobId),
+    #[error(
+        "job {0} is lost: its node has left, has died or is cut off. In the last case the job may still finish, so \
+         check `treadle jobs {0}` before you submit it again"
+    )]
+    JobLost(JobId),
+    #[error("lost touch with the cluster while following job {0}, which may still be running. See `treadle jobs {0}`")]
+    CannotFollow(JobId),
     #[error("{count} jobs are called {name}. Give the id of one, as `treadle jobs` lists it")]
     SeveralJobs { name: String, count: usize },
     #[error("some nodes have not yet heard that job {0} is stopped. They will when the others can reach them")]
@@ -72,6 +98,15 @@ pub enum Error {
 }
 
 impl Error {
+    pub fn exit_status(&self) -> u8 {
+        match self {
+            Self::JobFailed { status, .. } => *status,
+            Self::JobStopped(_) => STATUS_OF_STOPPED_JOB,
+            Self::JobLost(_) | Self::CannotFollow(_) | Self::SubmitUnconfirmed(_) => STATUS_OF_UNKNOWN_OUTCOME,
+            _ => 1,
+        }
+    }
+
     pub fn file(path: &Path) -> impl Fn(io::Error) -> Self + '_ {
         |cause| Self::File { path: path.to_owned(), cause }
     }

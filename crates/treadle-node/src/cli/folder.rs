@@ -15,6 +15,10 @@ pub const SPILL: &str = "spill";
 /// The subfolder in which workers unpack the code that drivers send. It is emptied without asking, so it has a name
 /// that no user would choose.
 const CODE: &str = "treadle-code";
+/// The subfolder for the files of submitted jobs, which is emptied without asking too.
+pub const SUBMITTED: &str = "treadle-submitted";
+/// The default subfolder for the job history. It stays in a folder that the user chose, for the next node to read.
+pub const HISTORY: &str = "job-history";
 
 /// Every process that a node starts has the node's folder in this environment variable, so that `treadle down` can find
 /// leftover processes.
@@ -39,9 +43,8 @@ impl Folder {
         let path = private_folder(chosen.unwrap_or(&fresh))?;
         let folder = Self::claim(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))?;
         // An earlier node may have lost power before the code that it unpacked had reached the disk.
-        let code = folder.path.join(CODE);
-        if code.exists() {
-            fs::remove_dir_all(&code).map_err(Error::file(&code))?;
+        for code in [CODE, SUBMITTED].map(|name| folder.path.join(name)).iter().filter(|path| path.exists()) {
+            fs::remove_dir_all(code).map_err(Error::file(code))?;
         }
         Ok(folder)
     }
@@ -72,8 +75,11 @@ impl Drop for Folder {
     fn drop(&mut self) {
         let logs = Log::ALL.into_iter().flat_map(|log| log.files(&self.path));
         let files: Vec<_> = logs.chain([SOCKET, KEY].map(|name| self.path.join(name))).map(fs::remove_file).collect();
-        let rest =
-            if self.made_by_us { vec![self.path.clone()] } else { vec![self.path.join(SPILL), self.path.join(CODE)] };
+        let rest = if self.made_by_us {
+            vec![self.path.clone()]
+        } else {
+            [SPILL, CODE, SUBMITTED].map(|name| self.path.join(name)).into()
+        };
         for error in files.into_iter().chain(rest.iter().map(fs::remove_dir_all)).filter_map(Result::err) {
             if error.kind() != io::ErrorKind::NotFound {
                 eprintln!("warning: cannot clear {}: {error}", self.path.display());

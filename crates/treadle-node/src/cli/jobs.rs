@@ -3,17 +3,31 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use treadle_core::job_history::JobState;
+use treadle_core::protocol::ids::JobId;
+use treadle_node::job_view::JobView;
 use treadle_node::overview::{JobRow, Overview};
 
 use super::cluster::{ClusterOptions, TIMEOUT};
-use super::{Error, count_nodes, say, text};
+use super::history::{self, History};
+use super::{Error, say, text};
 
 const HEADINGS: [&str; 10] =
     ["JOB", "NAME", "DRIVER", "AGE", "TASKS ENDED", "FAILED", "RUNNING", "WORKERS", "CPUS", "SHARE"];
+const HISTORY_HEADINGS: [&str; 9] =
+    ["JOB", "NAME", "USER", "STARTED", "ENDED", "TOOK", "OUTCOME", "TASKS FAILED", "ERROR"];
+/// The list of all jobs is followed by the tracebacks of this many of the latest jobs that have one.
+const TRACEBACKS_SHOWN: usize = 3;
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct Jobs {
+    /// Describe this job in full. Give its id, or a name for the job of that name that is running or that ran last
+    #[arg(conflicts_with = "all")]
+    job: Option<String>,
+    /// List past jobs too, with their outcomes and errors
+    #[arg(short, long)]
+    all: bool,
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
@@ -23,6 +37,34 @@ pub struct Jobs {
 
 impl Jobs {
     pub fn run(self) -> Result<(), Error> {
+        match &self.job {
+            Some(name) => match History::connect(&self.cluster)?.find(name)? {
+                job if self.json => say(format_args!("{:#}", serde_json::json!(job))),
+                job => describe(&job),
+            },
+            None if self.all => self.list_all(),
+            None => self.list_running(),
+        }
+    }
+
+    fn list_all(&self) -> Result<(), Error> {
+        let jobs = History::connect(&self.cluster)?.all_jobs();
+        if self.json {
+            return say(format_args!("{:#}", serde_json::json!({ "jobs": jobs })));
+        } else if jobs.is_empty() {
+            return say("No job has run.");
+        }
+        say(text::table(HISTORY_HEADINGS, jobs.iter().map(history_cells)))?;
+        let tracebacks = jobs.iter().filter_map(|job| Some((job, job.details.as_ref()?.traceback.as_ref()?)));
+        let tracebacks: Vec<_> = tracebacks.filter(|(_, traceback)| traceback.trim().contains('\n')).collect();
+        for (job, traceback) in &tracebacks[tracebacks.len().saturating_sub(TRACEBACKS_SHOWN)..] {
+            let name = text::escape_controls(&job.name);
+            say(format_args!("\n{name} ({}) failed:\n{}", job.job_id, text::indented(traceback)))?;
+        }
+        say("\n`treadle jobs JOB` describes one job, and `treadle logs --job JOB` prints its output.")
+    }
+
+    fn list_running(&self) -> Result<(), Error> {
         let overview = self.cluster.overview(&mut self.cluster.connect(&self.cluster.address)?)?;
         warn_of_silence(&overview);
         match &overview.jobs[..] {
@@ -50,11 +92,59 @@ fn cells(job: &JobRow) -> [String; HEADINGS.len()] {
     ]
 }
 
-fn warn_of_silence(overview: &Overview) {
-    let silent = overview.nodes.iter().filter(|node| node.state != "dead" && node.usage.is_none()).count();
-    if silent > 0 {
-        eprintln!("warning: {} did not answer, and may have more. `treadle status` says which", count_nodes(silent));
+fn history_cells(job: &JobView) -> [String; HISTORY_HEADINGS.len()] {
+    let unknown = || "-".to_owned();
+    let exit_status = job.exit_status.filter(|&status| status != 0).map(|status| format!("exit status {status}"));
+    [
+        job.job_id.clone(),
+        job.name.clone(),
+        job.user.clone(),
+        text::time_of_day(job.started),
+        job.ended.map_or_else(unknown, text::time_of_day),
+        job.ended.map_or_else(unknown, |ended| text::duration(ended.saturating_sub(job.started))),
+        job.outcome.name().to_owned(),
+        format!("{} of {}", job.tasks.failed, job.tasks.submitted),
+        job.details.as_ref().and_then(|details| details.exception.clone()).or(exit_status).unwrap_or_default(),
+    ]
+}
+
+fn describe(job: &JobView) -> Result<(), Error> {
+    let Some(details) = &job.details else { return Ok(()) };
+    let facts = [
+        ("Job", Some(job.job_id.clone())),
+        ("Name", Some(job.name.clone())),
+        ("User", Some(job.user.clone())),
+        ("Host", Some(job.host.clone())),
+        ("Command", details.command.as_ref().map(|words| words.join(" "))),
+        ("Started", Some(text::time_of_day(job.started))),
+        ("Ended", job.ended.map(text::time_of_day)),
+        ("Last seen", (job.outcome == JobState::Lost).then(|| text::time_of_day(job.last_seen))),
+        ("Outcome", Some(job.outcome.name().to_owned())),
+        ("Exit status", job.exit_status.map(|status| status.to_string())),
+    ];
+    for (label, fact) in facts.into_iter().filter_map(|(label, fact)| Some((label, fact?))) {
+        say(format_args!("{label:<12} {}", text::escape_controls(&fact)))?;
     }
+    if !job.functions.is_empty() {
+        let rows = job.functions.iter().map(|function| {
+            let counts = [function.tasks.submitted, function.tasks.succeeded, function.tasks.failed];
+            let [submitted, succeeded, failed] = counts.map(|count| count.to_string());
+            [function.name.to_string(), submitted, succeeded, failed]
+        });
+        say(format_args!("\n{}", text::table(["FUNCTION", "SUBMITTED", "SUCCEEDED", "FAILED"], rows)))?;
+    }
+    for group in &details.failures {
+        let (function, traceback) = (text::escape_controls(&group.function), text::indented(&group.traceback));
+        say(format_args!("\n{} of the calls of {function} failed like this:\n{traceback}", group.count))?;
+    }
+    match &details.traceback {
+        Some(traceback) => say(format_args!("\nThe job ended with this error:\n{}", text::indented(traceback))),
+        None => Ok(()),
+    }
+}
+
+fn warn_of_silence(overview: &Overview) {
+    history::warn_of_silence(overview.nodes.iter().filter(|node| node.state != "dead" && node.usage.is_none()).count());
 }
 
 #[derive(Debug, clap::Args)]
@@ -71,35 +161,42 @@ pub struct Stop {
 impl Stop {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect(&self.cluster.address)?;
-        let job = self.choose(self.cluster.overview(&mut node)?.jobs)?;
-        node.stop_job(job.id)?;
+        let (ids, job) = match self.choose(self.cluster.overview(&mut node)?.jobs)? {
+            Some(job) => ([&[job.id], &job.drivers[..]].concat(), serde_json::json!(job)),
+            // A lost job may be running behind a partition. Its node then stops it when the partition has healed.
+            None => match History::connect(&self.cluster)?.find(&self.job)? {
+                job if !job.outcome.is_final() => (job.ids().collect(), serde_json::json!(job)),
+                job => return Err(Error::JobHasEnded { job: job.job_id, outcome: job.outcome.name() }),
+            },
+        };
+        ids.iter().try_for_each(|&id| node.stop_job(id))?;
         let deadline = Instant::now() + TIMEOUT;
         loop {
             let overview = self.cluster.overview(&mut node)?;
-            if overview.jobs.iter().all(|other| other.id != job.id) {
+            if overview.jobs.iter().all(|other| !ids.contains(&other.id)) {
                 warn_of_silence(&overview);
                 break;
             } else if Instant::now() > deadline {
-                return Err(Error::StillStopping(job.job_id));
+                return Err(Error::StillStopping(ids[0].to_string()));
             }
             sleep(POLL);
         }
         if self.json {
             return say(format_args!("{:#}", serde_json::json!({ "stopped": job })));
         }
-        say(format_args!("Stopped job {}. Its driver's calls now raise JobStoppedError.", job.job_id))
+        say(format_args!("Stopped job {}. If its driver is still running, its calls raise JobStoppedError.", ids[0]))
     }
 
-    fn choose(&self, mut jobs: Vec<JobRow>) -> Result<JobRow, Error> {
+    fn choose(&self, mut jobs: Vec<JobRow>) -> Result<Option<JobRow>, Error> {
         // Ids are matched before names. A driver chooses its own name, and must not be able to shield another job by
         // using that job's id as a name.
-        if let Some(place) = jobs.iter().position(|job| job.job_id == self.job) {
-            return Ok(jobs.swap_remove(place));
+        let has_id = |job: &JobRow| JobId::parse(&self.job).is_some_and(|id| job.id == id || job.drivers.contains(&id));
+        if let Some(place) = jobs.iter().position(has_id) {
+            return Ok(Some(jobs.swap_remove(place)));
         }
         jobs.retain(|job| job.driver.as_ref().is_some_and(|driver| driver.name == self.job));
         match jobs.len() {
-            0 => Err(Error::NoSuchJob(self.job.clone())),
-            1 => Ok(jobs.remove(0)),
+            0 | 1 => Ok(jobs.pop()),
             count => Err(Error::SeveralJobs { name: self.job.clone(), count }),
         }
     }

@@ -1,4 +1,5 @@
-//! `treadle logs`: prints the end of one node's log, or of all nodes' logs merged by time.
+//! `treadle logs`: prints the end of one node's log, or of all nodes' logs merged by time, or of one job's
+//! output.
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -6,11 +7,14 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use serde_json::{Map, Value};
+use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::member::MemberStatus;
 use treadle_net::discovery::Home;
+use treadle_node::job_view::JobView;
 use treadle_node::logs::{Log, LogCursor, Tail};
 
 use super::cluster::{Admin, ClusterOptions, Directory, TIMEOUT_FOR_EACH_NODE, in_parallel};
+use super::history::History;
 use super::{Error, say, text};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -25,13 +29,14 @@ pub struct Logs {
     /// How many of the latest lines to print. Only the last 256 KiB of each log is read
     #[arg(short = 'n', long, value_name = "N", default_value_t = 100)]
     lines: usize,
-    /// Go on printing lines as they are written, by the nodes that are there now
+    /// Go on printing lines as they are written, by the nodes that are there now. With --job, stop when the job ends
     #[arg(short, long)]
     follow: bool,
-    /// Only the lines about the job with this id
-    #[arg(long, value_name = "JOB", conflicts_with = "output")]
+    /// Only the lines about this job, and then the end of its output. Give its id, or a name for the job of that name
+    /// that is running or that ran last
+    #[arg(long, value_name = "JOB")]
     job: Option<String>,
-    /// Instead, what workers printed. A node in the foreground leaves that on its own standard output
+    /// Instead, what workers printed, or with --job only that job's output. A node in the foreground leaves that on its own standard output
     #[arg(long)]
     output: bool,
     /// Print a JSON object on each line
@@ -73,15 +78,59 @@ struct Reader {
     failing: bool,
 }
 
+/// A job, and how much of its output has been printed.
+#[derive(Debug)]
+struct JobOutput {
+    history: History,
+    job: JobView,
+    position: u64,
+}
+
+impl JobOutput {
+    fn refresh(&mut self) {
+        if let Some(job) = self.history.reread(self.job.id, self.job.node) {
+            self.job = job;
+        }
+    }
+
+    /// Returns the last `most` of the lines that have not been taken yet. If more output will be read, a line that the
+    /// job has not finished is left for later.
+    fn take_lines(&mut self, most: usize, is_following: bool) -> Vec<Line> {
+        let mut new =
+            self.job.details.as_ref().map(|it| it.output.range(self.position, usize::MAX)).unwrap_or_default();
+        if is_following && !self.job.outcome.is_final() {
+            new.text.truncate(new.text.rfind('\n').map_or(0, |last| last + 1));
+        }
+        // If earlier output is missing, the first line has probably lost its beginning.
+        let lines: Vec<&str> = new.text.lines().skip(usize::from(new.start > self.position)).collect();
+        self.position = self.position.max(new.end());
+        // A progress bar redraws itself after each carriage return, so only its last state is worth a line.
+        let line = |text: &&str| Line::from_iter([("message".to_owned(), text.rsplit('\r').next().into())]);
+        lines[lines.len().saturating_sub(most)..].iter().map(line).collect()
+    }
+}
+
 impl Logs {
     pub fn run(self) -> Result<(), Error> {
-        let sources = match self.killed_node()? {
+        let killed_node = self.killed_node()?;
+        let (job_ids, mut job_output) = match &self.job {
+            // The log of a killed node may be all that is left of its cluster, so an id needs no other node.
+            Some(id) if killed_node.is_some() && JobId::parse(id).is_some() => (vec![id.clone()], None),
+            Some(name) => {
+                let history = History::connect(&self.cluster)?;
+                let job = history.find(name)?;
+                (job.ids().map(|id| id.to_string()).collect(), Some(JobOutput { history, job, position: 0 }))
+            }
+            None => (Vec::new(), None),
+        };
+        let sources = match killed_node {
+            _ if self.output && job_output.is_some() => Vec::new(),
             Some(source) => vec![source],
             None => self.running_nodes()?,
         };
         let mut most = self.lines;
         loop {
-            let read = in_parallel(&sources, |source| self.read(source, most));
+            let read = in_parallel(&sources, |source| self.read(source, &job_ids, most));
             let mut lines = Vec::new();
             for result in read {
                 match result {
@@ -92,11 +141,15 @@ impl Logs {
             }
             lines.sort_by(|a, b| field(a, "timestamp").cmp(field(b, "timestamp")));
             lines.drain(lines.len().saturating_sub(most)..).try_for_each(|line| self.print(line))?;
-            if !self.follow {
+            if let Some(job_output) = &mut job_output {
+                job_output.take_lines(most, self.follow).into_iter().try_for_each(|line| self.print(line))?;
+            }
+            if !self.follow || job_output.as_ref().is_some_and(|it| it.job.outcome.is_final()) {
                 return Ok(());
             }
             most = usize::MAX;
             sleep(POLL);
+            job_output.iter_mut().for_each(JobOutput::refresh);
         }
     }
 
@@ -131,7 +184,7 @@ impl Logs {
     }
 
     /// Returns the last `most` of the source's new lines. Of several failures in a row, only the first is reported.
-    fn read(&self, source: &Source, most: usize) -> Result<Vec<Line>, Error> {
+    fn read(&self, source: &Source, job_ids: &[String], most: usize) -> Result<Vec<Line>, Error> {
         let mut reader = source.reader.lock().expect("reading a log does not panic");
         let tail = self.fetch(source, &mut reader);
         let was_failing = std::mem::replace(&mut reader.failing, tail.is_err());
@@ -144,7 +197,7 @@ impl Logs {
             line.insert("node".to_owned(), source.address.as_str().into());
             line
         };
-        let wanted = |line: &Line| self.job.as_ref().is_none_or(|job| field(line, "job") == job);
+        let wanted = |line: &Line| self.job.is_none() || job_ids.iter().any(|id| field(line, "job") == id);
         let mut lines: Vec<_> = text.lines().rev().map(parse).filter(wanted).take(most).collect();
         lines.reverse();
         Ok(lines)

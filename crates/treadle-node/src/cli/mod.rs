@@ -5,6 +5,7 @@ mod down;
 mod drain;
 mod error;
 mod folder;
+mod history;
 mod jobs;
 mod launcher_socket;
 mod logging;
@@ -15,6 +16,7 @@ mod node;
 mod options;
 mod processes;
 mod status;
+mod submit;
 mod text;
 mod up;
 
@@ -36,6 +38,11 @@ On several, each with a copy of the key:
   treadle key cluster.key
   treadle up --key-file cluster.key --listen 0.0.0.0 --port 7400
   treadle up --key-file cluster.key --listen 0.0.0.0 --port 7400 --join FIRST:7400
+
+To leave a job running, and read its result later:
+  treadle submit --name nightly --working-dir . --no-wait -- python nightly.py
+  treadle jobs --all
+  treadle logs --job nightly
 
 When something is stuck:
   treadle jobs
@@ -61,11 +68,13 @@ pub enum Command {
     Node(node::Node),
     /// List a cluster's nodes, what they are doing, and what has lately gone wrong
     Status(status::Status),
-    /// List the jobs that are running, with their progress and their share of the CPUs
+    /// Run a command on the cluster, where it goes on even if you hang up
+    Submit(submit::Submit),
+    /// List the jobs that are running, with their progress and their share of the CPUs, or past jobs with their outcomes
     Jobs(jobs::Jobs),
-    /// End a job's tasks and actors, and free its objects. Its driver gets an error, and is not signalled
+    /// End a job's tasks and actors, and free its objects. A submitted command is ended too. Any other driver gets an error
     Stop(jobs::Stop),
-    /// Print the nodes' logs
+    /// Print the nodes' logs, or one job's output
     Logs(logs::Logs),
     /// Print a link to a live page of the cluster, which any node serves
     Dashboard(monitoring::Dashboard),
@@ -92,6 +101,7 @@ impl Command {
             Self::Up(up) => up.run(),
             Self::Node(node) => node.run(),
             Self::Status(status) => status.run(),
+            Self::Submit(submit) => submit.run(),
             Self::Jobs(jobs) => jobs.run(),
             Self::Stop(stop) => stop.run(),
             Self::Logs(logs) => logs.run(),

@@ -15,6 +15,9 @@ pub struct Dashboard {
     /// How long the link works. Its token is good at every node, and lets its holder look but change nothing
     #[arg(long, value_name = "N", default_value_t = 24)]
     hours: u32,
+    /// Let the link's holder also read every job's command, errors and output. The link is not encrypted
+    #[arg(long)]
+    details: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -23,7 +26,8 @@ impl Dashboard {
     pub fn run(self) -> Result<(), Error> {
         let address = self.cluster.connect(&self.cluster.address)?.member().http_address();
         let now = treadle_net::unix_seconds();
-        let token = Scope::Dashboard.issue(&self.cluster.key()?, now + u64::from(self.hours) * 3600);
+        let scope = if self.details { Scope::DashboardWithDetails } else { Scope::Dashboard };
+        let token = scope.issue(&self.cluster.key()?, now + u64::from(self.hours) * 3600);
         say(format_args!("http://{address}/?token={token}"))
     }
 }

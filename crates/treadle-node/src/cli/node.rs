@@ -22,7 +22,7 @@ use super::{Error, say};
 pub struct Node {
     #[command(flatten)]
     options: NodeOptions,
-    /// The folder for its socket, logs and spilled objects. It is closed to other users, and `spill` inside it is
+    /// The folder for its socket, logs, job history and spilled objects. It is closed to other users, and `spill` inside it is
     /// emptied [default: a new one in TREADLE_HOME]
     #[arg(long, value_name = "FOLDER")]
     dir: Option<PathBuf>,
@@ -123,12 +123,24 @@ impl Node {
             socket,
             spill: folder.join(folder::SPILL),
             logs: folder.to_owned(),
+            history: self.history_dir(folder),
+            submitted: folder.join(folder::SUBMITTED),
             python: which::which(&options.python).map_err(|_| Error::NoPython(options.python.clone()))?,
             environment: vec![
                 (folder::MARK.to_owned(), folder.to_owned()),
                 ("TREADLE_HOME".to_owned(), home.path().to_owned()),
             ],
         })
+    }
+
+    fn history_dir(&self, folder: &Path) -> Option<PathBuf> {
+        let chosen = match self.launcher {
+            // A node that a driver has started for itself ends with that driver, so nobody could read its history.
+            Some(Launcher::Driver) => return None,
+            None if self.dir.is_none() => self.options.lasting_history_dir(),
+            _ => self.options.history_dir.clone(),
+        };
+        Some(chosen.unwrap_or_else(|| folder.join(folder::HISTORY)))
     }
 }
 

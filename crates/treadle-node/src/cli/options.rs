@@ -1,11 +1,13 @@
 //! The options that `treadle up` and `treadle node` share, and their defaults.
 
 use std::collections::BTreeMap;
+use std::env;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use treadle_core::protocol::resources::{CPU, GPU, Resources};
+use treadle_net::{ClusterKey, discovery};
 use treadle_node::memory_limits;
 
 use super::machine;
@@ -52,6 +54,10 @@ pub struct NodeOptions {
     /// else a new one]
     #[arg(long, value_name = "FILE")]
     pub key_file: Option<PathBuf>,
+    /// The folder in which the history of jobs outlives a restart of every node. Nodes may share one [default: inside
+    /// --dir; else, for a cluster with a key file, inside ~/.local/state/treadle; else the history ends with the cluster]
+    #[arg(long, value_name = "FOLDER")]
+    pub history_dir: Option<PathBuf>,
     /// The Python that runs tasks. It must have Treadle installed
     #[arg(long, value_name = "PROGRAM", env = "TREADLE_PYTHON", default_value = "python3")]
     pub python: PathBuf,
@@ -91,6 +97,17 @@ impl NodeOptions {
         }
     }
 
+    /// Returns the folder for the job history of a node that has no folder of its own to keep it in. A cluster is known
+    /// by its key, so only a cluster that is given a key file can be started again, and has a default folder.
+    pub fn lasting_history_dir(&self) -> Option<PathBuf> {
+        self.history_dir.clone().or_else(|| {
+            let key = ClusterKey::load(&self.key_file.clone().or_else(discovery::key_file_from_env)?).ok()?;
+            let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+            let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")))?;
+            Some(state.join(format!("treadle/job-history-{:016x}", u64::from_be_bytes(key.fingerprint()))))
+        })
+    }
+
     /// Returns the arguments that give `treadle node` these same options.
     pub fn arguments(&self) -> impl Iterator<Item = String> {
         fn flag(name: &str, value: Option<impl ToString>) -> Option<String> {
@@ -107,6 +124,7 @@ impl NodeOptions {
             flag("http-port", self.http_port),
             flag("advertise", self.advertise.as_ref()),
             flag("key-file", self.key_file.as_ref().map(|path| path.display())),
+            flag("history-dir", self.history_dir.as_ref().map(|path| path.display())),
             flag("python", Some(self.python.display())),
         ];
         flags.into_iter().flatten()

@@ -1,4 +1,4 @@
-//! Formats tables, durations and amounts for a terminal.
+//! Formats tables, times and amounts for a terminal.
 
 use comfy_table::Table;
 use comfy_table::presets::NOTHING;
@@ -32,6 +32,17 @@ pub fn duration(seconds: u64) -> String {
         60..3600 => format!("{}m{:02}s", seconds / 60, seconds % 60),
         _ => format!("{}h{:02}m", seconds / 3600, seconds / 60 % 60),
     }
+}
+
+/// Formats seconds since 1970 in this machine's time zone.
+pub fn time_of_day(seconds: u64) -> String {
+    let time = jiff::Timestamp::from_second(seconds as i64).unwrap_or_default();
+    jiff::tz::TimeZone::system().to_datetime(time).strftime("%F %T").to_string()
+}
+
+/// Indents each line of a text that another user may have written, and escapes its control characters.
+pub fn indented(text: &str) -> String {
+    text.lines().map(|line| format!("    {}", escape_controls(line))).collect::<Vec<_>>().join("\n")
 }
 
 pub fn amount(amount: f64) -> String {

@@ -33,7 +33,8 @@ pub struct Up {
 impl Up {
     pub fn run(self) -> Result<(), Error> {
         let home = Home::open()?;
-        let options = self.options.shared_among(self.nodes);
+        let options = NodeOptions { history_dir: self.options.lasting_history_dir(), ..self.options };
+        let options = options.shared_among(self.nodes);
         let mut first_ports = options.port.into_iter().chain(options.http_port);
         if let Some(first) = first_ports.find(|first| first.checked_add(self.nodes - 1).is_none()) {
             return Err(Error::TooFewPorts { first, nodes: self.nodes });

@@ -4,7 +4,7 @@
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::net::{TcpListener, UnixListener};
@@ -32,14 +32,12 @@ pub async fn with_handshake_timeout<T>(handshake: impl Future<Output = Result<T,
 }
 
 pub fn start(tcp: TcpListener, unix: UnixListener, context: Arc<Context>) {
-    let acceptor = Arc::new(Acceptor { context, drivers: AtomicU32::new(0), next_warning: AtomicU64::new(0) });
+    let acceptor = Arc::new(Acceptor { context, next_warning: AtomicU64::new(0) });
     tokio::spawn(acceptor.run(tcp, unix));
 }
 
 struct Acceptor {
     context: Arc<Context>,
-    /// The number of drivers that have been given an id.
-    drivers: AtomicU32,
     next_warning: AtomicU64,
 }
 
@@ -99,6 +97,9 @@ impl Acceptor {
         let (hello, pid) = (caller.hello.clone(), caller.pid);
         let owner_identity = self.owner_identity(&hello);
         let welcome = Welcome { member: us.clone(), owner: owner_identity.map(|(owner, _)| owner) };
+        if let Hello::ExitingDriver { job, exit_status } = hello {
+            self.context.jobs.update(|recorder| recorder.on_driver_exit_status(job, exit_status));
+        }
         let link = Box::new(caller.welcome(&welcome).await?);
         match (hello, owner_identity) {
             (_, Some((owner, moves))) => inbox.send(Input::OwnerLinked { owner, moves, pid, link }).await,
@@ -118,11 +119,11 @@ impl Acceptor {
     /// If the caller is a driver or a worker, returns its id and the number of times that it has attached before.
     fn owner_identity(&self, hello: &Hello) -> Option<(OwnerId, u32)> {
         let home = self.context.member.id;
-        let new_driver = || (OwnerId::driver(home, self.drivers.fetch_add(1, Ordering::Relaxed)), 0);
+        let new_driver = || (self.context.new_driver_id(), 0);
         match *hello {
             Hello::Driver { returning } => Some(returning.unwrap_or_else(new_driver)),
             Hello::Worker { number } => Some((OwnerId { home, number }, 0)),
-            Hello::Node { .. } | Hello::Admin => None,
+            Hello::Node { .. } | Hello::Admin | Hello::ExitingDriver { .. } => None,
         }
     }
 }

@@ -9,17 +9,18 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use treadle_core::node::Incident;
 use treadle_core::protocol::ids::JobId;
-use treadle_core::protocol::job::JobStats;
-use treadle_core::protocol::member::MemberState;
+use treadle_core::protocol::job::{JobOrigin, JobStats};
+use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::report::{DrainReport, NodeReport};
-use treadle_net::Link;
+use treadle_net::{Hello, Link};
 
-use super::Context;
+pub use super::jobs::{JobReply, JobRequest, LiveOutput, Submission, SubmitError};
+use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};
 
 const BETWEEN_DRAIN_REPORTS: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Membership,
     NodeStatus,
@@ -33,6 +34,8 @@ pub enum Request {
     /// has received this request does not exit until it has sent `Left` on the same link, so a link that closes without
     /// that reply means a crash.
     AwaitDeparture,
+    /// A request about submitted jobs or the job history. The core loop takes no part in answering it.
+    Jobs(JobRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +47,7 @@ pub enum Reply {
     Accepted,
     /// The node has left, and the report lists the work and data that ended with it.
     Left(DrainReport),
+    Jobs(JobReply),
 }
 
 /// Everything that a node reports about itself.
@@ -51,6 +55,8 @@ pub enum Reply {
 pub struct NodeStatus {
     pub report: NodeReport,
     pub job_stats: Vec<JobStats>,
+    /// The submitted jobs whose commands are running on this node.
+    pub commands: Vec<(JobId, JobOrigin)>,
     pub incidents: Vec<RecentIncident>,
     /// The slowest heartbeat round trip of the last few seconds.
     pub slowest_heartbeat: Option<Duration>,
@@ -70,10 +76,14 @@ pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
     loop {
         poll_fn(|cx| link.poll_receive(cx, &mut requests)).await.ok()?;
         for request in requests.drain(..) {
+            if let Request::Jobs(request) = request {
+                send(&mut link, &Reply::Jobs(jobs::answer(&context, request).await)).await?;
+                continue;
+            }
             if matches!(request, Request::Drain(_) | Request::AwaitDeparture) {
                 departure.get_or_insert_with(|| context.departure.subscribe());
             }
-            if let (Request::AwaitDeparture, Some(departure)) = (request, &mut departure) {
+            if let (Request::AwaitDeparture, Some(departure)) = (&request, &mut departure) {
                 let _ = timeout(BETWEEN_DRAIN_REPORTS, departure.wait_for(Option::is_some)).await;
             }
             let Some(reply) = context.inbox.ask(request).await else {
@@ -90,13 +100,27 @@ pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
     }
 }
 
-/// Sends one request to another node and waits for the reply. It is the asynchronous form of `Connection::request`.
-pub(super) async fn ask(link: &mut Link, request: Request) -> Option<Reply> {
-    send(link, &request).await?;
+/// Sends one request to another node and waits for the reply. It dials the node unless `kept_link` holds a link. The
+/// link is put back only after a reply, so a late reply is never taken for the reply to the next request.
+pub(super) async fn ask_peer(
+    context: &Context,
+    peer: &Member,
+    kept_link: &mut Option<Link>,
+    request: Request,
+) -> Option<Reply> {
+    let mut link = match kept_link.take() {
+        Some(link) => link,
+        None => {
+            let dialled = Box::pin(context.connector.dial(&peer.address(), &Hello::Admin)).await;
+            dialled.ok().filter(|(_, welcome)| welcome.member.id == peer.id)?.0
+        }
+    };
+    send(&mut link, &request).await?;
     let mut replies = Vec::new();
     while replies.is_empty() {
         poll_fn(|cx| link.poll_receive(cx, &mut replies)).await.ok()?;
     }
+    *kept_link = Some(link);
     replies.pop()
 }
 

@@ -28,8 +28,13 @@ pub struct Config {
     pub spill: PathBuf,
     /// The folder from which the daemon serves requests for its logs.
     pub logs: PathBuf,
+    /// The folder in which the daemon saves the job history, if it saves it at all. The daemon creates this folder when
+    /// it first has a job to record.
+    pub history: Option<PathBuf>,
+    /// The folder in which each submitted job gets a subfolder for its files.
+    pub submitted: PathBuf,
     pub python: PathBuf,
-    /// Variables to add to the workers' environment.
+    /// Variables to add to the environment of workers and submitted commands.
     pub environment: Vec<(String, PathBuf)>,
 }
 

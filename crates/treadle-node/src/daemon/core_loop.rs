@@ -5,14 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use treadle_core::node::{Effect, Event, Node};
-use treadle_core::protocol::ids::Endpoint;
-use treadle_core::protocol::report::DrainReport;
+use treadle_core::protocol::ids::{Endpoint, JobId};
 use treadle_core::protocol::time::Time;
-use treadle_net::heartbeat::SlowestRoundTrip;
 use treadle_net::{now, random};
 
 use super::admin::{NodeStatus, Reply, Request};
@@ -26,7 +24,7 @@ use super::owners::Owners;
 use super::peers::Peers;
 use super::speed_test::SpeedTest;
 use super::zygotes::Zygotes;
-use super::{Config, Context, Error};
+use super::{Config, Context, Error, jobs};
 use crate::logs::Tail;
 
 /// Even an idle loop turns this often, because the heartbeat thread answers peers only while the loop keeps turning.
@@ -43,11 +41,10 @@ pub struct CoreLoop {
     speed_test: SpeedTest,
     housekeeping: Housekeeping,
     incidents: Incidents,
-    slowest_heartbeat: SlowestRoundTrip,
     logs: PathBuf,
     joined: Option<oneshot::Sender<()>>,
     left: bool,
-    departure: watch::Sender<Option<DrainReport>>,
+    context: Arc<Context>,
 }
 
 impl CoreLoop {
@@ -68,11 +65,10 @@ impl CoreLoop {
             speed_test: SpeedTest::new(&context.member, context.inbox.clone()),
             housekeeping: Housekeeping::default(),
             incidents: Incidents::default(),
-            slowest_heartbeat: context.heartbeats.slowest.clone(),
             logs: config.logs.clone(),
             joined: Some(joined),
             left: false,
-            departure: context.departure.clone(),
+            context: context.clone(),
         };
         Ok((core_loop, has_joined))
     }
@@ -86,13 +82,13 @@ impl CoreLoop {
             }
             idle_wait.until_inputs(longest, &mut batch).await;
         }
-        self.departure.send_replace(self.node.report().drain);
+        self.context.departure.send_replace(self.node.report().drain);
         drop(idle_wait); // This closes the inbox, which releases the tasks that wait for room in it.
         // A peer that does not get its goodbye in time learns of the departure from its failure detector.
         let goodbyes = timeout(TIME_FOR_GOODBYES, async {
-            tokio::join!(self.peers.close(), self.owners.close(), self.departure.closed())
+            tokio::join!(self.peers.close(), self.owners.close(), self.context.departure.closed())
         });
-        let _ = tokio::join!(goodbyes, self.zygotes.stop());
+        let _ = tokio::join!(goodbyes, self.zygotes.stop(), jobs::leave(&self.context, self.node.membership()));
         tracing::info!("left");
     }
 
@@ -129,6 +125,9 @@ impl CoreLoop {
             incidents::log(&event);
             if let Event::Exited { owner, .. } = &event {
                 self.owners.forget(*owner);
+                if owner.is_driver() {
+                    self.context.jobs.update(|recorder| recorder.on_driver_exited(JobId { driver: *owner }));
+                }
             }
             self.node.handle(now, event);
         }
@@ -146,6 +145,7 @@ impl CoreLoop {
             }
             Request::StopJob(job) => (Reply::Accepted, Some(Event::StopJob(job))),
             Request::Drain(timeout) => (Reply::Accepted, Some(Event::DrainWithin(timeout))),
+            Request::Jobs(_) => unreachable!("the task that serves the link answers these requests itself"),
         };
         let _ = to.send(reply);
         event
@@ -155,8 +155,9 @@ impl CoreLoop {
         NodeStatus {
             report: self.node.report(),
             job_stats: self.node.job_stats(),
+            commands: self.context.jobs.running_commands(),
             incidents: self.incidents.recent(now),
-            slowest_heartbeat: self.slowest_heartbeat.get(now),
+            slowest_heartbeat: self.context.heartbeats.slowest.get(now),
         }
     }
 
@@ -177,6 +178,7 @@ impl CoreLoop {
             Effect::KillWorker(worker) => self.zygotes.kill(worker),
             Effect::Io { id, job } => self.io_pool.start(id, job),
             Effect::Delete(file) => self.io_pool.delete(file),
+            Effect::Job { job, event } => self.context.jobs.on_event(job, event),
             Effect::Joined => drop(self.joined.take().map(|joined| joined.send(()))),
             Effect::Left => self.left = true,
         }

@@ -17,6 +17,7 @@ mod idle_wait;
 mod inbox;
 mod incidents;
 mod io_pool;
+mod jobs;
 mod join;
 mod link_io;
 mod owners;
@@ -32,7 +33,7 @@ mod zygotes;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 use std::{fs, io, panic, process};
 
@@ -40,7 +41,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;
 use treadle_core::node::Event;
-use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::resources::UNIT;
@@ -50,6 +51,7 @@ pub use self::config::{Config, Error};
 use self::core_loop::CoreLoop;
 use self::heartbeat_targets::HeartbeatTargets;
 use self::inbox::Inbox;
+use self::jobs::Jobs;
 use self::sockets::Sockets;
 use self::threads::Threads;
 
@@ -72,6 +74,15 @@ struct Context {
     has_joined: AtomicBool,
     /// Once the node has left, this holds the report of the work and data that ended with it.
     departure: tokio::sync::watch::Sender<Option<DrainReport>>,
+    jobs: Jobs,
+    /// The number of drivers and submitted commands that have been given an id.
+    drivers: AtomicU32,
+}
+
+impl Context {
+    fn new_driver_id(&self) -> OwnerId {
+        OwnerId::driver(self.member.id, self.drivers.fetch_add(1, Ordering::Relaxed))
+    }
 }
 
 impl Daemon {
@@ -112,12 +123,14 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     };
     let (inbox, inputs) = inbox::channel();
     let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());
-    let (has_joined, departure) = Default::default();
-    let context = Arc::new(Context { member, key, connector, heartbeats, inbox, has_joined, departure, threads });
+    let ((has_joined, departure, drivers), jobs) = (Default::default(), Jobs::new(&config, member.id));
+    let context =
+        Arc::new(Context { member, key, connector, heartbeats, inbox, has_joined, departure, threads, jobs, drivers });
     let heartbeat_targets = HeartbeatTargets::start(sockets.udp, &context)?;
     let (core_loop, joined) = CoreLoop::new(&config, &context, heartbeat_targets)?;
     let core_loop = tokio::spawn(core_loop.run(inputs));
     obey_signals(context.inbox.clone())?;
+    Jobs::start(&config, &context);
     accept::start(sockets.tcp, sockets.unix, context.clone());
     tokio::spawn(http::serve(sockets.http, context.clone()));
     join::join(config.join, &context, joined).await?;

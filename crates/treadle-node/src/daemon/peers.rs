@@ -249,12 +249,16 @@ fn with_jitter(pause: Duration) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use tokio::net::TcpListener;
     use treadle_core::protocol::ids::Endpoint;
     use treadle_net::{ClusterKey, Connector, Welcome};
 
     use super::super::inbox::{self, Inbox, Input};
+    use super::super::jobs::Jobs;
     use super::super::threads::Threads;
+    use super::super::zygote::tests::config_in;
     use super::*;
 
     /// Returns this node's end of a new connection. The far end sends a frame at once, and forwards the frames that it
@@ -285,7 +289,19 @@ mod tests {
         let ((inbox, mut ours), (heard, mut theirs)) = (inbox::channel(), inbox::channel());
         let (peer, connector, heartbeats) = (Arc::new(member.clone()), Connector::new(key.clone()), Default::default());
         let (has_joined, departure) = Default::default();
-        let context = Arc::new(Context { member, key, connector, heartbeats, inbox, threads, has_joined, departure });
+        let (jobs, drivers) = (Jobs::new(&config_in(Path::new("unused")), member.id), Default::default());
+        let context = Arc::new(Context {
+            member,
+            key,
+            connector,
+            heartbeats,
+            inbox,
+            threads,
+            has_joined,
+            departure,
+            jobs,
+            drivers,
+        });
         let (mut peers, [first, slow, later]) = (Peers::new(context.clone()), [1, 2, 3].map(NodeId::from_bits));
         let mut link_in_use_after = async |name: NodeId, called_at| {
             peers.adopt(&peer, Lane::Main, called_at, call(&context, name.into(), heard.clone()).await);

@@ -238,6 +238,8 @@ pub(super) mod tests {
             store_bytes,
             socket,
             spill,
+            history: None,
+            submitted: folder.into(),
             python,
             environment,
         }

@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use treadle_core::owner::Owner;
 use treadle_core::protocol::ids::{JobId, OwnerId};
+use treadle_core::protocol::job::JobEnding;
 use treadle_core::protocol::task::Job;
 use treadle_net::{ClusterKey, Connection, Error, Hello};
 
@@ -20,7 +21,7 @@ use super::failover::Failover;
 use super::link::Link;
 use super::state::State;
 use super::submit_queue::SubmitQueue;
-use super::{Session, background, job_origin};
+use super::{Session, background, exit_status, job_origin};
 use crate::clock;
 use crate::convert::parse_node_id;
 use crate::hooks::{self, Problem};
@@ -146,9 +147,14 @@ pub fn flush(py: Python<'_>) {
 }
 
 #[pyfunction]
-pub fn disconnect(py: Python<'_>) {
+#[pyo3(signature = (error=None, exit_status=None))]
+pub fn disconnect(py: Python<'_>, error: Option<&str>, exit_status: Option<i32>) {
     let Some(session) = existing() else { return };
-    let _a_stopped_job_has_no_goodbye_to_say = session.apply_drops().and_then(|()| session.with(Owner::leave));
+    let leave = |owner: &mut Owner| {
+        owner.report_ending(JobEnding::new(error, exit_status));
+        owner.leave();
+    };
+    let _a_stopped_job_has_no_goodbye_to_say = session.apply_drops().and_then(|()| session.with(leave));
     session.drop_queue.close();
     lock(&CURRENT).take();
     py.detach(|| {
@@ -158,6 +164,16 @@ pub fn disconnect(py: Python<'_>) {
         session.drop_queue.alarm.ring_by(clock::now());
         session.wake_everyone();
     });
+}
+
+#[pyfunction]
+pub fn report_exit_status_later() {
+    if let Some(session) = existing()
+        && let Some(failover) = &session.failover
+    {
+        let owner = &session.state.lock().owner;
+        exit_status::report_at_exit(JobId { driver: owner.id() }, failover.route_to(owner.node()));
+    }
 }
 
 #[pyfunction]

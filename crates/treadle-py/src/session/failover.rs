@@ -66,12 +66,20 @@ impl Failover {
 
     /// Tries the given address if it has led to this node before, and then the address that the node advertises.
     pub fn connect_to(&self, node: &Member) -> Option<Connection> {
-        let was_there = node.id == self.first_node || Some(node.id) == lock(&self.progress).at_given_address;
-        let given = self.given_address.as_ref().filter(|&given| was_there && *given != node.address());
-        let through_given = given.and_then(|address| self.dial(address).ok());
+        let through_given = self.given_address_of(node).and_then(|address| self.dial(address).ok());
         through_given
             .inspect(|connection| lock(&self.progress).at_given_address = Some(connection.welcome.member.id))
             .or_else(|| self.dial(&node.address()).ok())
+    }
+
+    /// Returns the address and the key with which this driver has reached the node.
+    pub fn route_to(&self, node: &Member) -> (String, ClusterKey) {
+        (self.given_address_of(node).cloned().unwrap_or_else(|| node.address()), self.key.clone())
+    }
+
+    fn given_address_of(&self, node: &Member) -> Option<&String> {
+        let was_there = node.id == self.first_node || Some(node.id) == lock(&self.progress).at_given_address;
+        self.given_address.as_ref().filter(|&given| was_there && *given != node.address())
     }
 
     fn dial(&self, address: &str) -> treadle_net::Result<Connection> {

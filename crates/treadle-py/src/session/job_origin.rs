@@ -4,21 +4,20 @@ use std::path::Path;
 use std::{env, process};
 
 use pyo3::prelude::*;
+use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::JobOrigin;
 use treadle_net::{host_name, unix_seconds};
-
-const LONGEST_TEXT: usize = 80;
 
 pub fn of_this_process(py: Python<'_>) -> JobOrigin {
     let name = env::var("TREADLE_JOB_NAME").ok().filter(|name| !name.is_empty()).or_else(|| script(py));
     let user = py.import("getpass").and_then(|getpass| getpass.call_method0("getuser")?.extract());
-    let shortened = |text: String| text.chars().take(LONGEST_TEXT).collect();
     JobOrigin {
-        name: shortened(name.unwrap_or_else(|| "python".to_owned())),
-        user: shortened(user.unwrap_or_else(|_| "unknown".to_owned())),
+        name: JobOrigin::truncate_name(name.as_deref().unwrap_or("python")),
+        user: JobOrigin::truncate_name(&user.unwrap_or_else(|_| "unknown".to_owned())),
         host: host_name(),
         pid: process::id(),
         started: unix_seconds(),
+        submission: env::var("TREADLE_SUBMISSION").ok().and_then(|id| JobId::parse(&id)),
     }
 }
 

@@ -13,6 +13,7 @@ mod blocked_threads;
 pub mod connect;
 pub mod drop_queue;
 mod exchange;
+mod exit_status;
 mod failover;
 mod job_origin;
 mod link;

@@ -55,7 +55,7 @@ use self::speed_monitor::{SPEED_CONTROL_GROUP_SIZE, SpeedMonitor, SpeedMonitorAc
 use self::transfer_monitor::{LinkTest, TEST_TRANSFER_BYTES};
 use crate::Set;
 use crate::node::context::Context;
-use crate::node::event::Effect;
+use crate::node::event::{Effect, JobEvent};
 use crate::node::incident::Incident;
 use crate::protocol::frame::{Frame, Lane, Probe, ProbeBody, ProcessReport};
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
@@ -315,6 +315,11 @@ impl Cluster {
         self.merge(ctx, GossipUpdate::Driver(DriverState::ended(job.driver, DriverStatus::Stopped)), None);
     }
 
+    /// Tells every node that the job's driver is gone.
+    pub fn end_job(&mut self, ctx: &mut Context, job: JobId) {
+        self.merge(ctx, GossipUpdate::Driver(DriverState::ended(job.driver, DriverStatus::Ended)), None);
+    }
+
     pub fn maintain_neighbours(&mut self, ctx: &mut Context) {
         for caller in self.cluster_merge.take_callers_of_this_cluster(&self.peers.membership) {
             let node = caller.id;
@@ -355,9 +360,7 @@ impl Cluster {
         let Review { silent_drivers: silent, has_changed, ended_drivers, expired_nodes } =
             self.expiry.review(ctx, &self.peers, jobs);
         self.events.push_back(ClusterEvent::SilentDriversReviewed { silent, has_changed });
-        for driver in ended_drivers {
-            self.merge(ctx, GossipUpdate::Driver(DriverState::ended(driver, DriverStatus::Ended)), None);
-        }
+        ended_drivers.into_iter().for_each(|driver| self.end_job(ctx, JobId { driver }));
         expired_nodes.into_iter().for_each(|node| self.publish_status_of(ctx, node, MemberStatus::Expired));
     }
 
@@ -602,6 +605,10 @@ impl Cluster {
             self.peers.processes.remove(owner);
             self.peers.detector.forget(owner.into());
             self.events.push_back(ClusterEvent::ProcessDied(owner));
+            if owner.is_driver() {
+                let event = JobEvent::Ended { was_stopped: self.peers.membership.was_stopped(owner) };
+                ctx.emit(Effect::Job { job: JobId { driver: owner }, event });
+            }
         }
         self.events.push_back(ClusterEvent::HealthChanged);
     }

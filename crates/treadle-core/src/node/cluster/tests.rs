@@ -110,6 +110,9 @@ fn a_driver_whose_job_was_stopped_is_told_so_when_it_attaches() {
     let ((mut ctx, mut cluster), driver) = (cluster_with([]), OwnerId::driver(node(0), 0));
     cluster.stop_job(&mut ctx, JobId { driver });
     cluster.on_attached(&mut ctx, driver, 1);
-    assert!(matches!(effects(&mut ctx)[..], [Effect::Send { frame: Frame::Goodbye, .. }]));
+    assert!(matches!(
+        effects(&mut ctx)[..],
+        [Effect::Job { event: JobEvent::Ended { was_stopped: true }, .. }, Effect::Send { frame: Frame::Goodbye, .. }]
+    ));
     assert!(!cluster.peers().processes().is_attached(driver));
 }

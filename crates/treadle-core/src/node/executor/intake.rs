@@ -11,11 +11,11 @@ use crate::Set;
 use crate::node::context::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, JobId, OwnerId, RecordId};
-use crate::protocol::job::TaskCounts;
 use crate::protocol::message::{
     ActorCall, AttemptReport, AttemptResult, Batch, ChildPolicy, NodeToOwner, OutputBody, RetirePolicy, TaskOutput,
     TaskSpec,
 };
+use crate::protocol::progress::Progress;
 use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
 use crate::protocol::task::Job;
@@ -38,8 +38,10 @@ impl Executor {
         }
     }
 
-    pub fn on_task_counts(&mut self, owner: OwnerId, counts: TaskCounts) {
-        self.job_of(owner).into_iter().for_each(|job| self.jobs.set_task_counts(job, owner, counts));
+    pub fn on_progress(&mut self, owner: OwnerId, progress: Progress) {
+        if let Some(job) = self.job_of(owner) {
+            self.jobs.set_progress(job, owner, progress);
+        }
     }
 
     pub fn set_silent_drivers(&mut self, silent: &Set<OwnerId>) {
@@ -52,7 +54,7 @@ impl Executor {
         for (actor, epoch) in self.actors.remove_lease_of(owner) {
             self.stop_actor(ctx, actor, epoch, true);
         }
-        self.job_of(owner).into_iter().for_each(|job| self.jobs.close_task_counts(job, owner));
+        self.job_of(owner).into_iter().for_each(|job| self.jobs.close_progress(job, owner));
         if self.clients.remove(&owner).is_some() {
             for attempt_id in self.tasks.select(|id, task| id.record.owner == owner && task.batch.call.is_none()) {
                 self.cancel(ctx, attempt_id, false, ChildPolicy::Unwanted);

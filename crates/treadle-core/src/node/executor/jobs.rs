@@ -10,8 +10,8 @@ use crate::node::context::Context;
 use crate::node::incident::Incident;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{JobId, OwnerId};
-use crate::protocol::job::TaskCounts;
 use crate::protocol::message::AttemptResult;
+use crate::protocol::progress::Progress;
 use crate::protocol::task::Job;
 use crate::protocol::time::Time;
 
@@ -27,10 +27,10 @@ struct JobRecord {
     /// What a new worker needs in order to run the job's tasks.
     definition: Arc<Job>,
     history: History,
-    /// The latest task counts of each of the job's living processes on this node.
-    counts_of_living: Map<OwnerId, TaskCounts>,
-    /// The sum of the last task counts of the job's dead processes.
-    counts_of_dead: TaskCounts,
+    /// The latest progress of each of the job's living processes on this node.
+    progress_of_living: Map<OwnerId, Progress>,
+    /// The sum of the last progress of the job's dead processes.
+    progress_of_dead: Progress,
 }
 
 impl JobTable {
@@ -49,8 +49,8 @@ impl JobTable {
     /// Adds a job, or replaces the definition of a job that is known already.
     pub fn define(&mut self, definition: Arc<Job>) {
         let new = || {
-            let (history, counts_of_living, counts_of_dead) = Default::default();
-            JobRecord { definition: definition.clone(), history, counts_of_living, counts_of_dead }
+            let (history, progress_of_living, progress_of_dead) = Default::default();
+            JobRecord { definition: definition.clone(), history, progress_of_living, progress_of_dead }
         };
         self.0.entry(definition.id).or_insert_with(new).definition = definition.clone();
     }
@@ -64,30 +64,34 @@ impl JobTable {
         self.0.remove(&job).is_some()
     }
 
-    pub fn set_task_counts(&mut self, job: JobId, owner: OwnerId, counts: TaskCounts) {
-        self.0.entry(job).and_modify(|record| _ = record.counts_of_living.insert(owner, counts));
+    pub fn set_progress(&mut self, job: JobId, owner: OwnerId, progress: Progress) {
+        self.0.entry(job).and_modify(|record| _ = record.progress_of_living.insert(owner, progress));
     }
 
     /// Call this when a process has died. The tasks that it had pending will never end, so they stop counting as
     /// submitted.
-    pub fn close_task_counts(&mut self, job: JobId, owner: OwnerId) {
+    pub fn close_progress(&mut self, job: JobId, owner: OwnerId) {
         if let Some(record) = self.0.get_mut(&job)
-            && let Some(last) = record.counts_of_living.remove(&owner)
+            && let Some(mut last) = record.progress_of_living.remove(&owner)
         {
-            record.counts_of_dead += TaskCounts { submitted: last.ended(), ..last };
+            last.functions.iter_mut().for_each(|function| function.tasks.submitted = function.tasks.ended());
+            record.progress_of_dead.merge(&last);
         }
     }
 
-    /// Adds up the counts of the job's dead processes, and of those living processes that `is_counted` selects.
-    pub fn task_counts(&self, job: JobId, is_counted: impl Fn(OwnerId) -> bool) -> TaskCounts {
-        let Some(record) = self.0.get(&job) else { return TaskCounts::default() };
-        let mut total = record.counts_of_dead;
-        record
-            .counts_of_living
-            .iter()
-            .filter(|(owner, _)| is_counted(**owner))
-            .for_each(|(_, counts)| total += *counts);
+    /// Adds up the progress of the job's dead processes, and of those living processes that `is_counted` selects.
+    pub fn progress(&self, job: JobId, is_counted: impl Fn(OwnerId) -> bool) -> Progress {
+        let Some(record) = self.0.get(&job) else { return Progress::default() };
+        let mut total = record.progress_of_dead.clone();
+        let counted = record.progress_of_living.iter().filter(|(owner, _)| is_counted(**owner));
+        counted.for_each(|(_, progress)| total.merge(progress));
         total
+    }
+
+    /// Lists the jobs whose drivers were started by a submitted command on a node that is now dead.
+    pub fn orphaned(&self, ctx: &Context) -> Vec<JobId> {
+        let is_orphaned = |job: &&Arc<Job>| job.origin.submission.is_some_and(|it| ctx.is_dead(it.driver.home));
+        self.0.values().map(|record| &record.definition).filter(is_orphaned).map(|job| job.id).collect()
     }
 
     pub fn history(&self, job: JobId) -> Option<&History> {

@@ -294,6 +294,10 @@ impl Executor {
         !self.jobs.is_empty()
     }
 
+    pub fn orphaned_jobs(&self, ctx: &Context) -> Vec<JobId> {
+        self.jobs.orphaned(ctx)
+    }
+
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
         self.jobs.ids()
     }
@@ -349,11 +353,8 @@ impl Executor {
             let shows_origin = driver_is_silent || peers.processes().is_attached(job.driver);
             let origin = self.jobs.definition(job).filter(|_| shows_origin).map(|job| job.origin.clone());
             // A driver that has moved away is counted by the node that it is attached to now.
-            let task_counts = self.jobs.task_counts(job, |owner| peers.processes().is_attached(owner));
-            stats.insert(
-                job,
-                JobStats { job, origin, driver_is_silent, task_counts, cpu, workers: 0, tasks_running: 0 },
-            );
+            let progress = self.jobs.progress(job, |owner| peers.processes().is_attached(owner));
+            stats.insert(job, JobStats { job, origin, driver_is_silent, progress, cpu, workers: 0, tasks_running: 0 });
         }
         for (_, worker) in self.workers.iter() {
             stats.entry(worker.job).and_modify(|stats| stats.workers += 1);

@@ -10,9 +10,9 @@
 mod cluster_queries;
 mod explain;
 mod printing;
-mod task_counts;
+mod progress_reporter;
 
 pub use self::cluster_queries::ClusterQueries;
 pub use self::explain::{ask_for_explanation, ask_for_history, explain_as_owner, explain_as_worker};
 pub use self::printing::Printing;
-pub use self::task_counts::TaskCountReporter;
+pub use self::progress_reporter::ProgressReporter;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::owner::session::Context;
 use crate::protocol::message::{OwnerToOwner, PrintedLines};
+use crate::protocol::output_tail::{KEPT_OUTPUT_BYTES, OutputTail};
 use crate::protocol::time::Time;
 
 const WORKER_LIMIT: LineRateLimit = LineRateLimit { burst: 1000, per_second: 50 };
@@ -35,6 +36,9 @@ pub struct Printing {
     /// In the driver, the lines that Python has yet to take.
     unshown: Vec<PrintedLines>,
     unshown_bytes: usize,
+    /// In the driver, the latest lines, for the job history. This stays empty in a submitted job, whose node captures the
+    /// lines when the driver prints them.
+    tail: OutputTail,
 }
 
 fn rate_limit(cx: &Context) -> LineRateLimit {
@@ -111,11 +115,25 @@ impl Printing {
 
     fn pass_on(&mut self, cx: &mut Context, printed: PrintedLines) {
         if cx.is_driver() {
+            if cx.job().is_some_and(|job| job.origin.submission.is_none()) {
+                self.add_to_tail(&printed);
+            }
             self.unshown_bytes += printed.bytes();
             self.unshown.push(printed);
         } else {
             cx.send_to_owner(cx.driver_id(), OwnerToOwner::Printed(printed));
         }
+    }
+
+    fn add_to_tail(&mut self, printed: &PrintedLines) {
+        let omission = (printed.omitted > 0).then(|| format!("... {} more lines are left out", printed.omitted));
+        for line in printed.lines.iter().chain(&omission) {
+            self.tail.push(&format!("({}) {line}\n", printed.label), KEPT_OUTPUT_BYTES);
+        }
+    }
+
+    pub fn tail(&self) -> &OutputTail {
+        &self.tail
     }
 
     pub fn check_invariants(&self) {

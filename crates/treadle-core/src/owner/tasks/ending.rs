@@ -112,9 +112,10 @@ impl Tasks {
 
     /// Records the outcome of a task whose record is pending.
     pub(super) fn resolve(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId, state: RecordState) {
-        match state {
-            RecordState::Failed(_) => self.counts.failed += 1,
-            _ => self.counts.succeeded += 1,
+        let function = &self.table[id].template.name;
+        match &state {
+            RecordState::Failed(failure) => self.counter.on_failed(function, failure),
+            _ => self.counter.on_succeeded(function),
         }
         self.set_blocked_by(cx, objects, id, None);
         objects.resolve(cx, id, state);

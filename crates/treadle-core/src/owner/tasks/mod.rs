@@ -42,6 +42,7 @@ use std::sync::Arc;
 pub use self::missed_inputs::MissedInput;
 use self::parts::call_queues::CallQueues;
 pub use self::parts::call_queues::actor_died;
+pub use self::parts::counter::TaskCounter;
 use self::parts::functions::SentFunctions;
 use self::parts::in_flight::InFlight;
 use self::parts::input_lists::InputLists;
@@ -56,7 +57,6 @@ use super::placement::Placement;
 use super::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId};
-use crate::protocol::job::TaskCounts;
 
 /// What this component needs a higher one to act on.
 #[derive(Debug, PartialEq, Eq)]
@@ -88,7 +88,7 @@ pub struct Tasks {
     is_another_inline_scan_due: bool,
     /// The operations of the callers that wait for room in the backlog.
     blocked_submitters: Vec<OperationId>,
-    counts: TaskCounts,
+    counter: TaskCounter,
     events: VecDeque<TaskEvent>,
 }
 
@@ -107,7 +107,7 @@ impl Tasks {
             inline_scan: Default::default(),
             is_another_inline_scan_due: false,
             blocked_submitters: Vec::new(),
-            counts: Default::default(),
+            counter: Default::default(),
             events: VecDeque::new(),
         }
     }
@@ -138,8 +138,8 @@ impl Tasks {
     }
 
     /// How many tasks this process has submitted, and how they ended. A rerun is not counted.
-    pub fn counts(&self) -> &TaskCounts {
-        &self.counts
+    pub fn counter(&self) -> &TaskCounter {
+        &self.counter
     }
 
     pub fn input_lists(&self) -> &InputLists {

@@ -60,7 +60,7 @@ impl Tasks {
     ) {
         let Submission { template, target, arguments, inputs, put_bytes, nested, .. } = submission;
         cx.subscribe_to_membership();
-        self.counts.submitted += 1;
+        self.counter.on_submitted(&template.name);
         let dependencies = if nested.is_empty() && put_bytes == 0 && self.may_keep_inputs_inline(id, &inputs) {
             (None, inputs.into())
         } else {

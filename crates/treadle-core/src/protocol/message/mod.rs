@@ -62,6 +62,7 @@ impl Message {
             Self::OwnerToNode(
                 OwnerToNode::DefineFunction(_, payload) | OwnerToNode::DefineInputList { sources: payload, .. },
             ) => payload.0.len(),
+            Self::OwnerToNode(OwnerToNode::DriverReport(report)) => report.output.text.len(),
             Self::NodeToOwner(NodeToOwner::DefineFunction(function)) => function.code.len(),
             Self::OwnerToNode(OwnerToNode::RunTasks { specs, .. }) => {
                 specs.iter().map(|spec| ENTRY + spec.arguments.len()).sum()

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{AttemptReport, Batch, ChildPolicy, IdRuns, InputIndices, RequestId, SavedRecord, Sources, TaskSpec};
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, FunctionId, InputListId, JobId, OperationId, RecordId};
-use crate::protocol::job::TaskCounts;
+use crate::protocol::job::DriverReport;
+use crate::protocol::progress::Progress;
 use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
 use crate::protocol::task::Job;
@@ -105,8 +106,10 @@ pub enum OwnerToNode {
     /// Says how much of the cluster the process could use. Answered by `NodeSet`, at once and whenever the set changes,
     /// until the demand is withdrawn.
     Demand(super::Demand),
-    /// Reports the process's counts of tasks, for `treadle jobs`. It is sent at most once a tick.
-    TaskCounts(TaskCounts),
+    /// From a worker: reports how far the tasks that it has submitted have got. It is sent at most once a tick.
+    Progress(Box<Progress>),
+    /// From a driver: reports its own tasks' progress and its job's output. It is sent at most once a tick.
+    DriverReport(Box<DriverReport>),
     /// From a worker: reports how an attempt from `Execute` ended, or carries an item that the attempt yielded.
     AttemptEnded(AttemptReport),
     /// From a worker: gives the standby records that go with a result that the worker has already reported, or says why

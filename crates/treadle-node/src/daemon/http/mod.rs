@@ -5,6 +5,7 @@
 //! [`ConnectionLimiter`].
 
 mod dashboard;
+mod job_pages;
 mod metrics;
 mod overview_poller;
 mod targets;
@@ -65,7 +66,7 @@ impl IntoResponse for Denial {
             return (StatusCode::SERVICE_UNAVAILABLE, "This node is leaving. Try another.\n").into_response();
         };
         let advice = match scope {
-            Scope::Dashboard => "`treadle dashboard` prints a link with a new one",
+            Scope::Dashboard | Scope::DashboardWithDetails => "`treadle dashboard` prints a link with a new one",
             Scope::Targets => "`treadle prometheus` prints a configuration with a new one",
         };
         (StatusCode::UNAUTHORIZED, [(WWW_AUTHENTICATE, "Bearer")], format!("{refusal}. {advice}.\n")).into_response()
@@ -78,4 +79,14 @@ fn admit(context: &Context, scope: Scope, uri: &Uri, headers: &HeaderMap) -> Res
     let token = borne.or_else(|| uri.query()?.split('&').find_map(|pair| pair.strip_prefix("token=")));
     let now = treadle_net::unix_seconds();
     scope.check(&context.key, token.unwrap_or_default(), now).map_err(|refusal| Denial::Token(scope, refusal))
+}
+
+/// Checks that the request has either kind of token for the dashboard, and returns that token's scope.
+fn admit_viewer(context: &Context, uri: &Uri, headers: &HeaderMap) -> Result<Scope, Denial> {
+    match admit(context, Scope::DashboardWithDetails, uri, headers) {
+        Err(Denial::Token(_, Refusal::Wrong)) => {
+            admit(context, Scope::Dashboard, uri, headers).map(|()| Scope::Dashboard)
+        }
+        checked => checked.map(|()| Scope::DashboardWithDetails),
+    }
 }

@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use treadle_core::Map;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::member::{Member, MemberState};
-use treadle_net::Hello;
 
 use super::Context;
 use crate::daemon::admin::{self, NodeStatus, Reply, Request};
@@ -29,9 +28,16 @@ const SPACING: Duration = Duration::from_millis(2);
 const TIMEOUT: Duration = Duration::from_secs(2);
 const QUEUE: usize = 64;
 
-type Viewer = oneshot::Sender<Bytes>;
+type Viewer = oneshot::Sender<Arc<Snapshot>>;
 /// A node's id and its status, which is `None` if the node did not answer.
 type Answer = (NodeId, Option<NodeStatus>);
+
+/// An overview, with the JSON that all of its viewers are sent.
+#[derive(Debug)]
+pub struct Snapshot {
+    pub overview: Overview,
+    pub json: Bytes,
+}
 
 #[derive(Clone, Debug)]
 pub struct OverviewPoller(mpsc::Sender<Viewer>);
@@ -47,8 +53,8 @@ impl OverviewPoller {
         Self(sender)
     }
 
-    /// Returns an [`Overview`] as JSON, or `None` if this node is leaving.
-    pub async fn overview(&self) -> Option<Bytes> {
+    /// Returns a recent overview, or `None` if this node is leaving.
+    pub async fn overview(&self) -> Option<Arc<Snapshot>> {
         let (viewer, seen) = oneshot::channel();
         self.0.send(viewer).await.ok()?;
         seen.await.ok()
@@ -87,7 +93,7 @@ impl PollingSession {
         }
     }
 
-    async fn overview(&mut self) -> Option<Bytes> {
+    async fn overview(&mut self) -> Option<Arc<Snapshot>> {
         let membership = self.context.inbox.membership().await?;
         // The first answer of a newly polled node is awaited. Otherwise the node would be shown as not answering.
         let mut newcomers = self.follow(&membership);
@@ -96,7 +102,8 @@ impl PollingSession {
             newcomers.retain(|&node| node != answer.0);
             self.take(answer);
         }
-        Some(serde_json::to_vec(&Overview::new(membership, &self.node_statuses)).expect("it is plain data").into())
+        let overview = Overview::new(membership, &self.node_statuses);
+        Some(Arc::new(Snapshot { json: serde_json::to_vec(&overview).expect("it is plain data").into(), overview }))
     }
 
     /// Starts and stops tasks so that exactly the running nodes are polled, and returns the nodes that were not polled
@@ -143,21 +150,11 @@ impl NodePoller {
         }
     }
 
-    /// Requests the node's status. The link is kept only if the request succeeds, so a late reply is never taken for
-    /// the reply to the next request.
     async fn ask(&mut self) -> Option<NodeStatus> {
         if self.member.id == self.context.member.id {
             return self.context.inbox.node_status().await;
         }
-        let mut link = match self.link.take() {
-            Some(link) => link,
-            None => {
-                let dialled = Box::pin(self.context.connector.dial(&self.member.address(), &Hello::Admin)).await;
-                dialled.ok().filter(|(_, welcome)| welcome.member.id == self.member.id)?.0
-            }
-        };
-        let Reply::NodeStatus(node_status) = admin::ask(&mut link, Request::NodeStatus).await? else { return None };
-        self.link = Some(link);
-        Some(*node_status)
+        let reply = admin::ask_peer(&self.context, &self.member, &mut self.link, Request::NodeStatus).await?;
+        if let Reply::NodeStatus(node_status) = reply { Some(*node_status) } else { None }
     }
 }

@@ -2,6 +2,7 @@
 //! they need it.
 
 pub mod call_queues;
+pub mod counter;
 pub mod functions;
 pub mod in_flight;
 pub mod input_lists;

@@ -1,0 +1,108 @@
+//! What the history says of one job.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::ids::{JobId, NodeId};
+use crate::protocol::job::{JobEnding, JobOrigin};
+use crate::protocol::output_tail::OutputTail;
+use crate::protocol::progress::Progress;
+
+/// Records are saved as JSON, and must stay readable after an upgrade. So give any new field `#[serde(default)]`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobRecord {
+    pub id: JobId,
+    pub origin: JobOrigin,
+    /// The command of a submitted job, or `None` in the record of a driver.
+    pub command: Option<Vec<String>>,
+    /// The node that wrote this version.
+    pub node: NodeId,
+    /// The number of times that the driver had moved from one node to another when it came to `node`.
+    pub moves: u32,
+    /// `node` raises the revision each time that it changes the record.
+    pub revision: u64,
+    /// When the job ended, or else when it was last known to be running, in milliseconds since 1970.
+    pub last_seen_ms: u64,
+    pub state: JobState,
+    pub ending: JobEnding,
+    pub progress: Progress,
+    pub output: OutputTail,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum JobState {
+    Running,
+    /// Nothing is heard from the job. This state is not final, because silence does not prove that the job has ended.
+    Lost,
+    Succeeded,
+    Failed,
+    Stopped,
+}
+
+impl JobState {
+    /// Returns the outcome of a job that ended by itself in this way.
+    pub fn after(ending: &JobEnding) -> Self {
+        let has_failed = ending.error.is_some() || ending.exit_status.is_some_and(|status| status != 0);
+        if has_failed { Self::Failed } else { Self::Succeeded }
+    }
+
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Running | Self::Lost)
+    }
+
+    /// Returns the state as users see it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Running => "running",
+            Self::Lost => "lost",
+            Self::Succeeded => "succeeded",
+            Self::Failed => "failed",
+            Self::Stopped => "stopped",
+        }
+    }
+}
+
+/// Orders the copies of one record. An outcome beats any guess, and otherwise the driver's latest node wins. No clock
+/// takes part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    is_final: bool,
+    moves: u32,
+    revision: u64,
+}
+
+impl JobRecord {
+    /// Returns the record of a job that `node` has just heard of.
+    pub fn new(id: JobId, origin: JobOrigin, node: NodeId) -> Self {
+        let (command, moves, revision, last_seen_ms, ending, progress, output) = Default::default();
+        let state = JobState::Running;
+        Self { id, origin, command, node, moves, revision, last_seen_ms, state, ending, progress, output }
+    }
+
+    pub fn version(&self) -> Version {
+        Version { is_final: self.state.is_final(), moves: self.moves, revision: self.revision }
+    }
+
+    /// Returns the id under which users see this record. The drivers that a command starts are part of its job.
+    pub fn listed_id(&self) -> JobId {
+        self.origin.submission.unwrap_or(self.id)
+    }
+
+    /// Returns about how much memory or disk the record takes.
+    pub fn bytes(&self) -> usize {
+        const BYTES_OF_SMALL_FIELDS: usize = 512;
+        let Progress { functions, failures } = &self.progress;
+        let texts = self.command.iter().flatten().chain(&self.ending.error).chain([&self.output.text]);
+        BYTES_OF_SMALL_FIELDS
+            + texts.map(String::len).sum::<usize>()
+            + functions.iter().map(|function| size_of_val(function) + function.name.len()).sum::<usize>()
+            + failures.iter().map(|group| size_of_val(group) + group.message.len()).sum::<usize>()
+    }
+
+    /// Returns a copy for a list of jobs, without the output and the tasks' failures.
+    pub(super) fn summary(&self) -> Self {
+        let progress = Progress { functions: self.progress.functions.clone(), failures: Vec::new() };
+        let (origin, command, ending) = (self.origin.clone(), self.command.clone(), self.ending.clone());
+        Self { origin, command, ending, progress, output: OutputTail::default(), ..*self }
+    }
+}

@@ -1,0 +1,304 @@
+//! One node's part of the job history: the [`Table`] that it shares with other nodes, and the records that it is still
+//! writing.
+//!
+//! A record enters the table at once when its job starts or changes state. A change of progress or output waits for the
+//! next checkpoint, so a busy job costs the replicas one write in each [`CHECKPOINT_EVERY`]. Every `now_ms` is the time
+//! of day, in milliseconds since 1970.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::record::{JobRecord, JobState};
+use super::table::Table;
+use crate::Map;
+use crate::protocol::ids::{JobId, NodeId};
+use crate::protocol::job::{DriverReport, JobEnding, JobOrigin};
+use crate::protocol::output_tail::KEPT_OUTPUT_BYTES;
+use crate::protocol::progress::FailureGroup;
+
+pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
+/// A running job that has nothing new to report is published this often, which keeps its `last_seen_ms` roughly right.
+const REFRESH_EVERY_MS: u64 = 60_000;
+const DRIVER_CRASHED: &str = "The driver's process ended without shutting down. It was killed, or it crashed.";
+
+/// Selects records from the history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Selects this many of the most recent records, without their output and their tasks' failures.
+    Latest(usize),
+    /// Selects the whole records of one job, including those of the drivers that its command started.
+    Job(JobId),
+}
+
+/// Something that happened to one of this node's jobs, and that belongs in the node's log.
+#[derive(Debug)]
+pub enum Milestone {
+    /// The first task of a group has failed.
+    TaskFailed(JobId, FailureGroup),
+    /// The job has ended, has been lost, or has been found again.
+    StateChanged(Arc<JobRecord>),
+}
+
+#[derive(Debug)]
+pub struct Recorder {
+    node: NodeId,
+    table: Table,
+    /// The jobs for which this node is or was the writer, until it hears that they have ended.
+    active: Map<JobId, ActiveJob>,
+    milestones: Vec<Milestone>,
+}
+
+#[derive(Debug)]
+struct ActiveJob {
+    record: JobRecord,
+    /// The record has changed since it was last put in the table.
+    has_news: bool,
+    /// This node has seen the driver's process exit.
+    has_exited: bool,
+}
+
+impl Recorder {
+    pub fn new(node: NodeId) -> Self {
+        Self { node, table: Table::default(), active: Map::default(), milestones: Vec::new() }
+    }
+
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// Takes in records from another node, or from the disk.
+    pub fn merge(&mut self, records: Vec<Arc<JobRecord>>) {
+        records.into_iter().for_each(|record| self.table.merge(record));
+    }
+
+    /// Lists the records that this node is still writing.
+    pub fn active(&self) -> impl Iterator<Item = &JobRecord> {
+        self.active.values().map(|job| &job.record)
+    }
+
+    pub fn take_milestones(&mut self) -> Vec<Milestone> {
+        mem::take(&mut self.milestones)
+    }
+
+    /// Returns the latest version that this node has of each record that the query selects.
+    pub fn query(&self, query: Query) -> Vec<JobRecord> {
+        let mut latest: Map<JobId, &JobRecord> = self.table.records().map(|record| (record.id, &**record)).collect();
+        latest.extend(self.active().filter(|it| self.table.lacks(it.id, it.version())).map(|it| (it.id, it)));
+        let mut records: Vec<&JobRecord> = latest.into_values().collect();
+        records.sort_by_key(|record| std::cmp::Reverse(record.last_seen_ms));
+        match query {
+            Query::Latest(most) => records.into_iter().take(most).map(JobRecord::summary).collect(),
+            Query::Job(job) => {
+                records.into_iter().filter(|it| it.id == job || it.listed_id() == job).cloned().collect()
+            }
+        }
+    }
+
+    pub fn on_command_started(&mut self, now_ms: u64, job: JobId, origin: JobOrigin, command: Vec<String>) {
+        self.begin(JobRecord { command: Some(command), ..JobRecord::new(job, origin, self.node) });
+        self.change(now_ms, job, JobState::Running, |_| {});
+    }
+
+    pub fn on_command_output(&mut self, now_ms: u64, job: JobId, text: &str) {
+        self.change(now_ms, job, JobState::Running, |record| record.output.push(text, KEPT_OUTPUT_BYTES));
+    }
+
+    pub fn on_command_ended(&mut self, now_ms: u64, job: JobId, state: JobState, ending: JobEnding) {
+        self.change(now_ms, job, state, |record| record.ending = ending);
+        self.active.remove(&job);
+    }
+
+    pub fn on_driver_report(&mut self, now_ms: u64, job: JobId, report: DriverReport) {
+        let DriverReport { origin, moves, progress, output, ending } = report;
+        if !self.active.contains_key(&job) {
+            if self.table.get(job).is_some_and(|known| known.state.is_final()) {
+                return;
+            }
+            self.begin(JobRecord::new(job, origin, self.node));
+        }
+        let known = &self.active[&job].record;
+        if moves < known.moves {
+            return;
+        }
+        let new_failures = progress.failures.iter().skip(known.progress.failures.len());
+        self.milestones.extend(new_failures.map(|group| Milestone::TaskFailed(known.listed_id(), group.clone())));
+        // The exit status travels on another connection, and may have overtaken the report.
+        let ending = ending.map(|it| JobEnding { exit_status: it.exit_status.or(known.ending.exit_status), ..it });
+        self.change(now_ms, job, ending.as_ref().map_or(JobState::Running, JobState::after), |record| {
+            (record.moves, record.progress) = (moves, progress);
+            record.output.extend(&output, KEPT_OUTPUT_BYTES);
+            record.ending = ending.unwrap_or(mem::take(&mut record.ending));
+        });
+    }
+
+    /// Records that a driver, which had shut down without an error, then exited with a status other than zero.
+    pub fn on_driver_exit_status(&mut self, job: JobId, status: i32) {
+        if let Some(active) = self.active.get_mut(&job) {
+            active.record.ending.exit_status = Some(status);
+        } else if let Some(known) = self.table.get(job).filter(|known| known.state == JobState::Succeeded) {
+            let (state, ending) = (JobState::Failed, JobEnding::new(None, Some(status)));
+            let record = Arc::new(JobRecord { state, ending, revision: known.revision + 1, ..JobRecord::clone(known) });
+            self.table.merge(record.clone());
+            self.milestones.push(Milestone::StateChanged(record));
+        }
+    }
+
+    /// Notes that the driver's process is gone. The driver's last report may still follow.
+    pub fn on_driver_exited(&mut self, job: JobId) {
+        self.active.entry(job).and_modify(|active| active.has_exited = true);
+    }
+
+    /// Records that the cluster has ended a job whose driver sent no last report to this node. If the driver had moved
+    /// to another node, then that node's version of the record wins.
+    pub fn on_driver_ended(&mut self, now_ms: u64, job: JobId, was_stopped: bool) {
+        let Some(active) = self.active.get(&job).filter(|active| active.record.command.is_none()) else { return };
+        let (state, error) = match (was_stopped, active.has_exited) {
+            (true, _) => (JobState::Stopped, None),
+            (false, true) => (JobState::Failed, Some(DRIVER_CRASHED)),
+            (false, false) => (JobState::Lost, None),
+        };
+        self.change(now_ms, job, state, |record| record.ending = JobEnding::new(error, None));
+        self.active.remove(&job);
+    }
+
+    /// Publishes what has changed since the last checkpoint. Jobs whose drivers are among `silent` are marked as lost,
+    /// and all others as running.
+    pub fn checkpoint(&mut self, now_ms: u64, silent: &[JobId]) {
+        for job in self.active.keys().copied().collect::<Vec<_>>() {
+            let state = if silent.contains(&job) { JobState::Lost } else { JobState::Running };
+            let record = &self.active[&job].record;
+            let is_stale = state == JobState::Running && now_ms.abs_diff(record.last_seen_ms) >= REFRESH_EVERY_MS;
+            if state != record.state || is_stale {
+                self.change(now_ms, job, state, |_| {});
+            }
+        }
+        self.publish_news();
+    }
+
+    /// Puts every record that has changed into the table.
+    pub fn publish_news(&mut self) {
+        for active in self.active.values_mut() {
+            if mem::take(&mut active.has_news) {
+                self.table.merge(active.record.clone().into());
+            }
+        }
+    }
+
+    fn begin(&mut self, record: JobRecord) {
+        self.active.insert(record.id, ActiveJob { record, has_news: false, has_exited: false });
+    }
+
+    /// Makes a new version of an active record, and publishes it unless it can wait for the next checkpoint.
+    fn change(&mut self, now_ms: u64, job: JobId, state: JobState, edit: impl FnOnce(&mut JobRecord)) {
+        let Some(ActiveJob { record, has_news, .. }) = self.active.get_mut(&job) else { return };
+        let (earlier_state, earlier_moves) = (mem::replace(&mut record.state, state), record.moves);
+        edit(record);
+        record.revision += 1;
+        if state != JobState::Lost || record.command.is_some() {
+            record.last_seen_ms = now_ms;
+        }
+        *has_news = record.revision > 1 && (state, record.moves) == (earlier_state, earlier_moves);
+        if !*has_news {
+            let published = Arc::new(record.clone());
+            self.table.merge(published.clone());
+            self.milestones.extend((state != earlier_state).then_some(Milestone::StateChanged(published)));
+        }
+        if state.is_final() {
+            self.active.remove(&job);
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        self.table.check_invariants();
+        assert!(self.active().all(|record| record.node == self.node && !record.state.is_final()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::ids::OwnerId;
+    use crate::protocol::output_tail::OutputTail;
+
+    fn job() -> JobId {
+        JobId { driver: OwnerId::driver(NodeId::from_bits(1), 0) }
+    }
+
+    fn report(moves: u32, ending: Option<JobEnding>) -> DriverReport {
+        let (origin, progress, output) = Default::default();
+        DriverReport { origin, moves, progress, output, ending }
+    }
+
+    /// Returns the recorder of a node to which the driver has attached.
+    fn attached(moves: u32) -> Recorder {
+        let mut recorder = Recorder::new(NodeId::from_bits((moves + 1).into()));
+        recorder.on_driver_report(0, job(), report(moves, None));
+        recorder
+    }
+
+    /// Returns the job's state at a replica that has been sent these nodes' tables.
+    fn state_at_replica(writers: &[&Recorder]) -> JobState {
+        let mut replica = Recorder::new(NodeId::from_bits(99));
+        for writer in writers {
+            writer.check_invariants();
+            replica.merge(writer.table().records().cloned().collect());
+        }
+        replica.query(Query::Job(job()))[0].state
+    }
+
+    #[test]
+    fn output_waits_for_a_checkpoint_but_its_writer_serves_it_at_once() {
+        let mut writer = attached(0);
+        let started = writer.table().generation();
+        for start in 0..100 {
+            let output = OutputTail { start, text: "x".into() };
+            writer.on_driver_report(1, job(), DriverReport { output, ..report(0, None) });
+        }
+        assert_eq!((writer.table().generation(), writer.query(Query::Job(job()))[0].output.end()), (started, 100));
+        (2..5).for_each(|now_ms| writer.checkpoint(now_ms, &[]));
+        assert_eq!(writer.table().generation(), started + 1);
+    }
+
+    #[test]
+    fn a_silent_driver_is_lost_until_it_is_heard_from_at_any_node() {
+        let mut first = attached(0);
+        first.checkpoint(1, &[job()]);
+        assert_eq!(state_at_replica(&[&first]), JobState::Lost);
+        first.checkpoint(2, &[]);
+        assert_eq!(state_at_replica(&[&first]), JobState::Running);
+
+        let mut second = attached(1);
+        first.on_driver_ended(3, job(), false);
+        assert_eq!(state_at_replica(&[&second, &first]), JobState::Running);
+        second.on_driver_report(4, job(), report(1, Some(JobEnding::default())));
+        assert_eq!(state_at_replica(&[&second, &first]), JobState::Succeeded);
+    }
+
+    #[test]
+    fn a_drivers_exit_is_a_crash_only_if_no_node_got_its_last_report() {
+        let (mut first, mut second) = (attached(0), attached(1));
+        first.on_driver_exited(job());
+        first.on_driver_ended(1, job(), false);
+        assert_eq!(state_at_replica(&[&first, &second]), JobState::Failed);
+        second.on_driver_exited(job());
+        second.on_driver_report(1, job(), report(1, Some(JobEnding::default())));
+        second.on_driver_ended(1, job(), false);
+        second.on_driver_report(2, job(), report(1, None));
+        assert_eq!(state_at_replica(&[&first, &second]), JobState::Succeeded);
+    }
+
+    #[test]
+    fn an_exit_status_counts_whether_it_arrives_before_or_after_the_last_report() {
+        let (mut early, mut late) = (attached(0), attached(0));
+        early.on_driver_exit_status(job(), 3);
+        for writer in [&mut early, &mut late] {
+            writer.on_driver_report(1, job(), report(0, None));
+            writer.on_driver_report(1, job(), report(0, Some(JobEnding::default())));
+        }
+        late.on_driver_exit_status(job(), 3);
+        assert_eq!([state_at_replica(&[&early]), state_at_replica(&[&late])], [JobState::Failed; 2]);
+    }
+}

@@ -1,0 +1,69 @@
+//! Tells this process's node how far the process's tasks have got, because people ask the nodes how a job is going. A
+//! driver also reports what its job's workers have printed, and how the job has ended, for the job history.
+
+use crate::owner::session::Context;
+use crate::owner::tasks::TaskCounter;
+use crate::owner::types::Effect;
+use crate::protocol::frame::Frame;
+use crate::protocol::job::{DriverReport, JobEnding};
+use crate::protocol::message::OwnerToNode;
+use crate::protocol::output_tail::OutputTail;
+
+#[derive(Debug, Default)]
+pub struct ProgressReporter {
+    /// The counter's number of changes and the end of the output, as the present node was last told them. It is `None`
+    /// before the first report to that node.
+    reported: Option<(u64, u64)>,
+    /// The number of times that the driver has attached to a node since its first.
+    moves: u32,
+}
+
+impl ProgressReporter {
+    /// Whether tasks have been submitted or have ended since the last report.
+    pub fn has_news(&self, counter: &TaskCounter) -> bool {
+        counter.changes() != self.reported.map_or(0, |(changes, _)| changes)
+    }
+
+    /// A driver's new node has been told nothing.
+    pub fn on_reattached(&mut self) {
+        (self.moves, self.reported) = (self.moves + 1, None);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, counter: &TaskCounter, output: &OutputTail) {
+        let (node, current) = (cx.node().id, Some((counter.changes(), output.end())));
+        // A driver's job is listed from the start, whether or not it has any task.
+        let is_due = if cx.is_driver() { self.reported != current } else { self.has_news(counter) };
+        if !is_due {
+            return;
+        }
+        cx.send_job(node);
+        if cx.has_credit(node) {
+            let new_output = output.range(self.reported.map_or(0, |(_, end)| end), usize::MAX);
+            let message = match self.driver_report(cx, counter, new_output, None) {
+                Some(report) => OwnerToNode::DriverReport(report),
+                None => OwnerToNode::Progress(counter.progress().clone().into()),
+            };
+            cx.send_to_node(node, message);
+            self.reported = current;
+        }
+    }
+
+    /// Sends a driver's last report. That report repeats all of the output, because it may overtake earlier reports.
+    pub fn report_ending(&self, cx: &mut Context, counter: &TaskCounter, output: &OutputTail, ending: JobEnding) {
+        if let Some(report) = self.driver_report(cx, counter, output.clone(), Some(ending)) {
+            cx.emit(Effect::Send(Frame::FinalReport(report)));
+        }
+    }
+
+    /// Returns `None` in a worker.
+    fn driver_report(
+        &self,
+        cx: &Context,
+        counter: &TaskCounter,
+        output: OutputTail,
+        ending: Option<JobEnding>,
+    ) -> Option<Box<DriverReport>> {
+        let origin = cx.job().filter(|_| cx.is_driver())?.origin.clone();
+        Some(Box::new(DriverReport { origin, moves: self.moves, progress: counter.progress().clone(), output, ending }))
+    }
+}

@@ -1,0 +1,62 @@
+//! Counts this process's tasks by function, and keeps an example of each kind of failure. A rerun is not counted.
+
+use std::sync::{Arc, Weak};
+
+use crate::protocol::failure::Failure;
+use crate::protocol::progress::Progress;
+
+#[derive(Debug, Default)]
+pub struct TaskCounter {
+    progress: Progress,
+    changes: u64,
+    /// The most recent failure and its message. A failure that spreads to many dependent tasks is described only once.
+    last_failure: (Weak<Failure>, String),
+}
+
+impl TaskCounter {
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    /// Returns a number that rises whenever the progress changes.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    #[inline]
+    pub fn on_submitted(&mut self, function: &str) {
+        self.progress.counts_of(function).submitted += 1;
+        self.changes += 1;
+    }
+
+    #[inline]
+    pub fn on_succeeded(&mut self, function: &str) {
+        self.progress.counts_of(function).succeeded += 1;
+        self.changes += 1;
+    }
+
+    pub fn on_failed(&mut self, function: &str, failure: &Arc<Failure>) {
+        if self.last_failure.0.as_ptr() != Arc::as_ptr(failure) {
+            self.last_failure = (Arc::downgrade(failure), Progress::shorten_message(&failure.describe()));
+        }
+        self.progress.counts_of(function).failed += 1;
+        self.progress.add_failures(function, &self.last_failure.1, 1);
+        self.changes += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_failure_is_listed_with_its_own_message_even_if_the_last_one_was_dropped() {
+        let mut counter = TaskCounter::default();
+        for function in ["first", "second"] {
+            let failure = Arc::new(Failure::WorkerCrashed { reason: format!("{function} crashed") });
+            (0..3).for_each(|_| counter.on_failed(function, &failure));
+        }
+        let groups: Vec<_> = counter.progress().failures.iter().map(|group| (&*group.message, group.count)).collect();
+        assert_eq!(groups, [("WorkerCrashedError: first crashed", 3), ("WorkerCrashedError: second crashed", 3)]);
+    }
+}

@@ -1,0 +1,104 @@
+//! Reads the job history for a command.
+//!
+//! A command asks every running node and not only the replicas, as `treadle jobs` does for running jobs. Its answer is
+//! therefore complete even just after a restart, before the records have reached the new replicas.
+
+use treadle_core::job_history::{JobState, Query};
+use treadle_core::protocol::ids::{JobId, NodeId};
+use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
+use treadle_node::job_view::JobView;
+
+use super::cluster::{Admin, ClusterOptions, Directory, in_parallel};
+use super::{Error, count_nodes};
+
+/// When the membership must be read again, this many of the known nodes are asked for it at once.
+const NODES_ASKED_FOR_MEMBERSHIP: usize = 8;
+
+#[derive(Debug)]
+pub struct History {
+    directory: Directory,
+    membership: Vec<MemberState>,
+    /// The place in `membership` at which the next search for an answering node begins.
+    next_to_ask: usize,
+}
+
+impl History {
+    pub fn connect(cluster: &ClusterOptions) -> Result<Self, Error> {
+        let membership = cluster.connect(&cluster.address)?.membership()?;
+        Ok(Self { directory: cluster.directory()?, membership, next_to_ask: 0 })
+    }
+
+    pub fn membership(&self) -> &[MemberState] {
+        &self.membership
+    }
+
+    pub fn connect_to(&self, node: NodeId) -> Option<Admin> {
+        self.directory.connect_to(self.running().find(|member| member.id == node)?)
+    }
+
+    /// Lists every job that the history has, without output and without the tasks' failures.
+    pub fn all_jobs(&self) -> Vec<JobView> {
+        let (jobs, answered) = self.ask(Query::Latest(usize::MAX), |_| true);
+        warn_of_silence(self.membership.iter().filter(|state| state.status != MemberStatus::Dead).count() - answered);
+        jobs
+    }
+
+    /// Finds a job by its id, by the id of one of its drivers, or by its name. A name means the job of that name that is
+    /// running, or else the one that started last.
+    pub fn find(&self, id_or_name: &str) -> Result<JobView, Error> {
+        let (jobs, id) = (self.all_jobs(), JobId::parse(id_or_name));
+        let named = || jobs.iter().filter(|job| job.name == id_or_name);
+        let running: Vec<&JobView> = named().filter(|job| job.outcome == JobState::Running).collect();
+        let job = match jobs.iter().find(|job| job.ids().any(|its| Some(its) == id)) {
+            Some(job) => Some(job),
+            None if running.len() > 1 => {
+                return Err(Error::SeveralJobs { name: id_or_name.into(), count: running.len() });
+            }
+            None => running.first().copied().or_else(|| named().next_back()),
+        };
+        job.and_then(|job| self.ask(Query::Job(job.id), |_| true).0.pop()).ok_or(Error::NoSuchJob(id_or_name.into()))
+    }
+
+    /// Reads a job again, from its own node if that node is still running the job, and otherwise from all nodes.
+    /// Returns `None` if no node that answers has a record of the job.
+    pub fn reread(&mut self, job: JobId, node: NodeId) -> Option<JobView> {
+        let from_its_node = self.ask(Query::Job(job), |member| member.id == node).0.pop();
+        from_its_node.filter(|job| job.outcome == JobState::Running && job.node == node).or_else(|| {
+            self.reread_membership();
+            self.ask(Query::Job(job), |_| true).0.pop()
+        })
+    }
+
+    /// Replaces the membership with that of another node, since the node that gave it may be gone. A node that is cut
+    /// off believes that most others are silent, so the answer with the most running nodes is taken.
+    fn reread_membership(&mut self) {
+        let known: Vec<_> = self.membership.iter().filter(|state| state.status != MemberStatus::Dead).collect();
+        let first = self.next_to_ask % known.len().max(1);
+        let asked: Vec<_> =
+            known.iter().cycle().skip(first).take(NODES_ASKED_FOR_MEMBERSHIP.min(known.len())).collect();
+        let answers = in_parallel(&asked, |state| self.directory.connect_to(&state.member)?.membership().ok());
+        let running = |membership: &Vec<MemberState>| membership.iter().filter(|it| it.status.is_running()).count();
+        match answers.into_iter().flatten().max_by_key(running) {
+            Some(membership) => self.membership = membership,
+            None => self.next_to_ask = first + NODES_ASKED_FOR_MEMBERSHIP,
+        }
+    }
+
+    /// Returns the jobs that the selected nodes know of, and the number of nodes that answered.
+    fn ask(&self, query: Query, is_asked: impl Fn(&Member) -> bool) -> (Vec<JobView>, usize) {
+        let asked: Vec<&Member> = self.running().filter(|member| is_asked(member)).collect();
+        let answers = in_parallel(&asked, |member| self.directory.connect_to(member)?.job_records(query).ok());
+        let answered = answers.iter().flatten().count();
+        (JobView::list(answers.into_iter().flatten().flatten(), &self.membership), answered)
+    }
+
+    fn running(&self) -> impl Iterator<Item = &Member> {
+        self.membership.iter().filter(|state| state.status.is_running()).map(|state| &*state.member)
+    }
+}
+
+pub fn warn_of_silence(nodes: usize) {
+    if nodes > 0 {
+        eprintln!("warning: {} did not answer, and may have more. `treadle status` says which", count_nodes(nodes));
+    }
+}

@@ -1,0 +1,161 @@
+//! `treadle submit`: has a node run a command, and follows that command's output until the job ends. The job does not
+//! depend on this process, so hanging up only ends the following.
+
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use std::{env, io};
+
+use bytesize::ByteSize;
+use treadle_core::job_history::JobState;
+use treadle_core::protocol::ids::{JobId, NodeId};
+use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::output_tail::OutputTail;
+use treadle_node::daemon::admin::Submission;
+
+use super::cluster::{Admin, ClusterOptions};
+use super::history::History;
+use super::{Error, say};
+
+/// This many nodes are compared when a job may run on any node.
+const CANDIDATES: usize = 3;
+const POLL: Duration = Duration::from_secs(1);
+/// The follower gives up when no node has answered for this long.
+const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Debug, clap::Args)]
+pub struct Submit {
+    /// What to call the job [default: the name of its script]
+    #[arg(long, env = "TREADLE_JOB_NAME")]
+    name: Option<String>,
+    /// A folder to send with the job. The command then runs in a copy of it on any node, and so do the job's tasks.
+    /// Without this, the command runs on the node at --address
+    #[arg(long, value_name = "FOLDER")]
+    working_dir: Option<PathBuf>,
+    /// Print the job's id and return, instead of printing its output and exiting with its status
+    #[arg(long)]
+    no_wait: bool,
+    /// The Python that packs --working-dir.
+    #[arg(long, hide = true, env = "TREADLE_PYTHON", default_value = "python3")]
+    python: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    /// The program and its arguments. `python` is the node's Python
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<String>,
+}
+
+impl Submit {
+    pub fn run(self) -> Result<(), Error> {
+        let working_dir = self.working_dir.as_deref().map(|folder| self.pack(folder)).transpose()?;
+        let history = History::connect(&self.cluster)?;
+        let mut node = match working_dir.as_ref().and_then(|_| least_busy_node(&history)) {
+            Some(node) => node,
+            None => self.cluster.connect(&self.cluster.address)?,
+        };
+        let job = node.submit(Submission {
+            name: self.name.filter(|name| !name.is_empty()).unwrap_or_else(|| default_name(&self.command)),
+            user: user_name(),
+            command: self.command,
+            working_dir: working_dir.unwrap_or_default().into(),
+            client_folder: env::current_dir().unwrap_or_default().display().to_string(),
+        })?;
+        let (node_id, address) = (node.member().id, node.member().address());
+        eprintln!("Job {job} is running at {address}. It goes on if you hang up, and `treadle stop {job}` ends it.");
+        if self.no_wait {
+            return say(job);
+        }
+        match (Follower { job, node_id, history, position: 0 }).follow(node)? {
+            (JobState::Succeeded, _) => Ok(()),
+            (JobState::Failed, status) => Err(Error::JobFailed { job, status: status.unwrap_or(1) as u8 }),
+            (JobState::Stopped, _) => Err(Error::JobStopped(job)),
+            (JobState::Lost | JobState::Running, _) => Err(Error::JobLost(job)),
+        }
+    }
+
+    /// Has Python make the archive, so that the same files are left out as from the `working_dir` of a `runtime_env`.
+    fn pack(&self, folder: &Path) -> Result<Vec<u8>, Error> {
+        let mut command = Command::new(&self.python);
+        command.args(["-P", "-m", "treadle._job_runner", "pack"]).arg(folder).stdin(Stdio::null());
+        let packed = command.output().map_err(|error| Error::Pack(format!("{}: {error}", self.python.display())))?;
+        let complaint = || Error::Pack(String::from_utf8_lossy(&packed.stderr).trim().to_owned());
+        if packed.status.success() { Ok(packed.stdout) } else { Err(complaint()) }
+    }
+}
+
+/// Picks a few healthy nodes at random, and returns the one that runs the fewest commands. Jobs that are submitted in
+/// the same second would all pick the same node if each compared every node.
+fn least_busy_node(history: &History) -> Option<Admin> {
+    let healthy = history.membership().iter().filter(|state| state.status == MemberStatus::Alive);
+    let mut healthy: Vec<NodeId> = healthy.map(|state| state.member.id).collect();
+    healthy.sort_by_cached_key(|_| treadle_net::random::<8>());
+    let with_load = |node| {
+        let mut node = history.connect_to(node)?;
+        Some((node.node_status().ok()?.commands.len(), node))
+    };
+    healthy.into_iter().take(CANDIDATES).filter_map(with_load).min_by_key(|(load, _)| *load).map(|(_, node)| node)
+}
+
+/// Names a job after the first Python script in its command, or else after its program.
+fn default_name(command: &[String]) -> String {
+    let word = command.iter().find(|word| word.ends_with(".py")).unwrap_or(&command[0]);
+    word.rsplit('/').next().unwrap_or_default().to_owned()
+}
+
+fn user_name() -> String {
+    let from_environment = ["LOGNAME", "USER"].iter().find_map(|name| env::var(name).ok().filter(|it| !it.is_empty()));
+    let from_system = || String::from_utf8(Command::new("id").arg("-un").output().ok()?.stdout).ok();
+    from_environment.or_else(from_system).map_or_else(|| "unknown".to_owned(), |name| name.trim().to_owned())
+}
+
+#[derive(Debug)]
+struct Follower {
+    job: JobId,
+    node_id: NodeId,
+    history: History,
+    /// The number of bytes of the job's output that have been printed or missed.
+    position: u64,
+}
+
+impl Follower {
+    /// Prints the job's output, and returns the job's last state and its exit status. While the job's own node does not
+    /// answer, the other nodes are asked what has become of the job.
+    fn follow(mut self, node: Admin) -> Result<(JobState, Option<i32>), Error> {
+        let (mut link, mut last_answer) = (Some(node), Instant::now());
+        loop {
+            while let Some(live) = link.as_mut().and_then(|node| node.live_output(self.job, self.position)) {
+                self.print(&live.output)?;
+                last_answer = Instant::now();
+                if let Some(ending) = live.ending {
+                    return Ok(ending);
+                }
+            }
+            match self.history.reread(self.job, self.node_id) {
+                Some(job) if job.outcome == JobState::Running => last_answer = Instant::now(),
+                Some(job) => {
+                    job.details.iter().try_for_each(|details| self.print(&details.output))?;
+                    return Ok((job.outcome, job.exit_status));
+                }
+                None if last_answer.elapsed() > KEEP_TRYING_FOR => return Err(Error::CannotFollow(self.job)),
+                None => {}
+            }
+            sleep(POLL);
+            link = self.history.connect_to(self.node_id);
+        }
+    }
+
+    fn print(&mut self, output: &OutputTail) -> Result<(), Error> {
+        let new = output.range(self.position, usize::MAX);
+        if new.start > self.position {
+            eprintln!("warning: {} of the job's output were missed here.", ByteSize(new.start - self.position));
+        }
+        self.position = self.position.max(new.end());
+        match stdout().write_all(new.text.as_bytes()).and_then(|()| stdout().flush()) {
+            // A reader such as `head` has seen enough, but the caller still needs the job's exit status.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            written => written.map_err(Error::Output),
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! Saves this node's job records in a redb database, and reads them back when the node starts.
+//!
+//! The database follows the table in memory. Each write brings it up to the table's current state, so nothing queues up
+//! while the disk is stalled or full. The job history is the only thing that a node believes from an old disk.
+
+use std::cmp::Reverse;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use redb::{DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition, TableError};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use treadle_core::job_history::{JobRecord, Version};
+use treadle_core::protocol::ids::JobId;
+use treadle_core::{Map, Set};
+use treadle_net::discovery::private_folder;
+
+use super::Context;
+
+/// Maps a job's id to its record as JSON.
+const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("job_records");
+const EXTENSION: &str = "redb";
+/// Records are read only when the database is opened, so a large cache would be wasted.
+const CACHE_BYTES: usize = 1 << 20;
+/// Changes that arrive within this time share one transaction.
+const PAUSE_AFTER_WRITE: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+
+type Error = Box<dyn std::error::Error + Send + Sync>;
+
+pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
+    let (jobs, mut recorder) = (&context.jobs, context.jobs.recorder.subscribe());
+    let (mut database, mut is_failing) = (None, false);
+    loop {
+        let (generation, records): (u64, Vec<_>) = {
+            let recorder = recorder.borrow_and_update();
+            (recorder.table().generation(), recorder.table().records().cloned().collect())
+        };
+        let folder = folder.clone();
+        match spawn_blocking(move || step(&folder, database, &records)).await.ok()? {
+            Ok(Step::Opened(opened, found)) => {
+                database = Some(opened);
+                jobs.update(|recorder| recorder.merge(found));
+            }
+            Ok(Step::Saved(used)) => {
+                (database, is_failing) = (used, false);
+                jobs.saved.send_replace(Some(generation));
+                sleep(PAUSE_AFTER_WRITE).await;
+                recorder.changed().await.ok()?;
+            }
+            Err(error) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    tracing::warn!(%error, "cannot save the job history. This node keeps it in memory, and tries again");
+                }
+                database = None;
+                jobs.saved.send_replace(Some(u64::MAX));
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+    }
+}
+
+enum Step {
+    /// A database was opened, and has these records. They must be merged into the table before anything is saved.
+    Opened(Database, Vec<Arc<JobRecord>>),
+    /// The disk has the records. There is no database as long as there is nothing to save.
+    Saved(Option<Database>),
+}
+
+/// Opens a database if none is open, and otherwise saves the records. An error closes the database, because redb
+/// refuses all further writes after one has failed.
+fn step(folder: &Path, database: Option<Database>, records: &[Arc<JobRecord>]) -> Result<Step, Error> {
+    if let Some(mut database) = database {
+        database.save(records)?;
+        return Ok(Step::Saved(Some(database)));
+    }
+    let file = match open_unused(folder)? {
+        Some(file) => file,
+        None if records.is_empty() => return Ok(Step::Saved(None)),
+        None => {
+            let name = format!("jobs-{:016x}.{EXTENSION}", u64::from_ne_bytes(treadle_net::random()));
+            builder().create(private_folder(folder)?.join(name))?
+        }
+    };
+    let found = read_all(&file)?;
+    let saved = found.iter().map(|record| (record.id, record.version())).collect();
+    Ok(Step::Opened(Database { file, saved }, found))
+}
+
+/// Opens the most recently written database in the folder that no other node has locked. Several nodes may share a
+/// folder, and it does not matter which of them gets which file. A damaged file is deleted, since other nodes have its
+/// records too.
+fn open_unused(folder: &Path) -> Result<Option<redb::Database>, Error> {
+    if !folder.try_exists()? {
+        return Ok(None);
+    }
+    let mut paths: Vec<PathBuf> = fs::read_dir(private_folder(folder)?)?.flatten().map(|file| file.path()).collect();
+    let is_ours = |name: &str| name.starts_with("jobs-") && name.ends_with(EXTENSION);
+    paths.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_ours));
+    paths.sort_by_cached_key(|path| Reverse(path.metadata().and_then(|metadata| metadata.modified()).ok()));
+    for path in paths {
+        match builder().create(&path) {
+            Ok(file) => return Ok(Some(file)),
+            Err(DatabaseError::Storage(error)) if is_damage(&error) => {
+                tracing::warn!(%error, path = %path.display(), "deleted a damaged copy of the job history");
+                fs::remove_file(path)?;
+            }
+            Err(DatabaseError::Storage(error)) => return Err(error.into()),
+            // Another node has the file, or another version of Treadle wrote it.
+            Err(_) => {}
+        }
+    }
+    Ok(None)
+}
+
+fn is_damage(error: &StorageError) -> bool {
+    match error {
+        StorageError::Corrupted(_) => true,
+        StorageError::Io(error) => matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof),
+        _ => false,
+    }
+}
+
+/// The integrity check makes redb refuse a damaged file. Without it, redb may panic, which would end the node.
+fn builder() -> redb::Builder {
+    let mut builder = redb::Database::builder();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    builder
+}
+
+fn read_all(file: &redb::Database) -> Result<Vec<Arc<JobRecord>>, Error> {
+    let table = match file.begin_read()?.open_table(RECORDS) {
+        Err(TableError::TableDoesNotExist(_)) => return Ok(Vec::new()),
+        table => table?,
+    };
+    let mut records = Vec::new();
+    for entry in table.iter()? {
+        records.extend(serde_json::from_slice(entry?.1.value()).ok());
+    }
+    Ok(records)
+}
+
+struct Database {
+    file: redb::Database,
+    /// The version of each record in the file.
+    saved: Map<JobId, Version>,
+}
+
+impl Database {
+    /// Makes the file hold exactly these records, in one durable transaction.
+    fn save(&mut self, records: &[Arc<JobRecord>]) -> Result<(), Error> {
+        let kept: Set<JobId> = records.iter().map(|record| record.id).collect();
+        let dropped: Vec<&JobId> = self.saved.keys().filter(|job| !kept.contains(job)).collect();
+        let changed: Vec<_> = records.iter().filter(|it| self.saved.get(&it.id) != Some(&it.version())).collect();
+        if dropped.is_empty() && changed.is_empty() {
+            return Ok(());
+        }
+        let transaction = self.file.begin_write()?;
+        let mut table = transaction.open_table(RECORDS)?;
+        for job in dropped {
+            table.remove(&*job.to_string())?;
+        }
+        for record in changed {
+            table.insert(&*record.id.to_string(), &*serde_json::to_vec(record)?)?;
+        }
+        drop(table);
+        transaction.commit()?;
+        self.saved = records.iter().map(|record| (record.id, record.version())).collect();
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use treadle_core::job_history::Table;
+    use treadle_core::protocol::ids::{NodeId, OwnerId};
+
+    use super::*;
+
+    fn record(nth: u32, output_bytes: usize) -> Arc<JobRecord> {
+        let node = NodeId::from_bits(1);
+        let mut record = JobRecord::new(JobId { driver: OwnerId::driver(node, nth) }, Default::default(), node);
+        (record.last_seen_ms, record.output.text) = (nth.into(), "x".repeat(output_bytes));
+        record.into()
+    }
+
+    fn open(folder: &Path) -> (Database, Vec<Arc<JobRecord>>) {
+        match step(folder, None, &[record(0, 0)]).unwrap() {
+            Step::Opened(database, found) => (database, found),
+            Step::Saved(_) => panic!("there was a record to save"),
+        }
+    }
+
+    fn only_file(folder: &Path) -> PathBuf {
+        let [file] = fs::read_dir(folder).unwrap().map(Result::unwrap).collect::<Vec<_>>().try_into().unwrap();
+        file.path()
+    }
+
+    #[test]
+    fn nodes_that_share_a_folder_each_get_a_file_and_only_when_they_have_records() {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = parent.path().join("history");
+        assert!(matches!(step(&folder, None, &[]), Ok(Step::Saved(None))) && !folder.exists());
+        let (mut first, mut second) = (open(&folder).0, open(&folder).0);
+        first.save(&[record(1, 0), record(2, 0)]).unwrap();
+        first.save(&[record(2, 0)]).unwrap();
+        second.save(&[record(3, 0)]).unwrap();
+        drop(first);
+        assert_eq!(open(&folder).1, [record(2, 0)]);
+    }
+
+    #[test]
+    fn a_damaged_file_gives_its_true_records_or_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let records: Vec<_> = (0..8).map(|nth| record(nth, 3000)).collect();
+        open(folder.path()).0.save(&records).unwrap();
+        let intact = fs::read(only_file(folder.path())).unwrap();
+        let used_pages = (0..intact.len()).step_by(4096).filter(|&at| intact[at..].iter().take(64).any(|&it| it != 0));
+        for at in used_pages {
+            let mut overwritten = intact.clone();
+            overwritten[at + 2..][..200].fill(0xa5);
+            for damaged in [&overwritten, &intact[..at + 100]] {
+                fs::write(only_file(folder.path()), damaged).unwrap();
+                let found = open(folder.path()).1;
+                assert!(found.is_empty() || found == records, "damage at byte {at}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_file_stops_growing_when_the_table_is_full() {
+        let (folder, mut table) = (tempfile::tempdir().unwrap(), Table::default());
+        let mut database = open(folder.path()).0;
+        for batch in 0..25 {
+            (0..100).for_each(|nth| table.merge(record(batch * 100 + nth, 70_000)));
+            database.save(&table.records().cloned().collect::<Vec<_>>()).unwrap();
+        }
+        let bytes = only_file(folder.path()).metadata().unwrap().len();
+        assert!(bytes < 140 << 20, "{bytes}");
+    }
+}

@@ -1,0 +1,185 @@
+//! The daemon's part in submitted jobs and in the job history.
+//!
+//! [`treadle_core::job_history`] has the rules. `submitted` runs commands, `replication` exchanges records with other
+//! nodes, and `database` saves them. The whole history is in memory and no caller waits for the disk for more than a
+//! second, so a stalled or full disk costs only this node's saved copy. A node that has no records runs no timer, opens
+//! no link and creates no file.
+
+mod database;
+mod replication;
+mod submitted;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, JobState, Milestone, Query, Recorder, Version};
+use treadle_core::node::JobEvent;
+use treadle_core::protocol::ids::{JobId, NodeId};
+use treadle_core::protocol::job::JobOrigin;
+use treadle_core::protocol::member::MemberState;
+use treadle_core::protocol::progress::exception_line;
+
+pub(super) use self::replication::read_from_replicas;
+use self::submitted::SubmittedJobs;
+pub use self::submitted::{LiveOutput, Submission, SubmitError};
+use super::{Config, Context};
+
+const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
+const TIME_FOR_LAST_PUSH: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum JobRequest {
+    /// Runs a command on this node. Answered by `Submitted`.
+    Submit(Submission),
+    /// Asks for the output of a command that this node runs, from this position on. If there is none yet, the answer
+    /// comes after a second. Answered by `Output`.
+    Output(JobId, u64),
+    /// Asks for this node's own copies of some records. Answered by `Records`.
+    Records(Query),
+    /// From a node to a replica: lists records that the sender has. Answered by `Wanted`.
+    Offer(Vec<(JobId, Version)>),
+    /// From a node to a replica: gives it records. Answered by `Stored`.
+    Store(Vec<Arc<JobRecord>>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum JobReply {
+    Submitted(Result<JobId, SubmitError>),
+    /// This holds `None` if the node does not run the command, and has not run it lately.
+    Output(Option<LiveOutput>),
+    Records(Vec<JobRecord>),
+    /// Lists the offered records that the replica lacks.
+    Wanted(Vec<JobId>),
+    /// The replica has the records in memory, and on its disk unless that disk is slow or full.
+    Stored,
+}
+
+#[derive(Debug)]
+pub(super) struct Jobs {
+    /// Receivers are woken when the table of records changes.
+    recorder: watch::Sender<Recorder>,
+    /// The generation of the table that the disk has. It is `None` until the disk's own records have been read, and
+    /// `u64::MAX` while there is no disk that is worth waiting for.
+    saved: watch::Sender<Option<u64>>,
+    submitted: SubmittedJobs,
+}
+
+impl Jobs {
+    pub fn new(config: &Config, node: NodeId) -> Self {
+        let saved = watch::Sender::new(config.history.is_none().then_some(u64::MAX));
+        Self { recorder: watch::Sender::new(Recorder::new(node)), saved, submitted: SubmittedJobs::new(config) }
+    }
+
+    pub fn start(config: &Config, context: &Arc<Context>) {
+        if let Some(folder) = &config.history {
+            tokio::spawn(database::keep_saved(folder.clone(), context.clone()));
+        }
+        tokio::spawn(replication::keep_replicated(context.clone()));
+        tokio::spawn(checkpoint_active_jobs(context.clone()));
+    }
+
+    pub fn on_event(&self, job: JobId, event: JobEvent) {
+        match event {
+            JobEvent::Reported(report) => self.update(|recorder| recorder.on_driver_report(now_ms(), job, *report)),
+            JobEvent::Ended { was_stopped } => {
+                if was_stopped {
+                    let listed_id = self.recorder.borrow().active().find(|it| it.id == job).map(JobRecord::listed_id);
+                    self.submitted.stop(listed_id.unwrap_or(job));
+                }
+                self.update(|recorder| recorder.on_driver_ended(now_ms(), job, was_stopped));
+            }
+        }
+    }
+
+    /// Lists the commands that are running on this node.
+    pub fn running_commands(&self) -> Vec<(JobId, JobOrigin)> {
+        let recorder = self.recorder.borrow();
+        recorder.active().filter(|record| record.command.is_some()).map(|it| (it.id, it.origin.clone())).collect()
+    }
+
+    /// Changes the recorder, wakes the tasks that follow its table, and logs what has happened to jobs.
+    pub fn update(&self, change: impl FnOnce(&mut Recorder)) {
+        let mut milestones = Vec::new();
+        self.recorder.send_if_modified(|recorder| {
+            let generation = recorder.table().generation();
+            change(recorder);
+            milestones = recorder.take_milestones();
+            recorder.table().generation() != generation
+        });
+        milestones.into_iter().for_each(log);
+    }
+
+    /// Waits until the disk has the table as it is now, or until the disk has proved too slow.
+    async fn await_saved(&self) {
+        let generation = Some(self.recorder.borrow().table().generation());
+        let _ = timeout(LONGEST_WAIT_FOR_DISK, self.saved.subscribe().wait_for(|saved| *saved >= generation)).await;
+    }
+}
+
+pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobReply {
+    let jobs = &context.jobs;
+    match request {
+        JobRequest::Submit(submission) => JobReply::Submitted(submitted::start(context, submission).await),
+        JobRequest::Output(job, from) => JobReply::Output(jobs.submitted.output(job, from).await),
+        JobRequest::Records(query) => {
+            let _ = timeout(LONGEST_WAIT_FOR_DISK, jobs.saved.subscribe().wait_for(Option::is_some)).await;
+            JobReply::Records(jobs.recorder.borrow().query(query))
+        }
+        JobRequest::Offer(offered) => {
+            let recorder = jobs.recorder.borrow();
+            let wanted = offered.into_iter().filter(|&(job, version)| recorder.table().lacks(job, version));
+            JobReply::Wanted(wanted.map(|(job, _)| job).collect())
+        }
+        JobRequest::Store(records) => {
+            jobs.update(|recorder| recorder.merge(records));
+            jobs.await_saved().await;
+            JobReply::Stored
+        }
+    }
+}
+
+/// Ends this node's commands, and gives its last records to the disk and to the nodes that are staying.
+pub(super) async fn leave(context: &Arc<Context>, mut membership: Vec<MemberState>) {
+    context.jobs.submitted.end_all().await;
+    context.jobs.update(Recorder::publish_news);
+    membership.retain(|member_state| member_state.member.id != context.member.id);
+    let push = timeout(TIME_FOR_LAST_PUSH, replication::push_now(context, &membership, None));
+    let _ = tokio::join!(push, context.jobs.await_saved());
+}
+
+async fn checkpoint_active_jobs(context: Arc<Context>) -> Option<()> {
+    let mut recorder = context.jobs.recorder.subscribe();
+    loop {
+        recorder.wait_for(|recorder| recorder.active().next().is_some()).await.ok()?;
+        sleep(CHECKPOINT_EVERY).await;
+        let job_stats = context.inbox.node_status().await?.job_stats;
+        let silent: Vec<_> = job_stats.iter().filter(|stats| stats.driver_is_silent).map(|stats| stats.job).collect();
+        context.jobs.update(|recorder| recorder.checkpoint(now_ms(), &silent));
+    }
+}
+
+fn log(milestone: Milestone) {
+    match milestone {
+        Milestone::TaskFailed(job, group) => {
+            tracing::warn!(%job, function = &*group.function, error = exception_line(&group.message), "a task failed");
+        }
+        // The end of a submitted job is logged once, when its command ends.
+        Milestone::StateChanged(record) if record.origin.submission.is_some() => {}
+        Milestone::StateChanged(record) => {
+            let (job, name, exit_status) = (record.id, &record.origin.name, record.ending.exit_status);
+            let error = record.ending.error.as_deref().map(exception_line);
+            match record.state {
+                JobState::Running => tracing::info!(%job, name, "job is running again"),
+                JobState::Succeeded => tracing::info!(%job, name, "job succeeded"),
+                state => tracing::warn!(%job, name, exit_status, error, "job {}", state.name()),
+            }
+        }
+    }
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,137 @@
+//! Sends this node's job records to the history's replicas, and reads records back from the replicas.
+//!
+//! There is one rule: a node offers every record that it has to every current replica, and sends the records that the
+//! replica lacks. That rule delivers a writer's updates, fills a new replica, repairs a missed update from another
+//! replica, and merges the disks of a restarted cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+use treadle_core::job_history::{JobRecord, Query, Version, choose_replicas};
+use treadle_core::protocol::ids::{JobId, NodeId};
+use treadle_core::protocol::member::{Member, MemberState};
+use treadle_core::{Map, Set};
+use treadle_net::Link;
+
+use super::{Context, JobReply, JobRequest};
+use crate::daemon::admin::{self, Reply, Request};
+
+const CHECK_MEMBERSHIP_EVERY: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
+const CLOSE_IDLE_LINK_AFTER: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request of this many records holds at most a few megabytes.
+const RECORDS_IN_A_REQUEST: usize = 32;
+
+/// Runs one task for each replica, from when this node first has a record. A slow replica therefore delays no other.
+pub async fn keep_replicated(context: Arc<Context>) -> Option<()> {
+    context.jobs.recorder.subscribe().wait_for(|recorder| recorder.table().generation() > 0).await.ok()?;
+    let (mut tasks, mut pushers) = (JoinSet::new(), Map::<NodeId, AbortHandle>::default());
+    loop {
+        let replicas = other_replicas(&context, &context.inbox.membership().await?);
+        let replaced = pushers.extract_if(|node, _| replicas.iter().all(|replica| replica.id != *node));
+        replaced.for_each(|(_, pusher)| pusher.abort());
+        while tasks.try_join_next().is_some() {}
+        for replica in replicas {
+            pushers.entry(replica.id).or_insert_with(|| tasks.spawn(Peer::new(&context, replica).keep_up_to_date()));
+        }
+        sleep(CHECK_MEMBERSHIP_EVERY).await;
+    }
+}
+
+/// Returns once each replica has this node's records, or has failed to take them. `only` selects one job's records. The
+/// caller must add a timeout.
+pub async fn push_now(context: &Arc<Context>, membership: &[MemberState], only: Option<JobId>) {
+    let push = |replica| {
+        let mut peer = Peer::new(context, replica);
+        async move { peer.push(only).await }
+    };
+    other_replicas(context, membership).into_iter().map(push).collect::<JoinSet<_>>().join_all().await;
+}
+
+/// Collects the copies that this node and the replicas have. For one job, it also asks the nodes that are still writing
+/// the job's records, because the replicas have only the last checkpoint. Nodes that do not answer are left out.
+pub async fn read_from_replicas(context: &Arc<Context>, membership: &[MemberState], query: Query) -> Vec<JobRecord> {
+    let mut records = read_from(context, other_replicas(context, membership), query).await;
+    records.extend(context.jobs.recorder.borrow().query(query));
+    if let Query::Job(_) = query {
+        let writers: Set<NodeId> = records.iter().filter(|it| !it.state.is_final()).map(|it| it.node).collect();
+        let running = membership.iter().filter(|state| state.status.is_running()).map(|state| state.member.clone());
+        let others = running.filter(|member| member.id != context.member.id && writers.contains(&member.id));
+        records.extend(read_from(context, others.collect(), query).await);
+    }
+    records
+}
+
+async fn read_from(context: &Arc<Context>, nodes: Vec<Arc<Member>>, query: Query) -> Vec<JobRecord> {
+    let read = |node| {
+        let mut peer = Peer::new(context, node);
+        async move {
+            match timeout(READ_TIMEOUT, peer.ask(JobRequest::Records(query))).await {
+                Ok(Some(JobReply::Records(records))) => records,
+                _ => Vec::new(),
+            }
+        }
+    };
+    nodes.into_iter().map(read).collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
+}
+
+fn other_replicas(context: &Context, membership: &[MemberState]) -> Vec<Arc<Member>> {
+    choose_replicas(membership).into_iter().filter(|replica| replica.id != context.member.id).collect()
+}
+
+/// Another node, and an administrative link to it.
+struct Peer {
+    context: Arc<Context>,
+    member: Arc<Member>,
+    link: Option<Link>,
+    /// The version of each of this node's records that the peer has been offered, and has taken if it wanted to.
+    offered: Map<JobId, Version>,
+}
+
+impl Peer {
+    fn new(context: &Arc<Context>, member: Arc<Member>) -> Self {
+        Self { context: context.clone(), member, link: None, offered: Map::default() }
+    }
+
+    async fn keep_up_to_date(mut self) -> Option<()> {
+        let mut recorder = self.context.jobs.recorder.subscribe();
+        loop {
+            if self.push(None).await.is_none() {
+                sleep(PAUSE_AFTER_FAILURE).await;
+            } else if timeout(CLOSE_IDLE_LINK_AFTER, recorder.changed()).await.is_err() {
+                self.link = None;
+                recorder.changed().await.ok()?;
+            }
+        }
+    }
+
+    /// Returns `None` if the peer did not answer.
+    async fn push(&mut self, only: Option<JobId>) -> Option<()> {
+        let news: Map<JobId, Arc<JobRecord>> = {
+            let recorder = self.context.jobs.recorder.borrow();
+            self.offered.retain(|&job, _| recorder.table().get(job).is_some());
+            let selected = recorder.table().records().filter(|record| only.is_none_or(|job| record.listed_id() == job));
+            let is_new = |record: &&Arc<JobRecord>| self.offered.get(&record.id) != Some(&record.version());
+            selected.filter(is_new).map(|record| (record.id, record.clone())).collect()
+        };
+        if news.is_empty() {
+            return Some(());
+        }
+        let versions = || news.values().map(|record| (record.id, record.version()));
+        let JobReply::Wanted(wanted) = self.ask(JobRequest::Offer(versions().collect())).await? else { return None };
+        for batch in wanted.chunks(RECORDS_IN_A_REQUEST) {
+            self.ask(JobRequest::Store(batch.iter().filter_map(|job| news.get(job).cloned()).collect())).await?;
+        }
+        self.offered.extend(versions());
+        Some(())
+    }
+
+    async fn ask(&mut self, request: JobRequest) -> Option<JobReply> {
+        let asked = admin::ask_peer(&self.context, &self.member, &mut self.link, Request::Jobs(request));
+        if let Reply::Jobs(reply) = timeout(REQUEST_TIMEOUT, asked).await.ok()?? { Some(reply) } else { None }
+    }
+}

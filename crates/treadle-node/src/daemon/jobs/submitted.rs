@@ -1,0 +1,285 @@
+//! Runs the commands that users submit to this node, and keeps their latest output for whoever follows it.
+//!
+//! Each command runs under a runner, which is the Python module `treadle._job_runner`. The runner reads the job's files
+//! from its standard input, and ends the command and all its descendants when that input closes. A command therefore
+//! never outlives its node, and never depends on the client that submitted it.
+
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use std::{io, mem};
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::unix::pipe;
+use tokio::process::{Child, Command};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use treadle_core::Map;
+use treadle_core::job_history::{JobState, Query};
+use treadle_core::node::Event;
+use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::job::{JobEnding, JobOrigin};
+use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::output_tail::OutputTail;
+use treadle_core::protocol::wire::Blob;
+
+use super::{Config, Context, now_ms, replication};
+
+const MOST_RUNNING: usize = 128;
+/// A follower that falls further behind than this misses some output. The command never waits for a follower.
+const LIVE_OUTPUT_BYTES: usize = 4 << 20;
+const OUTPUT_BYTES_IN_A_REPLY: usize = 1 << 20;
+const READ_BYTES: usize = 64 << 10;
+/// This pause after each read keeps a command that floods its output from occupying the daemon.
+const PAUSE_AFTER_READ: Duration = Duration::from_millis(2);
+const LONGEST_WAIT_FOR_OUTPUT: Duration = Duration::from_secs(1);
+const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
+/// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
+const TIME_TO_STOP: Duration = Duration::from_millis(3500);
+const LONGEST_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(2);
+const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
+const TRACEBACK_HEADING: &str = "Traceback (most recent call last):\n";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub name: String,
+    pub user: String,
+    pub command: Vec<String>,
+    /// A zip archive of the folder in which to run the command. It is empty if no folder is shipped.
+    pub working_dir: Blob,
+    /// The client's current folder. Without an archive, the command runs there if the node's machine has that folder.
+    pub client_folder: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum SubmitError {
+    #[error("it is leaving the cluster. Give --address another node")]
+    Leaving,
+    #[error("it already runs {MOST_RUNNING} submitted jobs. Wait for one to end, or give --address another node")]
+    Full,
+    #[error("it cannot start Python: {0}. Start the node with --python")]
+    NoRunner(String),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LiveOutput {
+    pub output: OutputTail,
+    /// The job's state and exit status. They are set once the job has ended, and no output follows `output`.
+    pub ending: Option<(JobState, Option<i32>)>,
+}
+
+#[derive(Debug)]
+pub struct SubmittedJobs {
+    python: PathBuf,
+    folder: PathBuf,
+    environment: Vec<(String, PathBuf)>,
+    /// The jobs that are running, and those that have ended within [`KEEP_OUTPUT_AFTER_END`].
+    handles: Mutex<Map<JobId, Handle>>,
+}
+
+#[derive(Clone, Debug)]
+struct Handle {
+    /// To end the command early, set this to the state that its job should be given.
+    interruption: watch::Sender<Option<JobState>>,
+    live: watch::Sender<LiveOutput>,
+}
+
+impl SubmittedJobs {
+    pub fn new(config: &Config) -> Self {
+        let mut environment = config.environment.clone();
+        environment.push(("TREADLE_KEY_FILE".to_owned(), config.key_file.clone()));
+        Self { python: config.python.clone(), folder: config.submitted.clone(), environment, handles: Mutex::default() }
+    }
+
+    /// Ends the job's command, if that command runs on this node.
+    pub fn stop(&self, job: JobId) {
+        if let Some(handle) = self.handles().get(&job) {
+            handle.interruption.send_replace(Some(JobState::Stopped));
+        }
+    }
+
+    /// Ends every command, and returns once their ends are recorded.
+    pub async fn end_all(&self) {
+        let handles: Vec<Handle> = self.handles().values().cloned().collect();
+        handles.iter().for_each(|it| it.interruption.send_modify(|state| _ = state.get_or_insert(JobState::Lost)));
+        for handle in handles {
+            let _ = handle.live.subscribe().wait_for(|live| live.ending.is_some()).await;
+        }
+    }
+
+    pub async fn output(&self, job: JobId, from: u64) -> Option<LiveOutput> {
+        let mut live = self.handles().get(&job)?.live.subscribe();
+        let has_news = |live: &LiveOutput| live.output.end() > from || live.ending.is_some();
+        let _ = timeout(LONGEST_WAIT_FOR_OUTPUT, live.wait_for(has_news)).await;
+        let live = live.borrow();
+        let output = live.output.range(from, OUTPUT_BYTES_IN_A_REPLY);
+        Some(LiveOutput { ending: live.ending.filter(|_| output.end() == live.output.end()), output })
+    }
+
+    fn handles(&self) -> MutexGuard<'_, Map<JobId, Handle>> {
+        self.handles.lock().expect("a panic ends the daemon")
+    }
+
+    fn spawn_runner(&self, job: JobId, address: &str, submission: &Submission) -> io::Result<(Child, pipe::Receiver)> {
+        let (output, far_end) = io::pipe()?;
+        let mut command = Command::new(&self.python);
+        command.args(["-P", "-m", "treadle._job_runner", "run"]).arg(self.folder.join(job.to_string()));
+        command.arg(submission.working_dir.len().to_string()).arg(&submission.client_folder).args(&submission.command);
+        command.envs(self.environment.clone());
+        command.env("TREADLE_ADDRESS", address).env("TREADLE_JOB_NAME", &submission.name);
+        command.env("TREADLE_SUBMISSION", job.to_string()).process_group(0);
+        command.stdin(Stdio::piped()).stdout(far_end.try_clone()?).stderr(far_end);
+        Ok((command.spawn()?, pipe::Receiver::from_owned_fd(output.into())?))
+    }
+}
+
+/// Starts the command, and returns once the replicas know of its job.
+pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<JobId, SubmitError> {
+    let (jobs, membership) = (&context.jobs, context.inbox.membership().await.ok_or(SubmitError::Leaving)?);
+    if membership.iter().any(|state| state.member.id == context.member.id && state.status == MemberStatus::Draining) {
+        return Err(SubmitError::Leaving);
+    }
+    if jobs.running_commands().len() >= MOST_RUNNING {
+        return Err(SubmitError::Full);
+    }
+    let job = JobId { driver: context.new_driver_id() };
+    let spawned = jobs.submitted.spawn_runner(job, &context.member.address(), &submission);
+    let (runner, output) = spawned.map_err(|error| SubmitError::NoRunner(error.to_string()))?;
+    let origin = JobOrigin {
+        name: JobOrigin::truncate_name(&submission.name),
+        user: JobOrigin::truncate_name(&submission.user),
+        host: treadle_net::host_name(),
+        pid: runner.id().unwrap_or_default(),
+        started: treadle_net::unix_seconds(),
+        submission: None,
+    };
+    tracing::info!(%job, name = origin.name, user = origin.user, "job submitted");
+    let handle = Handle { interruption: Default::default(), live: Default::default() };
+    jobs.submitted.handles().insert(job, handle.clone());
+    jobs.update(|recorder| recorder.on_command_started(now_ms(), job, origin, submission.command));
+    let supervisor = Supervisor { context: context.clone(), job, handle };
+    tokio::spawn(supervisor.run(runner, output, submission.working_dir));
+    await_durable(context, job).await;
+    Ok(job)
+}
+
+/// Waits until the job's records are on this node's disk and at the replicas, or until those have proved too slow.
+async fn await_durable(context: &Arc<Context>, job: JobId) {
+    let Some(membership) = context.inbox.membership().await else { return };
+    let push = timeout(LONGEST_WAIT_FOR_REPLICAS, replication::push_now(context, &membership, Some(job)));
+    let _ = tokio::join!(push, context.jobs.await_saved());
+}
+
+struct Supervisor {
+    context: Arc<Context>,
+    job: JobId,
+    handle: Handle,
+}
+
+impl Supervisor {
+    async fn run(self, runner: Child, output: pipe::Receiver, working_dir: Blob) {
+        self.report_running_count().await;
+        let exit_status = {
+            let (mut relay, exit) = (Box::pin(self.relay_output(output)), self.await_exit(runner, working_dir));
+            tokio::pin!(exit);
+            tokio::select! {
+                () = &mut relay => exit.await,
+                // The pipe has closed unless a process has escaped from the runner.
+                exit_status = &mut exit => (exit_status, timeout(LONGEST_WAIT_FOR_OUTPUT, relay).await).0,
+            }
+        };
+        let interruption = *self.handle.interruption.borrow();
+        let ending = match interruption {
+            Some(state) => JobEnding::new((state == JobState::Lost).then_some(NODE_LEFT), None),
+            None if exit_status == 0 => JobEnding::new(None, Some(0)),
+            None => JobEnding::new(self.last_traceback().as_deref(), Some(exit_status)),
+        };
+        let state = interruption.unwrap_or(JobState::after(&ending));
+        let (jobs, exit_status) = (&self.context.jobs, ending.exit_status);
+        jobs.update(|recorder| recorder.on_command_ended(now_ms(), self.job, state, ending));
+        await_durable(&self.context, self.job).await;
+        self.handle.live.send_modify(|live| live.ending = Some((state, exit_status)));
+        self.report_running_count().await;
+        sleep(KEEP_OUTPUT_AFTER_END).await;
+        jobs.submitted.handles().remove(&self.job);
+    }
+
+    /// Tells the node how many commands a drain must wait for.
+    async fn report_running_count(&self) {
+        let count = || Event::SubmittedJobs(self.context.jobs.running_commands().len()).into();
+        self.context.inbox.send_with(count).await;
+    }
+
+    /// Sends the runner the job's files, and waits for the runner to exit or for the job to be interrupted. Returns the
+    /// exit status as a shell would report it.
+    async fn await_exit(&self, mut runner: Child, working_dir: Blob) -> i32 {
+        let (mut stdin, mut interruption) = (runner.stdin.take(), self.handle.interruption.subscribe());
+        let group = runner.id().and_then(|pid| Pid::from_raw(pid as i32));
+        let send_files = async move {
+            stdin.as_mut()?.write_all(&working_dir).await.ok()?;
+            drop(working_dir);
+            std::future::pending::<Option<()>>().await
+        };
+        let interrupted = async {
+            tokio::select! {
+                Some(()) = send_files => {}
+                _ = interruption.wait_for(Option::is_some) => {}
+            }
+            // Dropping `send_files` has closed the runner's standard input.
+            sleep(TIME_TO_STOP).await;
+        };
+        let status: Option<ExitStatus> = tokio::select! {
+            status = runner.wait() => status.ok(),
+            () = interrupted => None,
+        };
+        status.and_then(|status| status.code()).unwrap_or_else(|| {
+            // The runner was killed or is stuck, so it has not ended the command.
+            let _ = group.map(|group| kill_process_group(group, Signal::KILL));
+            128 + status.and_then(|status| status.signal()).unwrap_or(libc::SIGKILL)
+        })
+    }
+
+    async fn relay_output(&self, mut pipe: pipe::Receiver) {
+        let (mut buffer, mut undecoded) = (vec![0; READ_BYTES], Vec::new());
+        while let Ok(count @ 1..) = pipe.read(&mut buffer).await {
+            undecoded.extend_from_slice(&buffer[..count]);
+            let text = take_whole_characters(&mut undecoded);
+            self.context.jobs.update(|recorder| recorder.on_command_output(now_ms(), self.job, &text));
+            self.handle.live.send_modify(|live| live.output.push(&text, LIVE_OUTPUT_BYTES));
+            sleep(PAUSE_AFTER_READ).await;
+        }
+    }
+
+    /// Finds the error of a Python program that failed while it was not a driver, for example in an import.
+    fn last_traceback(&self) -> Option<String> {
+        let records = self.context.jobs.recorder.borrow().query(Query::Job(self.job));
+        let mut text = records.into_iter().find(|record| record.id == self.job)?.output.text;
+        text.rfind(TRACEBACK_HEADING).map(|start| text.split_off(start))
+    }
+}
+
+/// Decodes the bytes as UTF-8. The start of a character that the next read may complete is left in `bytes`.
+fn take_whole_characters(bytes: &mut Vec<u8>) -> String {
+    let unfinished = bytes.utf8_chunks().last().map_or(0, |chunk| chunk.invalid().len());
+    let rest = bytes.split_off(bytes.len() - unfinished);
+    String::from_utf8_lossy(&mem::replace(bytes, rest)).into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_character_that_two_reads_share_is_not_damaged() {
+        let mut undecoded = Vec::new();
+        let texts = b"a\xe9\x9b\x86\xffb".chunks(2).map(|read| {
+            undecoded.extend_from_slice(read);
+            take_whole_characters(&mut undecoded)
+        });
+        assert_eq!(texts.collect::<String>(), "a集\u{fffd}b");
+    }
+}

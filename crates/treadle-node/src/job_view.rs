@@ -1,0 +1,138 @@
+//! Turns records from the job history into jobs as users see them. These types are also the JSON that `treadle jobs
+//! --all` prints and that the dashboard draws.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::Serialize;
+use treadle_core::job_history::{JobRecord, JobState};
+use treadle_core::protocol::ids::{JobId, NodeId};
+use treadle_core::protocol::member::MemberState;
+use treadle_core::protocol::output_tail::OutputTail;
+use treadle_core::protocol::progress::{FunctionProgress, Progress, TaskCounts, exception_line};
+use treadle_core::{Map, Set};
+
+/// A driver, or a submitted command together with the drivers that it started.
+#[derive(Debug, Serialize)]
+pub struct JobView {
+    #[serde(skip)]
+    pub id: JobId,
+    /// The drivers that the job's command started.
+    #[serde(skip)]
+    pub drivers: Vec<JobId>,
+    /// The node that runs the job's command, or that its driver was last attached to.
+    #[serde(skip)]
+    pub node: NodeId,
+    pub job_id: String,
+    pub name: String,
+    pub user: String,
+    pub host: String,
+    pub is_submitted: bool,
+    pub outcome: JobState,
+    pub exit_status: Option<i32>,
+    /// The three times are in seconds since 1970.
+    pub started: u64,
+    pub ended: Option<u64>,
+    /// When the job ended, or else when it was last known to be running.
+    pub last_seen: u64,
+    pub tasks: TaskCounts,
+    pub functions: Vec<FunctionProgress>,
+    #[serde(flatten)]
+    pub details: Option<JobDetails>,
+}
+
+/// Everything about a job that may contain its data or its secrets. An ordinary link to the dashboard shows none of it.
+#[derive(Debug, Default, Serialize)]
+pub struct JobDetails {
+    pub command: Option<Vec<String>>,
+    /// The line of `traceback` that names the exception.
+    pub exception: Option<String>,
+    pub traceback: Option<String>,
+    pub failures: Vec<FailedTasks>,
+    pub output: OutputTail,
+}
+
+/// The tasks of one function that failed with the same type of error, and the error of the first of them.
+#[derive(Debug, Serialize)]
+pub struct FailedTasks {
+    pub function: Arc<str>,
+    pub count: u64,
+    pub exception: String,
+    pub traceback: Arc<str>,
+}
+
+impl JobView {
+    /// Builds the jobs from any nodes' copies of their records. The job that started first comes first.
+    pub fn list(records: impl IntoIterator<Item = JobRecord>, membership: &[MemberState]) -> Vec<Self> {
+        let mut records: Vec<JobRecord> = records.into_iter().collect();
+        records.sort_by_key(JobRecord::version);
+        let latest: Map<JobId, JobRecord> = records.into_iter().map(|record| (record.id, record)).collect();
+        let mut groups = BTreeMap::<JobId, Vec<&JobRecord>>::new();
+        for record in latest.values() {
+            // A driver is listed by itself if the record of its command is missing.
+            let id = Some(record.listed_id()).filter(|id| latest.contains_key(id)).unwrap_or(record.id);
+            groups.entry(id).or_default().push(record);
+        }
+        let running = membership.iter().filter(|state| state.status.is_running());
+        let running: Set<NodeId> = running.map(|state| state.member.id).collect();
+        let mut groups: Vec<_> = groups.into_iter().map(|(id, parts)| (&latest[&id], parts)).collect();
+        groups.sort_by_key(|(main, _)| (main.origin.started, main.last_seen_ms));
+        groups.into_iter().map(|(main, parts)| Self::new(main, parts, running.contains(&main.node))).collect()
+    }
+
+    /// `parts` are all of the job's records, including `main`.
+    fn new(main: &JobRecord, mut parts: Vec<&JobRecord>, node_is_running: bool) -> Self {
+        parts.sort_by_key(|part| (part.id != main.id, part.last_seen_ms));
+        let outcome = if main.state == JobState::Running && !node_is_running { JobState::Lost } else { main.state };
+        // A driver knows its exception better than the command's output shows it, so the last driver is asked first.
+        let blamed = if outcome == JobState::Failed { &parts[..] } else { &parts[..1] };
+        let traceback = blamed.iter().rev().find_map(|part| part.ending.error.clone());
+        let details = JobDetails {
+            command: main.command.clone(),
+            exception: traceback.as_deref().map(|traceback| exception_line(traceback).to_owned()),
+            traceback,
+            failures: Vec::new(),
+            output: main.output.clone(),
+        };
+        let mut view = Self {
+            id: main.id,
+            drivers: parts[1..].iter().map(|part| part.id).collect(),
+            node: main.node,
+            job_id: main.id.to_string(),
+            name: main.origin.name.clone(),
+            user: main.origin.user.clone(),
+            host: main.origin.host.clone(),
+            is_submitted: main.command.is_some(),
+            outcome,
+            exit_status: main.ending.exit_status,
+            started: main.origin.started,
+            ended: outcome.is_final().then_some(main.last_seen_ms / 1000),
+            last_seen: main.last_seen_ms / 1000,
+            tasks: TaskCounts::default(),
+            functions: Vec::new(),
+            details: Some(details),
+        };
+        let mut progress = Progress::default();
+        parts.iter().for_each(|part| progress.merge(&part.progress));
+        view.set_progress(progress);
+        view
+    }
+
+    pub fn set_progress(&mut self, progress: Progress) {
+        (self.tasks, self.functions) = (progress.total(), progress.functions);
+        if let Some(details) = &mut self.details {
+            let failures = progress.failures.into_iter().map(|group| FailedTasks {
+                exception: exception_line(&group.message).to_owned(),
+                function: group.function,
+                count: group.count,
+                traceback: group.message,
+            });
+            details.failures = failures.collect();
+        }
+    }
+
+    /// Returns the job's own id, and then the ids of the drivers that its command started.
+    pub fn ids(&self) -> impl Iterator<Item = JobId> {
+        [self.id].into_iter().chain(self.drivers.iter().copied())
+    }
+}

@@ -1,0 +1,34 @@
+"""Works out how a driver's program is ending, for the job history."""
+
+from __future__ import annotations
+
+import sys
+import traceback
+
+
+def describe(is_exiting: bool) -> tuple[str | None, int | None]:
+    """Returns the traceback and the exit status with which the job is ending. Each is `None` if there is none.
+
+    `is_exiting` says that the interpreter has finished the program. Otherwise the program has called `shutdown`, and it
+    has failed if it did so because of an exception, as in a `finally` clause or at the end of `with init():`.
+    """
+    error = _uncaught_exception() if is_exiting else sys.exception()
+    if error is None or isinstance(error, GeneratorExit):
+        return None, None
+    if isinstance(error, SystemExit):
+        return (None, (error.code or 0) & 0xFF) if isinstance(error.code, int | None) else (_encodable(error.code), 1)
+    return _encodable("".join(traceback.format_exception(error))), None
+
+
+def _uncaught_exception() -> BaseException | None:
+    """Returns the exception that ended the program.
+
+    Interactive shells and test runners also leave exceptions in `sys.last_value`, and then carry on.
+    """
+    frames = getattr(sys, "last_traceback", None)
+    is_fatal = frames is not None and frames.tb_frame.f_back is None and not hasattr(sys, "ps1")
+    return sys.last_value if is_fatal else None
+
+
+def _encodable(text: object) -> str:
+    return str(text).encode(errors="backslashreplace").decode()

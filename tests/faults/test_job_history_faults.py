@@ -1,0 +1,156 @@
+"""The job history while nodes die, restart, are cut off or lose their disks."""
+
+import signal
+import sys
+
+import pytest
+
+from support import MIB, ON_RAY, eventually
+from support.command import ask, attempt, past_job, run, submit
+from support.needs import need
+from support.processes import driver
+
+pytestmark = pytest.mark.treadle_only("Treadle's own job history")
+
+if not ON_RAY:
+    import treadle
+    from faultkit import Fleet
+    from faultkit.fleet import await_membership
+
+WITHIN_S = 45
+
+
+def outcome(name, node):
+    return past_job(name, "--address", node.address)["outcome"]
+
+
+def history_at(node):
+    return {job["name"]: job["outcome"] for job in ask("jobs", "--all", "--address", node.address)["jobs"]}
+
+
+def run_jobs(node):
+    run("submit", "--address", node.address, "--name=good", "--", "echo", "the result")
+    attempt("submit", "--address", node.address, "--name=bad", "--", "python", "-c", "1 / 0")
+
+
+def assert_remembers_jobs(node):
+    assert history_at(node) == {"good": "succeeded", "bad": "failed"}
+    assert run("logs", "--address", node.address, "--job=good", "--output") == "the result\n"
+    assert past_job("bad", "--address", node.address)["exception"] == "ZeroDivisionError: division by zero"
+
+
+def has_saved(node, words):
+    folder = node.options.get("history_dir", node.folder / "job-history")
+    return any(words.encode() in file.read_bytes() for file in folder.glob("*"))
+
+
+def test_the_history_is_on_few_nodes_and_outlives_each_of_them_in_turn():
+    with Fleet() as fleet:
+        nodes = fleet.start(8)
+        run_jobs(nodes[0])
+        fleet.kill(nodes[0])
+        assert len([node for node in nodes if (node.folder / "job-history").exists()]) <= 4
+
+        def holders():
+            return [node for node in fleet.answering() if has_saved(node, "the result") and has_saved(node, "Zero")]
+
+        while len(fleet.answering()) > 1:
+            assert_remembers_jobs(fleet.answering()[-1])
+            eventually(lambda: len(holders()) >= min(3, len(fleet.answering())))
+            fleet.kill(holders()[0])
+        assert_remembers_jobs(*fleet.answering())
+
+
+def test_a_restart_of_all_merges_current_old_damaged_and_empty_disks(tmp_path):
+    with Fleet() as fleet:
+        nodes = fleet.start(4)
+        submit(
+            "good", f"until [ -e {tmp_path}/go ]; do sleep 0.05; done; echo the result", "--address", nodes[0].address
+        )
+        while_running = nodes[0].copy_folder(tmp_path / "old")
+        (tmp_path / "go").touch()
+        eventually(lambda: outcome("good", nodes[0]) == "succeeded")
+        attempt("submit", "--address", nodes[0].address, "--name=bad", "--", "python", "-c", "1 / 0")
+        fleet.kill(*nodes)
+
+        current, damaged, empty = sorted(nodes[1:], key=lambda node: not has_saved(node, "Zero"))
+        for file in damaged.folder.glob("job-history/*"):
+            file.write_bytes(file.read_bytes().replace(b"the result", b"the insult"))
+        restarted = [fleet.restart(nodes[0], while_running), fleet.restart(empty, "none"), fleet.restart(damaged)]
+        await_membership(restarted)
+        assert history_at(restarted[1]) == {"good": "lost"}
+        restarted.append(fleet.restart(current))
+        await_membership(restarted)
+        assert_remembers_jobs(restarted[1])
+        eventually(lambda: sum(has_saved(node, "Zero") for node in restarted) >= 3)
+
+
+def test_a_job_behind_a_partition_is_lost_until_the_partition_heals(tmp_path):
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        cut_off, other, _ = fleet.start(3)
+        submit("finishes", f"until [ -e {tmp_path}/go ]; do sleep 0.05; done; echo done", "--address", cut_off.address)
+        for name in ("continues", "unwanted"):
+            submit(name, "sleep 600", "--address", cut_off.address)
+        fleet.cut_off(cut_off)
+        (tmp_path / "go").touch()
+        eventually(lambda: list(history_at(other).values()) == ["lost"] * 3, WITHIN_S)
+        run("stop", "unwanted", "--address", other.address)
+        fleet.heal()
+        corrected = {"finishes": "succeeded", "continues": "running", "unwanted": "stopped"}
+        eventually(lambda: history_at(other) == corrected, WITHIN_S)
+        eventually(lambda: has_saved(other, '"text":"done') and has_saved(other, '"stopped"'))
+
+
+def test_a_job_whose_drivers_own_machine_is_silent_is_lost_until_the_driver_is_heard_again():
+    with Fleet() as fleet:
+        node, other = fleet.start(2)
+        program = f"treadle.init({node.address!r}); say('up'); input()"
+        with driver(program, fleet.remote_environment() | {"TREADLE_JOB_NAME": "laptop"}) as laptop:
+            laptop.hear()
+            eventually(lambda: history_at(other) == {"laptop": "running"})
+            laptop.process.send_signal(signal.SIGSTOP)
+            eventually(lambda: outcome("laptop", other) == "lost", WITHIN_S)
+            laptop.process.send_signal(signal.SIGCONT)
+            eventually(lambda: outcome("laptop", other) == "running")
+            laptop.process.communicate("\n")
+        eventually(lambda: outcome("laptop", other) == "succeeded")
+
+
+def test_a_driver_that_moves_to_another_node_keeps_one_record_with_all_its_output(monkeypatch):
+    monkeypatch.setenv("TREADLE_JOB_NAME", "mover")
+    with Fleet() as fleet:
+        first, second = fleet.start(2)
+        with treadle.init(first.address):
+            treadle.get(treadle.remote(lambda: print("before")).remote())
+            eventually(lambda: has_saved(second, "mover"))
+            fleet.kill(first)
+            treadle.get(treadle.remote(lambda: print("after")).remote())
+            eventually(lambda: history_at(second) == {"mover": "running"})
+        eventually(lambda: history_at(second) == {"mover": "succeeded"})
+        lines = run("logs", "--address", second.address, "--job=mover", "--output").splitlines()
+        assert [line.split()[-1] for line in lines] == ["before", "after"]
+
+
+@pytest.mark.parametrize("fault", ["stall", "fill"])
+def test_a_bad_disk_stops_no_job_and_catches_up_afterwards(fault):
+    need(disk=True)
+    with Fleet() as fleet:
+        disk = fleet.add_disk(32 * MIB)
+        # The key stays on a good disk, because no command, driver or worker can start without reading it.
+        [node] = fleet.start(history_dir=disk.path / "history")
+        run("submit", "--address", node.address, "--name=earlier", "--", "true")
+        getattr(disk, fault)()
+        program = "import treadle; print(treadle.get(treadle.remote(lambda: 'x' * 60_000).remote()), 'the result')"
+        # These jobs' output takes more room than the database has to spare.
+        names = [f"job-{nth}" for nth in range(1 if fault == "stall" else 25)]
+        for name in names:
+            command = [sys.executable, "-c", program] if name == names[-1] else ["seq", "20000"]
+            run("submit", "--address", node.address, "--name", name, "--", *command)
+        expected = dict.fromkeys(["earlier", *names], "succeeded")
+        assert history_at(node) == expected
+        disk.resume()
+        assert fault == "stall" or not has_saved(node, "x the result")
+        (disk.path / "filler").unlink(missing_ok=True)
+        eventually(lambda: has_saved(node, "x the result"))
+        assert history_at(fleet.restart(node)) == expected

@@ -1,0 +1,97 @@
+"""What `treadle jobs --all`, `treadle jobs JOB` and `treadle logs --job` say of jobs that were not submitted."""
+
+import getpass
+import subprocess
+import sys
+import time
+
+import pytest
+
+import treadle
+from support import eventually
+from support.command import ask, past_job, refusal, run, submit, up
+
+pytestmark = [pytest.mark.treadle_only("Treadle's own command line"), pytest.mark.usefixtures("down")]
+
+# Each program comes with the outcome, the exit status and the start of the exception that its job is listed with.
+ENDINGS = {
+    "pass": ("succeeded", None, ""),
+    "sys.exit(0)": ("succeeded", None, ""),
+    "try: 1 / 0\nexcept Exception: pass\ntreadle.shutdown()": ("succeeded", None, ""),
+    "import code; code.InteractiveInterpreter().runsource('1 / 0')": ("succeeded", None, ""),
+    "1 / 0": ("failed", None, "ZeroDivisionError: division by zero"),
+    "with context: {}['key']": ("failed", None, "KeyError: 'key'"),
+    "sys.exit(3)": ("failed", 3, ""),
+    "with context: sys.exit(4)": ("failed", 4, ""),
+    "raise ValueError('\\udc80' * 100_000)": ("failed", None, "ValueError: \\udc80"),
+    "time.sleep(1); os.kill(os.getpid(), 9)": ("failed", None, "The driver's process ended without shutting down"),
+}
+
+
+def test_a_job_is_listed_with_the_way_in_which_its_driver_ended(monkeypatch):
+    up()
+    before = int(time.time())
+    for nth, program in enumerate(ENDINGS):
+        monkeypatch.setenv("TREADLE_JOB_NAME", f"job-{nth}")
+        subprocess.run([sys.executable, "-c", f"import os, sys, time, treadle\ncontext = treadle.init()\n{program}"])
+    eventually(lambda: all(job["ended"] for job in ask("jobs", "--all")["jobs"]))
+    for job, (outcome, exit_status, exception) in zip(ask("jobs", "--all")["jobs"], ENDINGS.values(), strict=True):
+        assert (job["outcome"], job["exit_status"], job["user"]) == (outcome, exit_status, getpass.getuser()), job
+        assert (job["exception"] or "")[: len(exception) or None] == exception
+        assert before <= job["started"] <= job["ended"] <= time.time()
+        assert len(job["traceback"] or "") < 10_000
+    assert "job succeeded" in run("logs", "--job=job-0")
+    assert "job failed  error=ZeroDivisionError" in run("logs", "--job=job-4")
+
+
+def test_a_job_keeps_its_tasks_output_and_their_errors(monkeypatch):
+    @treadle.remote(max_retries=0)
+    def parse(row):
+        print("parsing", row)
+        return int(row)
+
+    monkeypatch.setenv("TREADLE_JOB_NAME", "nightly")
+    treadle.init(up())
+    rows = [parse.options(name="parse").remote(row) for row in ("1", "x", "y", None)]
+    treadle.wait(rows, num_returns=4)
+    eventually(lambda: "parsing None" in run("logs", "--job=nightly"))
+    assert past_job("nightly")["outcome"] == "running"
+    treadle.shutdown()
+    job = eventually(lambda: (job := past_job("nightly"))["ended"] and job)
+    failures = [(it["function"], it["count"], it["exception"].partition(":")[0]) for it in job["failures"]]
+    assert failures == [("parse", 2, "ValueError"), ("parse", 1, "TypeError")]
+    assert "return int(row)" in run("jobs", "nightly")
+    assert "a task failed  error=ValueError: invalid literal" in run("logs", "--job=nightly")
+    assert run("logs", "--job=nightly", "--output").count("parsing") == 4
+
+
+def test_a_name_means_the_job_that_is_running_or_else_the_latest():
+    up()
+    assert run("jobs", "--all") == "No job has run.\n"
+    for words in ("monday", "tuesday\x1b[2J"):
+        run("submit", "--name=nightly", "--", "echo", words)
+    assert run("logs", "--job=nightly", "--output") == "tuesday\\u{1b}[2J\n"
+    assert "\x1b" not in run("jobs", "nightly")
+    first = submit("nightly", "sleep 600")
+    run("submit", "--name=nightly", "--", "true")
+    assert past_job("nightly")["job_id"] == first
+    submit("nightly", "sleep 600")
+    assert "2 jobs are called nightly" in refusal("logs", "--job=nightly")
+    for command in (["logs", "--job"], ["jobs"]):
+        for unknown in ("nightyl", "0" * len(first)):
+            assert f"has no job {unknown}" in refusal(*command, unknown)
+
+
+def test_a_cluster_that_is_started_again_with_its_key_has_its_history(tmp_path):
+    for key in ("ours", "theirs"):
+        run("key", tmp_path / key)
+    up("--nodes=5", "--key-file", tmp_path / "ours")
+    run("submit", "--name=nightly", "--", "echo", "result")
+    submit("interrupted", "sleep 600")
+    run("down")
+    up("--key-file", tmp_path / "theirs")
+    assert ask("jobs", "--all")["jobs"] == []
+    run("down")
+    up("--nodes=2", "--key-file", tmp_path / "ours")
+    assert [job["outcome"] for job in ask("jobs", "--all")["jobs"]] == ["succeeded", "lost"]
+    assert run("logs", "--job=nightly", "--output") == "result\n"

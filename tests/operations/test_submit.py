@@ -1,0 +1,176 @@
+"""`treadle submit`, which runs a command on the cluster."""
+
+import contextlib
+import getpass
+import signal
+import subprocess
+import sys
+
+import pytest
+
+import treadle
+from support import eventually
+from support.command import COMMAND, alive, ask, attempt, past_job, refusal, run, submit, up
+from support.processes import is_gone
+from support.tools import running
+
+pytestmark = [pytest.mark.treadle_only("Treadle's own command line"), pytest.mark.usefixtures("down")]
+
+NIGHTLY = """
+import os, sys, treadle
+from steps import step
+
+print("driver reads", open("data.txt").read())
+print(treadle.get([step.remote(row) for row in sys.argv[1:]]))
+"""
+STEPS = """
+import treadle
+
+@treadle.remote
+def step(row):
+    print("task reads", open("data.txt").read())
+    return int(row)
+"""
+# The command has an actor, a child that ignores SIGTERM, and a daemon that has left its session and its environment.
+SPRAWLING = """
+import os, subprocess, sys, time, treadle
+
+actor = treadle.remote(num_cpus=0)(type("Idle", (), {"pid": lambda self: os.getpid()})).remote()
+stubborn = subprocess.Popen(["sh", "-c", "trap '' TERM; exec sleep 600"])
+daemon = subprocess.check_output("setsid env -i sleep 600 >/dev/null 2>&1 & echo $!", shell=True)
+print(os.getpid(), treadle.get(actor.pid.remote()), stubborn.pid, int(daemon))
+time.sleep(600)
+"""
+
+
+@contextlib.contextmanager
+def following(*arguments):
+    with running(COMMAND, "submit", *arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as client:
+        yield client
+
+
+def wait_for_file(path):
+    return f"until [ -e {path} ]; do sleep 0.05; done"
+
+
+def test_a_machine_with_only_the_key_submits_a_folder_and_gets_the_output_and_the_status(home, tmp_path, monkeypatch):
+    address = up("--nodes=2")
+    project = tmp_path / "project"
+    project.mkdir()
+    for name, text in {"nightly.py": NIGHTLY, "steps.py": STEPS, "data.txt": "shipped", "secret": ""}.items():
+        (project / name).write_text(text)
+    (project / ".gitignore").write_text("secret")
+    run("key", tmp_path / "wrong.key")
+
+    with monkeypatch.context() as elsewhere:
+        elsewhere.setenv("TREADLE_HOME", str(tmp_path / "elsewhere"))
+        options = ["submit", "--address", address, "--working-dir", project]
+        for without_the_key in ([], ["--key-file", tmp_path / "wrong.key"]):
+            assert "key" in refusal(*options, *without_the_key, "--", "touch", tmp_path / "intruded")
+        options += ["--key-file", next(home.glob("*/node.key")), "--"]
+        good, bad = (attempt(*options, "python", "nightly.py", "1", row) for row in ("2", "two"))
+        assert run(*options, "ls").split() == ["data.txt", "nightly.py", "steps.py"]
+
+    assert not (tmp_path / "intruded").exists()
+    assert (good.returncode, bad.returncode) == (0, 1)
+    assert all(words in good.stdout for words in ("driver reads shipped", "task reads shipped", "[1, 2]"))
+    first, second, _ = ask("jobs", "--all")["jobs"]
+    assert [first[key] for key in ("name", "user", "outcome")] == ["nightly.py", getpass.getuser(), "succeeded"]
+    assert first["functions"] == [{"name": "step", "tasks": {"submitted": 2, "succeeded": 2, "failed": 0}}]
+    assert (second["outcome"], second["exit_status"]) == ("failed", 1)
+    assert second["exception"] == "ValueError: invalid literal for int() with base 10: 'two'"
+    assert all(words in run("jobs", "--all") for words in ("treadle.get([step.remote", "return int(row)"))
+    assert list(home.glob("*/treadle-submitted/*")) == []
+
+
+def test_the_exit_status_is_the_commands_as_a_shell_gives_it(tmp_path, monkeypatch):
+    up()
+    commands = {42: ["sh", "-c", "exit 42"], 137: ["sh", "-c", "kill -9 $$"], 143: ["sh", "-c", "kill 0"]}
+    for status, command in (commands | {127: ["no-such-program"], 1: ["python", "-c", "import absent"]}).items():
+        assert attempt("submit", "--name", status, "--", *command).returncode == status
+        assert [past_job(status)[key] for key in ("outcome", "exit_status")] == ["failed", status]
+    assert "cannot run no-such-program" in run("logs", "--job", "127")
+    assert past_job("1")["exception"] == "ModuleNotFoundError: No module named 'absent'"
+    assert "is not a folder" in refusal("submit", "--working-dir", tmp_path / "absent", "--", "true")
+    monkeypatch.chdir(tmp_path)
+    program = "import os, sys; print(os.getcwd(), sys.prefix, repr(sys.stdin.read()))"
+    assert run("submit", "--", "python", "-c", program).split() == [str(tmp_path), sys.prefix, "''"]
+
+
+def test_all_of_a_long_output_is_streamed_and_only_its_end_is_kept():
+    up()
+    assert run("submit", "--name=long", "--", "seq", "-f", "%g é", "400000") == "".join(
+        f"{number} é\n" for number in range(1, 400_001)
+    )
+    kept = run("logs", "--job=long", "--output", "--lines=1000000").splitlines()
+    assert 5000 < len(kept) < 10_000
+    assert kept == [f"{number} é" for number in range(400_001 - len(kept), 400_001)]
+
+
+@pytest.mark.parametrize("hang_up", [signal.SIGHUP, signal.SIGINT, signal.SIGKILL], ids=lambda it: it.name)
+def test_hanging_up_does_not_end_the_job(hang_up, tmp_path):
+    up()
+    script = f"echo evening; {wait_for_file(tmp_path / 'go')}; echo morning"
+    with following("--name=nightly", "--", "sh", "-c", script) as client:
+        assert client.stdout.readline() == "evening\n"
+        client.send_signal(hang_up)
+        client.wait()
+    assert [job["driver"]["name"] for job in ask("jobs")["jobs"]] == ["nightly"]
+    with running(COMMAND, "logs", "--job=nightly", "--output", "-f", stdout=subprocess.PIPE, text=True) as follower:
+        assert follower.stdout.readline() == "evening\n"
+        (tmp_path / "go").touch()
+        assert (follower.stdout.read(), follower.wait()) == ("morning\n", 0)
+    assert past_job("nightly")["outcome"] == "succeeded"
+
+
+def test_stop_ends_the_command_and_everything_that_it_started():
+    first, second = alive(up("--nodes=2"))
+    with following("--address", first["address"], "--name=big", "--", "python", "-c", SPRAWLING) as client:
+        pids = [int(pid) for pid in client.stdout.readline().split()]
+        eventually(lambda: [job["tasks"]["submitted"] for job in ask("jobs")["jobs"]] == [2])
+        run("stop", "big", "--address", second["address"])
+        assert all(map(is_gone, [pids[0], *pids[2:]]))
+        assert client.wait() == 143
+    eventually(lambda: is_gone(pids[1]))
+    assert [job["outcome"] for job in ask("jobs", "--all")["jobs"]] == ["stopped"]
+    assert "already ended" in refusal("stop", "big")
+
+
+def test_a_job_dies_with_its_node_and_is_listed_as_lost(cluster):
+    doomed, other = (cluster.add_node(num_cpus=1) for _ in range(2))
+    cluster.wait_for_nodes()
+    with following("--address", doomed.address, "--name=big", "--", "python", "-c", SPRAWLING) as client:
+        pids = [int(pid) for pid in client.stdout.readline().split()]
+        doomed.kill()
+        assert client.wait() == 75
+        assert "is lost" in client.stderr.read()
+    eventually(lambda: all(map(is_gone, pids)) and ask("jobs", "--address", other.address)["jobs"] == [])
+    assert past_job("big")["outcome"] == "lost"
+
+
+def test_a_drain_waits_for_a_submitted_job_until_its_timeout(tmp_path):
+    patient, hasty, _ = (node["address"] for node in alive(up("--nodes=3")))
+    submit("finishes", wait_for_file(tmp_path / "go"), "--address", patient)
+    with running(COMMAND, "drain", patient, "--timeout=100", stdout=subprocess.PIPE, text=True) as drain:
+        assert "1 submitted job" in drain.stdout.readline()
+        assert "leaving" in refusal("submit", "--address", patient, "--", "true")
+        (tmp_path / "go").touch()
+        assert drain.wait() == 0
+    submit("endless", "echo last words; sleep 600", "--address", hasty)
+    eventually(lambda: run("logs", "--job=endless", "--output"))
+    assert "ended 1 submitted job" in attempt("drain", hasty, "--timeout=0").stderr
+    assert [past_job(name)["outcome"] for name in ("finishes", "endless")] == ["succeeded", "lost"]
+    assert "its node left" in past_job("endless")["exception"]
+    assert run("logs", "--job=endless", "--output") == "last words\n"
+
+
+def test_the_drivers_that_one_command_starts_are_one_job():
+    address = up()
+    program = "import treadle; treadle.get(treadle.remote(lambda: 0).options(name='f').remote());"
+    program += "print(treadle.get_runtime_context().get_job_id())"
+    drivers = run("submit", "--", "sh", "-c", 'python -c "$0" && python -c "$0"', program).split()
+    [job] = ask("jobs", "--all")["jobs"]
+    assert job["tasks"] == {"submitted": 2, "succeeded": 2, "failed": 0}
+    assert [past_job(driver)["job_id"] for driver in drivers] == [job["job_id"]] * 2
+    treadle.init(address)
+    assert treadle.get_runtime_context().get_job_id() not in [job["job_id"], *drivers]
