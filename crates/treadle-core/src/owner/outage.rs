@@ -28,7 +28,7 @@ impl Outage {
     /// Counts a miss of a record whose sources have made no progress for `stalled_for`.
     pub(super) fn add_miss(&mut self, now: Time, record: RecordId, stalled_for: Duration) {
         let last_good = now.earlier_by(stalled_for);
-        self.last_good = match self.latest_miss.filter(|_| self.is_current(now)) {
+        self.last_good = match self.latest_miss.filter(|_| self.is_current(last_good)) {
             // One miss never ends the wait, because the reader may have gone to nodes that the object left long ago.
             None => last_good.max(now.earlier_by(GIVE_UP_AFTER)),
             // The record has been out of reach all along, even if the cause has changed.
@@ -56,7 +56,16 @@ impl Outage {
 
     /// Whether the deadline has passed, and a read has missed very recently.
     pub(super) fn is_overdue(&self, now: Time) -> bool {
-        self.has_missed_within(now, PARTITION_BELIEVED_FOR) && now - self.last_good >= LOSS_DEADLINE
+        self.has_just_missed(now) && now - self.last_good >= LOSS_DEADLINE
+    }
+
+    pub(super) fn has_just_missed(&self, now: Time) -> bool {
+        self.has_missed_within(now, PARTITION_BELIEVED_FOR)
+    }
+
+    /// The record that the reader missed last, unless that was so long ago that the outage is over.
+    pub(super) fn missed_record(&self, now: Time) -> Option<RecordId> {
+        self.latest_miss.filter(|_| self.is_current(now)).map(|(_, record)| record)
     }
 
     fn has_missed_within(&self, now: Time, duration: Duration) -> bool {

@@ -282,7 +282,10 @@ impl Owner {
             }
             Periodic::Holders => recovery.tick_holders(cx, objects, tasks, inheritance),
             Periodic::MissedReads => reads.retry_missed_reads(cx, objects),
-            Periodic::BlockedRecords => objects.tick_blocked_records(cx),
+            Periodic::BlockedRecords => {
+                objects.tick_blocked_records(cx);
+                objects.tick_lookup_deadlines(cx);
+            }
             Periodic::ParkedTasks => tasks.start_checking_parked_tasks(),
             Periodic::Trimming => objects.trim_records(cx),
             Periodic::ReplicaDeletions => objects.make_deletions_due(),

@@ -1,6 +1,7 @@
 //! Works out the heirs of an object. An heir is a caller that has acknowledged the record of a ref that a task returned
 //! to it. While an heir lives, the object must outlive the worker that created it.
 
+use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::ids::{ObjectId, OwnerId};
 use treadle_core::protocol::time::Time;
 
@@ -18,11 +19,13 @@ pub(super) struct ReturnedRef {
     /// When a reader first got this result with the ref inside, which shows that the caller had acknowledged the
     /// record.
     read_at: Option<Time>,
+    /// Whether the result that was read is known to be this attempt's, and not another's with the same bytes.
+    is_known_to_be_accepted: bool,
 }
 
 impl Oracle {
     pub fn returned(&mut self, worker: OwnerId, result: ObjectId, stamp: u64, object: ObjectId, was_saved: bool) {
-        let returned = ReturnedRef { result, stamp, worker, was_saved, read_at: None };
+        let returned = ReturnedRef { result, stamp, worker, was_saved, read_at: None, is_known_to_be_accepted: false };
         self.returned.entry(object).or_default().push(returned);
     }
 
@@ -36,9 +39,15 @@ impl Oracle {
         let alike: Vec<_> = all.filter(|returned| returned.result == result && returned.stamp == stamp).collect();
         // Deterministic attempts have the same stamp, so a small result does not show which worker's attempt was
         // accepted.
-        if alike.iter().all(|returned| returned.worker == alike[0].worker) {
-            alike.into_iter().for_each(|returned| _ = returned.read_at.get_or_insert(self.now));
+        let is_unambiguous = alike.iter().all(|returned| returned.worker == alike[0].worker);
+        for returned in alike.into_iter().filter(|returned| returned.read_at.is_none()) {
+            (returned.read_at, returned.is_known_to_be_accepted) = (Some(self.now), is_unambiguous);
         }
+    }
+
+    /// Notes that a process has told the record's creator that it has a standby record.
+    pub fn acknowledged(&mut self, heir: OwnerId, record: RecordId) {
+        self.acknowledgements.entry(record).or_default().insert(heir);
     }
 
     /// Returns the callers, living or dead, to which the object's creator returned a ref to the object.
@@ -46,18 +55,19 @@ impl Oracle {
         self.returned.get(&object).into_iter().flatten().map(|returned| returned.result.record.owner)
     }
 
-    /// Returns the living callers that had certainly acknowledged the object's record before its owner died.
+    /// Returns the living callers that had acknowledged the object's record before its owner died, or that had had the
+    /// time and a working path to do so.
     pub(super) fn heirs(&self, object: ObjectId) -> impl Iterator<Item = OwnerId> {
         let creator = object.record.owner;
         let died = self.lives[&creator.into()].ended.map_or(self.now, |(time, _)| time);
         let is_acknowledged = move |returned: &&ReturnedRef| {
             let caller = returned.result.record.owner;
             // A record that was saved after the task returned is sent in a message of its own. That needs a working
-            // path to the caller, and a second node to take a replica.
+            // path to the caller.
             let last = Period { from: died.earlier_by(HEALING_TIME * 2), until: died.earlier_by(HEALING_TIME / 1000) };
-            let is_alone = |time| self.nodes.len() > 1 && self.nodes_with_room(creator.into(), time).count() < 2;
+
             let is_clear = |period: Period| {
-                let is_held_up = |time| self.obstructed(creator.into(), caller.into(), time) || is_alone(time);
+                let is_held_up = |time| self.obstructed(creator.into(), caller.into(), time);
                 !self.moments(period).any(is_held_up)
             };
             let followed = |read_at: Time| {
@@ -66,9 +76,15 @@ impl Oracle {
                     is_clear(last) || is_clear(Period { from, until: last.until.min(from + HEALING_TIME * 2) })
                 })
             };
-            returned.worker == creator && returned.read_at.is_some_and(|at| returned.was_saved || followed(at))
+            let came_with_result = returned.was_saved && returned.worker == creator && returned.is_known_to_be_accepted;
+            returned.read_at.is_some_and(|at| came_with_result || followed(at))
         };
         let acknowledged = self.returned.get(&object).into_iter().flatten().filter(is_acknowledged);
-        acknowledged.map(|returned| returned.result.record.owner).filter(|&caller| self.is_alive(caller.into()))
+        let said_so = self.acknowledgements.get(&object.record).into_iter().flatten().copied();
+        let said_so = said_so.filter(move |&heir| self.callers_given(object).any(|caller| caller == heir));
+        acknowledged
+            .map(|returned| returned.result.record.owner)
+            .chain(said_so)
+            .filter(|&caller| self.is_alive(caller.into()))
     }
 }

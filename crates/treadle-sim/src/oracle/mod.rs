@@ -82,6 +82,10 @@ pub struct Oracle {
     records: Map<RecordId, RecordHistory>,
     pieces: Map<(AttemptId, u32), PieceHistory>,
     returned: Map<ObjectId, Vec<ReturnedRef>>,
+    /// The processes that have said that they have a standby record of each record.
+    acknowledgements: Map<RecordId, Set<OwnerId>>,
+    /// The workers in which a task was interrupted although no program had cancelled it.
+    interrupted_unasked: Set<OwnerId>,
     borrowers: Map<RecordId, Set<OwnerId>>,
     errors_to_judge: Vec<ErrorSeen>,
     outages: Vec<(Period, Outage)>,

@@ -112,6 +112,10 @@ impl Oracle {
 
     /// Records that a worker has received an attempt, and returns the inputs that the worker should have been given.
     pub fn attempt_received(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId, call: &Call) -> Vec<ObjectId> {
+        assert!(
+            !self.interrupted_unasked.contains(&worker),
+            "a worker was used after an interrupt that nobody asked for: {worker:?}"
+        );
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
         task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None });
         task.is_pure = call.deterministic && call.refs.is_empty() && call.end == CallEnd::Return;
@@ -169,6 +173,14 @@ impl Oracle {
         self.task_mut(id).interrupted_by.push(by);
         self.run_mut(id, worker).interruption = Some((asked, by));
         self.changes.insert(asked);
+    }
+
+    /// The worker is about to raise an exception in the middle of this task's code.
+    pub fn interrupting(&mut self, id: RecordId, worker: OwnerId) {
+        if self.cancels_of(id).next().is_none() {
+            assert!(self.tasks[&id].template.kind == Kind::Function, "an actor's call was interrupted unasked: {id:?}");
+            self.interrupted_unasked.insert(worker);
+        }
     }
 
     pub fn finished(&mut self, id: RecordId, worker: OwnerId) {

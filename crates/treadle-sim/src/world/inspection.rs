@@ -5,6 +5,7 @@
 use treadle_core::node::Extent;
 use treadle_core::protocol::frame::{Frame, Packet};
 use treadle_core::protocol::ids::{AttemptId, Endpoint, RecordId};
+use treadle_core::protocol::message::{Inheritance, OwnerToOwner};
 use treadle_core::protocol::message::{Message, OwnerToNode};
 use treadle_core::protocol::outcome::Outcome;
 use treadle_core::protocol::piece;
@@ -52,21 +53,26 @@ impl World {
         self.oracle.take_inventory(inventory);
     }
 
-    /// Tells the oracle of the attempts that an owner is sending to a node in this frame.
-    pub(super) fn observe_dispatches(&mut self, frame: &Frame) {
-        let Frame::Packet(Packet {
-            from: Endpoint::Owner(owner),
-            to: Endpoint::Node(node),
-            messages: Some(messages),
-            ..
-        }) = frame
-        else {
+    /// Tells the oracle of the attempts that an owner is sending in this frame, and of the records that it acknowledges.
+    pub(super) fn observe_messages(&mut self, frame: &Frame) {
+        let Frame::Packet(Packet { from: Endpoint::Owner(owner), to, messages: Some(messages), .. }) = frame else {
             return;
         };
         for message in messages.iter() {
-            let Message::OwnerToNode(OwnerToNode::RunTasks { specs, .. }) = message else { continue };
-            for spec in specs {
-                self.oracle.dispatched(RecordId { owner: *owner, serial: spec.serial, item: 0 }, spec.attempt, *node);
+            match (message, *to) {
+                (Message::OwnerToNode(OwnerToNode::RunTasks { specs, .. }), Endpoint::Node(node)) => {
+                    for spec in specs {
+                        self.oracle.dispatched(
+                            RecordId { owner: *owner, serial: spec.serial, item: 0 },
+                            spec.attempt,
+                            node,
+                        );
+                    }
+                }
+                (Message::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::StandbyAccepted(records))), _) => {
+                    records.clone().unfold().into_iter().for_each(|record| self.oracle.acknowledged(*owner, record));
+                }
+                _ => {}
             }
         }
     }

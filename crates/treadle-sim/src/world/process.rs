@@ -185,12 +185,15 @@ impl World {
         match effect {
             Effect::Send(frame) => {
                 let node = owner.node().id;
-                self.observe_dispatches(&frame);
+                self.observe_messages(&frame);
                 self.send(id.into(), node.into(), frame);
             }
             Effect::Wake(operation) => python.wake(operation),
             Effect::TaskArrived => python.task_arrived(),
-            Effect::Interrupt(task) => python.interrupt(task),
+            Effect::Interrupt(task) => {
+                self.oracle.interrupting(task, id);
+                python.interrupt(task);
+            }
             Effect::Warn(_) | Effect::Stopped => {}
             Effect::Reattach(candidates) => self.reattach(id, candidates),
             Effect::Exit => python.exit(),

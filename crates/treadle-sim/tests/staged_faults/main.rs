@@ -3,7 +3,8 @@
 //! A seed means something else after any change to the core, and most of these sequences come up in only one seed of
 //! many thousands. Nothing here is random, so each test goes on meeting the case that it was written for.
 
-#[expect(dead_code, reason = "the tests of the owner's part are still to come")]
 mod cluster;
 mod damaged_replicas;
+mod deadlines;
+mod dying_workers;
 mod passing_errors;

@@ -1,9 +1,27 @@
 //! An error that is not final is given only while a fault is at work, and only for what cannot be had otherwise.
 
-use treadle_core::owner::Answer;
+use treadle_core::owner::{Answer, Ending, Status};
+use treadle_core::protocol::failure::{Interruption, Loss};
+use treadle_core::protocol::task::Returns;
 use treadle_core::protocol::timing::GIVE_UP_AFTER;
 
 use crate::cluster::{Cluster, SMALL, seconds};
+
+#[test]
+fn a_task_that_waits_out_a_long_backoff_does_not_go_on_failing_its_waiters() {
+    let mut cluster = Cluster::start(2);
+    let object = cluster.put(cluster.driver, SMALL);
+    let task = cluster.submit(cluster.driver, cluster.template(1, Returns::Fixed(1)));
+    for occurrence in 0..4 {
+        let worker = cluster.start_attempt(task);
+        let by = Interruption { object, cause: Loss::Unreachable, occurrence };
+        cluster.finish(worker, task, Ending::Blocked { error: Default::default(), retryable: false, by });
+    }
+    let driver = cluster.driver;
+    assert!(matches!(cluster.owner(driver).status(task), Status::Failed(loss) if loss.is_transient()));
+    cluster.run_for(seconds(2));
+    assert_eq!(cluster.owner(driver).status(task), Status::Pending);
+}
 
 #[test]
 fn a_worker_that_is_first_asked_for_as_a_partition_heals_is_not_given_up_on_before_it_can_answer() {

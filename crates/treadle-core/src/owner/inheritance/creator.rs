@@ -155,7 +155,14 @@ impl Creator {
         }
         for attempt_id in self.wait_for_stores(batch, &to_store) {
             let segment = pack(objects[attempt_id.record].state());
-            cx.send_to_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: true });
+            // A result is not saved until the values inside it have two replicas. An heir that has asked is waiting for a
+            // value that is saved already, and that would be lost with this process for as long as the store took.
+            cx.send_to_own_node(match recipient {
+                Recipient::Heir(_) => OwnerToNode::PutForHeir { attempt_id, segment },
+                Recipient::Result(_) | Recipient::Handover => {
+                    OwnerToNode::Put { attempt_id, segment, second_copy: true }
+                }
+            });
         }
         None
     }

@@ -68,7 +68,7 @@ impl Objects {
 
     /// Whether the process without which this record cannot be read has been given up on, or has died.
     pub fn has_lost_required_owner(&self, cx: &Context, id: RecordId) -> bool {
-        self.required_owner(cx, id).is_some_and(|owner| cx.health(owner) >= Health::GivenUp)
+        self.required_owner(cx, id).is_some_and(|owner| cx.health_for_waiters(owner) >= Health::GivenUp)
     }
 
     /// Whether this process decides that a record's replicas are out of reach. The record's owner does, and so does the
@@ -291,6 +291,7 @@ impl Objects {
         let needs_creator = !matches!(record.state(), RecordState::Value(_) | RecordState::Failed(_));
         if record.heir() != HeirStatus::Known && needs_creator {
             self.lookups.ask_about(id, health == Health::Dead);
+            self.lookups.start_deadline(cx.now(), id);
         }
         if health == Health::Dead && !cx.is_driver() {
             self.move_borrow_to_driver(cx, id);
@@ -327,6 +328,23 @@ impl Objects {
 
     pub fn expire_cached_lookups(&mut self, now: Time) {
         self.lookups.expire_cache(now);
+    }
+
+    /// Whether a record has been pending for `LOSS_DEADLINE` since its creator stopped answering. That one deadline covers
+    /// the creator's silence, the proof of its death and the wait for the driver's word on it.
+    pub(super) fn is_lookup_overdue(&self, cx: &Context, id: RecordId) -> bool {
+        self.lookups.is_overdue(id) && cx.health(id.owner) != Health::Healthy
+    }
+
+    /// Tells the waiters of the records whose lookups have just become overdue.
+    pub fn tick_lookup_deadlines(&mut self, cx: &Context) {
+        let is_in_doubt = |id: RecordId| {
+            self.table.borrows(id) && self.table[id].is_pending() && cx.health(id.owner) != Health::Healthy
+        };
+        for id in self.lookups.tick_deadlines(cx.now(), is_in_doubt) {
+            self.table.fire_local_watchers(id);
+            self.request_recheck();
+        }
     }
 
     /// The driver says where these records are.

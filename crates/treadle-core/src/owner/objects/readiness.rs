@@ -52,11 +52,12 @@ impl Objects {
             RecordState::Failed(failure) => return Readability::Failed(failure.clone()),
             _ => {}
         }
-        let owner_health = self.required_owner(cx, id).map_or(Health::Healthy, |owner| cx.health(owner));
+        let owner_health = self.required_owner(cx, id).map_or(Health::Healthy, |owner| cx.health_for_waiters(owner));
         match (owner_health, self.unavailable.loss(id)) {
             (Health::Dead, _) => failed(Loss::OwnerDied),
             (Health::GivenUp, _) => failed(Loss::OwnerSilent),
             (_, Some(cause)) => failed(cause),
+            _ if record.is_pending() && self.is_lookup_overdue(cx, id) => failed(Loss::OwnerSilent),
             _ if record.is_pending() => {
                 self.blocked.loss(id).map_or(Readability::Pending, |loss| Readability::Failed(loss.clone()))
             }

@@ -2,6 +2,7 @@
 //! node for the rest. A read that misses is reported to `objects`, and is tried again at the next tick.
 
 use std::mem;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -12,6 +13,7 @@ use crate::owner::session::Context;
 use crate::owner::types::{Answer, Step};
 use crate::protocol::failure::{Loss, lost};
 use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::member::Health;
 use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blobs;
@@ -69,6 +71,34 @@ enum NextStep {
 }
 
 impl Get {
+    /// Counts the time that a fault keeps this get waiting as part of its outage, so that the get does not begin its
+    /// deadline afresh when it goes on to read, or when a driver moves.
+    fn count_wait(&mut self, cx: &Context, objects: &mut Objects) {
+        let readability = |id: RecordId| objects.readability_as_input(cx, id.object(0));
+        let is_held_up = |&id: &RecordId| match readability(id) {
+            Readability::BeingLocated => true,
+            Readability::Pending => {
+                objects.required_owner(cx, id).is_some_and(|owner| cx.health(owner) != Health::Healthy)
+            }
+            Readability::Readable | Readability::Failed(_) => false,
+        };
+        let is_readable = |id| matches!(readability(id), Readability::Readable);
+        let mut records = self.spans.iter().map(|span| span.record);
+        let held_up_by = match self.outage.missed_record(cx.now()) {
+            // The record that was missed is back, and the get now waits only for others.
+            Some(id) if is_readable(id) && !records.clone().all(is_readable) => {
+                self.outage = Outage::default();
+                None
+            }
+            Some(id) => Some(id).filter(is_held_up),
+            None if cx.cluster().is_all_healthy() => None,
+            None => records.find(is_held_up),
+        };
+        if let Some(id) = held_up_by {
+            objects.count_miss(cx.now(), &mut self.outage, id, Duration::ZERO);
+        }
+    }
+
     /// The first object that the node has been asked for, and when it was asked.
     fn first_being_read(&self) -> Option<(ObjectId, Time)> {
         let GetStage::Reading { pieces, since, .. } = &self.stage else { return None };
@@ -243,6 +273,11 @@ impl Gets {
         };
         self.answer(cx, operation, answer);
         None
+    }
+
+    pub fn count_waits(&mut self, cx: &Context, objects: &mut Objects) {
+        let waiting = self.unanswered.values_mut().filter(|get| matches!(get.stage, GetStage::Waiting));
+        waiting.for_each(|get| get.count_wait(cx, objects));
     }
 
     pub fn retry_missed(&mut self, cx: &mut Context, objects: &mut Objects) {

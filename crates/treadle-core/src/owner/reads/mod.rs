@@ -170,6 +170,7 @@ impl Reads {
 /// Deferred and periodic work.
 impl Reads {
     pub fn retry_missed_reads(&mut self, cx: &mut Context, objects: &mut Objects) {
+        self.gets.count_waits(cx, objects);
         self.gets.retry_missed(cx, objects);
     }
 

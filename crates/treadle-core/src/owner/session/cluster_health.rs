@@ -7,10 +7,12 @@
 use std::mem;
 use std::sync::Arc;
 
+use super::blackouts::Blackouts;
 use crate::protocol::frame::HealthReport;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::time::Time;
+use crate::protocol::timing::LOSS_DEADLINE;
 use crate::protocol::timing::SUSPECT_AFTER;
 use crate::{Map, Set};
 
@@ -46,6 +48,9 @@ pub struct ClusterHealth {
     newly_accused: Map<NodeId, Time>,
     /// The nodes that gossip calls silent, but that still answer this process's node.
     still_reachable: Set<NodeId>,
+    blackouts: Blackouts,
+    /// When this process last looked for owners whose silence has outlasted `LOSS_DEADLINE`.
+    ticked_at: Time,
     changes: HealthChanges,
 }
 
@@ -63,6 +68,8 @@ impl ClusterHealth {
             just_left: Map::default(),
             newly_accused: Map::default(),
             still_reachable: Set::default(),
+            blackouts: Blackouts::default(),
+            ticked_at: Time(0),
             changes: HealthChanges::default(),
         }
     }
@@ -156,7 +163,20 @@ impl ClusterHealth {
         self.just_left.keys().copied()
     }
 
-    pub(super) fn set_own_node_health(&mut self, health: Health, silent_since: Option<Time>) {
+    fn end_blackout(&mut self, now: Time) {
+        let began = self.last_known_good(now, self.own_node.id.into());
+        self.blackouts.add(began..now, self.unhealthy.iter().map(|(&endpoint, &(_, last_good))| (endpoint, last_good)));
+    }
+
+    /// Whether this process's node and everyone whom that node watches for it are healthy.
+    pub fn is_all_healthy(&self) -> bool {
+        self.unhealthy.is_empty() && self.own_node_health == Health::Healthy
+    }
+
+    pub(super) fn set_own_node_health(&mut self, now: Time, health: Health, silent_since: Option<Time>) {
+        if health == Health::Healthy && self.own_node_health != Health::Healthy {
+            self.end_blackout(now);
+        }
         self.own_node_silent_since = silent_since;
         if mem::replace(&mut self.own_node_health, health) != health {
             self.note_changes(HealthChanges::EVERYONE);
@@ -189,7 +209,11 @@ impl ClusterHealth {
     /// Returns the endpoints whose reported health has changed. Dead endpoints in the report are ignored.
     pub(super) fn set_unhealthy(&mut self, now: Time, report: HealthReport) -> Vec<Endpoint> {
         let living = report.into_iter().filter(|peer| peer.health != Health::Dead);
-        let unhealthy = living.map(|peer| (peer.endpoint, (peer.health, now.earlier_by(peer.silent_for)))).collect();
+        let unhealthy = living
+            .map(|peer| {
+                (peer.endpoint, (peer.health, self.blackouts.last_good(peer.endpoint, now.earlier_by(peer.silent_for))))
+            })
+            .collect();
         let before = mem::replace(&mut self.unhealthy, unhealthy);
         let health_in = |report: &Map<Endpoint, (Health, Time)>, endpoint| report.get(&endpoint).map(|entry| entry.0);
         let has_changed = |&endpoint: &Endpoint| health_in(&before, endpoint) != health_in(&self.unhealthy, endpoint);
@@ -198,6 +222,7 @@ impl ClusterHealth {
 
     /// A driver has attached to another node.
     pub(super) fn on_moved(&mut self, now: Time, node: Arc<Member>) {
+        self.end_blackout(now);
         let (to, from) = (node.id, mem::replace(&mut self.own_node, node).id);
         (self.own_node_health, self.own_node_silent_since) = (Health::Healthy, None);
         let has_left_the_machine = from.machine() != to.machine();
@@ -219,6 +244,13 @@ impl ClusterHealth {
     }
 
     pub(super) fn tick(&mut self, now: Time) {
+        let since_last_tick = mem::replace(&mut self.ticked_at, now)..=now;
+        let has_just_become_overdue = |(endpoint, &(health, last_good)): (&Endpoint, &(Health, Time))| {
+            matches!(endpoint, Endpoint::Owner(_))
+                && health == Health::Suspect
+                && since_last_tick.contains(&(last_good + LOSS_DEADLINE))
+        };
+        self.changes.owners |= self.unhealthy.iter().any(has_just_become_overdue);
         self.newly_accused.retain(|_, at| now - *at < SUSPECT_AFTER);
         self.changes.nodes |= self.just_left.extract_if(|_, at| now - *at > SUSPECT_AFTER * 3 / 2).count() > 0;
     }

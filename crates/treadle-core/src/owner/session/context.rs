@@ -18,6 +18,7 @@ use crate::protocol::message::{Inheritance, OwnerToNode, OwnerToOwner, RequestId
 use crate::protocol::task::Job;
 use crate::protocol::time::{RunningClock, Time};
 use crate::protocol::timing::FORGET_AFTER;
+use crate::protocol::timing::LOSS_DEADLINE;
 
 #[derive(Debug)]
 pub struct Context {
@@ -274,6 +275,15 @@ impl Context {
     /// start of its last silence if this process still knows that, and otherwise now.
     pub fn last_known_good(&self, endpoint: impl Into<Endpoint>) -> Time {
         self.cluster.last_known_good(self.now, endpoint.into())
+    }
+
+    /// The health of a process as those who wait for it must take it. A suspect counts as given up on once it has not been
+    /// good for `LOSS_DEADLINE`, which can happen if this process's node has counted only a part of that time.
+    pub fn health_for_waiters(&self, process: OwnerId) -> Health {
+        match self.health(process) {
+            Health::Suspect if self.now - self.last_known_good(process) >= LOSS_DEADLINE => Health::GivenUp,
+            health => health,
+        }
     }
 
     /// Whether this process has given up on its own node. Its waiters are then told that what they wait for is out of

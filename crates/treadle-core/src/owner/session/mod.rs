@@ -15,6 +15,7 @@
 //! **Where a new rule goes.** A rule about the order of outgoing messages goes in `outbox`. A new way to judge a node goes
 //! in `context`, beside `is_usable`. A rule about which node a driver moves to goes in `failover`.
 
+mod blackouts;
 mod cluster_health;
 mod context;
 mod failover;
@@ -254,7 +255,7 @@ impl Session {
 
     fn judge_link(&mut self, cx: &mut Context) {
         let health = self.link.health(cx.now);
-        cx.cluster.set_own_node_health(health, self.link.unanswered_since());
+        cx.cluster.set_own_node_health(cx.now, health, self.link.unanswered_since());
         let has_left = cx.cluster.status(cx.node().id) == Some(MemberStatus::Dead);
         match health {
             Health::Healthy => {}

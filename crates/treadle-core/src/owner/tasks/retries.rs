@@ -131,8 +131,17 @@ impl Tasks {
 
     pub fn check_one_parked_task(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
         let Some(serial) = self.parked.next_to_check() else { return };
-        let Some(&Parking { not_before, source, .. }) = self.parked.get(serial) else { return };
-        if cx.now() < not_before || source.is_some_and(|source| self.is_still_out_of_reach(cx, objects, source)) {
+        let Some(&Parking { not_before, loss_believed_until, source, .. }) = self.parked.get(serial) else { return };
+        if cx.now() < not_before.min(loss_believed_until)
+            || source.is_some_and(|source| self.is_still_out_of_reach(cx, objects, source))
+        {
+            return self.parked.check_again_at_next_tick(serial);
+        }
+        if cx.now() < not_before {
+            // The fault may be over, so the waiters wait out the rest of the backoff with the task.
+            if self.parked.withdraw_loss(serial) {
+                self.advance(cx, objects, placement, cx.own_record(serial));
+            }
             return self.parked.check_again_at_next_tick(serial);
         }
         release_source(cx, objects, self.parked.unpark(serial));

@@ -41,6 +41,9 @@ pub struct Worker {
     running: Map<RecordId, RunningTask>,
     /// The functions that are still running although they were cancelled, each with the number of ticks since then.
     interrupted: Map<RecordId, u64>,
+    /// A function has been interrupted although no user had cancelled it. That may have left a library's state half
+    /// changed, so this worker starts no other task.
+    is_tainted: bool,
     /// The `position` of each caller's latest call that started while another call was running.
     latest_concurrent_calls: Map<OwnerId, u64>,
     tasks_started: u64,
@@ -92,7 +95,9 @@ impl Worker {
 
     pub fn on_execute(&mut self, cx: &mut Context, batch: Arc<Batch>, executions: Vec<Execution>) {
         self.queue.push(cx, batch, executions);
-        if self.retirement.refuses_tasks() {
+        if self.is_tainted {
+            self.queue.hand_back(cx, AttemptResult::NotStarted);
+        } else if self.retirement.refuses_tasks() {
             self.queue.hand_back(cx, AttemptResult::ActorGone { may_have_run: false });
         }
     }
@@ -110,11 +115,20 @@ impl Worker {
         if self.queue.remove(attempt_id) {
             report(cx, attempt_id, AttemptResult::failed(Failure::Cancelled { task }));
         } else if let Some(running) = self.running.get_mut(&task).filter(|it| it.attempt == attempt_id.attempt) {
+            let is_unasked = children == ChildPolicy::Unwanted;
+            running.is_abandoned |= is_unasked;
+            // An actor's later calls would see the effects of an interrupt, so a call that is not needed runs to its end.
+            if is_unasked && running.kind != Kind::Function {
+                return ChildrenToCancel::None;
+            }
             cx.emit(Effect::Interrupt(task));
             if running.kind == Kind::Function {
                 self.interrupted.insert(task, 0);
             }
-            running.is_abandoned |= children == ChildPolicy::Unwanted;
+            if is_unasked && !std::mem::replace(&mut self.is_tainted, true) {
+                cx.send_to_own_node(OwnerToNode::WorkerTainted);
+                self.queue.hand_back(cx, AttemptResult::NotStarted);
+            }
             if children == ChildPolicy::Cancelled {
                 return ChildrenToCancel::All(running.children.clone());
             }

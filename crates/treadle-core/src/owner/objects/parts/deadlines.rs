@@ -12,7 +12,8 @@ use crate::protocol::timing::{LOSS_DEADLINE, TIME_TO_LOCATE};
 #[derive(Debug, Default)]
 pub(super) struct LossDeadlines {
     deadlines: Map<RecordId, Deadline>,
-    /// For each record, the outage of the reader that missed it most recently.
+    /// For each record, the outage of a reader that has just missed it. An older miss says nothing of a later fault,
+    /// because its reader may have succeeded in between.
     missed: Map<RecordId, Outage>,
 }
 
@@ -63,7 +64,7 @@ impl LossDeadlines {
 
     /// Returns the records whose deadlines have passed since the last tick.
     pub fn tick(&mut self, now: Time) -> Vec<RecordId> {
-        self.missed.retain(|_, outage| outage.is_current(now));
+        self.missed.retain(|_, outage| outage.has_just_missed(now));
         let mut overdue = Vec::new();
         for (&id, deadline) in self.deadlines.iter_mut().filter(|(_, it)| !it.is_reported && it.has_passed(now)) {
             deadline.is_reported = true;

@@ -11,6 +11,7 @@ use crate::protocol::message::{IdRuns, Inheritance, LIST_LIMIT};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::time::Time;
 use crate::protocol::timing::KEEP_LOCATIONS_FOR;
+use crate::protocol::timing::LOSS_DEADLINE;
 
 const MOST_CACHED_OUTCOMES: usize = 1 << 16;
 /// A very long list of refs is given its hints in several parts, so several lists are remembered.
@@ -26,6 +27,8 @@ pub struct DriverLookups {
     of_dead_creators: Vec<RecordId>,
     /// Whether a record whose creator does not answer has been found since the last scan began.
     relies_on_driver: bool,
+    /// When the waiters of each record that the driver has been asked about are told of a loss, or `None` once they have been.
+    deadlines: Map<RecordId, Option<Time>>,
     /// What the driver has said of the records in long lists, kept for the next task that is passed such a list. Like any
     /// hint it may be out of date, so a read that misses empties it.
     cache: Map<RecordId, Outcome>,
@@ -93,6 +96,21 @@ impl DriverLookups {
 
     pub fn clear_cache(&mut self) {
         self.cache = Map::default();
+    }
+
+    /// Asking again about a record does not move its deadline.
+    pub fn start_deadline(&mut self, now: Time, id: RecordId) {
+        self.deadlines.entry(id).or_insert(Some(now + LOSS_DEADLINE));
+    }
+
+    pub fn is_overdue(&self, id: RecordId) -> bool {
+        !self.deadlines.is_empty() && self.deadlines.get(&id) == Some(&None)
+    }
+
+    /// Drops the deadlines of the records that are no longer in doubt, and returns the records whose deadlines have just passed.
+    pub fn tick_deadlines(&mut self, now: Time, is_in_doubt: impl Fn(RecordId) -> bool) -> Vec<RecordId> {
+        self.deadlines.retain(|&id, _| is_in_doubt(id));
+        self.deadlines.iter_mut().filter_map(|(&id, deadline)| deadline.take_if(|at| *at <= now).map(|_| id)).collect()
     }
 
     pub fn expire_cache(&mut self, now: Time) {

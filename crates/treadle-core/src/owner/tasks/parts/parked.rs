@@ -13,6 +13,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::{Failure, Interruption, Loss};
 use crate::protocol::ids::ObjectId;
 use crate::protocol::time::Time;
+use crate::protocol::timing::PARTITION_BELIEVED_FOR;
 use crate::protocol::timing::{FORGET_AFTER, LONGEST_RETRY_PAUSE, RETRY_PAUSE};
 use crate::{Map, Set};
 
@@ -37,6 +38,8 @@ struct Entry {
 #[derive(Clone, Debug)]
 pub struct Parking {
     pub not_before: Time,
+    /// After this time the task's waiters are told of `loss` only while its source is seen to be out of reach.
+    pub loss_believed_until: Time,
     /// The object that the task's code could not reach, and why. This process keeps a ref to that object while the task
     /// is parked, so that it hears when the object is back.
     pub source: Option<(ObjectId, Loss)>,
@@ -74,9 +77,19 @@ impl ParkedTasks {
             entry.last_occurrence = Some(interruption.occurrence);
         }
         let source = interruption.map(|it| (it.object, it.cause));
-        let earlier = entry.parking.replace(Parking { not_before: now + pause, source, loss });
+        let earlier = entry.parking.replace(Parking {
+            not_before: now + pause,
+            loss_believed_until: now + PARTITION_BELIEVED_FOR,
+            source,
+            loss,
+        });
         debug_assert!(earlier.is_none(), "a task is parked once at a time");
         self.queue.push_back(serial);
+    }
+
+    /// Returns whether the parked task's waiters were being told of a loss until now.
+    pub fn withdraw_loss(&mut self, serial: u64) -> bool {
+        self.all.get_mut(&serial).and_then(|entry| entry.parking.as_mut()?.loss.take()).is_some()
     }
 
     pub fn unpark(&mut self, serial: u64) -> Option<Parking> {

@@ -1,0 +1,89 @@
+//! A waiter's 30 s are not begun afresh by whatever happens next.
+
+use treadle_core::owner::{Answer, Ending};
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::Endpoint;
+use treadle_core::protocol::task::Returns;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::PROMISED_LIMIT;
+
+use crate::cluster::{Cluster, Get, SMALL, output, seconds};
+
+fn assert_is_told_in_time(cluster: &mut Cluster, get: Get, fault_at: Time) {
+    assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
+    assert!(cluster.now - fault_at < PROMISED_LIMIT, "the waiter was told after {:?}", cluster.now - fault_at);
+}
+
+/// Has a worker submit a task that never ends, and returns a get of its result, by another worker or else by the driver.
+fn wait_for_a_workers_task(cluster: &mut Cluster, creators_machine: usize, readers_machine: Option<usize>) -> Get {
+    let (_, creator) = cluster.start_task(cluster.driver, creators_machine);
+    let (pending, _) = cluster.start_task(creator, creators_machine);
+    let reader = readers_machine.map_or(cluster.driver, |machine| cluster.start_task(cluster.driver, machine).1);
+    let get = cluster.start_get(reader, pending.object(0));
+    cluster.run_for(seconds(1));
+    get
+}
+
+#[test]
+fn a_drivers_moves_do_not_restart_the_silence_of_a_records_creator() {
+    let mut cluster = Cluster::start(5);
+    let get = wait_for_a_workers_task(&mut cluster, 4, None);
+    let fault_at = cluster.now;
+    cluster.cut_off(4);
+    for machine in 5..=6 {
+        cluster.run_for(seconds(8));
+        cluster.start_node(machine);
+        cluster.run_for(seconds(1));
+        cluster.move_driver(machine);
+    }
+    assert_is_told_in_time(&mut cluster, get, fault_at);
+}
+
+#[test]
+fn pauses_of_the_readers_own_node_count_towards_the_silence_of_a_records_creator() {
+    let mut cluster = Cluster::start(3);
+    let get = wait_for_a_workers_task(&mut cluster, 2, Some(1));
+    let fault_at = cluster.now;
+    cluster.cut_off(2);
+    for _ in 0..2 {
+        cluster.paused.insert(cluster.node_id(1).into());
+        cluster.run_for(seconds(10));
+        cluster.paused.clear();
+        cluster.run_for(seconds(2));
+    }
+    assert_is_told_in_time(&mut cluster, get, fault_at);
+}
+
+#[test]
+fn the_wait_for_the_drivers_word_on_a_dead_creator_has_only_what_is_left_of_the_deadline() {
+    let mut cluster = Cluster::start(3);
+    let get = wait_for_a_workers_task(&mut cluster, 2, Some(1));
+    let (fault_at, creators_node) = (cluster.now, cluster.node_id(2));
+    cluster.kill_node(creators_node);
+    cluster.run_for(seconds(13));
+    cluster.prove_dead(creators_node);
+    cluster.run_for(seconds(3));
+    cluster.paused.insert(cluster.driver.into());
+    assert_is_told_in_time(&mut cluster, get, fault_at);
+}
+
+/// Under heavy packet loss a link delivers a few bytes now and then, while a message waits behind many others.
+#[test]
+fn an_owner_that_is_heard_now_and_then_but_answers_nothing_is_not_waited_for_without_limit() {
+    let mut cluster = Cluster::start(2);
+    let (_, reader) = cluster.start_task(cluster.driver, 0);
+    let task = cluster.submit(cluster.driver, cluster.template(1, Returns::Fixed(2)));
+    let worker = cluster.start_attempt(task);
+    cluster.finish(worker, task, Ending::Returned(output(task, 2, SMALL, &[])));
+
+    let (fault_at, driver) = (cluster.now, Endpoint::from(cluster.driver));
+    cluster.loses = Box::new(move |from, _, frame| from == driver && matches!(frame, Frame::Packet(_)));
+    let get = cluster.start_get(reader, task.object(0));
+    for _ in 0..3 {
+        cluster.run_for(seconds(4));
+        cluster.paused.insert(driver);
+        cluster.run_for(seconds(4));
+        cluster.paused.clear();
+    }
+    assert_is_told_in_time(&mut cluster, get, fault_at);
+}

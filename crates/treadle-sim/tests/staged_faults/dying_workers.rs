@@ -1,0 +1,49 @@
+//! What a worker leaves behind when it dies or is interrupted.
+
+use treadle_core::owner::Ending;
+use treadle_core::protocol::task::Returns;
+use treadle_core::protocol::timing::GIVE_UP_AFTER;
+
+use crate::cluster::{Cluster, SMALL, output, seconds};
+
+#[test]
+fn a_record_that_is_saved_after_the_result_that_names_it_outlives_its_worker_on_a_node_that_is_cut_off() {
+    let mut cluster = Cluster::start(3);
+    let (parent, creator) = cluster.start_task(cluster.driver, 0);
+    let child = cluster.submit(creator, cluster.template(0, Returns::Fixed(2)));
+    let childs_worker = cluster.start_attempt(child);
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(1)])));
+
+    cluster.cut_off(0);
+    cluster.finish(childs_worker, child, Ending::Returned(output(child, 2, SMALL, &[])));
+    cluster.run_for(seconds(6));
+    cluster.kill_worker(creator);
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.get(cluster.driver, child.object(1)), Ok(()));
+
+    cluster.heal();
+    cluster.run_for(GIVE_UP_AFTER);
+    assert!(cluster.replicas(child.object(1)).len() >= 2);
+}
+
+#[test]
+fn a_worker_whose_task_was_interrupted_though_nobody_cancelled_it_runs_no_other_task() {
+    for is_cancelled_by_user in [false, true] {
+        let mut cluster = Cluster::start(2);
+        let (task, worker) = cluster.start_task(cluster.driver, 1);
+        if is_cancelled_by_user {
+            cluster.owner(cluster.driver).cancel(task, false, false).expect("it is a function");
+        } else {
+            cluster.cut_off(1);
+            let backup = cluster.start_attempt(task);
+            cluster.finish(backup, task, Ending::Returned(output(task, 1, SMALL, &[])));
+            cluster.heal();
+        }
+        cluster.run_until(|cluster| cluster.interrupts.contains(&(worker, task)).then_some(()));
+        cluster.finish(worker, task, Ending::Cancelled);
+        cluster.run_for(seconds(3));
+
+        let (_, next_worker) = cluster.start_task(cluster.driver, 1);
+        assert_eq!((next_worker.home, next_worker == worker), (worker.home, is_cancelled_by_user));
+    }
+}
