@@ -122,6 +122,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 |---|---|---|
 | [zygote](zygote.md) | Workers are forked from a process that has one thread. | No rival was built. 835 actors start in a second, against Ray's 32. |
 | [preloading](preloading.md) | A node imports pyarrow and pandas once. | A later job starts in 0.03 s, against 0.54 s. |
+| [package-environments](package-environments.md) | A worker with no slot installs a job's packages. | When the first task installed them, it held a CPU and could not be cancelled. |
 | [worker-output](worker-output.md) | A worker reads its own output pipes. | No rival was built. An empty task takes 10.6 µs, against 10.5 µs. |
 | [function-ids](function-ids.md) | A function's id includes a digest of its pickle. | A mutual recursion takes 1.0 s, against 9.4 s with the first version. |
 | [actor-call-order](actor-call-order.md) | Only a call that waits for an input may be overtaken. | An async actor deadlocked. |

@@ -410,7 +410,11 @@ class Task:
         If the task is `cancelled`, a `KeyboardInterrupt` or an `asyncio.CancelledError` counts as its cancellation.
         """
 
-def serve(dispatch: Callable[[Task], Callable[..., object] | None], on_cancel: Callable[[str], object]) -> None:
+def serve(
+    dispatch: Callable[[Task], Callable[..., object] | None],
+    on_cancel: Callable[[str], object],
+    install_packages: Callable[[bytes], bytes | None],
+) -> None:
     """Runs a worker's main loop, on its main thread. When this returns, the worker should `disconnect` and exit.
 
     `dispatch` is called with a task, and may do one of three things:
@@ -422,6 +426,9 @@ def serve(dispatch: Callable[[Task], Callable[..., object] | None], on_cancel: C
     - It raises, and the task fails with that error.
 
     `on_cancel` is called with the id of each task that is cancelled after it was handed to another thread.
+
+    `install_packages` is called with an environment, before any task, if the node has started this worker to install
+    that environment's packages. It returns `None`, or an error that is encoded as `encode_error` would encode it.
     """
 
 def exit_actor() -> None:

@@ -55,6 +55,7 @@ class ExplanationStep(TypedDict):
         "busy",
         "fetching",
         "worker_starting",
+        "installing",
         "running",
         "in_transit",
         "silent",  # Whoever was asked did not answer.

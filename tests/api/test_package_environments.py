@@ -14,8 +14,9 @@ import pytest
 import treadle
 from support import MIB, eventually, wheels
 from support.processes import driver, is_gone
-from support.tasks import Keeper, on
-from treadle.exceptions import RuntimeEnvSetupError
+from support.signals import Gate
+from support.tasks import Keeper, after, echo, on
+from treadle.exceptions import RuntimeEnvSetupError, TaskCancelledError
 
 pytestmark = pytest.mark.treadle_only("Ray downloads its own installer, and these tests look at Treadle's cache")
 
@@ -119,6 +120,26 @@ def test_a_machine_builds_once_for_all_its_nodes_and_jobs(shared_cluster, slow, 
     assert len(gate.arrivals()) == len(environments_in(cache)) == 1
 
 
+@pytest.mark.usefixtures("job")
+def test_a_slow_build_takes_no_cpu_no_time_limit_and_no_retry(slow, gate, tmp_path):
+    impatient = version.options(runtime_env=slow, max_retries=0, timeout=2)
+    refs = [on(node, impatient).remote("weft") for node in "abc"]
+    actor = on("a", Keeper, num_cpus=1, runtime_env=slow).remote()
+    refs.append(actor.call.remote(lambda _: version_of("weft")))
+    gate.wait_for(1)
+    eventually(lambda: "while the packages of its runtime_env are installed" in treadle.why(refs[0]))
+
+    every_cpu = Gate(tmp_path / "others")
+    others = [on(node, after).remote(every_cpu) for node in "abc" * 2]
+    every_cpu.wait_for(6)
+    every_cpu.open()
+    treadle.get(others)
+    assert treadle.wait(refs, timeout=3)[0] == []  # A node that was silent for this long would be suspect.
+    assert [node["State"] for node in treadle.nodes()] == ["alive"] * 3
+    gate.open()
+    assert treadle.get(refs) == ["1.0"] * 4
+
+
 def worker_above(pid):
     return next(each for each in psutil.Process(pid).parents() if "treadle._worker.zygote" in each.cmdline())
 
@@ -139,6 +160,23 @@ def test_a_build_that_is_killed_leaves_nothing_and_is_done_again(cluster, slow, 
     gate.open()
     assert treadle.get(ref) == "1.0"
     assert ["." in name for name in environments_in(cache)] == [False]
+
+
+@pytest.mark.usefixtures("job")
+def test_a_waiting_task_can_be_cancelled_and_the_jobs_end_stops_the_build(slow, gate):
+    ref = version.options(runtime_env=slow).remote("weft")
+    actor = Keeper.options(runtime_env=slow).remote()
+    call = actor.all.remote()
+    (builder,) = gate.wait_for(1)
+    treadle.cancel(ref)
+    treadle.kill(actor)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(ref)
+    with pytest.raises(treadle.exceptions.ActorDiedError):
+        treadle.get(call)
+    assert treadle.get(echo.remote(1)) == 1
+    treadle.shutdown()
+    eventually(lambda: is_gone(builder))
 
 
 @pytest.mark.usefixtures("job")

@@ -18,6 +18,8 @@ const OPERATIONAL_FAULTS_FROM: u64 = 3_000_000_000;
 /// Seeds in this range have one silence of over an hour. Their clusters are small, so that the hour is cheap to
 /// simulate.
 const LONG_SILENCES_FROM: u64 = 4_000_000_000;
+/// Seeds in this range are ordinary ones, except that tasks and actors have several environments, some with packages.
+const ENVIRONMENTS_FROM: u64 = 6_000_000_000;
 /// Seeds in this range have slow machines or slow links, alone or among other faults.
 const SLOW_MACHINES_FROM: u64 = 7_000_000_000;
 /// From here on, every seed has one partial partition that some node can bridge. Such a fault excuses no error.
@@ -47,9 +49,9 @@ impl FaultProfile {
             return OneFailure;
         } else if seed >= SLOW_MACHINES_FROM {
             return [Harmless, Harmless, OneFailure, SpacedFailures][(seed % 4) as usize];
-        } else if seed >= LONG_SILENCES_FROM {
+        } else if (LONG_SILENCES_FROM..ENVIRONMENTS_FROM).contains(&seed) {
             return OneFailure;
-        } else if seed >= OPERATIONAL_FAULTS_FROM {
+        } else if (OPERATIONAL_FAULTS_FROM..LONG_SILENCES_FROM).contains(&seed) {
             return [OneFailure, OneFailure, OneFailure, SpacedFailures, Overlapping][(seed % 5) as usize];
         }
         [NoFaults, Harmless, OneFailure, OneFailure, SpacedFailures, Overlapping, Overlapping][(seed % 7) as usize]
@@ -182,6 +184,8 @@ pub struct Features {
     pub long_tasks: bool,
     /// Programs use `max_retries=0`, `copies=1`, `max_calls`, timeouts and node affinity.
     pub options: bool,
+    /// Tasks and actors have a `runtime_env`, whose packages may take seconds to install.
+    pub environments: bool,
 }
 
 #[derive(Debug)]
@@ -219,7 +223,10 @@ impl Plan {
             DYING_BORROWERS_FROM..RELAYS_FROM => plan.with_dying_borrowers(rng),
             RELAYS_FROM..OPERATIONAL_FAULTS_FROM => plan.with_relays(rng),
             OPERATIONAL_FAULTS_FROM..LONG_SILENCES_FROM => plan.with_operational_faults(rng),
-            LONG_SILENCES_FROM..SLOW_MACHINES_FROM => plan.with_a_long_silence(rng),
+            LONG_SILENCES_FROM..ENVIRONMENTS_FROM => plan.with_a_long_silence(rng),
+            ENVIRONMENTS_FROM..SLOW_MACHINES_FROM => {
+                Self { features: Features { environments: true, ..plan.features }, ..plan }
+            }
             SLOW_MACHINES_FROM..BRIDGED_PARTITIONS_FROM => plan.with_slow_nodes(rng),
             BRIDGED_PARTITIONS_FROM.. => plan.with_a_bridged_partition(rng),
         }
@@ -320,6 +327,7 @@ impl Features {
             exceptions: rng.one_in(3),
             long_tasks: rng.one_in(2),
             options: rng.one_in(3),
+            environments: false,
         }
     }
 }

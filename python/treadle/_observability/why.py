@@ -87,6 +87,8 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
             return f"{waits} on {node} while its inputs are fetched"
         case "worker_starting":
             return f"{waits} on {node} while a worker starts"
+        case "installing":
+            return f"{waits} on {node} while the packages of its runtime_env are installed"
         case "silent":
             whom = "node" if step["asked"] == "node" else f"{step['asked']} on node"
             return f"is held up because its {whom} {node} does not answer"

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from treadle._native import Task
 
 _LONGEST_LABEL = 100
+_SETUP_NAME = "runtime_env"
 # Arrow and the BLAS libraries size their thread pools by the first of these. Polars reads only its own.
 _THREAD_COUNTS = ("OMP_NUM_THREADS", "POLARS_MAX_THREADS")
 
@@ -79,6 +80,17 @@ class _Worker:
         self._host = _host_for(details, target)
         _native.set_concurrency(details.max_concurrency)
         return self._host.construct
+
+    def install_packages(self, environment: bytes) -> bytes | None:
+        """Sets this worker up before it has a task. Returns the error with which the waiting tasks fail, if any."""
+        self._label_output(_SETUP_NAME)
+        try:
+            self._set_up(environment)
+        except Exception as error:
+            # A transient loss of shipped code is not an outcome. Each task meets the loss for itself, and waits it out.
+            if errors.interruption_behind(error) is None:
+                return errors.encode(_SETUP_NAME, error.with_traceback(None))
+        return None
 
     def _set_up(self, environment: bytes) -> _ResourceVariables:
         task_environment.adopt(environment)
@@ -160,7 +172,7 @@ def main(
     _native.connect_worker(socket, key_file, node_id, number)
     worker = _Worker(code_cache, output)
     try:
-        _native.serve(worker.dispatch, worker.cancel)
+        _native.serve(worker.dispatch, worker.cancel, worker.install_packages)
         worker.close()
         atexit._run_exitfuncs()
     finally:

@@ -19,7 +19,7 @@ use super::types::{
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::job::JobEnding;
-use crate::protocol::message::{ChildPolicy, ExplainTarget, Explanation, NamedActor, PrintedLines};
+use crate::protocol::message::{ChildPolicy, ExplainTarget, Explanation, NamedActor, OwnerToNode, PrintedLines};
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 
@@ -227,6 +227,11 @@ impl Owner {
         self.worker.next_task(&self.cx, now)
     }
 
+    /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.
+    pub fn packages_installed(&mut self, result: Result<(), Blob>) {
+        self.cx.send_to_own_node(OwnerToNode::PackagesInstalled(result));
+    }
+
     /// Whether the next task is known to be so brief that the last result may wait for it, and share a packet with its result.
     pub fn next_task_is_brief(&self) -> bool {
         self.worker.next_task_is_brief()
@@ -291,11 +296,13 @@ impl Owner {
 
     /// Tells the job history how this driver's program has ended. Call [`Self::leave`] next.
     pub fn report_ending(&mut self, ending: JobEnding) {
+        self.print_last_unread_errors();
         self.progress_reporter.report_ending(&mut self.cx, self.tasks.counter(), self.printing.tail(), ending);
     }
 
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.
     pub fn leave(&mut self) {
+        self.print_last_unread_errors();
         let Self { cx, session, objects, tasks, .. } = self;
         if cx.is_driver() {
             session.say_goodbye(cx);
@@ -343,6 +350,16 @@ impl Owner {
     pub fn print(&mut self, now: Time, printed: PrintedLines) {
         self.session.advance_clock(&mut self.cx, now);
         self.printing.print(&mut self.cx, printed);
+    }
+
+    /// From now on, a task's error is printed at the driver if its last ref is dropped before anyone has read it.
+    pub fn print_unread_errors(&mut self) {
+        self.objects.unread_errors_mut().enable();
+    }
+
+    /// The program is about to be given this error, which an [`Answer::Failed`] has carried.
+    pub fn mark_error_read(&mut self, failure: &Arc<Failure>) {
+        self.objects.unread_errors().mark_read(failure);
     }
 
     pub fn has_printed(&self) -> bool {

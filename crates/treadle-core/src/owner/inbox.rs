@@ -161,6 +161,7 @@ impl Owner {
 
             DefineJob(job) => session.set_job(cx, job),
             DefineFunction(function) => worker.define_function(function),
+            InstallPackages(settings) => cx.emit(Effect::InstallPackages(settings)),
             ForgetFunctions => worker.forget_functions(),
             Execute { batch, mut executions } => {
                 reads.complete_inputs(&mut executions);

@@ -87,6 +87,7 @@ steps! {
         Functions,
         Actors,
         Calls,
+        UnreadErrors,
         Printing,
         Interrupts,
         Retirement,
@@ -135,6 +136,14 @@ impl Owner {
         self.work_off_worklists(BUDGET);
         self.run_flush(Flush::Placement);
         self.route_component_events();
+    }
+
+    /// Frees the records that were dropped last, and prints their unread errors without waiting for a tick.
+    pub(super) fn print_last_unread_errors(&mut self) {
+        if !self.objects.unread_errors().is_empty() {
+            self.work_off_worklists(16 * BUDGET);
+            self.run_periodic(Periodic::UnreadErrors);
+        }
     }
 
     fn apply_health_changes(&mut self) {
@@ -294,6 +303,7 @@ impl Owner {
             Periodic::Functions => tasks.forget_unused_functions(cx),
             Periodic::Actors => actors.check_all(cx, objects, placement, tasks),
             Periodic::Calls => tasks.recheck_calls(),
+            Periodic::UnreadErrors => self.printing.print_errors(cx, &objects.unread_errors_mut().take_dropped()),
             Periodic::Printing => self.printing.tick(cx),
             Periodic::Interrupts => worker.repeat_interrupts(cx),
             Periodic::Retirement => self.exit_if_ready(),
@@ -313,6 +323,7 @@ impl Owner {
             Periodic::InTransitPins => !objects.in_transit().is_empty(),
             Periodic::ReplicaDeletions => objects.has_deletions_for_next_tick(),
             Periodic::Demand => placement.has_declared_demand(),
+            Periodic::UnreadErrors => !objects.unread_errors().is_empty(),
             Periodic::Printing => self.printing.needs_ticks(),
             Periodic::Interrupts => worker.has_interrupted_tasks(),
             Periodic::Retirement => worker.is_retiring(),

@@ -26,6 +26,8 @@ pub enum Effect {
     Wake(OperationId),
     /// `next_task` may have a new task to return.
     TaskArrived,
+    /// Install the packages of the environment that has these settings, and then call `packages_installed`.
+    InstallPackages(Blob),
     /// Interrupt this running task, which was cancelled. For a function, the effect is repeated until the task ends.
     Interrupt(RecordId),
     /// Show this warning to the user.

@@ -162,7 +162,10 @@ impl<'py, 's> GetCall<'py, 's> {
     fn fetch(&self, spans: &[Span], question: impl FnOnce(&mut Owner) -> Step) -> PyResult<(Vec<Bytes>, Outage)> {
         match self.session.ask_until(self.py, self.deadline, question, |owner| any_pending(owner, spans))? {
             Some(Answer::Pieces(pieces, outage)) => Ok((pieces, outage)),
-            Some(Answer::Failed(object, failure)) => Err(Failure::new(object, &failure).into_error(self.py)),
+            Some(Answer::Failed(object, failure)) => {
+                self.session.with(|owner| owner.mark_error_read(&failure))?;
+                Err(Failure::new(object, &failure).into_error(self.py))
+            }
             Some(answer) => unreachable!("a get was answered with {answer:?}"),
             None => Err(timed_out()),
         }

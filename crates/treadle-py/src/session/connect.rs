@@ -4,8 +4,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Condvar, Mutex, Once};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -32,6 +32,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const WORKER_CONNECT_TIMEOUT: Duration = Duration::from_secs(3600);
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECK_FOR_CREDIT_EVERY: Duration = Duration::from_millis(1);
+/// If either variable is 1, errors that nobody has read are not printed.
+const IGNORE_UNHANDLED_ERRORS: [&str; 2] = ["TREADLE_IGNORE_UNHANDLED_ERRORS", "RAY_IGNORE_UNHANDLED_ERRORS"];
 
 /// The current session. This is locked only while the GIL is held, so it is never locked when Python forks.
 static CURRENT: Mutex<Option<Arc<Session>>> = Mutex::new(None);
@@ -93,7 +95,7 @@ fn connection_error(address: &str, error: &Error) -> PyErr {
 }
 
 fn start(
-    owner: Owner,
+    mut owner: Owner,
     Connection { sender, receiver, .. }: Connection,
     key: &ClusterKey,
     failover: Option<Failover>,
@@ -102,6 +104,9 @@ fn start(
         return Err(PyRuntimeError::new_err("Treadle is already connected. Call shutdown() first."));
     }
     watch_for_forks();
+    if !IGNORE_UNHANDLED_ERRORS.iter().any(|name| env::var_os(name).is_some_and(|value| value == "1")) {
+        owner.print_unread_errors();
+    }
     let drop_queue = Arc::new(DropQueue::open()?);
     let is_worker = !owner.id().is_driver();
     let session = Arc::new(Session {

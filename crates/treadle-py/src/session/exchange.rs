@@ -94,7 +94,11 @@ impl Session {
                     self.stopped.store(true, Ordering::SeqCst);
                     self.wake_everyone();
                 }
-                Effect::Wake(_) | Effect::TaskArrived | Effect::Interrupt(_) | Effect::Exit => {}
+                Effect::Wake(_)
+                | Effect::TaskArrived
+                | Effect::InstallPackages(_)
+                | Effect::Interrupt(_)
+                | Effect::Exit => {}
             }
         }
         self.link.write(&mut outbound);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use treadle_core::Map;
 use treadle_core::owner::{Effect, Owner};
 use treadle_core::protocol::ids::RecordId;
+use treadle_core::protocol::wire::Blob;
 
 use super::blocked_threads::{BlockedThreads, WakeKey};
 use crate::cancellation::Cancellation;
@@ -20,6 +21,8 @@ pub struct State {
     /// How many tasks may run at once. Further tasks stay with the owner, which checks an actor's lease before each
     /// starts, and can return them to the node unstarted.
     pub concurrency: usize,
+    /// The settings of the environment whose packages the node has asked this worker to install, until Python is told.
+    pub packages_to_install: Option<Blob>,
     /// Whether the owner has told this worker to exit.
     pub should_exit: bool,
 }
@@ -32,6 +35,7 @@ impl State {
             running: Map::default(),
             newly_cancelled: vec![],
             concurrency: 1,
+            packages_to_install: None,
             should_exit: false,
         }
     }
@@ -41,6 +45,7 @@ impl State {
         match effect {
             Effect::Wake(operation) => return Some(WakeKey::Operation(*operation)),
             Effect::TaskArrived => {}
+            Effect::InstallPackages(settings) => self.packages_to_install = Some(settings.clone()),
             Effect::Exit => self.should_exit = true,
             Effect::Interrupt(task) => {
                 self.running.get(task)?.request();

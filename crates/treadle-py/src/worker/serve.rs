@@ -10,6 +10,7 @@ use treadle_core::Map;
 use treadle_core::owner::{Assignment, Owner};
 use treadle_core::protocol::ids::{FunctionId, RecordId};
 use treadle_core::protocol::task::{Kind, Template};
+use treadle_core::protocol::wire::Blob;
 
 use super::functions;
 use super::task::{Task, finish, running};
@@ -22,6 +23,7 @@ use crate::session::{self, State, WakeKey};
 enum Next {
     Run(Assignment, Arc<Cancellation>),
     ReportCancellation(RecordId),
+    InstallPackages(Blob),
     Exit,
 }
 
@@ -38,6 +40,7 @@ fn next(state: &mut State) -> Poll<Next> {
             state.running.insert(assignment.task, Arc::clone(&cancellation));
             Poll::Ready(Next::Run(assignment, cancellation))
         }
+        None if let Some(settings) = state.packages_to_install.take() => Poll::Ready(Next::InstallPackages(settings)),
         None if state.should_exit => Poll::Ready(Next::Exit),
         None => Poll::Pending(WakeKey::WorkerLoop),
     }
@@ -59,7 +62,11 @@ pub fn exit_actor() -> PyResult<()> {
 }
 
 #[pyfunction]
-pub fn serve<'py>(dispatch: &Bound<'py, PyAny>, on_cancel: &Bound<'py, PyAny>) -> PyResult<()> {
+pub fn serve<'py>(
+    dispatch: &Bound<'py, PyAny>,
+    on_cancel: &Bound<'py, PyAny>,
+    install_packages: &Bound<'py, PyAny>,
+) -> PyResult<()> {
     let py = dispatch.py();
     let session = session::connect::current(py)?;
     running::listen_for_interrupts(py)?;
@@ -91,6 +98,11 @@ pub fn serve<'py>(dispatch: &Bound<'py, PyAny>, on_cancel: &Bound<'py, PyAny>) -
                 }
             }
             Some(Next::ReportCancellation(task)) => drop(on_cancel.call1((task.to_string(),))?),
+            Some(Next::InstallPackages(settings)) => {
+                let error: Option<Vec<u8>> = install_packages.call1((&settings[..],))?.extract()?;
+                session.with(|owner| owner.packages_installed(error.map_or(Ok(()), |error| Err(error.into()))))?;
+                session.flush();
+            }
             Some(Next::Exit) | None => return Ok(()),
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use treadle_core::owner::{Submission, Target};
 use treadle_core::protocol::ids::{FunctionId, ObjectId, RecordId};
 use treadle_core::protocol::resources::{CPU, Resources};
-use treadle_core::protocol::task::{Function, Kind, Returns, Strategy, Template};
+use treadle_core::protocol::task::{Environment, Function, Kind, Returns, Strategy, Template};
 
 use super::Context;
 use super::script::Script;
@@ -189,6 +189,11 @@ pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Temp
         if cx.features.options {
             draw_options(cx, &mut template);
         }
+    }
+    if cx.features.environments && kind != Kind::Method {
+        let settings = cx.rng.of(["", "variables", "packages", "other packages"]);
+        template.environment =
+            Environment { settings: settings.into(), installs_packages: settings.contains("packages") };
     }
     Arc::new(template)
 }

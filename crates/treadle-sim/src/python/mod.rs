@@ -21,7 +21,9 @@ use std::fmt::Arguments;
 use treadle_core::Set;
 use treadle_core::owner::{Owner, Permit};
 use treadle_core::protocol::ids::{ObjectId, OperationId, RecordId};
+use treadle_core::protocol::task::{Kind, Template};
 use treadle_core::protocol::time::Time;
+use treadle_core::protocol::wire::Blob;
 
 pub use self::actors::ACTOR_RESOURCE;
 use self::script::{Role, Script};
@@ -57,6 +59,10 @@ pub struct Interpreter {
     threads: Vec<Script>,
     instance: Option<Instance>,
     woken: Set<OperationId>,
+    /// The settings of the environment that this worker has installed or has run a task in.
+    environment: Option<Blob>,
+    /// When the installation that the node has asked for will end.
+    installing_until: Option<Time>,
     may_have_task: bool,
     told_to_exit: bool,
     left: bool,
@@ -73,6 +79,9 @@ impl Interpreter {
     pub fn run(&mut self, cx: &mut Context) {
         if self.told_to_exit {
             return self.leave(cx);
+        }
+        if self.installing_until.take_if(|until| *until <= cx.now).is_some() {
+            cx.owner.packages_installed(Ok(()));
         }
         self.take_tasks(cx);
         for mut thread in std::mem::take(&mut self.threads) {
@@ -94,10 +103,25 @@ impl Interpreter {
     fn take_tasks(&mut self, cx: &mut Context) {
         while self.wants_task() {
             match cx.owner.next_task(cx.local) {
-                Some(assignment) => self.threads.push(Script::for_task(cx, assignment)),
+                Some(assignment) => {
+                    self.check_environment(&assignment.template);
+                    self.threads.push(Script::for_task(cx, assignment));
+                }
                 None => self.may_have_task = false,
             }
         }
+    }
+
+    fn check_environment(&mut self, template: &Template) {
+        assert!(self.installing_until.is_none(), "a worker was sent a task while it was installing packages");
+        if template.kind != Kind::Method {
+            let settings = &template.environment.settings;
+            assert!(self.environment.get_or_insert(settings.clone()) == settings, "a worker was sent two environments");
+        }
+    }
+
+    pub fn install_packages(&mut self, settings: Blob, until: Time) {
+        (self.environment, self.installing_until) = (Some(settings), Some(until));
     }
 
     fn wants_task(&self) -> bool {
@@ -115,7 +139,12 @@ impl Interpreter {
 
     /// Returns the earliest time at which a thread can go on without being woken.
     pub fn next_due(&self) -> Option<Time> {
-        self.threads.iter().filter_map(Script::due).chain(self.wants_task().then_some(Time(0))).min()
+        self.threads
+            .iter()
+            .filter_map(Script::due)
+            .chain(self.installing_until)
+            .chain(self.wants_task().then_some(Time(0)))
+            .min()
     }
 
     pub fn wake(&mut self, operation: OperationId) {

@@ -181,6 +181,7 @@ impl World {
         if !matches!(effect, Effect::Send(_)) {
             self.note(format_args!("{id:?} -> {effect:?}"));
         }
+        let now = self.now();
         let Process { owner, python, .. } = self.processes.get_mut(&id).expect("it is taking its turn");
         match effect {
             Effect::Send(frame) => {
@@ -193,6 +194,11 @@ impl World {
             Effect::Interrupt(task) => {
                 self.oracle.interrupting(task, id);
                 python.interrupt(task);
+            }
+            Effect::InstallPackages(settings) => {
+                let until = now + Duration::from_millis(self.rng.of([1, 50, 3_000]));
+                self.oracle.active_until(until);
+                python.install_packages(settings, until);
             }
             Effect::Warn(_) | Effect::Stopped => {}
             Effect::Reattach(candidates) => self.reattach(id, candidates),

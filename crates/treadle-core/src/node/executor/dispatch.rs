@@ -30,6 +30,8 @@ impl Executor {
             if task.may_spill_back && !self.scheduler.has_regular_slot_for(task.demand()) {
                 self.backpressure.signal_busy(ctx, attempt_id.record.owner, task.demand(), Duration::ZERO);
                 self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
+            } else if self.installations.is_needed_by(task) {
+                self.wait_for_packages(ctx, attempt_id);
             } else {
                 self.start_task(ctx, attempt_id);
             }
@@ -43,6 +45,19 @@ impl Executor {
         self.backpressure.signal_available(ctx, |owner, demand| {
             job_of(owner).is_none_or(|job| self.scheduler.could_start_at_once(job, demand))
         });
+    }
+
+    /// Takes a task out of its queue until its packages have been installed, and starts a worker to install them unless
+    /// one is doing so already.
+    fn wait_for_packages(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        let installer = self.installations.worker_for(&self.tasks[attempt_id]).unwrap_or_else(|| {
+            let installer = self.start_worker_for(ctx, attempt_id);
+            self.workers.begin_installing(installer);
+            installer
+        });
+        self.scheduler.on_task_removed(&self.tasks[attempt_id]);
+        self.installations.add_waiting(installer, attempt_id, &self.tasks[attempt_id]);
+        self.tasks.await_packages(attempt_id, installer);
     }
 
     fn start_worker_for(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> OwnerId {

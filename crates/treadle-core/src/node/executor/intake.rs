@@ -68,8 +68,9 @@ impl Executor {
             return false;
         }
         self.scheduler.remove_job(job);
+        self.installations.remove_job(job);
         self.workers.end_job(ctx, job);
-        for attempt_id in self.tasks.select(|_, task| task.job == job && task.stage == Stage::Queued) {
+        for attempt_id in self.tasks.select(|_, task| task.job == job && task.worker().is_none()) {
             self.remove_task(ctx, attempt_id);
         }
         if self.jobs.is_empty() {
@@ -121,7 +122,7 @@ impl Executor {
         match self.tasks.mark_cancelled(attempt_id) {
             Some(Stage::Sent(worker)) if force => self.kill_worker_to_stop(ctx, worker, attempt_id, cancelled),
             Some(Stage::Sent(worker)) => ctx.send_to_owner(worker, NodeToOwner::Interrupt { attempt_id, children }),
-            Some(Stage::Queued | Stage::Assigned(_)) => {
+            Some(Stage::Queued | Stage::AwaitingPackages(_) | Stage::Assigned(_)) => {
                 self.end_task(ctx, attempt_id, AttemptResult::failed(cancelled))
             }
             None => {}

@@ -14,6 +14,7 @@
 //! - `clients` and `jobs` hold what owners have defined, and `tasks` holds the attempts.
 //! - `scheduler` decides which task gets the next slot. A new scheduling rule belongs there.
 //! - `worker_pool` starts, tracks and stops workers, and `idle_workers` decides how many idle ones to keep.
+//! - `installations` holds the tasks that wait for the packages of their `runtime_env`.
 //! - `actor_host` orders the calls to each actor, and renews the actors' leases.
 //! - `result_reporter` and `result_batcher` send results to owners, and `backpressure` tells owners when to stop
 //!   sending.
@@ -28,6 +29,7 @@ mod clients;
 mod dispatch;
 mod history;
 mod idle_workers;
+mod installations;
 mod intake;
 mod jobs;
 mod result_batcher;
@@ -45,13 +47,13 @@ use std::sync::Arc;
 use self::actor_host::ActorHost;
 use self::backpressure::Backpressure;
 use self::clients::Client;
+use self::installations::Installations;
 use self::jobs::JobTable;
 use self::result_batcher::ResultBatcher;
 use self::result_reporter::{ResultReporter, Storage};
 use self::scheduler::Scheduler;
 use self::tasks::{Inputs, Stage, Task, TaskTable};
 use self::worker_pool::{Release, WorkerPool};
-use crate::Map;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::reader::{InputRequest, Reader};
@@ -67,6 +69,7 @@ use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resources::Resources;
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 #[derive(Debug)]
 pub(crate) struct Executor {
@@ -75,6 +78,7 @@ pub(crate) struct Executor {
     tasks: TaskTable,
     scheduler: Scheduler,
     workers: WorkerPool,
+    installations: Installations,
     actors: ActorHost,
     results: ResultReporter,
     result_batcher: ResultBatcher,
@@ -116,6 +120,7 @@ impl Executor {
             tasks: TaskTable::default(),
             scheduler: Scheduler::new(&me.resources),
             workers: WorkerPool::default(),
+            installations: Installations::default(),
             actors: ActorHost::default(),
             results: ResultReporter::default(),
             result_batcher: ResultBatcher::default(),
@@ -175,6 +180,9 @@ impl Executor {
             ctx.send_to_owner(worker, NodeToOwner::DropInputs(attempt_id));
         }
         self.scheduler.on_task_removed(&task);
+        if let Stage::AwaitingPackages(installer) = task.stage {
+            self.installations.remove_waiting(installer, attempt_id);
+        }
         match (task.worker(), task.batch.call) {
             (Some(worker), _) => self.release_from_worker(ctx, worker, attempt_id, Release::Ended),
             (None, Some(call)) => self.actors.mark_dirty(call.actor, attempt_id.record.owner),
@@ -262,12 +270,14 @@ impl Executor {
     pub fn begin_drain(&mut self, ctx: &mut Context) {
         self.stop_accepting_tasks();
         self.hand_back_queued_tasks(ctx);
+        self.installations.workers().for_each(|installer| self.workers.kill(ctx, installer));
         self.workers.hurry_retiring_workers(ctx);
     }
 
     /// A task that may not run twice gets no speculative attempt, so handing it back is its only way to a better node.
     pub fn hand_back_queued_tasks(&mut self, ctx: &mut Context) {
-        for attempt_id in self.scheduler.queued_tasks().collect::<Vec<_>>() {
+        let awaiting_packages = self.installations.workers().flat_map(|it| self.installations.waiting_for(it));
+        for attempt_id in self.scheduler.queued_tasks().chain(awaiting_packages).collect::<Vec<_>>() {
             self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
         }
     }
@@ -334,7 +344,7 @@ impl Executor {
     }
 
     pub fn queued_and_running_tasks(&self) -> (usize, usize) {
-        let queued = self.tasks.iter().filter(|(_, task)| task.stage == Stage::Queued).count();
+        let queued = self.tasks.iter().filter(|(_, task)| task.worker().is_none()).count();
         (queued, self.tasks.count() - queued)
     }
 
@@ -359,7 +369,7 @@ impl Executor {
         for (_, worker) in self.workers.iter() {
             stats.entry(worker.job).and_modify(|stats| stats.workers += 1);
         }
-        for (_, task) in self.tasks.iter().filter(|(_, task)| task.stage != Stage::Queued) {
+        for (_, task) in self.tasks.iter().filter(|(_, task)| task.worker().is_some()) {
             stats.entry(task.job).and_modify(|stats| stats.tasks_running += 1);
         }
         stats.into_values().collect()
@@ -377,6 +387,7 @@ impl Executor {
                 return Explanation::of(PendingReason::SentOnward).see(Some(ExplainTarget::Worker(worker, attempt_id)));
             }
             Stage::Queued if task.batch.call.is_none() => PendingReason::WaitingForResources(task.demand().clone()),
+            Stage::AwaitingPackages(_) => PendingReason::InstallingPackages,
             _ if !task.has_inputs() => PendingReason::Fetching,
             Stage::Queued => PendingReason::WaitingForEarlierCall,
             Stage::Assigned(_) => PendingReason::WorkerStarting,
@@ -407,6 +418,9 @@ impl Executor {
     fn check_own_invariants(&self) {
         self.tasks.check_invariants();
         self.workers.check_invariants(&self.tasks);
+        self.installations.check_invariants(&self.tasks, |job| self.jobs.contains(job));
+        let installers = self.workers.iter().filter(|(_, worker)| worker.is_installing).map(|(id, _)| id);
+        assert_eq!(Set::from_iter(installers), self.installations.workers().collect(), "an installation has no worker");
         self.actors.check_invariants(&self.tasks, &self.workers);
         self.scheduler.check_invariants(&self.tasks, &self.workers, |job| self.results.uncommitted_bytes_of(job));
         self.results.check_invariants(&self.workers);

@@ -70,6 +70,8 @@ pub(super) struct Rank {
 pub(super) enum Stage {
     /// The task is in the scheduler's queue, or in its caller's queue if it is an actor call.
     Queued,
+    /// The task has no slot, and waits for this worker to install its packages. It is then queued again.
+    AwaitingPackages(OwnerId),
     /// The task has a slot, and waits for its worker to attach or for its inputs to come.
     Assigned(OwnerId),
     Sent(OwnerId),
@@ -119,7 +121,7 @@ impl Task {
 
     pub fn worker(&self) -> Option<OwnerId> {
         match self.stage {
-            Stage::Queued => None,
+            Stage::Queued | Stage::AwaitingPackages(_) => None,
             Stage::Assigned(worker) | Stage::Sent(worker) => Some(worker),
         }
     }
@@ -232,6 +234,10 @@ impl TaskTable {
         let task = self.tasks.get_mut(&attempt_id)?;
         task.inputs = result.map_or_else(Inputs::Missing, Inputs::Here);
         Some(task)
+    }
+
+    pub fn await_packages(&mut self, attempt_id: AttemptId, installer: OwnerId) {
+        self.known(attempt_id).stage = Stage::AwaitingPackages(installer);
     }
 
     pub fn assign(&mut self, attempt_id: AttemptId, worker: OwnerId) {

@@ -3,7 +3,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::*;
-use crate::Set;
 use crate::node::cluster::Cluster;
 use crate::node::event::Effect;
 use crate::node::testing::{MIB, attempt, cluster_with, driver, effects, node, output, sent_to_owners, template, wait};
@@ -11,7 +10,7 @@ use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, InputListId};
 use crate::protocol::job::JobOrigin;
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorCall, Batch, OutputBody, TaskOutput, TaskSpec};
+use crate::protocol::message::{ActorCall, Batch, ChildPolicy, OutputBody, TaskOutput, TaskSpec};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::StripeRow;
 use crate::protocol::task::{Environment, Job, Kind};
@@ -28,6 +27,8 @@ struct Fixture {
     /// What has happened since the test last looked: the tasks sent to workers, and the results sent to owners.
     executed: Vec<(OwnerId, u64)>,
     results: Vec<(u64, AttemptResult)>,
+    /// The workers that have been asked to install packages.
+    installers: Vec<OwnerId>,
 }
 
 fn batch(template: Template) -> Batch {
@@ -66,8 +67,14 @@ fn locations(bytes: u64) -> ReplicaLocations {
 impl Fixture {
     fn new() -> Self {
         let (ctx, cluster) = cluster_with([node(1)]);
-        let mut fixture =
-            Self { executor: Executor::new(ctx.member()), ctx, cluster, executed: Vec::new(), results: Vec::new() };
+        let mut fixture = Self {
+            executor: Executor::new(ctx.member()),
+            ctx,
+            cluster,
+            executed: Vec::new(),
+            results: Vec::new(),
+            installers: Vec::new(),
+        };
         fixture.define_job(driver());
         fixture
     }
@@ -125,6 +132,7 @@ impl Fixture {
                 NodeToOwner::Execute { executions, .. } => {
                     self.executed.extend(executions.iter().map(|execution| (to, execution.attempt_id.record.serial)));
                 }
+                NodeToOwner::InstallPackages(_) => self.installers.push(to),
                 NodeToOwner::AttemptEnded(report) => {
                     self.results.push((report.attempt_id.record.serial, report.result))
                 }
@@ -370,4 +378,62 @@ fn a_worker_is_reused_only_with_the_gpus_that_it_has_seen() {
     }
     let workers = [0, 1, 2, 3, 4, 5].map(|serial| fixture.worker_of(serial));
     assert_eq!((Set::from_iter(workers).len(), &workers[..3]), (3, &workers[3..]));
+}
+
+#[test]
+fn tasks_that_wait_for_packages_share_one_installer_and_take_no_slot() {
+    let mut fixture = Fixture::new();
+    fixture.submit(in_environment("a", true), 0..3);
+    fixture.submit(needing_cpus(1), 3..5);
+    assert_eq!(fixture.poll(), [3, 4]);
+    let [installer] = fixture.installers[..] else { panic!("{:?}", fixture.installers) };
+    fixture.executor.cancel(&mut fixture.ctx, attempt(0), false, ChildPolicy::Unwanted);
+    fixture.executor.on_packages_installed(&mut fixture.ctx, installer, Ok(()));
+    [3, 4].into_iter().for_each(|serial| fixture.report(serial, succeeded(1)));
+    assert_eq!(fixture.poll(), [1, 2]);
+    assert_eq!((fixture.worker_of(1), fixture.installers.len()), (installer, 1));
+}
+
+#[test]
+fn every_end_of_an_installation_ends_its_waiting_tasks() {
+    type Ending = fn(&mut Executor, &mut Context, OwnerId);
+    type Check = fn(&AttemptResult) -> bool;
+    let is_crash: Check = |result| matches!(result, AttemptResult::Failed { retryable: true, .. });
+    let cases: [(Ending, Check); 4] = [
+        (
+            |executor, ctx, id| executor.on_packages_installed(ctx, id, Err("no such package".into())),
+            |result| matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false }),
+        ),
+        (|executor, ctx, id| executor.on_worker_exited(ctx, id, "signal 9"), is_crash),
+        (|executor, ctx, id| executor.on_worker_health(ctx, id, Health::GivenUp), is_crash),
+        (|executor, ctx, _| executor.begin_drain(ctx), |result| matches!(result, AttemptResult::NotStarted)),
+    ];
+    for (end, is_expected) in cases {
+        let mut fixture = Fixture::new();
+        fixture.submit(in_environment("a", true), 0..2);
+        fixture.poll();
+        fixture.executor.on_worker_health(&mut fixture.ctx, fixture.installers[0], Health::Suspect);
+        fixture.poll();
+        assert!(fixture.results.is_empty());
+        end(&mut fixture.executor, &mut fixture.ctx, fixture.installers[0]);
+        assert_eq!(fixture.poll(), [0; 0]);
+        assert!(fixture.results.len() == 2 && fixture.results.iter().all(|(_, result)| is_expected(result)));
+
+        fixture.submit(in_environment("a", true), 2..3);
+        assert_eq!(fixture.poll(), [0; 0]);
+        assert_eq!(fixture.installers.len(), if fixture.executor.is_leaving { 1 } else { 2 });
+    }
+}
+
+#[test]
+fn the_end_of_a_job_ends_its_installations() {
+    let mut fixture = Fixture::new();
+    fixture.submit(in_environment("a", true), 0..1);
+    fixture.submit(in_environment("b", true), 1..2);
+    fixture.poll();
+    fixture.executor.on_packages_installed(&mut fixture.ctx, fixture.installers[0], Ok(()));
+    fixture.executor.end_job(&mut fixture.ctx, JobId { driver: driver() });
+    fixture.executor.on_packages_installed(&mut fixture.ctx, fixture.installers[1], Ok(()));
+    fixture.poll();
+    assert!(!fixture.executor.has_tasks() && fixture.executor.worker_count() == 0);
 }

@@ -15,11 +15,13 @@ use crate::node::reader::describe_miss;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::member::Health;
-use crate::protocol::message::RetirePolicy;
-use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner, ReadMiss, RequestId, SavedRecord, Sources};
+use crate::protocol::message::{
+    AttemptReport, AttemptResult, NodeToOwner, ReadMiss, RequestId, RetirePolicy, SavedRecord, Sources,
+};
 use crate::protocol::task::{Kind, Strategy};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, SUSPECT_AFTER};
+use crate::protocol::wire::Blob;
 
 /// A worker that is working normally.
 impl Executor {
@@ -28,9 +30,34 @@ impl Executor {
         let Some(worker) = self.workers.on_attached(ctx.now(), id) else { return };
         if let Some(job) = self.jobs.definition(worker.job) {
             ctx.send_to_owner(id, NodeToOwner::DefineJob(job.clone()));
+            if worker.is_installing {
+                ctx.send_to_owner(id, NodeToOwner::InstallPackages(worker.environment.clone()));
+            }
         }
         worker.unsent.clone().into_iter().for_each(|attempt_id| self.update_input_recipient(attempt_id));
         self.scheduler.mark_dirty();
+    }
+
+    /// Queues the tasks that waited for the worker's installation, or fails them with its error.
+    pub fn on_packages_installed(&mut self, ctx: &mut Context, id: OwnerId, result: Result<(), Blob>) {
+        // A worker that is being killed is dealt with when it has exited.
+        if !self.workers.get(id).is_some_and(|worker| worker.is_installing && !worker.is_retiring) {
+            return;
+        }
+        self.workers.end_installing(ctx.now(), id);
+        if result.is_err() {
+            self.workers.retire(ctx, id, RetirePolicy::WhenUnneeded);
+        }
+        for attempt_id in self.installations.end(id, result.is_ok()) {
+            match &result {
+                Ok(()) => {
+                    self.tasks.return_to_queue(attempt_id);
+                    self.enqueue(ctx, attempt_id);
+                    self.backpressure.time_wait_of(ctx.now(), attempt_id);
+                }
+                Err(error) => self.end_task(ctx, attempt_id, AttemptResult::failed(Failure::Raised(error.clone()))),
+            }
+        }
     }
 
     /// Takes a worker's report on a task, or on one item of a task that returns a stream.
@@ -170,6 +197,10 @@ impl Executor {
         if let Some(actor) = worker.actor {
             return self.actors.set_frozen(ctx, actor, id, health == Health::GivenUp);
         }
+        // An installer owns no objects, and its lock would keep every node of its machine from installing the packages.
+        if worker.is_installing && health == Health::GivenUp {
+            self.workers.kill(ctx, id);
+        }
         let is_frozen = health != Health::Healthy;
         let is_active = self.workers.set_frozen(ctx.now(), id, is_frozen).is_active();
         if is_frozen {
@@ -212,9 +243,9 @@ impl Executor {
                 && ctx.now() - task.arrived_at >= DISK_UNUSABLE_AFTER
         };
         let starting = self.workers.iter().filter(|(_, worker)| !worker.is_attached);
-        for attempt_id in
-            starting.flat_map(|(_, worker)| worker.unsent.iter().copied()).filter(may_move).collect::<Vec<_>>()
-        {
+        let held_up =
+            starting.flat_map(|(id, worker)| worker.unsent.iter().copied().chain(self.installations.waiting_for(id)));
+        for attempt_id in held_up.filter(may_move).collect::<Vec<_>>() {
             self.end_task(ctx, attempt_id, AttemptResult::NoWorker);
         }
     }
@@ -259,6 +290,10 @@ impl Executor {
             if worker.actor.is_some() { AttemptResult::ActorGone { may_have_run: true } } else { crash.clone() };
         self.results.on_worker_exited(ctx, id, &lost_result);
         self.end_sent_tasks(ctx, id, &worker, &crash);
+        // These tasks spend a retry, because an installation that always kills its worker would otherwise never end.
+        for attempt_id in self.installations.end(id, false) {
+            self.end_task(ctx, attempt_id, crash.clone());
+        }
         for &attempt_id in &worker.unsent {
             // A worker that never attached could not be started, and another worker would most likely fail in the same
             // way.

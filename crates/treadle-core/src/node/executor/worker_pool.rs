@@ -54,6 +54,8 @@ pub(super) struct Worker {
     /// The settings of the environment that the worker was started for. It gets no task with other settings.
     pub environment: Blob,
     pub is_attached: bool,
+    /// The worker is installing its environment's packages, and gets no task until it has finished.
+    pub is_installing: bool,
     /// The tasks that are assigned to the worker, and wait to be sent.
     pub unsent: Vec<AttemptId>,
     pub sent: Set<AttemptId>,
@@ -92,6 +94,7 @@ impl Worker {
             job,
             environment,
             is_attached: false,
+            is_installing: false,
             unsent: Vec::new(),
             sent: Set::default(),
             actor: None,
@@ -109,7 +112,7 @@ impl Worker {
     }
 
     pub fn has_work(&self) -> bool {
-        self.actor.is_some() || !self.sent.is_empty() || !self.unsent.is_empty()
+        self.actor.is_some() || !self.sent.is_empty() || !self.unsent.is_empty() || self.is_installing
     }
 
     fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
@@ -200,6 +203,18 @@ impl WorkerPool {
     /// node's folder before it can attach, so the usual cause is a stalled disk.
     pub fn are_starts_stalled(&self, now: Time) -> bool {
         self.starting > 0 && now - self.start_progress_at >= DISK_UNUSABLE_AFTER
+    }
+
+    pub fn begin_installing(&mut self, id: OwnerId) {
+        self.known(id).is_installing = true;
+    }
+
+    pub fn end_installing(&mut self, now: Time, id: OwnerId) {
+        let worker = self.workers.get_mut(&id).expect("the caller knows that the worker has not exited");
+        (worker.is_installing, worker.idle_since) = (false, now);
+        if worker.is_available() {
+            self.idle.push(now, worker.job, id);
+        }
     }
 
     pub fn assign(&mut self, id: OwnerId, attempt_ids: Vec<AttemptId>, gpus: Vec<u32>) {

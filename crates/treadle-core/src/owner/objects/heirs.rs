@@ -85,6 +85,7 @@ impl Objects {
     pub fn to_saved_record(&self, id: RecordId) -> Option<SavedRecord> {
         let record = &self.table[id];
         let outcome = record.outcome()?;
+        self.mark_any_error_read(id);
         let nested = record.nested_refs().iter().cloned().chain(self.nested.uncounted_in(id)).collect();
         Some(SavedRecord { id, outcome, nested, one_copy: record.wants_one_replica() })
     }

@@ -49,6 +49,7 @@ use self::parts::table::ObjectTable;
 pub use self::parts::table::{Record, RecordScan, RecordState, SearchResult, Watcher};
 use self::parts::unavailable::UnavailableRecords;
 pub use self::parts::unavailable::{DeclaredLoss, Recheck};
+use self::parts::unread_errors::UnreadErrors;
 pub use self::readiness::Readability;
 pub use self::values::inline_limit;
 use crate::protocol::ids::{InputListId, NodeId, OwnerId, RecordId};
@@ -84,6 +85,7 @@ pub struct Objects {
     blocked: BlockedRecords,
     standby: StandbyRecords,
     lookups: DriverLookups,
+    unread_errors: UnreadErrors,
     events: VecDeque<ObjectEvent>,
 }
 
@@ -102,7 +104,25 @@ impl Objects {
             blocked: Default::default(),
             standby: Default::default(),
             lookups: Default::default(),
+            unread_errors: Default::default(),
             events: VecDeque::new(),
+        }
+    }
+
+    pub fn unread_errors(&self) -> &UnreadErrors {
+        &self.unread_errors
+    }
+
+    pub fn unread_errors_mut(&mut self) -> &mut UnreadErrors {
+        &mut self.unread_errors
+    }
+
+    /// The record's outcome is being sent to another process. If it is an error, that process may be the one to read it.
+    fn mark_any_error_read(&self, id: RecordId) {
+        if !self.unread_errors.is_empty()
+            && let Some(RecordState::Failed(failure)) = self.get(id).map(Record::state)
+        {
+            self.unread_errors.mark_read(failure);
         }
     }
 
@@ -183,6 +203,7 @@ impl Objects {
     }
 
     pub fn check_invariants(&self) {
+        self.unread_errors.check_invariants();
         assert!(self.events.is_empty(), "an object event has not been routed");
         self.table.check_invariants();
         self.puts.check_invariants(&self.table);

@@ -122,12 +122,14 @@ impl Objects {
             if self.get(id).is_some_and(Record::is_pending) {
                 self.watch(cx, id, Watcher::Subscriber(node));
             } else {
+                self.mark_any_error_read(id);
                 self.subscriptions.notify_first(node, id);
             }
         }
     }
 
     pub fn notify_subscriber(&mut self, node: NodeId, id: RecordId) {
+        self.mark_any_error_read(id);
         self.subscriptions.notify(node, id);
     }
 

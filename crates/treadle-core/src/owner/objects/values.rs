@@ -106,6 +106,9 @@ impl Objects {
     pub fn resolve(&mut self, cx: &mut Context, id: RecordId, state: RecordState) {
         debug_assert!(self.table[id].is_pending(), "an outcome is recorded once");
         debug_assert!(!matches!(&state, RecordState::Failed(it) if it.is_transient()), "{state:?} is no outcome");
+        if let RecordState::Failed(failure) = &state {
+            self.unread_errors.track(failure);
+        }
         self.table.set_state(cx, id, state);
         self.set_blocked_by(cx, id, None);
         self.table.fire_watchers(id);

@@ -4,9 +4,11 @@
 //! so that a thousand workers cannot bury its terminal. The lines that are left out are counted, and the count is shown.
 
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::owner::session::Context;
+use crate::protocol::failure::Failure;
 use crate::protocol::message::{OwnerToOwner, PrintedLines};
 use crate::protocol::output_tail::{KEPT_OUTPUT_BYTES, OutputTail};
 use crate::protocol::time::Time;
@@ -15,6 +17,9 @@ const WORKER_LIMIT: LineRateLimit = LineRateLimit { burst: 1000, per_second: 50 
 const DRIVER_LIMIT: LineRateLimit = LineRateLimit { burst: 10_000, per_second: 500 };
 /// The most that the driver keeps while Python is too busy to show it.
 const MOST_UNSHOWN_BYTES: usize = 8 << 20;
+const MOST_ERRORS_AT_ONCE: usize = 3;
+/// An exception's message may quote a whole value, so each of its lines is cut to this many characters.
+const LONGEST_ERROR_LINE: usize = 2000;
 const REFILL_EVERY: Duration = Duration::from_secs(1);
 
 /// The parameters of a token bucket, in lines.
@@ -67,6 +72,25 @@ impl Printing {
     /// Sends one of a worker's own warnings to the driver.
     pub fn print_warning(&mut self, cx: &mut Context, warning: String) {
         self.print(cx, PrintedLines { label: "treadle".to_owned(), is_stderr: true, lines: vec![warning], omitted: 0 });
+    }
+
+    /// Shows the first few of the errors that were dropped unread, and counts the rest.
+    pub fn print_errors(&mut self, cx: &mut Context, errors: &[Arc<Failure>]) {
+        let mut lines = Vec::new();
+        for error in errors.iter().take(MOST_ERRORS_AT_ONCE) {
+            let text = match &**error {
+                Failure::WorkerCrashed { reason } => format!("a task's worker died: {reason}").into(),
+                error => error.exception_text().unwrap_or_default(),
+            };
+            let text = format!("Unhandled error (suppress with TREADLE_IGNORE_UNHANDLED_ERRORS=1): {text}");
+            lines.extend(text.lines().map(|line| line.chars().take(LONGEST_ERROR_LINE).collect()));
+        }
+        if errors.len() > MOST_ERRORS_AT_ONCE {
+            lines.push(format!("... {} more tasks' errors were dropped unread", errors.len() - MOST_ERRORS_AT_ONCE));
+        }
+        if !lines.is_empty() {
+            self.print(cx, PrintedLines { label: "treadle".to_owned(), is_stderr: true, lines, omitted: 0 });
+        }
     }
 
     pub fn has_unshown(&self) -> bool {

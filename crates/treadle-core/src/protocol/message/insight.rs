@@ -56,6 +56,8 @@ pub enum PendingReason {
     /// The task's node is fetching its inputs.
     Fetching,
     WorkerStarting,
+    /// The packages of the task's `runtime_env` are being installed.
+    InstallingPackages,
     /// The task is running. If `next` is set, the task is blocked in `get` or `wait` on that target.
     Running,
     /// The task is on its way to a worker, or its result is on its way back.

@@ -16,7 +16,7 @@ use crate::protocol::report::NodeReport;
 use crate::protocol::resources::Resources;
 use crate::protocol::task::{Function, Job};
 use crate::protocol::time::Time;
-use crate::protocol::wire::Blobs;
+use crate::protocol::wire::{Blob, Blobs};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeToOwner {
@@ -99,6 +99,9 @@ pub enum NodeToOwner {
     StillReachable(Vec<NodeId>),
     /// To a worker, before its first task: describes the job that the worker runs for.
     DefineJob(Arc<Job>),
+    /// To a worker, before its first task: asks it to install the packages of the environment that has these settings.
+    /// Answered by `PackagesInstalled`.
+    InstallPackages(Blob),
     /// To a worker, before the first `Execute` that names the function.
     DefineFunction(Arc<Function>),
     /// To a worker that has been sent too many functions: tells it to drop them all. The node sends each again when it

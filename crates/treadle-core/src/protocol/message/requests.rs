@@ -14,7 +14,7 @@ use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
 use crate::protocol::task::Job;
 use crate::protocol::time::Time;
-use crate::protocol::wire::{Blobs, DeduplicatedBlob};
+use crate::protocol::wire::{Blob, Blobs, DeduplicatedBlob};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OwnerToNode {
@@ -118,6 +118,8 @@ pub enum OwnerToNode {
     /// From a worker: says that its task has begun (`true`) or ceased (`false`) to wait in `get` or `wait`. The node
     /// lends the task's CPUs to other tasks meanwhile.
     WorkerBlocked(bool),
+    /// From a worker: answers `InstallPackages`. The error is an exception, as Python encoded it.
+    PackagesInstalled(Result<(), Blob>),
     /// From a worker: says that an input of this attempt failed its checksum, and asks for the inputs again. Answered
     /// by `ReadResult`.
     Reread { id: RequestId, attempt_id: AttemptId },

@@ -15,3 +15,4 @@ pub mod standby;
 pub mod subscriptions;
 pub mod table;
 pub mod unavailable;
+pub mod unread_errors;
