@@ -308,6 +308,8 @@ const _: () = assert!(fit_within(&[RENEW_DEMAND_EVERY, TICK, RENEW_DEMAND_EVERY,
 pub const REASSIGN_AT_MOST_EVERY: Duration = Duration::from_millis(40);
 /// Jobs are taken to have stopped arriving when none has for this long.
 pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
+/// Jobs that arrive at least this often on average are taken to have been started together.
+pub const MEAN_GAP_IN_A_BATCH: Duration = Duration::from_millis(250);
 /// The longest that a new job waits for other jobs to stop arriving.
 pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);
 

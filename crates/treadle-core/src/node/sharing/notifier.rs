@@ -12,7 +12,9 @@ use crate::Map;
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::message::{Demand, NodeSet};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ARRIVALS_SETTLE_IN, DEMAND_LASTS, LONGEST_WAIT_FOR_ARRIVALS, REASSIGN_AT_MOST_EVERY};
+use crate::protocol::timing::{
+    ARRIVALS_SETTLE_IN, DEMAND_LASTS, LONGEST_WAIT_FOR_ARRIVALS, MEAN_GAP_IN_A_BATCH, REASSIGN_AT_MOST_EVERY,
+};
 
 /// A share counts as stable if it is expected to change by no more than one part in this many.
 const STABLE_TO_ONE_PART_IN: usize = 4;
@@ -39,10 +41,17 @@ struct Arrival {
 ///
 /// Jobs that start together form a batch, and batches come and go independently. So the number of jobs varies by about the
 /// square root of the number of batches. Four jobs that start together have stable shares, as do sixteen that start apart.
+///
+/// The first jobs of a batch load the machines on which the later ones are starting, which opens gaps within the batch. So
+/// jobs that have all arrived at a high rate count as one batch, whatever their gaps.
 fn is_share_stable(mut arrivals: Vec<Time>) -> bool {
     arrivals.sort_unstable();
-    let batches = arrivals.chunk_by(|&earlier, &later| later - earlier <= ARRIVALS_SETTLE_IN).count();
-    batches > 0 && arrivals.len().pow(2) >= STABLE_TO_ONE_PART_IN.pow(2) * batches
+    let (Some(&first), Some(&last)) = (arrivals.first(), arrivals.last()) else { return false };
+    let batches = match last - first <= MEAN_GAP_IN_A_BATCH * arrivals.len() as u32 {
+        true => 1,
+        false => arrivals.chunk_by(|&earlier, &later| later - earlier <= ARRIVALS_SETTLE_IN).count(),
+    };
+    arrivals.len().pow(2) >= STABLE_TO_ONE_PART_IN.pow(2) * batches
 }
 
 #[derive(Debug)]
@@ -199,9 +208,14 @@ mod tests {
     }
 
     #[test]
+    fn five_jobs_whose_drivers_start_unevenly_within_a_second_are_one_batch() {
+        assert!(is_share_stable([0, 30, 300, 600, 900].map(|millis| Time(0) + Duration::from_millis(millis)).into()));
+    }
+
+    #[test]
     fn a_newcomer_that_is_not_confined_frees_the_jobs_that_were() {
         let (mut notifier, now) = after_arrivals(4, Duration::from_millis(10));
-        let later = now + LONGEST_WAIT_FOR_ARRIVALS;
+        let later = now + 2 * LONGEST_WAIT_FOR_ARRIVALS;
         assert!(has_nodes(reassign(&mut notifier, later, 4), 24));
         notifier.on_demand_changed(later, &demand(4), false);
         assert_eq!(reassign(&mut notifier, later, 5), NodeSet::All);
@@ -218,7 +232,7 @@ mod tests {
     #[test]
     fn the_more_batches_the_jobs_came_in_the_more_jobs_it_takes_to_make_shares_stable() {
         let is_stable = |batches: &[usize]| {
-            let times = (0..).zip(batches).flat_map(|(nth, &jobs)| vec![Time(0) + 2 * ARRIVALS_SETTLE_IN * nth; jobs]);
+            let times = (0..).zip(batches).flat_map(|(nth, &jobs)| vec![Time(0) + Duration::from_secs(2) * nth; jobs]);
             is_share_stable(times.collect())
         };
         assert!(is_stable(&[4]) && is_stable(&[5, 1]) && is_stable(&[2; 4]) && is_stable(&[1; 16]));
