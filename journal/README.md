@@ -87,7 +87,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [fair-shares](fair-shares.md) | The job that uses the fewest CPUs on a node goes first. | No rival was built. A job beside a flood is 2.05 times slower than alone. |
 | [extra-slots](extra-slots.md) | A node has a fixed pool of slots beyond its CPUs. | Forty jobs run 10 long tasks on 8 CPUs, against 26. |
 | [reservations](reservations.md) | A large task reserves CPUs as they come free. | No rival was built. Such a task used to starve. |
-| [node-sets](node-sets.md) | Many jobs that start together divide the cluster. | The slowest of ten jobs takes 20 to 25 s, against 29 s. |
+| [node-sets](node-sets.md) | Many jobs that start together divide the cluster. | The median of ten jobs takes 20 to 23 s, against 16 s on separate clusters. |
 
 ## Memory and disk
 
