@@ -80,8 +80,8 @@ On faster machines, 9bbce51 took 20.7 to 24.8 s against a limit of 19.3, and sma
 
 Two changes were made after this run, because of it, and **neither has been measured on separate machines.**
 
-- The five jobs began about 0.3 s apart at worst, and so counted as two batches. Jobs that arrive at four a second or more now count as one.
-- One slow machine was the busiest in every warm run. In one run it gained links to all 99 others, and the other machines that
+- The five jobs' drivers took 0.2 to 0.5 s to start, which seems to have made them two batches. Jobs that arrive at four a second or more now count as one.
+- One slow machine was among the busiest in every run of ten jobs. In one run it gained links to all 99 others, and the other machines that
   ended late did not. We take it that its reducers were all taken at once by the nodes that other jobs had left, and that it then had to send all their
   inputs. A node now keeps its readers for as long as they are brief, however slowly it gets through them.
 

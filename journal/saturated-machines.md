@@ -45,9 +45,10 @@ The changes for small tasks were measured on six machines, with about 1,000 task
 
 ## The choice
 
-- **A node earns time for each reader that it ends:** as long as sending that reader's inputs would have taken. Others take
-  its readers only when that credit has run out, so long readers and a starved node's readers still move. Nodes on one
-  machine take each other's readers as before, because no network is in the way.
+- **A node keeps its readers while some of them run in less time than sending their inputs would take.** Others take them after 2 s
+  with no such reader. Nodes on one machine take each other's readers as before, because no network is in the way. In the runs
+  above (777d889) the node also had to get through its readers at that pace, which one slow machine in 100 could not
+  ([node-sets.md](node-sets.md)).
 - **Only a worker that has returned 1 MiB lowers its priority.** Workers that run small tasks keep theirs. Raising the
   daemon's priority instead would need privileges.
 - **Short tasks are a trickle while they would keep one worker busy for a tenth of the time,** in bursts of up to 16 ms of work. A
@@ -61,7 +62,7 @@ other programs keep busy, a worker with large results gets a third of its former
 
 - Huge pages, TCP's `cubic`, writes of 1 MB, and spilling to another disk each changed nothing that single runs could show.
   Without early spills, machines were busy for about 0.5 s longer.
-- We first kept a node's readers only while each took less time than sending its inputs. One hot reducer ended that, and
+- We first gave a node's readers away as soon as one of them took longer than sending its inputs. One hot reducer was enough, and
   once the others had begun to take readers, the node was too busy sending to win them back.
 
 ## Measuring it again

@@ -24,8 +24,6 @@ const BIND_FOR: Duration = Duration::from_secs(20);
 /// a saturated one alike.
 const ROUND_TRIPS_PER_WORKER_START: u32 = 8;
 const LEAST_WORKER_START: Duration = Duration::from_millis(100);
-/// A node may fall this far behind with its readers, as it does when one of them is large, before other nodes take them.
-const MOST_CREDIT: Duration = Duration::from_secs(1);
 
 /// What a task would lose by leaving the node that it was queued for.
 #[derive(Clone, Copy, Debug)]
@@ -193,7 +191,7 @@ impl NodeCapacity {
     /// Keeps the node's tasks from other nodes for a while, unless they are being kept already.
     pub fn keep(&mut self, now: Time, affinity: Affinity) {
         self.affinity = Some(affinity);
-        let patience = if let Affinity::Inputs(_) = affinity { MOST_CREDIT } else { self.time_to_start_worker() };
+        let patience = if let Affinity::Inputs(_) = affinity { KEEP_FOR } else { self.time_to_start_worker() };
         self.keeps_until.get_or_insert(now + patience);
     }
 
@@ -217,12 +215,12 @@ impl NodeCapacity {
             (None, Some(Affinity::WarmWorker)) if time_left < self.time_to_start_worker() => {
                 self.keeps_until = Some(now + self.time_to_start_worker());
             }
-            // Each reader earns the time that sending its inputs would have taken, so the node keeps its readers for as
-            // long as it finishes them faster than it could give them away.
-            (None, Some(Affinity::Inputs(time_to_send))) => {
-                let earned = keeps_until.unwrap_or(last_progress) + time_to_send / self.slots.max(1);
-                self.keeps_until = Some(earned.min(now + MOST_CREDIT)).filter(|&until| until > now);
+            // How slowly the node gets through brief readers does not matter, because a slow machine is as slow to send.
+            (None, Some(Affinity::Inputs(time_to_send))) if took < time_to_send => {
+                self.keeps_until = Some(now + KEEP_FOR)
             }
+            // One long reader among brief ones is no reason to give the brief ones away.
+            (None, Some(Affinity::Inputs(_))) => self.keeps_until = keeps_until.filter(|&until| until > now),
             _ => {}
         }
     }
@@ -253,7 +251,8 @@ mod tests {
     #[test]
     fn a_node_keeps_its_readers_while_it_finishes_them_faster_than_it_could_send_their_inputs() {
         assert!(keeps_readers_after(&[15; 500]));
-        assert!(keeps_readers_after(&[10, 800, 10]));
+        assert!(keeps_readers_after(&[10, 900, 900]));
+        assert!(keeps_readers_after(&[10, 3000, 10]));
         assert!(!keeps_readers_after(&[100; 20]));
         assert!(!keeps_readers_after(&[2000]));
     }
