@@ -78,12 +78,13 @@ exchange plus 1.6 s of the job's own Python. "Over" means that the run's time wa
 On faster machines, 9bbce51 took 20.7 to 24.8 s against a limit of 19.3, and small tasks had a p99 of 375 ms
 ([100x1-sets](../bench/night/results/100x1-sets)). The limits are set for 400 machines, and **no design with sets has been run on 400.**
 
-Two changes were made after this run, because of it, and **neither has been measured on separate machines.**
+Two changes were made after this run, because of it, and **neither has been measured on 100 machines.**
 
 - The five jobs' drivers took 0.2 to 0.5 s to start, which seems to have made them two batches. Jobs that arrive at four a second or more now count as one.
 - One slow machine was among the busiest in every run of ten jobs. In one run it gained links to all 99 others, and the other machines that
   ended late did not. We take it that its reducers were all taken at once by the nodes that other jobs had left, and that it then had to send all their
-  inputs. A node now keeps its readers for as long as they are brief, however slowly it gets through them.
+  inputs. A node now keeps its readers for as long as they are brief, however slowly it gets through them. With this change, one job on ten other
+  machines took 20.7 s as their first, and then 20.0 s with one machine at a tenth of its speed.
 
 On one quiet 32-core machine, the first round of ten jobs on 100 shared nodes took 1.02, 0.93 and 1.10 times as long as on ten nodes each,
 where the limit is 1.15. The second round took 1.02, 1.13 and 1.10 times. At 5c3cc65 the first round took 2.13, 1.26 and 1.12 times. Part of that gain is

@@ -56,7 +56,8 @@ The changes for small tasks were measured on six machines, with about 1,000 task
   estimates from the delays that it sees. This replaced two rules, about the gap between tasks and the length of a queue.
 
 **The price.** A function that was short and turns long has up to 16 of its tasks wait for 100 to 350 ms before they spread. On a machine that
-other programs keep busy, a worker with large results gets a third of its former share.
+other programs keep busy, a worker with large results gets a third of its former share. On 32 local nodes, `micro.py` ran 241,000 empty tasks
+a second from one driver (233,000 to 256,000 in three runs), against 270,000 (259,000 to 284,000) before these changes. We have not found out why.
 
 ## Wrong guesses
 
