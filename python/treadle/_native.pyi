@@ -11,7 +11,7 @@ go straight to standard error, so they appear even while Python is busy.
 import asyncio
 import concurrent.futures
 import pickle
-from collections.abc import Callable, Generator, Iterable, Mapping
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from types import GenericAlias
 from typing import Any, Generic, Literal, Protocol, TypeAlias, TypeVar, final, overload, type_check_only
 
@@ -165,6 +165,7 @@ class Failure:
         "worker_crashed",  # reason
         "node_died",  # node_id
         "cancelled",  # task_id
+        "cancelled_while_running",  # task_id
         "timed_out",  # seconds
         "unschedulable",  # reason, and actor_id for an actor
         "actor_died",  # actor_id, reason, and payload if the constructor raised
@@ -270,6 +271,9 @@ class Stream:
     def is_decided(self, item: ObjectRef[Any]) -> bool:
         """Whether this item has been yielded, or the task has ended without it."""
 
+    def mark_item_read(self) -> None:
+        """Counts one more item as read, which may let a generator with backpressure go on."""
+
     def next_ref(self) -> ObjectRef[Any]:
         """Returns the next item's ref at once, even if it is pending. A ref past the end fails as "end_of_stream".
 
@@ -310,6 +314,7 @@ class Template:
         timeout: float | None = None,
         second_copy: bool = True,
         may_be_passed: bool = False,  # Whether later calls may overtake a call whose input has yet to be made.
+        concurrency_group: int = 0,  # For a method, the position of its group in the list of `set_concurrency`.
         details: bytes = ...,  # The worker gets these bytes as `Task.details`.
         preload: bytes = ...,  # The request for the zygote from which the task's worker is forked.
         environment: bytes = ...,  # The worker gets this as `Task.environment`. A worker serves one environment.
@@ -335,12 +340,20 @@ class Template:
     ) -> tuple[ObjectRef[Any], bytes | None]:
         """Creates an actor, and returns its ref and `None`. The actor ends when its last ref and call are gone.
 
-        If `name` is taken, this creates nothing, and returns the ref and the description of the actor that has the
-        name.
+        If `name` is taken, this creates nothing, and returns what `find_actor` would.
         """
 
 def find_actor(name: str) -> tuple[ObjectRef[Any], bytes] | None:
-    """Returns the ref and the description of this job's actor of that name, if there is one."""
+    """Returns a weak ref to this job's actor of that name, and the actor's description, if there is such an actor.
+
+    A weak ref can be used like the ref that `create_actor` gave, but does not keep the actor alive.
+    """
+
+def actor_names() -> list[str]:
+    """Returns the names of this job's living actors."""
+
+def unfinished_calls(actor: ObjectRef[Any]) -> int:
+    """Returns how many of this process's calls to the actor have not ended."""
 
 def kill_actor(actor: ObjectRef[Any], restart: bool) -> None: ...
 
@@ -367,6 +380,8 @@ class Task:
     @property
     def streams(self) -> bool: ...
     @property
+    def concurrency_group(self) -> int: ...
+    @property
     def resources(self) -> dict[str, float]: ...
     @property
     def gpus(self) -> list[int]: ...
@@ -377,7 +392,7 @@ class Task:
     @property
     def cancelled(self) -> bool: ...
     def actor(self) -> ObjectRef[Any]:
-        """Returns a new ref to this constructor's or method's actor. An actor that keeps it never ends by itself."""
+        """Returns a weak ref to this constructor's actor. This works after the constructor has ended too."""
 
     def function(self) -> Any:
         """Returns the function or class, which is cached unless it has captured refs. Pass any error to `fail`."""
@@ -393,6 +408,13 @@ class Task:
         """Decodes the arguments for a caller that does not use `run`.
 
         Call it only once, and pass any error to `fail`.
+        """
+
+    def reserve_item(self, task_limit: int | None, actor_limit: int | None, block: bool) -> bool:
+        """Takes room for this stream's next item, and returns whether there was room. With `block`, waits for room.
+
+        The limits are on the items that have not been read: this task's, and those of all of this worker's tasks.
+        Raises `KeyboardInterrupt` if the task is cancelled.
         """
 
     def yield_item(self, value: object) -> None:
@@ -434,8 +456,11 @@ def serve(
 def exit_actor() -> None:
     """Ends this worker's actor for good, from any thread. `serve` returns once the running calls have ended."""
 
-def set_concurrency(tasks: int) -> None:
-    """Sets how many tasks `serve` may have dispatched that have not ended. The default is one."""
+def set_concurrency(limits: Sequence[int]) -> None:
+    """Sets, for each concurrency group, how many tasks `serve` may have dispatched that have not ended.
+
+    The default is one group with a limit of one.
+    """
 
 def current_task() -> Task | None:
     """Returns the task that this thread is running, or else its coroutine's task, or else the main thread's task."""

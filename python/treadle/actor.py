@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import inspect
+import json
 from collections.abc import Callable
 from typing import Any, Literal, NoReturn, TypeVar, Unpack, overload
 
@@ -14,7 +15,7 @@ from treadle._serialization.pickling import dumps
 from treadle._session import current, lifecycle
 from treadle._submission import templates
 from treadle._submission.actor_handle import ActorHandle, ActorMethod
-from treadle._submission.actor_interface import OPTIONS_ATTRIBUTE, Interface, Method
+from treadle._submission.actor_interface import OPTIONS_ATTRIBUTE, Interface, Method, group_number
 from treadle._submission.signature import Signature, yields
 from treadle._submission.submitter import Out_co, Submitter, Target_co
 from treadle._submission.templates import ActorDetails, Definition
@@ -35,6 +36,14 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 _DEFAULT_ASYNC_CONCURRENCY = 1000
 _OUT_OF_ORDER = "allow_out_of_order_execution"
+# The options of an actor that its handles need in order to submit calls.
+_OPTIONS_OF_CALLS = {
+    "_actor_generator_backpressure_num_objects",
+    "concurrency_groups",
+    "copies",
+    "max_pending_calls",
+    "max_task_retries",
+}
 _ANY_ARGUMENTS = Signature("__init__", lambda *_args, **_kwargs: None)
 
 
@@ -50,6 +59,8 @@ class ActorClass(Submitter[Target_co, Out_co]):
         self.__doc__ = definition.target.__doc__
         if options.get("get_if_exists") and "name" not in options:
             raise ValueError("The actor's name must be given to use 'get_if_exists'.")
+        for each in methods.values():
+            group_number(each.options, options)  # This raises if the method's group is not declared.
         self._definition = definition
         self._methods = methods
         self._options = options
@@ -58,12 +69,14 @@ class ActorClass(Submitter[Target_co, Out_co]):
 
     def options(self, **options: Unpack[ActorOptions]) -> ActorClass[Target_co, Out_co]:
         """Returns the same class, with these options in place of its own."""
+        if "concurrency_groups" in options:
+            raise ValueError("Setting 'concurrency_groups' is not supported in '.options()'. Give it to @remote.")
         merged = _options.merged(self._options, _options.checked("actor", options))
         return ActorClass(self._definition, self._methods, merged)
 
     def _prepare(self) -> Callable[..., Any]:
         options = self._options
-        inherited = {option: value for option, value in options.items() if option in ("max_task_retries", "copies")}
+        inherited = {option: value for option, value in options.items() if option in _OPTIONS_OF_CALLS}
         inherited[_OUT_OF_ORDER] = options.get(_OUT_OF_ORDER, self._is_async or self._concurrency > 1)
         interface = Interface(self._name, self._definition.id, self._methods, inherited).encode()
         template = self._template(interface)
@@ -83,7 +96,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
 
     def _template(self, interface: bytes) -> _native.Template:
         options = self._options
-        constructor = self._methods.get("__init__")
+        constructor, groups = self._methods.get("__init__"), options.get("concurrency_groups") or {}
         # As in Ray, an actor holds no CPU by default, unless it asks for something else.
         default_cpus = 1 if options.get("num_gpus") or options.get("resources") else 0
         class_id, pickled = self._definition.pickled()
@@ -93,7 +106,9 @@ class ActorClass(Submitter[Target_co, Out_co]):
             f"{self._name}.__init__",
             function=pickled,
             retries=options.get("max_restarts", 0),
-            details=dumps(ActorDetails(options.get("name"), interface, self._is_async, self._concurrency)),
+            details=dumps(
+                ActorDetails(options.get("name"), interface, self._is_async, (self._concurrency, *groups.values()))
+            ),
             check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,
             **self._definition.worker_keywords(options),
             **templates.placement_keywords(options, default_cpus),
@@ -136,7 +151,10 @@ def method(function: Any = None, /, *, num_returns: Any = None, **options: Any) 
 
 
 def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
-    """Returns a handle to this job's living actor of that name. Raises `ValueError` if there is none."""
+    """Returns a handle to this job's living actor of that name. Raises `ValueError` if there is none.
+
+    As in Ray, the handle does not keep the actor alive. Only the handle that created the actor does, and its copies.
+    """
     if not name:
         raise ValueError("The actor's name must not be empty.")
     _options.checked("actor", {"name": name, "namespace": namespace})
@@ -149,9 +167,21 @@ def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
     return ActorHandle(*found)
 
 
+def list_named_actors(all_namespaces: bool = False) -> list[Any]:
+    """Returns the names of this job's living actors that are in the job's own namespace.
+
+    With `all_namespaces`, it returns a dict of "name" and "namespace" for each of the job's named actors.
+    """
+    named = sorted(map(json.loads, _native.actor_names()))
+    if all_namespaces:
+        return [{"name": name, "namespace": namespace} for namespace, name in named]
+    own = JobSetup.of_this_job().namespace
+    return [name for namespace, name in named if namespace == own]
+
+
 def _qualified(name: str, namespace: str | None) -> str:
     lifecycle.ensure_connected()
-    return repr((namespace or JobSetup.of_this_job().namespace, name))
+    return json.dumps([namespace or JobSetup.of_this_job().namespace, name])
 
 
 def kill(actor: ActorHandle[Any], *, no_restart: bool = True) -> None:

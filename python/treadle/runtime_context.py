@@ -129,11 +129,9 @@ class RuntimeContext:
 
     @property
     def current_actor(self) -> ActorHandle[Any]:
-        """A handle to the current actor. An actor that keeps its own handle does not end until it is killed."""
-        actor, task = _this_actor(), _native.current_task()
-        if task is None:
-            raise RuntimeError("An actor can get its own handle only during its constructor or one of its methods.")
-        return ActorHandle(task.actor(), actor.interface)
+        """A handle to the current actor. As in Ray, this handle does not keep the actor alive."""
+        actor = _this_actor()
+        return ActorHandle(actor.constructor.actor(), actor.interface)
 
 
 def _identity() -> Identity:

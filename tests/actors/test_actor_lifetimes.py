@@ -376,3 +376,21 @@ def test_no_queued_call_of_an_async_actor_starts_after_exit_actor(gate, log):
     gate.open()
     treadle.wait(refs, num_returns=len(refs))
     assert log.lines() == []
+
+
+@pytest.mark.differs_from_ray("Ray fails the call with ActorUnavailableError")
+def test_a_call_waits_for_a_restart_whose_constructor_is_slow(gate, log):
+    @treadle.remote(max_restarts=1)
+    class SlowToReturn:
+        def __init__(self):
+            if log.add() > 1:
+                gate.hold()
+
+    actor = SlowToReturn.remote()
+    treadle.get(actor.__ray_ready__.remote())
+    treadle.kill(actor, no_restart=False)
+    gate.wait_for()
+    ready = actor.__ray_ready__.remote()
+    assert stays_pending(ready)
+    gate.open()
+    assert treadle.get(ready)

@@ -6,7 +6,7 @@ import treadle
 from support import eventually
 from support.processes import driver
 from support.tasks import Keeper, on
-from treadle.exceptions import ActorAlreadyExistsError
+from treadle.exceptions import ActorAlreadyExistsError, ActorDiedError
 
 pytestmark = pytest.mark.usefixtures("job")
 
@@ -86,3 +86,24 @@ def test_another_job_has_names_of_its_own(shared_cluster):
     with driver(program) as other:
         assert other.hear() == "theirs"
     assert treadle.get(keeper.all.remote()) == ["ours"]
+
+
+def test_handles_that_were_looked_up_work_but_do_not_keep_their_actor_alive():
+    keeper, other = Keeper.options(name="weak").remote(), Keeper.remote()
+    found = treadle.get_actor("weak")
+    treadle.get(other.call.remote(lambda items: items.append(treadle.get_actor("weak"))))
+    treadle.get(found.call.remote(lambda items: items.append(treadle.get_runtime_context().current_actor)))
+    assert treadle.get(other.call.remote(lambda items: treadle.get(items[0].add.remote(1)))) == 2
+    assert treadle.get(keeper.all.remote())[0] == found == keeper
+    del keeper
+    eventually(lambda: is_unknown("weak"))
+    for ref in (found.pid.remote(), other.call.remote(lambda items: treadle.get(items[0].pid.remote()))):
+        with pytest.raises(ActorDiedError):
+            treadle.get(ref)
+
+
+def test_the_names_are_listed_by_namespace():
+    keepers = [Keeper.options(name="here").remote(), Keeper.options(name="there", namespace="far").remote()]
+    treadle.get([keeper.pid.remote() for keeper in keepers])
+    assert treadle.get(treadle.remote(lambda: treadle.util.list_named_actors()).remote()) == ["here"]
+    assert {"name": "there", "namespace": "far"} in treadle.util.list_named_actors(all_namespaces=True)

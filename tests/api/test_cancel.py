@@ -365,3 +365,15 @@ def test_a_call_that_waits_for_one_of_an_actors_threads_is_cancelled_at_once(gat
     assert stays_pending(queued, *busy)
     treadle.cancel(queued)
     assert_cancelled(queued)
+
+
+def test_the_error_is_also_a_task_error_only_if_the_task_had_started_or_was_an_input(gate):
+    running = treadle.remote(lambda: gate.hold()).remote()
+    queued = echo.remote(running)
+    dependent = echo.remote(queued)
+    gate.wait_for()
+    for ref, is_task_error in [(queued, False), (dependent, True), (running, True)]:
+        treadle.cancel(queued if ref is dependent else ref)
+        with pytest.raises(TaskCancelledError) as caught:
+            treadle.get(ref)
+        assert isinstance(caught.value, treadle.exceptions.RayTaskError) == is_task_error

@@ -234,12 +234,12 @@ def test_get_returns_a_generator_as_it_is():
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
-def test_dynamic_returns_are_a_value_that_lists_the_items_and_then_the_last_attempts_error(log):
-    @treadle.remote(num_returns="dynamic", max_retries=1, retry_exceptions=True)
+def test_dynamic_returns_are_a_value_that_lists_the_items_and_then_the_error(log):
+    @treadle.remote(num_returns="dynamic", max_retries=1, retry_exceptions=[OSError])
     def count_and_fail():
-        log.add()
-        yield from range(2)
-        raise KeyError
+        is_first_attempt = log.add() == 1
+        yield from range(3 if is_first_attempt else 2)
+        raise OSError if is_first_attempt else KeyError
 
     outer = count_and_fail.remote()
     assert treadle.get(treadle.remote(lambda items: len(items)).remote(outer)) == 3

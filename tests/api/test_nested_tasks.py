@@ -159,3 +159,23 @@ def test_functions_that_submit_each_other_are_not_defined_anew_at_each_level(job
         version, step = treadle.get(step)
         versions.add(version)
     assert len(versions) < 20
+
+
+def test_a_get_of_a_borrowed_object_that_is_ready_does_not_lend_the_tasks_cpus(job):
+    captured = on("a", treadle.remote(lambda: bytes(2 * MIB))).remote()
+    treadle.wait([captured])
+
+    @treadle.remote(num_cpus=2, resources={"a": 1})
+    def read():
+        started = time.monotonic()
+        time.sleep(0.1)
+        treadle.get(captured)
+        time.sleep(0.1)
+        return started, time.monotonic()
+
+    def one_follows_the_other():
+        (_, first_ended), (second_started, _) = sorted(treadle.get([read.remote(), read.remote()]))
+        return first_ended < second_started
+
+    # A task does lend its CPUs if the owner is slow to answer, which it may be on a busy machine.
+    eventually(one_follows_the_other)

@@ -9,7 +9,7 @@ import pytest
 import treadle
 from support import eventually
 from support.processes import is_gone
-from support.tasks import Boom, after, echo, on
+from support.tasks import Boom, Keeper, after, echo, on
 from treadle.exceptions import WorkerCrashedError
 
 pytestmark = pytest.mark.usefixtures("job")
@@ -93,3 +93,15 @@ def test_a_worker_retired_by_max_calls_still_serves_what_it_owns(gate):
     gate.wait_for()
     gate.open()
     assert treadle.get(inner) == "kept"
+
+
+def test_an_exception_is_retried_after_a_pause_during_which_the_actor_takes_other_calls(log):
+    def fail_until_repaired(items):
+        log.add()
+        assert items
+
+    keeper = Keeper.remote()
+    ref = keeper.call.options(retry_exceptions=True, max_task_retries=5).remote(fail_until_repaired)
+    log.wait_for(1)
+    treadle.get(keeper.add.remote("repair"))
+    treadle.get(ref)

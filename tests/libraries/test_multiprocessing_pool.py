@@ -45,7 +45,7 @@ def test_exactly_one_callback_is_called(pool):
     good.wait()
     bad.wait()
     assert good.successful() and not bad.successful()
-    assert values.get() == [0, 1, 2] and isinstance(errors.get(), Exception)
+    assert sorted(values.get()) == [0, 1, 2] and isinstance(errors.get(), Exception)
     assert values.empty() and errors.empty()
 
 

@@ -49,3 +49,10 @@ pub fn call<'py>(
     // SAFETY: the call gives a new reference, or null with an exception set.
     unsafe { Bound::from_owned_ptr_or_err(py, result) }
 }
+
+/// Runs Python's cycle collector on a new thread, because the caller may not wait for the GIL, and the main thread may
+/// be blocked for a long time. If the thread cannot be started, the collection is skipped.
+pub fn collect_garbage_in_background() {
+    let collect = |py: Python<'_>| call(&py.import("gc")?.getattr("collect")?, (), None).map(drop);
+    _ = thread::Builder::new().name("treadle-gc".to_owned()).spawn(move || drop(Python::try_attach(collect)));
+}

@@ -37,7 +37,7 @@ use pyo3::prelude::*;
 mod _native {
     #[pymodule_export]
     use crate::calls::{
-        actors::{find_actor, kill_actor},
+        actors::{actor_names, find_actor, kill_actor, unfinished_calls},
         cluster::{census, membership, reports},
         completion_queue::CompletionQueue,
         failure::Failure,

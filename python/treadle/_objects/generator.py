@@ -84,6 +84,7 @@ class ObjectRefGenerator(Generic[T_co]):
         if self._at_end():
             raise end
         ref, self._upcoming = self._ref_to_wait_on(), None
+        self._stream.mark_item_read()
         return ref
 
 

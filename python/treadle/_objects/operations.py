@@ -35,9 +35,12 @@ def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     `ObjectLostError` whose `is_final` is false, the work goes on, and a later `get` of the same ref can succeed. As in
     Ray, an `ObjectRefGenerator` is returned as it is.
     """
-    if type(object_refs) is ObjectRefGenerator:
-        return object_refs
-    return _native.get(object_refs, timeout)
+    try:
+        return _native.get(object_refs, timeout)
+    except ValueError:  # Testing for a generator beforehand would slow every other call.
+        if isinstance(object_refs, ObjectRefGenerator):
+            return object_refs
+        raise
 
 
 def wait(

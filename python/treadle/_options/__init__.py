@@ -25,6 +25,7 @@ class _Placement(TypedDict, total=False):
 class _Call(TypedDict, total=False):
     name: str | None
     retry_exceptions: bool | Sequence[type[BaseException]] | None
+    _generator_backpressure_num_objects: int | None
     copies: Literal[1, 2] | None
 
 
@@ -37,6 +38,7 @@ class TaskOptions(_Placement, _Call, total=False):
 
 
 class MethodOptions(_Call, total=False):
+    concurrency_group: str | None
     max_task_retries: int | None
 
 
@@ -48,6 +50,9 @@ class ActorOptions(_Placement, total=False):
     max_restarts: int | None
     max_task_retries: int | None
     max_concurrency: int | None
+    concurrency_groups: Mapping[str, int] | None
+    max_pending_calls: int | None
+    _actor_generator_backpressure_num_objects: int | None
     allow_out_of_order_execution: bool | None
     copies: Literal[1, 2] | None
 
@@ -67,6 +72,7 @@ _CALL: dict[str, Check] = {
     "name": checks.of_type(str),
     "num_returns": checks.returns,
     "retry_exceptions": checks.retry_exceptions,
+    "_generator_backpressure_num_objects": checks.limit,
 }
 _TASK: dict[str, Check] = {"max_retries": checks.count(-1), "max_calls": checks.count(0), "timeout": checks.seconds}
 _METHOD: dict[str, Check] = {"max_task_retries": checks.count(-1)}
@@ -77,11 +83,14 @@ _ACTOR: dict[str, Check] = {
     "lifetime": checks.lifetime,
     "max_restarts": checks.count(-1),
     "max_concurrency": checks.count(1),
+    "concurrency_groups": checks.concurrency_groups,
+    "max_pending_calls": checks.count(-1),
+    "_actor_generator_backpressure_num_objects": checks.limit,
     "allow_out_of_order_execution": checks.of_type(bool),
 }
 _CHECKS = {
     "task": _COMMON | _PLACEMENT | _CALL | _TASK,
-    "method": _COMMON | _CALL | _METHOD,
+    "method": _COMMON | _CALL | _METHOD | {"concurrency_group": checks.of_type(str)},
     "actor": _COMMON | _PLACEMENT | _METHOD | _ACTOR,
 }
 _UNSUPPORTED = {
@@ -93,11 +102,7 @@ _UNSUPPORTED = {
     "fallback_strategy": "Use NodeAffinitySchedulingStrategy with soft=True.",
     "memory": "Use a custom resource.",
     "object_store_memory": "A full store spills to disk.",
-    "concurrency_group": "Use max_concurrency, or a second actor.",
-    "concurrency_groups": "Use max_concurrency, or a second actor.",
-    "max_pending_calls": "Bound the calls in flight with wait().",
     "tensor_transport": "Tensors travel as other values do.",
-    "_generator_backpressure_num_objects": "A generator runs ahead of its reader, and a full store spills to disk.",
 }
 
 

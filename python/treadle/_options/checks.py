@@ -38,6 +38,21 @@ def count(least: int, most: int = _LARGEST_COUNT) -> Check:
     return check
 
 
+def limit(name: str, value: Any) -> None:
+    _expect(name, value, int)
+    if value != -1 and not 0 < value <= _LARGEST_COUNT:
+        raise ValueError(f"The option '{name}' must be > 0, or -1 for no limit. {name}={value} is not allowed.")
+
+
+def concurrency_groups(name: str, value: Any) -> None:
+    if value == []:  # Ray accepts a list too, but only an empty one.
+        return
+    _expect(name, value, Mapping)
+    for group, concurrency in value.items():
+        _expect(f"{name} key", group, str)
+        count(1)(f"{name}[{group}]", concurrency)
+
+
 def amount(name: str, value: Any) -> None:
     _expect(name, value, int, float)
     if not 0 <= value < _LARGEST_NUMBER:

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 
 _PACKAGE_FOLDER = os.path.dirname(exceptions.__file__) + os.sep
 _REFS_NAMED = 10
+_ITEM_DIGITS = 8
 _NOT_FINAL = (
     "This error is not final: tasks and calls that are waiting stay queued, and go on when the fault has passed. "
     "Call get() or wait() again with the same ref, or cancel() the task."
@@ -167,8 +168,8 @@ def failure_error(failure: Failure) -> RayError:
                 f"Node {failure.node_id} was lost while running the task for object {failure.object_id}. "
                 "Allow more attempts with max_retries."
             )
-        case "cancelled":
-            return exceptions.TaskCancelledError(f"Task {failure.task_id} was cancelled.")
+        case "cancelled" | "cancelled_while_running":
+            return _cancelled(failure)
         case "timed_out":
             return exceptions.TaskTimeoutError(
                 f"The task for object {failure.object_id} was stopped at its timeout of {failure.seconds:g} s."
@@ -195,6 +196,17 @@ def failure_error(failure: Failure) -> RayError:
             return exceptions.ObjectRefStreamEndOfStreamError("The generator ended before this item.")
         case "lost":
             return _loss(failure)
+
+
+def _cancelled(failure: Failure) -> RayError:
+    """As in Ray, the error is also a `RayTaskError` if the task was running, or if it is one of the task's inputs."""
+    assert failure.task_id is not None
+    error = exceptions.TaskCancelledError(f"Task {failure.task_id} was cancelled.")
+    # An item of a stream has the id of its task, apart from the digits that number the item.
+    is_own_task = failure.object_id.startswith(failure.task_id[:-_ITEM_DIGITS])
+    if failure.kind == "cancelled" and is_own_task:
+        return error
+    return RayTaskError("task", f"TaskCancelledError: {error}", error).as_instanceof_cause()
 
 
 def _actor_died(failure: Failure) -> RayError:

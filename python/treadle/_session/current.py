@@ -10,8 +10,9 @@ if TYPE_CHECKING:
 
 
 class Actor(NamedTuple):
-    """The actor that this worker hosts. It has no ref to the actor, because a ref would keep the actor alive."""
+    """The actor that this worker hosts."""
 
+    constructor: Task
     id: str
     name: str | None
     interface: bytes

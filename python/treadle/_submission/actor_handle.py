@@ -16,7 +16,7 @@ T_co = TypeVar("T_co", covariant=True)
 
 
 class ActorMethod(Submitter[Callable[..., Any], Any]):
-    """One method of one actor. It keeps the actor alive, as a handle does."""
+    """One method of one actor. It keeps the actor alive if the handle that it came from does."""
 
     def __init__(self, actor: ObjectRef[Any], interface: bytes, name: str, options: Options) -> None:
         self._actor = actor
@@ -41,7 +41,7 @@ class ActorHandle(Generic[T_co]):
     """Calls an actor, as in `handle.method.remote(...)`.
 
     A handle can be passed to any task or actor. The actor ends when its last handle is gone and its calls have
-    finished.
+    finished. A handle from `get_actor` or `current_actor` does not count for that, and nor do its copies.
     """
 
     def __init__(self, actor: ObjectRef[Any], interface: bytes) -> None:
@@ -69,10 +69,10 @@ class ActorHandle(Generic[T_co]):
         return ActorHandle, (self._treadle_ref, self._treadle_interface)
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, ActorHandle) and self._treadle_ref == other._treadle_ref
+        return isinstance(other, ActorHandle) and self._actor_id == other._actor_id
 
     def __hash__(self) -> int:
-        return hash(self._treadle_ref)
+        return hash(self._actor_id)
 
     def __repr__(self) -> str:
         return f"Actor({Interface.decode(self._treadle_interface).class_name}, {self._actor_id.hex()})"

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import inspect
 import pickle
+import threading
 from collections.abc import Callable, Hashable
 from typing import Any, NamedTuple
 
@@ -14,6 +15,7 @@ from treadle._serialization.pickling import dumps
 from treadle._session.current import ActorExit
 from treadle._submission import templates
 from treadle._submission.signature import Signature, is_async, yields
+from treadle.exceptions import PendingCallsLimitExceeded
 
 # The attribute in which `@method` stores its options on a function.
 OPTIONS_ATTRIBUTE = "__treadle_options__"
@@ -62,6 +64,14 @@ def methods_of(cls: type) -> dict[str, Method]:
     return methods
 
 
+def group_number(method_options: Options, actor_options: Options) -> int:
+    """Returns the number of a method's concurrency group. The default group is 0, and the declared groups follow."""
+    group, declared = method_options.get("concurrency_group"), list(actor_options.get("concurrency_groups", ()))
+    if group and group not in declared:
+        raise ValueError(f"The actor has no concurrency group '{group}'. Its concurrency_groups are {declared}.")
+    return 1 + declared.index(group) if group else 0
+
+
 class Interface:
     """The methods of one actor class. All of a process's handles to such actors share it, and so share templates."""
 
@@ -71,6 +81,8 @@ class Interface:
         self._class_id = class_id
         self._defaults = defaults
         self._templates: dict[Hashable, tuple[_native.Template, bool]] = {}
+        # This makes checking `max_pending_calls` and submitting the call one step.
+        self._submitting = threading.RLock()
 
     def encode(self) -> bytes:
         return dumps((self.class_name, self._class_id, self.methods, self._defaults))
@@ -88,7 +100,20 @@ class Interface:
                 self._templates.clear()
             cached = self._templates[key] = self._template(name, overrides)
         template, streaming = cached
-        return templates.submitter(template.bind(actor), streaming)
+        submit = templates.submitter(template.bind(actor), streaming)
+        limit = self._defaults.get("max_pending_calls", -1)
+        return submit if limit < 1 else functools.partial(self._submit_within_limit, actor, limit, submit)
+
+    def _submit_within_limit(
+        self, actor: _native.ObjectRef[Any], limit: int, submit: Callable[..., Any], /, *args: Any, **kwargs: Any
+    ) -> Any:
+        with self._submitting:
+            if _native.unfinished_calls(actor) >= limit:
+                raise PendingCallsLimitExceeded(
+                    f"This process already has {limit} unfinished calls to this {self.class_name}, which is its "
+                    "max_pending_calls. Wait for one of them, and then call again."
+                )
+            return submit(*args, **kwargs)
 
     def _template(self, name: str, overrides: Options) -> tuple[_native.Template, bool]:
         method = self.methods[name]
@@ -99,6 +124,7 @@ class Interface:
             self._class_id[:12] + method.number.to_bytes(4),
             options.get("name") or f"{self.class_name}.{name}",
             may_be_passed=options["allow_out_of_order_execution"],
+            concurrency_group=group_number(options, self._defaults),
             check=method.signature.check,
             **templates.call_keywords(options, method.yields, options.get("max_task_retries", 0), name),
         )

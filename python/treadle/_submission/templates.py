@@ -74,11 +74,11 @@ class Definition:
         self.id, self._pickled, self._ancestor_id, self._inherited_keywords = os.urandom(16), None, None, {}
 
 
-class DynamicReturns(NamedTuple):
-    """The options that the worker of a task with `num_returns="dynamic"` needs, since it stores the items itself."""
+class UnreadLimits(NamedTuple):
+    """How many items may have been yielded and not read: by one generator, and by all of an actor's generators."""
 
-    retries: int
-    second_copy: bool
+    of_task: int | None
+    of_actor: int | None
 
 
 class CallDetails(NamedTuple):
@@ -86,7 +86,8 @@ class CallDetails(NamedTuple):
 
     method: str = ""
     retried: tuple[type[BaseException], ...] = ()
-    dynamic: DynamicReturns | None = None
+    dynamic_copies: int = 0  # With `num_returns="dynamic"`, the number of copies of each item. Otherwise zero.
+    unread_limits: UnreadLimits | None = None
 
 
 class ActorDetails(NamedTuple):
@@ -95,7 +96,7 @@ class ActorDetails(NamedTuple):
     name: str | None
     interface: bytes
     is_async: bool
-    max_concurrency: int
+    concurrency: tuple[int, ...]  # The limit of each concurrency group. The first group is the default one.
 
 
 def details_of(task: _native.Task) -> Any:
@@ -120,18 +121,25 @@ def placement_keywords(options: Options, default_cpus: float) -> dict[str, Any]:
 def call_keywords(options: Options, yields: bool, retries: int, method: str = "") -> dict[str, Any]:
     """Returns the keywords of a `Template` that functions and methods have in common."""
     retried = options.get("retry_exceptions", False)
-    returns, second_copy = options.get("num_returns", 1), options.get("copies") != 1
+    returns, copies = options.get("num_returns", 1), options.get("copies", 2)
     details = CallDetails(
         method,
         (Exception,) if retried is True else tuple(retried or ()),
-        DynamicReturns(retries, second_copy) if returns == "dynamic" else None,
+        copies if returns == "dynamic" else 0,
+        _unread_limits(options) if streams(options, yields) else None,
     )
     return {
-        "num_returns": None if streams(options, yields) else 1 if details.dynamic else returns,
+        "num_returns": None if streams(options, yields) else 1 if returns == "dynamic" else returns,
         "retries": retries,
-        "second_copy": second_copy,
+        "second_copy": copies > 1,
         "details": b"" if details == CallDetails() else dumps(details),
     }
+
+
+def _unread_limits(options: Options) -> UnreadLimits | None:
+    names = "_generator_backpressure_num_objects", "_actor_generator_backpressure_num_objects"
+    limits = UnreadLimits(*(None if options.get(name, -1) == -1 else options[name] for name in names))
+    return limits if any(limits) else None
 
 
 def check_returns(name: str, options: Options, yields: bool) -> None:

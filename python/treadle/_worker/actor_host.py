@@ -8,7 +8,7 @@ import queue
 import threading
 import traceback
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -73,16 +73,26 @@ def _private_subclass(cls: Any) -> type[Any]:
 
 
 class ThreadedHost(ActorHost):
-    """Runs calls on up to `concurrency` threads, which are started as they are needed."""
+    """Runs the calls of each concurrency group on that group's own threads."""
 
-    def __init__(self, cls: Callable[..., object], concurrency: int) -> None:
+    def __init__(self, cls: Callable[..., object], concurrency: Sequence[int]) -> None:
         super().__init__(cls)
-        self._calls: queue.SimpleQueue[tuple[Task, Callable[..., object]]] = queue.SimpleQueue()
-        self._unstarted = concurrency
-        self._idle = threading.Semaphore(0)
+        self._groups = [_ThreadPool(size) for size in concurrency]
 
     def dispatch(self, task: Task) -> None:
-        self._calls.put((task, self._method(task)))
+        self._groups[task.concurrency_group].submit(task, self._method(task))
+
+
+class _ThreadPool:
+    """Runs calls on up to `size` threads, which are started as they are needed."""
+
+    def __init__(self, size: int) -> None:
+        self._calls: queue.SimpleQueue[tuple[Task, Callable[..., object]]] = queue.SimpleQueue()
+        self._unstarted = size
+        self._idle = threading.Semaphore(0)
+
+    def submit(self, task: Task, method: Callable[..., object]) -> None:
+        self._calls.put((task, method))
         if self._unstarted and not self._idle.acquire(blocking=False):
             self._unstarted -= 1
             threading.Thread(target=self._run_calls, name="treadle-actor", daemon=True).start()

@@ -17,13 +17,14 @@ if TYPE_CHECKING:
 
 
 class AsyncHost(ActorHost):
-    """Runs the constructor and every method, async or not, on one event loop."""
+    """Runs each method, async or not, on its concurrency group's event loop. The constructor runs on the first loop."""
 
-    def __init__(self, cls: Callable[..., object]) -> None:
+    def __init__(self, cls: Callable[..., object], groups: int) -> None:
         super().__init__(cls)
-        self._loop = asyncio.new_event_loop()
+        self._loops = [asyncio.new_event_loop() for _ in range(groups)]
         self._calls: dict[str, asyncio.Task[None]] = {}
-        threading.Thread(target=self._run_loop, name="treadle-actor", daemon=True).start()
+        for loop in self._loops:
+            threading.Thread(target=_run_loop, args=[loop], name="treadle-actor", daemon=True).start()
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
         asynchronous = inspect.iscoroutinefunction(self._class.__init__)
@@ -35,16 +36,18 @@ class AsyncHost(ActorHost):
         self._set_instance(instance)
 
     def dispatch(self, task: Task) -> None:
-        self._loop.call_soon_threadsafe(self._start, task)
+        self._loops[task.concurrency_group].call_soon_threadsafe(self._start, task)
 
     def cancel(self, task_id: str) -> None:
-        self._loop.call_soon_threadsafe(self._interrupt, task_id)
+        # The call may not have reached its loop yet, so every loop is asked.
+        for loop in self._loops:
+            loop.call_soon_threadsafe(self._interrupt, task_id)
 
     def _clean_up(self, method: Callable[[], object]) -> None:
         self._on_loop(method)
 
     def _on_loop(self, function: Callable[[], object]) -> None:
-        """Runs `function` on the event loop, awaits its result if it is a coroutine, and raises its error here."""
+        """Runs `function` on the first event loop, awaits a coroutine that it returns, and raises its error here."""
 
         async def attempt() -> BaseException | None:
             try:
@@ -54,19 +57,11 @@ class AsyncHost(ActorHost):
                 return error
             return None
 
-        if (error := asyncio.run_coroutine_threadsafe(attempt(), self._loop).result()) is not None:
+        if (error := asyncio.run_coroutine_threadsafe(attempt(), self._loops[0]).result()) is not None:
             raise error
 
-    def _run_loop(self) -> None:
-        asyncio.set_event_loop(self._loop)
-        try:
-            while True:  # The actor's own code may stop the loop, and later calls still need it.
-                self._loop.run_forever()
-        except BaseException:
-            crash_worker()
-
     def _start(self, task: Task) -> None:
-        call = self._calls[task.id] = self._loop.create_task(self._serve(task))
+        call = self._calls[task.id] = asyncio.create_task(self._serve(task))
         call.add_done_callback(partial(self._forget, task))
 
     def _forget(self, task: Task, call: asyncio.Task[None]) -> None:
@@ -79,7 +74,7 @@ class AsyncHost(ActorHost):
                 crash_worker()
 
     def _interrupt(self, task_id: str) -> None:
-        if call := self._calls.get(task_id):
+        if (call := self._calls.get(task_id)) and call.get_loop() is asyncio.get_running_loop():
             call.cancel()
 
     async def _serve(self, task: Task) -> None:
@@ -123,3 +118,12 @@ class AsyncHost(ActorHost):
                 if task.cancelled:
                     raise asyncio.CancelledError
         return None
+
+
+def _run_loop(loop: asyncio.AbstractEventLoop) -> None:
+    asyncio.set_event_loop(loop)
+    try:
+        while True:  # The actor's own code may stop the loop, and later calls still need it.
+            loop.run_forever()
+    except BaseException:
+        crash_worker()

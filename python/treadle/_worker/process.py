@@ -69,6 +69,7 @@ class _Worker:
             return generators.adapted(target, details_of(task))
         details: ActorDetails = details_of(task)
         current.actor = current.Actor(
+            task,
             task.id,
             details.name,
             details.interface,
@@ -78,7 +79,7 @@ class _Worker:
             details.is_async,
         )
         self._host = _host_for(details, target)
-        _native.set_concurrency(details.max_concurrency)
+        _native.set_concurrency(details.concurrency)
         return self._host.construct
 
     def install_packages(self, environment: bytes) -> bytes | None:
@@ -123,8 +124,8 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
     if details.is_async:
         from treadle._worker.async_actor_host import AsyncHost
 
-        return AsyncHost(cls)
-    return ActorHost(cls) if details.max_concurrency == 1 else ThreadedHost(cls, details.max_concurrency)
+        return AsyncHost(cls, len(details.concurrency))
+    return ActorHost(cls) if details.concurrency == (1,) else ThreadedHost(cls, details.concurrency)
 
 
 def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None] | None:

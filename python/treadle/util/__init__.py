@@ -14,6 +14,7 @@ __all__ = [
     "deregister_serializer",
     "get_node_ip_address",
     "inspect_serializability",
+    "list_named_actors",
     "log_once",
     "map_unordered",
     "placement_group",
@@ -30,6 +31,7 @@ def placement_group(*_args: object, **_kwargs: object) -> NoReturn:
 
 
 if TYPE_CHECKING:
+    from treadle.actor import list_named_actors
     from treadle.util.actor_pool import ActorPool
     from treadle.util.check_serialize import inspect_serializability
     from treadle.util.debug import log_once
@@ -37,11 +39,12 @@ if TYPE_CHECKING:
 else:
     # Every worker imports this package, and few use these names, so they load on first use.
     _MODULES_OF_LAZY_NAMES = {
-        "ActorPool": "actor_pool",
-        "as_completed": "helpers",
-        "inspect_serializability": "check_serialize",
-        "log_once": "debug",
-        "map_unordered": "helpers",
+        "ActorPool": "util.actor_pool",
+        "as_completed": "util.helpers",
+        "inspect_serializability": "util.check_serialize",
+        "list_named_actors": "actor",
+        "log_once": "util.debug",
+        "map_unordered": "util.helpers",
     }
 
     def __getattr__(name):
@@ -49,4 +52,4 @@ else:
             return importlib.import_module(f"{__name__}.{name}")
         if name not in _MODULES_OF_LAZY_NAMES:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-        return getattr(importlib.import_module(f"{__name__}.{_MODULES_OF_LAZY_NAMES[name]}"), name)
+        return getattr(importlib.import_module(f"treadle.{_MODULES_OF_LAZY_NAMES[name]}"), name)

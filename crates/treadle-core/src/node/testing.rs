@@ -121,6 +121,7 @@ pub fn template(name: &str) -> Template {
         timeout: None,
         second_copy: true,
         may_be_passed: false,
+        concurrency_group: 0,
         details: Blob::default(),
         preload: Blob::default(),
         environment: Default::default(),

@@ -14,12 +14,14 @@ use super::observability::{ask_for_explanation, ask_for_history, explain_as_owne
 use super::outage::Outage;
 use super::tasks::Permit;
 use super::types::{
-    Answer, Assignment, Backpressure, CannotForce, Ending, Hints, Output, Status, Step, Submission, Waited,
+    Answer, Assignment, Backpressure, CannotForce, Ending, Hints, Output, Status, Step, Submission, UnreadLimits,
+    Waited,
 };
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::job::JobEnding;
 use crate::protocol::message::{ChildPolicy, ExplainTarget, Explanation, NamedActor, OwnerToNode, PrintedLines};
+use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 
@@ -181,9 +183,14 @@ impl Owner {
         self.objects.get(item).is_some_and(|record| !record.is_pending())
     }
 
+    /// The program has read one more item of an open stream. Returns whether a generator with backpressure is told of that.
+    pub fn mark_item_read(&mut self, task: RecordId) -> bool {
+        self.tasks.mark_item_read(&mut self.cx, task)
+    }
+
     /// Releases the items that have not been taken. Call this before releasing the task's own record.
     pub fn close_stream(&mut self, task: RecordId) {
-        self.tasks.close_stream(&self.cx, &mut self.objects, task);
+        self.tasks.close_stream(&mut self.cx, &mut self.objects, task);
     }
 }
 
@@ -195,7 +202,8 @@ impl Owner {
         self.cx.own_record(serial)
     }
 
-    /// The caller gets one ref to object zero of `actor`. The actor ends when it has no refs and no unfinished calls.
+    /// The caller gets one ref to object zero of `actor`. The actor ends when that object has no refs, and no call is
+    /// unfinished.
     pub fn create_actor(&mut self, actor: RecordId, submission: Submission, is_named: bool) {
         if !self.objects.contains(actor) {
             self.actors.register(&mut self.objects, actor, is_named);
@@ -204,6 +212,19 @@ impl Owner {
         if self.actors.is_alive(actor) {
             self.start_task(actor, submission);
         }
+    }
+
+    /// The number of this process's calls to the actor that have not ended.
+    pub fn unfinished_calls(&self, actor: RecordId) -> usize {
+        self.tasks.calls().unfinished_count(actor)
+    }
+
+    /// Asks the job's driver for the actors' names. The answer is `Names`, or `Failed` if the driver is lost.
+    pub fn list_actor_names(&mut self) -> Step {
+        let Self { cx, objects, placement, tasks, actors, .. } = self;
+        let operation = actors.list_names(cx);
+        actors.fail_name_requests_if_driver_is_lost(cx, objects, placement, tasks);
+        Step::Pending(operation)
     }
 
     pub fn kill_actor(&mut self, actor: RecordId, restart: bool) {
@@ -223,8 +244,13 @@ impl Owner {
 /// Running tasks, in a worker.
 impl Owner {
     pub fn next_task(&mut self, now: Time) -> Option<Assignment> {
+        self.next_task_where(now, |_| true)
+    }
+
+    /// Passes over the tasks whose concurrency group is full, which `has_room` tells.
+    pub fn next_task_where(&mut self, now: Time, has_room: impl Fn(&Template) -> bool) -> Option<Assignment> {
         self.session.advance_clock(&mut self.cx, now);
-        self.worker.next_task(&self.cx, now)
+        self.worker.next_task(&self.cx, now, has_room)
     }
 
     /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.
@@ -245,6 +271,12 @@ impl Owner {
     /// The record that the next item of this running stream will have. The item's piece must be bound to that record.
     pub fn next_yield_id(&self, task: RecordId) -> Option<RecordId> {
         self.worker.next_yield_id(task)
+    }
+
+    /// Reserves room for a running stream's next item. If there is none, call this again when the operation is woken. That
+    /// also happens when the task is cancelled.
+    pub fn reserve_item(&mut self, task: RecordId, limits: UnreadLimits) -> Result<(), Backpressure> {
+        self.worker.reserve_item(&mut self.cx, task, limits)
     }
 
     pub fn yield_item(&mut self, task: RecordId, output: Output) {

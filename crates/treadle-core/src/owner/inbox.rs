@@ -148,6 +148,7 @@ impl Owner {
             }
             CopyLost { attempt_id, indices } => recovery.on_replica_lost(objects, node, attempt_id, indices),
             DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(cx, node, stalled_for, copies),
+            CollectGarbage => objects.request_cycle_collection_of_borrowers_too(cx),
             DiskRecovered => recovery.on_disk_stall_ended(objects, node),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
 
@@ -202,7 +203,7 @@ impl Owner {
 
     pub(super) fn on_owner_message(&mut self, from: OwnerId, message: OwnerToOwner) {
         use OwnerToOwner::*;
-        let Self { cx, objects, inheritance, placement, tasks, recovery, actors, printing, .. } = self;
+        let Self { cx, objects, inheritance, placement, tasks, worker, recovery, actors, printing, .. } = self;
         match message {
             AddBorrows { id, spans } => {
                 let spans = spans.unfold();
@@ -243,6 +244,12 @@ impl Owner {
                 actors.on_name_resolved(cx, objects, placement, tasks, operation, existing)
             }
             RemoveActorName(actor) => actors.remove_name(actor),
+            ListActorNames(operation) => cx.send_to_owner(from, ActorNames(operation, actors.names())),
+            ActorNames(operation, names) => actors.on_names_listed(cx, operation, names),
+
+            SubscribeToReads(task) => tasks.on_subscribe_to_reads(cx, from, task),
+            ItemsRead { task, count } => worker.on_items_read(cx, task, count),
+            CollectGarbage => _ = objects.request_cycle_collection(cx),
 
             Explain(operation, target) => {
                 let explanation = self.explanation(target).into();
@@ -279,12 +286,13 @@ impl Owner {
         if endpoint == self.node().id.into() {
             return self.link_broke();
         }
-        let Self { cx, session, objects, tasks, recovery, actors, .. } = self;
+        let Self { cx, session, objects, tasks, worker, recovery, actors, .. } = self;
         if let Endpoint::Node(node) = endpoint {
             tasks.mark_unacknowledged_attempts(cx, node);
         }
         if session.mark_dead(cx, endpoint) {
             actors.remove_names_of_dead_owners(cx);
+            worker.forget_dead_stream_readers(cx);
             if let Endpoint::Node(node) = endpoint {
                 objects.forget_subscriber(node);
                 recovery.on_disk_stall_ended(objects, node);

@@ -353,13 +353,13 @@ impl Owner {
 
     /// Asks this process's node about the health of every node and process that some component depends on.
     pub(super) fn send_watch_request(&mut self) {
-        let Self { cx, session, objects, reads, inheritance, tasks, actors, queries, .. } = self;
+        let Self { cx, session, objects, reads, inheritance, tasks, worker, actors, queries, .. } = self;
         let mut watching: Set<Endpoint> = objects.in_transit().receivers().collect();
         watching
             .extend(objects.holders().chain(reads.watched_nodes()).chain(queries.watched_nodes()).map(Endpoint::Node));
         watching
             .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
-        watching.extend(objects.owners_of_borrowed_records().map(Endpoint::Owner));
+        watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));
         watching.extend(inheritance.watched_processes(cx, objects).map(Endpoint::Owner));
         watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(cx.driver_id())));
         session.send_watch_request(cx, watching, objects.borrowers().iter());

@@ -39,6 +39,8 @@ pub enum Effect {
     Stopped,
     /// This worker is no longer needed. Release its refs, call `leave`, send the remaining frames, and exit.
     Exit,
+    /// Run Python's cycle collector, because a store is nearly full.
+    CollectGarbage,
 }
 
 /// A task, an actor's constructor or a call to an actor, as its caller describes it.
@@ -130,6 +132,8 @@ pub enum Answer {
     Failed(ObjectId, Arc<Failure>),
     /// The actor that has the name. After a claim, `None` means that the claim succeeded.
     Name(Option<NamedActor>),
+    /// The names of the job's living actors.
+    Names(Vec<String>),
     Membership(Vec<MemberState>),
     /// One report from each node that is answering.
     Reports(Vec<NodeReport>),
@@ -200,4 +204,12 @@ pub struct Census {
     pub packets_sent: u64,
     pub reruns: u64,
     pub speculative_attempts: u64,
+}
+
+/// The most items that a generator may have yielded and its caller not read. `None` means no limit.
+#[derive(Clone, Copy, Debug)]
+pub struct UnreadLimits {
+    pub of_task: Option<u32>,
+    /// This limit is on the sum over all of the worker's generators, including those that have ended.
+    pub of_actor: Option<u32>,
 }

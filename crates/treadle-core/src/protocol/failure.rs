@@ -20,6 +20,8 @@ pub enum Failure {
     NodeDied(NodeId),
     /// The user cancelled `task`, which is this object's task or a task that it depends on.
     Cancelled { task: RecordId },
+    /// As for `Cancelled`, but the code of `task` had begun to run and was interrupted.
+    CancelledWhileRunning { task: RecordId },
     /// The task ran for longer than this timeout.
     TimedOut(Duration),
     /// The task is tied to a node that is gone or can never run it. If `actor` is set, it is that actor which is so
@@ -52,7 +54,9 @@ impl Failure {
             Self::Raised(_) => return self.exception_text().unwrap_or_default(),
             Self::WorkerCrashed { reason } => format!("WorkerCrashedError: {reason}"),
             Self::NodeDied(node) => format!("NodeDiedError: node {node} was lost while it ran the task"),
-            Self::Cancelled { .. } => "TaskCancelledError: the task, or a task that it needed, was cancelled".into(),
+            Self::Cancelled { .. } | Self::CancelledWhileRunning { .. } => {
+                "TaskCancelledError: the task, or a task that it needed, was cancelled".into()
+            }
             Self::TimedOut(limit) => format!("TaskTimeoutError: the task ran for more than {limit:?}"),
             Self::Unschedulable { reason, .. } => format!("TaskUnschedulableError: {reason}"),
             Self::ActorDied { reason, cause, .. } => {

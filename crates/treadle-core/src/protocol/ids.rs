@@ -137,6 +137,12 @@ impl RecordId {
         ObjectId { record: self, index }
     }
 
+    /// Returns the object that a weak handle to this actor refers to. Counts on it keep the actor's record, so that
+    /// callers can go on following the actor. Only counts on object zero keep the actor itself alive.
+    pub fn weak_actor_handle(self) -> ObjectId {
+        self.object(1)
+    }
+
     pub fn span(self, indices: Range<u32>) -> Span {
         Span { record: self, start: indices.start, end: indices.end }
     }

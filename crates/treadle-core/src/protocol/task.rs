@@ -32,6 +32,9 @@ pub struct Template {
     pub second_copy: bool,
     /// For a method, whether later calls may run ahead of a call whose input has not been made yet.
     pub may_be_passed: bool,
+    /// For a method, the number of its concurrency group. Each group has its own limit on the calls that run at once.
+    /// The default group is zero.
+    pub concurrency_group: u16,
     /// The options that only Python reads, such as the method's name, the exceptions to retry and an actor's
     /// concurrency.
     pub details: Blob,

@@ -334,3 +334,7 @@ pub const PROCESS_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(2);
 /// How long a node keeps the pages of freed buffers for its next job, unless memory is short. An idle node is small
 /// within 10 s.
 pub const NODE_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(7);
+
+/// How often a full store may ask for garbage to be collected, and how often a process obeys. A collection holds the
+/// GIL for as long as it takes to visit every object of the process.
+pub const COLLECT_GARBAGE_EVERY: Duration = Duration::from_secs(10);

@@ -2,7 +2,7 @@
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use treadle_core::owner::{Answer, Submission};
+use treadle_core::owner::{Answer, Owner, Submission};
 use treadle_core::protocol::message::NamedActor;
 
 use super::failure::Failure;
@@ -48,11 +48,28 @@ fn resolve<'py>(
     match session.ask(py, |owner| owner.resolve_name(name, claim))? {
         Answer::Name(None) => Ok(None),
         Answer::Name(Some(NamedActor { actor, description })) => {
-            Ok(Some((ObjectRef::acquire(session, actor.object(0))?, PyBytes::new(py, &description))))
+            Ok(Some((ObjectRef::acquire(session, actor.weak_actor_handle())?, PyBytes::new(py, &description))))
         }
         Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
         answer => unreachable!("a name was resolved to {answer:?}"),
     }
+}
+
+#[pyfunction]
+pub fn actor_names(py: Python<'_>) -> PyResult<Vec<String>> {
+    let session = session::connect::current(py)?;
+    session.apply_drops()?;
+    match session.ask(py, Owner::list_actor_names)? {
+        Answer::Names(names) => Ok(names),
+        Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
+        answer => unreachable!("the names were listed as {answer:?}"),
+    }
+}
+
+#[pyfunction]
+pub fn unfinished_calls(actor: &ObjectRef) -> PyResult<usize> {
+    let (object, session) = actor.locate()?;
+    Ok(session.with(|owner| owner.unfinished_calls(object.record))?)
 }
 
 #[pyfunction]

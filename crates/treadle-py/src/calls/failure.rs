@@ -32,6 +32,7 @@ impl Failure {
             WorkerCrashed { reason } => Self { reason: Some(reason), ..of("worker_crashed") },
             NodeDied(node) => Self { node_id: Some(node.to_string()), ..of("node_died") },
             Cancelled { task } => Self { task_id: Some(task.to_string()), ..of("cancelled") },
+            CancelledWhileRunning { task } => Self { task_id: Some(task.to_string()), ..of("cancelled_while_running") },
             TimedOut(limit) => Self { seconds: Some(limit.as_secs_f64()), ..of("timed_out") },
             Unschedulable { actor, reason } => {
                 Self { actor_id: actor.map(|id| id.to_string()), reason: Some(reason), ..of("unschedulable") }

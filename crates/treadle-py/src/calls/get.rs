@@ -21,6 +21,7 @@ use crate::clock::{self, NEVER};
 use crate::hooks::Problem;
 use crate::refs::ObjectRef;
 use crate::session::drop_queue::Dropped;
+use crate::session::waiting::SlotPolicy;
 use crate::session::{CHUNK, Session};
 use crate::values::decode::{MOST_REREADS, VerifiedPiece};
 
@@ -61,6 +62,21 @@ fn timed_out() -> PyErr {
 
 fn any_pending(owner: &Owner, spans: &[Span]) -> bool {
     spans.iter().any(|span| owner.status(span.record) == Status::Pending)
+}
+
+/// A borrowed object counts as pending until its owner has been asked, even if its bytes are on this node already.
+fn slot_policy(owner: &Owner, spans: &[Span]) -> SlotPolicy {
+    let mut pending = spans.iter().filter(|span| owner.status(span.record) == Status::Pending).peekable();
+    match pending.peek() {
+        None => SlotPolicy::Keep,
+        Some(_) => {
+            if pending.any(|span| span.record.owner == owner.id()) {
+                SlotPolicy::Release
+            } else {
+                SlotPolicy::ReleaseIfSlow
+            }
+        }
+    }
 }
 
 /// One call of `get` that is in progress.
@@ -160,7 +176,7 @@ impl<'py, 's> GetCall<'py, 's> {
     }
 
     fn fetch(&self, spans: &[Span], question: impl FnOnce(&mut Owner) -> Step) -> PyResult<(Vec<Bytes>, Outage)> {
-        match self.session.ask_until(self.py, self.deadline, question, |owner| any_pending(owner, spans))? {
+        match self.session.ask_until(self.py, self.deadline, question, |owner| slot_policy(owner, spans))? {
             Some(Answer::Pieces(pieces, outage)) => Ok((pieces, outage)),
             Some(Answer::Failed(object, failure)) => {
                 self.session.with(|owner| owner.mark_error_read(&failure))?;

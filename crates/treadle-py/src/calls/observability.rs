@@ -12,6 +12,7 @@ use treadle_core::protocol::message::{ExplainTarget, Explanation, PastRun, Pendi
 use crate::clock;
 use crate::convert::{amounts, parse_node_id};
 use crate::refs::ObjectRef;
+use crate::session::waiting::SlotPolicy;
 use crate::session::{self, Session};
 
 /// A node or a process that takes longer than this to answer is reported as silent.
@@ -23,7 +24,7 @@ fn ask_with_timeout(
     session: &Session,
     ask: impl FnOnce(&mut Owner) -> Step,
 ) -> PyResult<Option<Answer>> {
-    session.ask_until(py, clock::now() + ANSWER_TIMEOUT, ask, |_| false)
+    session.ask_until(py, clock::now() + ANSWER_TIMEOUT, ask, |_| SlotPolicy::Keep)
 }
 
 /// Follows the chain of reasons that keep a ref pending. Each owner, node or worker that is asked names the next to

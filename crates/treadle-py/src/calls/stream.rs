@@ -35,6 +35,14 @@ impl Stream {
         Ok(ObjectRef::adopt(&session, item))
     }
 
+    fn mark_item_read(&self) -> PyResult<()> {
+        let (_, session) = self.completed.get().locate()?;
+        if session.with(|owner| owner.mark_item_read(self.task))? {
+            session.flush();
+        }
+        Ok(())
+    }
+
     fn is_decided(&self, item: &ObjectRef) -> PyResult<bool> {
         let (item, session) = item.locate()?;
         Ok(session.with(|owner| owner.is_item_decided(item.record))?)

@@ -80,8 +80,8 @@ impl Template {
     #[pyo3(signature = (
         kind, function_id, name, *, function = None, num_returns = 1, resources = None, spread = false, node_id = None,
         soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
-        details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(), installs_packages = false,
-        check = None,
+        concurrency_group = 0, details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(),
+        installs_packages = false, check = None,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -99,6 +99,7 @@ impl Template {
         timeout: Option<f64>,
         second_copy: bool,
         may_be_passed: bool,
+        concurrency_group: u16,
         details: &[u8],
         preload: &[u8],
         environment: &[u8],
@@ -128,6 +129,7 @@ impl Template {
             timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
             second_copy,
             may_be_passed,
+            concurrency_group,
             details: details.to_vec().into(),
             preload: preload.to_vec().into(),
             environment: task::Environment { settings: environment.to_vec().into(), installs_packages },

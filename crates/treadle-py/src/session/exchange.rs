@@ -12,7 +12,7 @@ use treadle_core::protocol::time::Time;
 use treadle_net::framing::Received;
 
 use super::{Session, warn};
-use crate::clock;
+use crate::{clock, interpreter};
 
 /// A call that comes within this time of the last packet or the last call is part of a burst, and shares a packet.
 const BURST: Duration = Duration::from_micros(200);
@@ -90,6 +90,7 @@ impl Session {
                         self.drop_queue.alarm.ring_by(now);
                     }
                 }
+                Effect::CollectGarbage => interpreter::collect_garbage_in_background(),
                 Effect::Stopped => {
                     self.stopped.store(true, Ordering::SeqCst);
                     self.wake_everyone();

@@ -10,6 +10,7 @@
 
 mod background;
 mod blocked_threads;
+mod concurrency;
 pub mod connect;
 pub mod drop_queue;
 mod exchange;

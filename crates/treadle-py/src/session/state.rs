@@ -8,6 +8,7 @@ use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::wire::Blob;
 
 use super::blocked_threads::{BlockedThreads, WakeKey};
+use super::concurrency::ConcurrencyGroups;
 use crate::cancellation::Cancellation;
 
 #[derive(Debug)]
@@ -18,9 +19,8 @@ pub struct State {
     pub running: Map<RecordId, Arc<Cancellation>>,
     /// The running tasks that have been cancelled, and whose cancellation Python has not yet been told of.
     pub newly_cancelled: Vec<RecordId>,
-    /// How many tasks may run at once. Further tasks stay with the owner, which checks an actor's lease before each
-    /// starts, and can return them to the node unstarted.
-    pub concurrency: usize,
+    /// Counts the same tasks as `running`.
+    pub concurrency: ConcurrencyGroups,
     /// The settings of the environment whose packages the node has asked this worker to install, until Python is told.
     pub packages_to_install: Option<Blob>,
     /// Whether the owner has told this worker to exit.
@@ -34,7 +34,7 @@ impl State {
             blocked_threads: BlockedThreads::default(),
             running: Map::default(),
             newly_cancelled: vec![],
-            concurrency: 1,
+            concurrency: ConcurrencyGroups::default(),
             packages_to_install: None,
             should_exit: false,
         }
@@ -51,7 +51,9 @@ impl State {
                 self.running.get(task)?.request();
                 self.newly_cancelled.push(*task);
             }
-            Effect::Send(_) | Effect::Warn(_) | Effect::Reattach(_) | Effect::Stopped => return None,
+            Effect::Send(_) | Effect::Warn(_) | Effect::Reattach(_) | Effect::Stopped | Effect::CollectGarbage => {
+                return None;
+            }
         }
         Some(WakeKey::WorkerLoop)
     }

@@ -28,6 +28,8 @@ const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(100);
 /// the same periods, so that a child which needs several slots finds them free together.
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 const POLL_LENDS_FOR: Duration = Duration::from_millis(1);
+/// How long an owner usually takes, at most, to say that an object is ready.
+const OWNER_ANSWERS_WITHIN: Duration = Duration::from_millis(10);
 
 thread_local! {
     static NEXT_POLL_PERIOD: Cell<Time> = const { Cell::new(Time(0)) };
@@ -47,6 +49,9 @@ pub enum SlotPolicy {
     Keep,
     /// Release the slot, because the call waits for other tasks, which may need it.
     Release,
+    /// Release the slot only if the call is still waiting after [`OWNER_ANSWERS_WITHIN`]. The call waits for objects of
+    /// other owners, which may well be ready already.
+    ReleaseIfSlow,
 }
 
 /// Holds a blocking call's pending operation, and remembers whether the call has released its task's slot. However the
@@ -57,6 +62,8 @@ pub struct WaitGuard<'s> {
     deadline: Time,
     operation: Option<OperationId>,
     released_slot: bool,
+    /// When the call will release its slot, if it is still waiting then.
+    release_slot_at: Time,
 }
 
 impl WaitGuard<'_> {
@@ -65,8 +72,12 @@ impl WaitGuard<'_> {
         if let Some(earlier) = self.operation.replace(operation) {
             owner.forget(earlier);
         }
-        if slot == SlotPolicy::Release {
-            self.release_slot(owner);
+        match slot {
+            SlotPolicy::Keep => {}
+            SlotPolicy::ReleaseIfSlow if clock::now() + OWNER_ANSWERS_WITHIN < self.deadline => {
+                self.release_slot_at = clock::now() + OWNER_ANSWERS_WITHIN;
+            }
+            SlotPolicy::Release | SlotPolicy::ReleaseIfSlow => self.release_slot(owner),
         }
         Poll::Pending(WakeKey::Operation(operation))
     }
@@ -116,7 +127,8 @@ impl Session {
         deadline: Time,
         mut poll: impl FnMut(&mut State, &mut WaitGuard<'_>) -> Poll<T>,
     ) -> PyResult<Option<T>> {
-        let mut guard = WaitGuard { session: self, deadline, operation: None, released_slot: false };
+        let mut guard =
+            WaitGuard { session: self, deadline, operation: None, released_slot: false, release_slot_at: NEVER };
         let mut woke_at = None;
         loop {
             let mut state = self.state()?;
@@ -125,9 +137,13 @@ impl Session {
                 Poll::Pending(_) if woke_at >= Some(guard.deadline) => return Ok(None),
                 Poll::Pending(key) => key,
             };
+            if guard.release_slot_at != NEVER && clock::now() >= guard.release_slot_at {
+                guard.release_slot_at = NEVER;
+                guard.release_slot(&mut state.owner);
+            }
             let blocked = state.blocked_threads.add_this_thread(key);
             drop(state);
-            let slept = self.sleep(py, &blocked, key, guard.deadline);
+            let slept = self.sleep(py, &blocked, key, guard.deadline.min(guard.release_slot_at));
             if !blocked.is_woken() {
                 self.state()?.blocked_threads.remove(key, &blocked);
             }
@@ -138,17 +154,17 @@ impl Session {
 
     /// Asks the owner a question, and blocks until the owner has the answer. The running task keeps its slot.
     pub fn ask(&self, py: Python<'_>, question: impl FnOnce(&mut Owner) -> Step) -> PyResult<Answer> {
-        Ok(self.ask_until(py, NEVER, question, |_| false)?.expect("there was no deadline"))
+        Ok(self.ask_until(py, NEVER, question, |_| SlotPolicy::Keep)?.expect("there was no deadline"))
     }
 
-    /// Asks the owner a question, and returns `None` if there is no answer by the deadline. The running task releases
-    /// its slot if `waits_for_tasks` says that the answer depends on other tasks.
+    /// Asks the owner a question, and returns `None` if there is no answer by the deadline. If the call has to wait,
+    /// `slot_policy` says what the running task does with its slot.
     pub fn ask_until(
         &self,
         py: Python<'_>,
         deadline: Time,
         question: impl FnOnce(&mut Owner) -> Step,
-        waits_for_tasks: impl Fn(&Owner) -> bool,
+        slot_policy: impl Fn(&Owner) -> SlotPolicy,
     ) -> PyResult<Option<Answer>> {
         let mut question = Some(question);
         self.block_on(py, deadline, |State { owner, .. }, guard| match guard.operation {
@@ -158,11 +174,7 @@ impl Session {
             None => match question.take().expect("the first poll starts an operation")(owner) {
                 Step::Done(answer) => Poll::Ready(answer),
                 Step::Pending(operation) => {
-                    let slot = if threads::holds_slot() && waits_for_tasks(owner) {
-                        SlotPolicy::Release
-                    } else {
-                        SlotPolicy::Keep
-                    };
+                    let slot = if threads::holds_slot() { slot_policy(owner) } else { SlotPolicy::Keep };
                     guard.wait_for(owner, operation, slot)
                 }
             },

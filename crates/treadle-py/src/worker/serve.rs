@@ -33,9 +33,11 @@ fn next(state: &mut State) -> Poll<Next> {
             return Poll::Ready(Next::ReportCancellation(task));
         }
     }
-    let has_room = state.running.len() < state.concurrency;
-    match has_room.then(|| state.owner.next_task(clock::now())).flatten() {
+    let State { owner, concurrency, .. } = state;
+    let next_task = || owner.next_task_where(clock::now(), |task| concurrency.has_room_for(task));
+    match concurrency.any_has_room().then(next_task).flatten() {
         Some(assignment) => {
+            concurrency.on_started(&assignment.template);
             let cancellation = Arc::<Cancellation>::default();
             state.running.insert(assignment.task, Arc::clone(&cancellation));
             Poll::Ready(Next::Run(assignment, cancellation))
@@ -47,8 +49,8 @@ fn next(state: &mut State) -> Poll<Next> {
 }
 
 #[pyfunction]
-pub fn set_concurrency(py: Python<'_>, tasks: usize) -> PyResult<()> {
-    session::connect::current(py)?.state()?.concurrency = tasks;
+pub fn set_concurrency(py: Python<'_>, limits: Vec<usize>) -> PyResult<()> {
+    session::connect::current(py)?.state()?.concurrency.set_limits(&limits);
     Ok(())
 }
 

@@ -81,6 +81,7 @@ pub fn template(returns: u32) -> Template {
         timeout: None,
         second_copy: true,
         may_be_passed: false,
+        concurrency_group: 0,
         details: Default::default(),
         preload: Default::default(),
         environment: Default::default(),

@@ -93,7 +93,7 @@ impl Oracle {
                     task.is_flaky && self.cancels_of(id).next().is_none() && !self.used_every_retry(id);
                 (!is_due_a_retry).then_some(ProgramAskedForIt)
             }
-            Failure::Cancelled { .. } => {
+            Failure::Cancelled { .. } | Failure::CancelledWhileRunning { .. } => {
                 tasks.any(|(id, _)| self.cancels_of(id).next().is_some()).then_some(ProgramAskedForIt)
             }
             Failure::TimedOut(limit) => {

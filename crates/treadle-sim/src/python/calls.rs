@@ -178,6 +178,7 @@ pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Temp
         timeout: None,
         second_copy: !(cx.features.options && cx.rng.one_in(4)),
         may_be_passed: kind == Kind::Method && function == 0,
+        concurrency_group: 0,
         details: Default::default(),
         preload: Default::default(),
         environment: Default::default(),

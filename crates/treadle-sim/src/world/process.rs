@@ -200,7 +200,7 @@ impl World {
                 self.oracle.active_until(until);
                 python.install_packages(settings, until);
             }
-            Effect::Warn(_) | Effect::Stopped => {}
+            Effect::Warn(_) | Effect::Stopped | Effect::CollectGarbage => {}
             Effect::Reattach(candidates) => self.reattach(id, candidates),
             Effect::Exit => python.exit(),
         }

@@ -325,6 +325,7 @@ impl Cluster {
             timeout: None,
             second_copy: true,
             may_be_passed: false,
+            concurrency_group: 0,
             details: Default::default(),
             preload: Default::default(),
             environment: Default::default(),

@@ -159,6 +159,9 @@ impl Store {
     /// Starts spills and compactions, decides on the parts that wait for room, and deletes unused files.
     pub fn make_room(&mut self, ctx: &mut Context, peers: &Peers) {
         self.is_dirty = false;
+        if spill_manager::is_nearly_full(ctx, self.parts.memory_bytes()) {
+            self.reporter.request_garbage_collection(ctx, &self.parts, &self.worker_jobs);
+        }
         while let Some((job, spill)) = self.spill_manager.next_spill(ctx, peers, &self.parts, self.io.disk()) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Spill(spill));
         }

@@ -5,6 +5,8 @@
 //!
 //! Owners are also told when their replicas are on a disk that cannot be read, and when that disk recovers. A waiter
 //! whose turn to read has not come can learn of a stalled disk in no other way.
+//!
+//! When the store is nearly full, the owners are asked to collect garbage, which may free some replicas.
 
 use std::mem;
 use std::ops::Range;
@@ -15,7 +17,8 @@ use super::worker_jobs::WorkerJobs;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::message::{LIST_LIMIT, NodeToOwner};
-use crate::protocol::timing::{DISK_UNUSABLE_AFTER, TICK};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_UNUSABLE_AFTER, TICK};
 use crate::{Map, Set};
 
 /// A replica is first reported when it is this many ticks old, and then less and less often.
@@ -28,6 +31,8 @@ pub(super) struct ReplicaReporter {
     ticks: u64,
     /// The owners that have been told that the disk is unreadable, and have not been told that it has recovered.
     told_of_stall: Set<OwnerId>,
+    /// The owners are not asked to collect garbage before this time.
+    next_collection_at: Time,
 }
 
 impl ReplicaReporter {
@@ -54,6 +59,19 @@ impl ReplicaReporter {
         for (owner, replicas) in due {
             for replicas in replicas.chunks(LIST_LIMIT).map(<[_]>::to_vec) {
                 ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { stamp: parts.last_id().0, replicas });
+            }
+        }
+    }
+
+    pub fn request_garbage_collection(&mut self, ctx: &mut Context, parts: &PartTable, jobs: &WorkerJobs) {
+        if ctx.now() < self.next_collection_at {
+            return;
+        }
+        self.next_collection_at = ctx.now() + COLLECT_GARBAGE_EVERY;
+        let owners: Set<OwnerId> = parts.iter().map(|(attempt_id, _)| jobs.responsible_for(ctx, attempt_id)).collect();
+        for owner in owners {
+            if ctx.transport.has_credit(owner.into()) {
+                ctx.send_to_owner(owner, NodeToOwner::CollectGarbage);
             }
         }
     }

@@ -54,6 +54,10 @@ pub(super) struct Spill {
     file: FileId,
 }
 
+pub(super) fn is_nearly_full(ctx: &Context, bytes_in_memory: u64) -> bool {
+    bytes_in_memory > ctx.member().store_bytes / 5 * 4
+}
+
 impl SpillManager {
     pub fn await_room(&mut self, attempt_id: AttemptId, part: PartId, reply_to: ReplyTo) {
         self.awaiting_room.push_back((attempt_id, part, reply_to));
@@ -96,7 +100,7 @@ impl SpillManager {
             self.spilled_up_to = SpillRank::default();
         }
         let (rank, attempt_id, part) = parts.next_to_spill(self.spilled_up_to)?;
-        let is_urgent = resident > capacity / 5 * 4;
+        let is_urgent = is_nearly_full(ctx, resident);
         let caching = if is_urgent { Caching::All } else { self.caching_for_early_spill(ctx, peers, part)? };
         let Place::Memory(data) = &part.place else { unreachable!("only parts in memory are ranked") };
         let file = FileId(ctx.new_id());

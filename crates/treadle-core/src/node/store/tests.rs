@@ -7,7 +7,7 @@ use crate::node::cluster::Cluster;
 use crate::node::event::Caching;
 use crate::node::testing::{MIB, attempt, cluster_with, driver, effects, node, sent_to_owners, wait};
 use crate::protocol::ids::RecordId;
-use crate::protocol::timing::DISK_SUSPECT_AFTER;
+use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_SUSPECT_AFTER};
 
 const BACKUP: Role = Role::Backup { read_here: 1..2 };
 
@@ -68,6 +68,7 @@ impl Fixture {
         let spills = fixture.make_room();
         fixture.finish(spills, Ok(Bytes::new()));
         fixture.events();
+        sent_to_owners(&mut fixture.ctx);
         let job = IoJob::Load(vec![fixture.store.parts().of(attempt(0))[0].extent(0..1)]);
         fixture.store.load(&mut fixture.ctx, Consumer::Staging, job, LoadFor::Read(ReadLoad::Pull(RequestId(1))));
         let id = fixture.make_room()[0].0;
@@ -139,6 +140,20 @@ fn only_a_damaged_read_of_the_current_file_removes_a_part() {
     assert_eq!(check(file, IoError::Damaged), Err(IoError::Damaged));
     assert!(matches!(fixture.events()[..], [StoreEvent::FoundCorrupt { .. }, StoreEvent::Changed(_)]));
     assert!(matches!(sent_to_owners(&mut fixture.ctx)[..], [(_, NodeToOwner::CopyLost { .. })]));
+}
+
+#[test]
+fn only_a_nearly_full_store_asks_for_garbage_collection_and_not_too_often() {
+    let mut fixture = Fixture::with_parts(40, Role::Primary, node(1));
+    let requests = |fixture: &mut Fixture| {
+        fixture.make_room();
+        sent_to_owners(&mut fixture.ctx).iter().filter(|(_, it)| matches!(it, NodeToOwner::CollectGarbage)).count()
+    };
+    assert_eq!(requests(&mut fixture), 0);
+    fixture.insert(attempt(40), Role::Primary);
+    assert_eq!([requests(&mut fixture), requests(&mut fixture)], [1, 0]);
+    wait(&mut fixture.ctx, COLLECT_GARBAGE_EVERY);
+    assert_eq!(requests(&mut fixture), 1);
 }
 
 #[test]

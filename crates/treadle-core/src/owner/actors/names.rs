@@ -56,6 +56,10 @@ impl Actors {
         existing
     }
 
+    pub fn names(&self) -> Vec<String> {
+        self.registry.actors.keys().cloned().collect()
+    }
+
     pub fn remove_name(&mut self, actor: RecordId) {
         self.registry.names.remove(&actor).and_then(|name| self.registry.actors.remove(&name));
     }
@@ -82,6 +86,19 @@ impl Actors {
         self.name_requests.unanswered.insert(operation, claimant);
         cx.send_to_owner(cx.driver_id(), OwnerToOwner::ResolveActorName { operation, name, claim });
         operation
+    }
+
+    pub fn list_names(&mut self, cx: &mut Context) -> OperationId {
+        let operation = cx.open_operation();
+        self.name_requests.unanswered.insert(operation, None);
+        cx.send_to_owner(cx.driver_id(), OwnerToOwner::ListActorNames(operation));
+        operation
+    }
+
+    pub fn on_names_listed(&mut self, cx: &mut Context, operation: OperationId, names: Vec<String>) {
+        if self.name_requests.unanswered.remove(&operation).is_some() {
+            cx.answer(operation, Answer::Names(names));
+        }
     }
 
     pub fn awaits_driver(&self) -> bool {

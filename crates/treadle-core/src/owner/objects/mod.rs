@@ -53,6 +53,7 @@ use self::parts::unread_errors::UnreadErrors;
 pub use self::readiness::Readability;
 pub use self::values::inline_limit;
 use crate::protocol::ids::{InputListId, NodeId, OwnerId, RecordId};
+use crate::protocol::time::Time;
 
 /// What this component needs a higher one to act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +87,8 @@ pub struct Objects {
     standby: StandbyRecords,
     lookups: DriverLookups,
     unread_errors: UnreadErrors,
+    /// Python's cycle collector is not run again before this time.
+    next_cycle_collection_at: Time,
     events: VecDeque<ObjectEvent>,
 }
 
@@ -105,6 +108,7 @@ impl Objects {
             standby: Default::default(),
             lookups: Default::default(),
             unread_errors: Default::default(),
+            next_cycle_collection_at: Time(0),
             events: VecDeque::new(),
         }
     }

@@ -7,7 +7,10 @@ use super::parts::table::{NewBorrow, Record};
 use super::{ObjectEvent, Objects};
 use crate::BUDGET;
 use crate::owner::session::Context;
+use crate::owner::types::Effect;
 use crate::protocol::ids::{RecordId, Span};
+use crate::protocol::message::OwnerToOwner;
+use crate::protocol::timing::COLLECT_GARBAGE_EVERY;
 
 /// A list of refs this long is most likely one reducer's column of a shuffle. The neighbouring objects in its records are
 /// then wanted for just as long, so the records are pinned whole.
@@ -98,17 +101,39 @@ impl Objects {
         self.table.mark_for_gc(id);
     }
 
+    /// Has Python release the refs that only its reference cycles hold. Returns `false` if that was done too recently.
+    pub fn request_cycle_collection(&mut self, cx: &mut Context) -> bool {
+        let is_due = cx.now() >= self.next_cycle_collection_at;
+        if is_due {
+            self.next_cycle_collection_at = cx.now() + COLLECT_GARBAGE_EVERY;
+            cx.emit(Effect::CollectGarbage);
+        }
+        is_due
+    }
+
+    pub fn request_cycle_collection_of_borrowers_too(&mut self, cx: &mut Context) {
+        if self.request_cycle_collection(cx) {
+            for borrower in self.borrowers.iter() {
+                if cx.has_credit(borrower) {
+                    cx.send_to_owner(borrower, OwnerToOwner::CollectGarbage);
+                }
+            }
+        }
+    }
+
     pub fn has_gc_candidates(&self) -> bool {
         self.table.has_gc_candidates()
     }
 
     /// Looks at one record that may be garbage. Returns it if this process owns it and it has no refs or pins. The caller
-    /// then calls [`Self::free`], unless a task or an actor still needs the record.
+    /// then calls [`Self::free`], unless a task or an actor still needs the record. A living actor's weak handles do
+    /// not count as refs here.
     pub fn next_unreferenced(&mut self, cx: &Context) -> Option<RecordId> {
         let id = self.table.next_gc_candidate()?;
         match self.table.get(id)? {
             _ if !self.owns(id) => self.collect_borrowed(cx, id),
             record if record.is_pinned() => {}
+            record if record.is_living_actor() && !record.refs().contains(0) => return Some(id),
             record if record.has_refs() => self.table.trim_at_next_tick(id),
             _ => return Some(id),
         }

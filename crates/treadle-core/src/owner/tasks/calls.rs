@@ -173,7 +173,7 @@ impl Tasks {
         let is_missing =
             |input: RecordId| objects.status(cx, input) == Status::Pending && !objects.is_unstored_put(input);
         let Some(task) = self.table.get(id).filter(|task| task.stage() == Stage::Waiting) else { return false };
-        let has_had_its_turn = self.parked.get(id.serial).is_some_and(|parking| parking.source.is_some());
+        let has_had_its_turn = self.parked.get(id.serial).is_some_and(|parking| parking.has_run);
         let lacks_input =
             || objects.blocked_by(id).is_some() || self.inputs(task).any(|input| is_missing(input.record));
         has_had_its_turn || (task.template.may_be_passed && lacks_input())

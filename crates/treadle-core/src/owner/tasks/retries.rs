@@ -35,8 +35,11 @@ impl Tasks {
         let task = &mut self.table[id];
         let has_other_attempt = self.in_flight.has_any(id.serial) || task.stage() != Stage::Placed;
         if is_retryable && (task.take_retry() || (has_other_attempt && !task.is_cancelled)) {
+            if matches!(failure, Failure::Raised(_)) && !has_other_attempt {
+                self.parked.back_off(cx.now(), id.serial);
+            }
             self.try_again(cx, objects, placement, id);
-        } else if task.is_cancelled && !matches!(failure, Failure::Raised(_)) {
+        } else if task.is_cancelled && !matches!(failure, Failure::Raised(_) | Failure::CancelledWhileRunning { .. }) {
             self.fail_as_cancelled(cx, objects, placement, id);
         } else {
             self.fail(cx, objects, placement, id, Arc::new(failure));

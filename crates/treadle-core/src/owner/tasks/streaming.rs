@@ -7,7 +7,7 @@ use super::parts::streams::Stream;
 use crate::owner::objects::{Objects, RecordState};
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::{AttemptId, ObjectId, RecordId};
+use crate::protocol::ids::{AttemptId, ObjectId, OwnerId, RecordId};
 use crate::protocol::message::AttemptResult;
 
 impl Tasks {
@@ -27,9 +27,17 @@ impl Tasks {
         id.object(0)
     }
 
+    pub fn mark_item_read(&mut self, cx: &mut Context, task: RecordId) -> bool {
+        self.streams.mark_item_read(cx, task.serial)
+    }
+
+    pub fn on_subscribe_to_reads(&mut self, cx: &mut Context, worker: OwnerId, task: RecordId) {
+        self.streams.subscribe(cx, worker, task.serial);
+    }
+
     /// Releases the items that the caller has not taken.
-    pub fn close_stream(&mut self, cx: &Context, objects: &mut Objects, task: RecordId) {
-        if let Some(Stream { taken, arrived, .. }) = self.streams.close(task.serial) {
+    pub fn close_stream(&mut self, cx: &mut Context, objects: &mut Objects, task: RecordId) {
+        if let Some(Stream { taken, arrived, .. }) = self.streams.close(cx, task.serial) {
             (taken + 1..=arrived).for_each(|item| objects.release(cx, RecordId { item, ..task }.span(0..1)));
         }
     }

@@ -1,6 +1,7 @@
 //! A worker's side of running tasks: the tasks that its node has sent it, and its reports on how they ended.
 //!
-//! **Guarantees.** Tasks start in the order in which they arrived. An actor's call starts only while the actor's lease
+//! **Guarantees.** The tasks of one concurrency group start in the order in which they arrived.
+//! An actor's call starts only while the actor's lease
 //! lasts. A result is reported only after the refs inside it are pinned. A worker exits only when the values that other
 //! processes need no longer depend on it.
 //!
@@ -8,23 +9,25 @@
 //! arguments and calls the function. The tasks that a running task submits belong to `tasks`, like any others.
 //!
 //! **Where a new rule goes.** A rule about which queued task starts next goes in `queue`. A rule about when a worker may
-//! exit goes in `retirement`.
+//! exit goes in `retirement`, and one about when a generator may go on in `unread_items`.
 
 mod queue;
 mod retirement;
 #[cfg(test)]
 mod tests;
+mod unread_items;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use self::queue::TaskQueue;
 use self::retirement::Retirement;
+use self::unread_items::UnreadItems;
 use super::inheritance::InheritanceProtocol;
 use super::objects::{Objects, Record};
 use super::reads::RereadResult;
 use super::session::Context;
-use super::types::{Assignment, Effect, Ending, Output};
+use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimits};
 use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
@@ -32,7 +35,7 @@ use crate::protocol::message::{
     AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NestedRefs, OutputBody, OwnerToNode, ReadMiss,
     RetirePolicy, TaskOutput,
 };
-use crate::protocol::task::{Function, Kind};
+use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
 
 #[derive(Debug, Default)]
@@ -49,6 +52,7 @@ pub struct Worker {
     tasks_started: u64,
     last_started_at: Time,
     retirement: Retirement,
+    unread_items: UnreadItems,
 }
 
 #[derive(Debug)]
@@ -122,6 +126,7 @@ impl Worker {
                 return ChildrenToCancel::None;
             }
             cx.emit(Effect::Interrupt(task));
+            self.unread_items.wake_generators(cx);
             if running.kind == Kind::Function {
                 self.interrupted.insert(task, 0);
             }
@@ -154,8 +159,8 @@ impl Worker {
 /// Running a task.
 impl Worker {
     /// `now` is on the machine's clock.
-    pub fn next_task(&mut self, cx: &Context, now: Time) -> Option<Assignment> {
-        let (batch, target, execution) = self.queue.pop(now, |task| self.running.contains_key(&task))?;
+    pub fn next_task(&mut self, cx: &Context, now: Time, has_room: impl Fn(&Template) -> bool) -> Option<Assignment> {
+        let (batch, target, execution) = self.queue.pop(now, has_room, |task| self.running.contains_key(&task))?;
         let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus } = execution;
         let AttemptId { record: task, attempt } = attempt_id;
         (self.tasks_started, self.last_started_at) = (self.tasks_started + 1, cx.now());
@@ -238,6 +243,7 @@ impl Worker {
     ) -> ChildrenToCancel {
         let running = self.running.remove(&task).expect("only a running task finishes");
         self.interrupted.remove(&task);
+        self.unread_items.on_task_ended(cx, task, running.yielded_items);
         let attempt_id = AttemptId { record: task, attempt: running.attempt };
         let has_exited = matches!(ending, Ending::ActorExited);
         let result = match ending {
@@ -248,7 +254,7 @@ impl Worker {
             Ending::Raised { error, retryable } | Ending::Blocked { error, retryable, .. } => {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }
             }
-            Ending::Cancelled => AttemptResult::failed(Failure::Cancelled { task }),
+            Ending::Cancelled => AttemptResult::failed(Failure::CancelledWhileRunning { task }),
             Ending::ActorExited => AttemptResult::ActorGone { may_have_run: true },
             Ending::Unreadable => self.give_up_on_inputs(task, &running, took),
         };
@@ -274,7 +280,8 @@ impl Worker {
         };
         let miss = ReadMiss { object, sought_for: took, isolated: false, cut_off: false };
         if running.kind == Kind::Method {
-            if self.latest_concurrent_calls.get(&task.owner).is_some_and(|&latest| latest > running.position) {
+            let latest = self.latest_concurrent_calls.get(&task.owner);
+            if self.queue.has_reordered() || latest.is_some_and(|&latest| latest > running.position) {
                 return AttemptResult::InputMissingOutOfOrder(miss);
             }
             self.queue.suspend_calls(task.owner);
@@ -295,6 +302,27 @@ impl Worker {
     pub fn exit_actor(&mut self, cx: &mut Context) {
         cx.send_to_own_node(OwnerToNode::ExitActor);
         self.on_retire(cx, RetirePolicy::WhenIdle);
+    }
+}
+
+/// Backpressure on generators.
+impl Worker {
+    /// A task that has ended needs no room. Its thread may still ask, if the task was cancelled while the thread waited.
+    pub fn reserve_item(&mut self, cx: &mut Context, task: RecordId, limits: UnreadLimits) -> Result<(), Backpressure> {
+        let Some(running) = self.running.get(&task) else { return Ok(()) };
+        self.unread_items.reserve(cx, task, running.yielded_items, limits)
+    }
+
+    pub fn on_items_read(&mut self, cx: &mut Context, task: RecordId, count: u32) {
+        self.unread_items.on_items_read(cx, task, count);
+    }
+
+    pub fn stream_readers(&self) -> impl Iterator<Item = OwnerId> {
+        self.unread_items.callers()
+    }
+
+    pub fn forget_dead_stream_readers(&mut self, cx: &mut Context) {
+        self.unread_items.forget_dead_callers(cx);
     }
 }
 
@@ -371,6 +399,7 @@ impl Worker {
 
     pub fn check_invariants(&self) {
         self.queue.check_invariants();
+        self.unread_items.check_invariants(|task| self.running.contains_key(&task));
         assert!(
             self.interrupted.keys().all(|task| self.running.contains_key(task)),
             "an ended task is still interrupted"

@@ -8,7 +8,7 @@ use crate::owner::session::Context;
 use crate::owner::types::{Effect, Target};
 use crate::protocol::ids::{AttemptId, FunctionId, OwnerId, RecordId};
 use crate::protocol::message::{AttemptReport, AttemptResult, Batch, Execution, OwnerToNode};
-use crate::protocol::task::{Function, Kind};
+use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
@@ -25,6 +25,8 @@ pub(super) struct TaskQueue {
     lease_until: Time,
     /// The callers whose calls are dropped, because an earlier call could not be read and the node has yet to hear of that.
     suspended_callers: Set<OwnerId>,
+    /// Whether any call has ever started before an earlier one, because the earlier call's concurrency group was full.
+    has_reordered: bool,
 }
 
 impl TaskQueue {
@@ -55,11 +57,25 @@ impl TaskQueue {
         }
     }
 
-    /// Takes the first task, unless it is a call whose lease has run out, or an earlier attempt at it is still running.
-    pub fn pop(&mut self, now: Time, is_running: impl Fn(RecordId) -> bool) -> Option<(Arc<Batch>, Target, Execution)> {
-        self.tasks.pop_front_if(|(batch, _, execution)| {
-            (batch.call.is_none() || now < self.lease_until) && !is_running(execution.attempt_id.record)
-        })
+    /// Takes the first task for which there is room, unless it is a call whose lease has run out, or an earlier attempt at it
+    /// is still running.
+    pub fn pop(
+        &mut self,
+        now: Time,
+        has_room: impl Fn(&Template) -> bool,
+        is_running: impl Fn(RecordId) -> bool,
+    ) -> Option<(Arc<Batch>, Target, Execution)> {
+        let position = self.tasks.iter().position(|(batch, ..)| has_room(&batch.template))?;
+        let (batch, _, execution) = &self.tasks[position];
+        if (batch.call.is_some() && now >= self.lease_until) || is_running(execution.attempt_id.record) {
+            return None;
+        }
+        self.has_reordered |= position > 0;
+        self.tasks.remove(position)
+    }
+
+    pub fn has_reordered(&self) -> bool {
+        self.has_reordered
     }
 
     pub fn is_empty(&self) -> bool {

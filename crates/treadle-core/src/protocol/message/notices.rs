@@ -60,6 +60,9 @@ pub enum NodeToOwner {
     DiskStalled { copies: Vec<(AttemptId, Range<u32>)>, stalled_for: Duration },
     /// To an owner that was sent `DiskStalled`: says that the disk can be read again.
     DiskRecovered,
+    /// To the owners of this node's replicas, when its store is nearly full: asks them to run Python's cycle collector,
+    /// since refs in unreachable cycles keep objects alive.
+    CollectGarbage,
     /// Answers `FlushReports`.
     ReportsFlushed(RequestId),
     /// Answers `ListBarrierParticipants`, with the further endpoints that must answer the borrow barrier.

@@ -73,6 +73,20 @@ pub enum OwnerToOwner {
     ActorNameResolved { operation: OperationId, existing: Option<NamedActor> },
     /// From an actor's owner to the job's driver: releases the name of an actor that has ended.
     RemoveActorName(RecordId),
+    /// From any process to the job's driver: asks for the names of the job's actors. Answered by `ActorNames`.
+    ListActorNames(OperationId),
+    /// Answers `ListActorNames`.
+    ActorNames(OperationId, Vec<String>),
+
+    /// From a worker that runs a generator with backpressure to the task's owner. Answered by `ItemsRead`, at once and
+    /// whenever the number changes.
+    SubscribeToReads(RecordId),
+    /// From a task's owner to a worker that has subscribed: says how many of the task's items the program has read.
+    /// `u32::MAX` means that the stream has been dropped, so the generator need not wait any more.
+    ItemsRead { task: RecordId, count: u32 },
+    /// From an owner that was sent `NodeToOwner::CollectGarbage` to each of its borrowers, whose refs may be the ones
+    /// that keep the store full.
+    CollectGarbage,
 
     /// From any process to a task's owner or worker: asks why the task has not finished. Answered by `Explained`.
     Explain(OperationId, ExplainTarget),

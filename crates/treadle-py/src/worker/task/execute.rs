@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
-use treadle_core::owner::{Answer, Ending, Target};
+use treadle_core::owner::{Answer, Backpressure, Ending, Target, UnreadLimits};
 use treadle_core::protocol::task::{Kind, Returns};
 
 use super::{Task, finish, running};
@@ -16,6 +16,7 @@ use crate::clock;
 use crate::convert::amounts;
 use crate::hooks::Problem;
 use crate::refs::ObjectRef;
+use crate::session::waiting::{Poll, SlotPolicy};
 use crate::sync::lock;
 use crate::values::arguments::{self, Call};
 use crate::values::decode::{MOST_REREADS, VerifiedPiece};
@@ -121,6 +122,11 @@ impl Task {
     }
 
     #[getter]
+    fn concurrency_group(&self) -> u16 {
+        self.template.concurrency_group
+    }
+
+    #[getter]
     fn resources(&self) -> BTreeMap<&str, f64> {
         amounts(&self.template.demand)
     }
@@ -131,10 +137,9 @@ impl Task {
     }
 
     fn actor(&self) -> PyResult<ObjectRef> {
-        match (&self.target, self.template.kind) {
-            (Target::Actor(actor), _) => ObjectRef::acquire(&self.session, actor.object(0)),
-            (_, Kind::Actor) => ObjectRef::acquire(&self.session, self.record.object(0)),
-            _ => Err(PyTypeError::new_err("A function's task has no actor.")),
+        match self.template.kind {
+            Kind::Actor => ObjectRef::acquire(&self.session, self.record.weak_actor_handle()),
+            Kind::Function | Kind::Method => Err(PyTypeError::new_err("Only a constructor's task has an actor.")),
         }
     }
 
@@ -155,6 +160,27 @@ impl Task {
     fn arguments<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyTuple>, Bound<'py, PyDict>)> {
         let (args, kwargs) = self.decode(py)?;
         Ok((args, kwargs.unwrap_or_else(|| PyDict::new(py))))
+    }
+
+    fn reserve_item(
+        &self,
+        py: Python<'_>,
+        task_limit: Option<u32>,
+        actor_limit: Option<u32>,
+        block: bool,
+    ) -> PyResult<bool> {
+        let limits = UnreadLimits { of_task: task_limit, of_actor: actor_limit };
+        let deadline = if block { clock::NEVER } else { clock::now() };
+        let reserved = self.session.block_on(py, deadline, |state, guard| {
+            if self.cancellation.is_requested() {
+                return Poll::Ready(Err(interruption()));
+            }
+            match state.owner.reserve_item(self.record, limits) {
+                Ok(()) => Poll::Ready(Ok(())),
+                Err(Backpressure(operation)) => guard.wait_for(&mut state.owner, operation, SlotPolicy::Keep),
+            }
+        })?;
+        Ok(reserved.transpose()?.is_some())
     }
 
     fn yield_item(&self, value: &Bound<'_, PyAny>) -> PyResult<()> {

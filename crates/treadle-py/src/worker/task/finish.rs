@@ -92,7 +92,8 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     task.session.apply_drops()?;
     let (was_full, more_is_coming) = {
         let mut state = task.session.state()?;
-        let was_full = state.running.len() >= state.concurrency;
+        let was_full = !state.concurrency.has_room_for(&task.template);
+        state.concurrency.on_ended(&task.template);
         state.running.remove(&task.record);
         state.owner.finish(now, task.record, ending, took);
         (was_full, state.owner.next_task_is_brief())

@@ -116,6 +116,10 @@ impl CallQueues {
         queue.into_iter().flat_map(|queue| queue.sent.iter().chain(&queue.unsent)).copied()
     }
 
+    pub fn unfinished_count(&self, actor: RecordId) -> usize {
+        self.by_actor.get(&actor).map_or(0, |queue| queue.unfinished)
+    }
+
     pub fn with_unfinished_calls(&self, actor: RecordId) -> Option<&CallQueue> {
         self.by_actor.get(&actor).filter(|queue| queue.unfinished > 0)
     }

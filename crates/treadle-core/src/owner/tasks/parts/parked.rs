@@ -4,6 +4,9 @@
 //! A task whose own code raised the loss waits until the source of the loss looks healthy to this process. It also waits
 //! out an exponential backoff, because its worker may be behind a partition that this process cannot see. A task whose node
 //! could not read an input has run no code, so it waits only for a short pause.
+//!
+//! A task that is retried for an exception of its own is parked for the same pause, so that a brief outage of whatever it
+//! uses does not take all its retries.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -45,6 +48,8 @@ pub struct Parking {
     pub source: Option<(ObjectId, Loss)>,
     /// What the task's waiters are told while it is parked.
     pub loss: Option<Arc<Failure>>,
+    /// Whether the task's code ran. An actor's later calls may then have run too, and need not wait for this one.
+    pub has_run: bool,
 }
 
 impl ParkedTasks {
@@ -82,6 +87,7 @@ impl ParkedTasks {
             loss_believed_until: now + PARTITION_BELIEVED_FOR,
             source,
             loss,
+            has_run: source.is_some(),
         });
         debug_assert!(earlier.is_none(), "a task is parked once at a time");
         self.queue.push_back(serial);
@@ -90,6 +96,15 @@ impl ParkedTasks {
     /// Returns whether the parked task's waiters were being told of a loss until now.
     pub fn withdraw_loss(&mut self, serial: u64) -> bool {
         self.all.get_mut(&serial).and_then(|entry| entry.parking.as_mut()?.loss.take()).is_some()
+    }
+
+    /// Parks a task whose code has raised an exception that is to be retried, unless the task is parked already.
+    pub fn back_off(&mut self, now: Time, serial: u64) {
+        if self.get(serial).is_none() {
+            self.park(now, serial, None, None);
+            let parking = self.all.get_mut(&serial).and_then(|entry| entry.parking.as_mut());
+            parking.expect("the task has just been parked").has_run = true;
+        }
     }
 
     pub fn unpark(&mut self, serial: u64) -> Option<Parking> {

@@ -3,11 +3,16 @@
 use super::table::TaskTable;
 use crate::Map;
 use crate::owner::session::Context;
-use crate::protocol::ids::RecordId;
+use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::message::OwnerToOwner;
 
-/// By the task's serial. A stream is kept until its task has ended and its caller has closed it.
 #[derive(Debug, Default)]
-pub struct Streams(Map<u64, Stream>);
+pub struct Streams {
+    /// By the task's serial. A stream is kept until its task has ended and its caller has closed it.
+    all: Map<u64, Stream>,
+    /// For each open stream that has backpressure, the workers that have run it and want to hear of each read.
+    subscribers: Map<u64, Vec<OwnerId>>,
+}
 
 /// The stream has one ref to each item that has arrived and has not been taken.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,6 +20,8 @@ pub struct Stream {
     pub arrived: u32,
     /// The caller may take an item before it arrives.
     pub taken: u32,
+    /// The items that the program has been given. An item that it only waits for is taken, but is not read.
+    pub read: u32,
     pub has_ended: bool,
     pub is_closed: bool,
 }
@@ -29,11 +36,11 @@ impl Stream {
 /// Each method that changes a stream returns its new state.
 impl Streams {
     pub fn open(&mut self, serial: u64) {
-        self.0.insert(serial, Stream::default());
+        self.all.insert(serial, Stream::default());
     }
 
     pub fn get(&self, serial: u64) -> Option<Stream> {
-        self.0.get(&serial).copied()
+        self.all.get(&serial).copied()
     }
 
     pub fn take_item(&mut self, serial: u64) -> Option<Stream> {
@@ -46,7 +53,10 @@ impl Streams {
         self.update(item.serial, |stream| stream.arrived += 1)
     }
 
-    pub fn close(&mut self, serial: u64) -> Option<Stream> {
+    pub fn close(&mut self, cx: &mut Context, serial: u64) -> Option<Stream> {
+        for worker in self.subscribers.remove(&serial).unwrap_or_default() {
+            send_read_count(cx, worker, serial, u32::MAX);
+        }
         self.update(serial, |stream| stream.is_closed = true)
     }
 
@@ -55,14 +65,41 @@ impl Streams {
     }
 
     fn update(&mut self, serial: u64, change: impl FnOnce(&mut Stream)) -> Option<Stream> {
-        let stream = self.0.get_mut(&serial)?;
+        let stream = self.all.get_mut(&serial)?;
         change(stream);
-        if stream.has_ended && stream.is_closed { self.0.remove(&serial) } else { Some(*stream) }
+        if stream.has_ended && stream.is_closed { self.all.remove(&serial) } else { Some(*stream) }
     }
 
     pub fn check_invariants(&self, cx: &Context, table: &TaskTable) {
-        for (&serial, stream) in &self.0 {
+        let is_open = |serial: &u64| self.get(*serial).is_some_and(|stream| !stream.is_closed);
+        assert!(self.subscribers.keys().all(is_open), "a generator waits for the reader of a closed stream");
+        for (&serial, stream) in &self.all {
             assert_eq!(stream.has_ended, table.get(cx.own_record(serial)).is_none(), "a stream ends with its task");
         }
     }
+}
+
+/// Reports of reads, for the generators that have backpressure.
+impl Streams {
+    pub fn subscribe(&mut self, cx: &mut Context, worker: OwnerId, serial: u64) {
+        let Some(stream) = self.get(serial).filter(|stream| !stream.is_closed) else {
+            return send_read_count(cx, worker, serial, u32::MAX);
+        };
+        let subscribers = self.subscribers.entry(serial).or_default();
+        subscribers.retain(|&other| other != worker && !cx.is_dead(other));
+        subscribers.push(worker);
+        send_read_count(cx, worker, serial, stream.read);
+    }
+
+    /// Returns whether the stream has any subscriber.
+    pub fn mark_item_read(&mut self, cx: &mut Context, serial: u64) -> bool {
+        let stream = self.update(serial, |stream| stream.read += 1).expect("the stream is open");
+        let Some(subscribers) = self.subscribers.get(&serial) else { return false };
+        subscribers.iter().for_each(|&worker| send_read_count(cx, worker, serial, stream.read));
+        true
+    }
+}
+
+fn send_read_count(cx: &mut Context, worker: OwnerId, serial: u64, count: u32) {
+    cx.send_to_owner(worker, OwnerToOwner::ItemsRead { task: cx.own_record(serial), count });
 }
