@@ -185,7 +185,7 @@ The [glossary](../docs/glossary.md) defines the words of the design. This table 
 | Segment, stripe | A segment is one buffer with all of a task's results. A stripe is a range of them that is replicated to one node. |
 | Grid, row, column | Nodes are laid out in a square. A node sends stripes along its row, and a reader fetches from its column. |
 | Waiter | A `get`, a `wait`, a queued task or an actor's call that needs an object. |
-| Suspect, given up on | The failure detector's verdicts after 2 s and 15 s of silence. |
+| Suspect, given up on | The failure detector's conclusions after 2 to 8 s and after 15 s of silence. |
 | Partial partition | Some pairs of nodes cannot reach each other, while other nodes reach both sides. |
 | Link, heal | A link is a connection between two processes. A partition *heals* when the network works again. |
 | Tick | One firing of a node's or an owner's timer, which happens every 250 ms. |

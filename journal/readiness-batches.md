@@ -61,10 +61,11 @@ See [fan-out-limit.md](fan-out-limit.md).
 
 ## Measuring it again
 
-Check out each of the three commits, and run:
+Check out each of the three commits, build it with `make build PROFILE=quick`, and run:
 
 ```sh
 python bench/storms/borrowed_round_trips.py --nodes 4 --count 200
 python bench/storms/flood.py --hold 0.5 --fail
 python bench/storms/flood.py --hold 0.5
+python bench/shuffle.py --form puts --size 1000 --nodes 32
 ```
