@@ -34,11 +34,12 @@ def capacity(
     num_gpus: float | None = None,
     resources: Mapping[str, float] | None = None,
     object_store_memory: float | None = None,
+    memory: float | None = None,
 ) -> dict[str, object]:
     """Checks a node's resources, and returns them as options of `treadle node`. `None` leaves a choice to the node."""
     if not isinstance(resources, Mapping | None):
         raise TypeError(f"resources must be a dict of names and amounts, not {resources!r}")
-    amounts = {"num_cpus": num_cpus, "num_gpus": num_gpus, "object_store_memory": object_store_memory}
+    amounts = {"num_cpus": num_cpus, "num_gpus": num_gpus, "object_store_memory": object_store_memory, "memory": memory}
     amounts |= {f"resources[{name!r}]": amount for name, amount in (resources or {}).items()}
     for name, amount in amounts.items():
         if not isinstance(amount, int | float | None) or isinstance(amount, bool):
@@ -52,6 +53,7 @@ def capacity(
         "gpus": num_gpus,
         "resources": json.dumps(dict(resources)) if resources else None,
         "object_store_memory": None if object_store_memory is None else int(object_store_memory),
+        "memory": None if memory is None else int(memory),
     }
 
 

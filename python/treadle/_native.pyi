@@ -163,6 +163,7 @@ class Failure:
     ) -> Literal[
         "raised",  # payload
         "worker_crashed",  # reason
+        "out_of_memory",  # reason
         "node_died",  # node_id
         "cancelled",  # task_id
         "cancelled_while_running",  # task_id

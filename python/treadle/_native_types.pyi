@@ -19,7 +19,6 @@ class MemberState(TypedDict):
     pid: int
     resources: dict[str, float]
     store_bytes: int
-    memory_limit_bytes: int
     python: tuple[int, int] | None
     status: Literal["alive", "degraded", "draining", "silent", "dead"]
 

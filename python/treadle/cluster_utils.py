@@ -79,6 +79,7 @@ class Cluster:
         num_gpus: float | None = 0,
         resources: Mapping[str, float] | None = None,
         object_store_memory: float | None = None,
+        memory: float | None = None,
         port: int | None = None,
         folder: str | os.PathLike[str] | None = None,
     ) -> Node:
@@ -86,7 +87,7 @@ class Cluster:
 
         Give the `port` and `folder` of a removed node to restart it at its old address, with its old files.
         """
-        options = _daemon.capacity(num_cpus, num_gpus, resources, object_store_memory)
+        options = _daemon.capacity(num_cpus, num_gpus, resources, object_store_memory, memory)
         if object_store_memory is None:
             options["object_store_memory"] = _DEFAULT_STORE
         seed = self.head_node

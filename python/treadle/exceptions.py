@@ -108,6 +108,10 @@ class WorkerCrashedError(RayError):
     """The process that ran the task ended before the task did, and no retries were left."""
 
 
+class OutOfMemoryError(RayError):
+    """The task's node ran out of memory and killed the task, which did not fit alone or was not allowed a retry."""
+
+
 class NodeDiedError(RayError):
     """The node that ran the task was lost, and no retries were left."""
 
@@ -261,10 +265,6 @@ class UnsupportedError(RayError, NotImplementedError, ValueError):
 
 
 # ---- Ray's errors that have no cause in Treadle. They exist so that `except` clauses which name them still work.
-
-
-class OutOfMemoryError(RayError):
-    """Never raised. A worker that the kernel kills for its memory gives `WorkerCrashedError`."""
 
 
 class LocalRayletDiedError(RayError):

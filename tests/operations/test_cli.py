@@ -23,6 +23,7 @@ def test_up_returns_when_every_node_lists_all_the_others():
     assert len({node["pid"] for node in nodes}) == 5
     for node in nodes:
         assert node["address"].startswith("127.0.0.1:")
+        assert 0 < node["resources"].pop("memory") < psutil.virtual_memory().total / 5
         assert (node["resources"], node["store_bytes"]) == ({"CPU": 1, "GPU": 1, "licence": 2}, 64 * MIB)
         assert node["usage"]["workers"] == 0
         assert len(alive(node["address"])) == 5

@@ -30,7 +30,8 @@ def test_metrics_carry_no_names_and_have_all_that_the_alerts_use():
     treadle.init(node["address"])
     treadle.wait([treadle.remote(lambda: 1 / 0).options(name="secret").remote()])
     samples = [line for line in fetch(node["metrics_url"])[1].splitlines() if not line.startswith("#")]
-    assert all(re.fullmatch(r'treadle_[a-z_]+(\{le="[\d.+Inf]+"\})? [\d.e-]+', sample) for sample in samples), samples
+    label = r'le="[\d.+Inf]+"|job_id="[\da-f]{24}"'
+    assert all(re.fullmatch(rf"treadle_[a-z_]+(\{{({label})\}})? [\d.e-]+", sample) for sample in samples), samples
     assert "treadle_tasks_failed_total 1" in samples
     assert set(re.findall(r"treadle_\w+", ALERTS.read_text())) <= {re.match(r"\w+", sample)[0] for sample in samples}
 

@@ -19,17 +19,21 @@ struct MemoryLimit {
 struct Names {
     limit: &'static str,
     usage: &'static str,
-    /// The fields of `memory.stat` that count cached files. Those count as used, but the kernel drops them before it
+    /// The fields of `memory.stat` that count cached files and their metadata. Those count as used, but the kernel drops them before it
     /// kills.
-    cache: [&'static str; 2],
+    cache: &'static [&'static str],
 }
 
 const V1: Names = Names {
     limit: "memory.limit_in_bytes",
     usage: "memory.usage_in_bytes",
-    cache: ["total_active_file", "total_inactive_file"],
+    cache: &["total_active_file", "total_inactive_file"],
 };
-const V2: Names = Names { limit: "memory.max", usage: "memory.current", cache: ["active_file", "inactive_file"] };
+const V2: Names = Names {
+    limit: "memory.max",
+    usage: "memory.current",
+    cache: &["active_file", "inactive_file", "slab_reclaimable"],
+};
 
 /// Returns the smallest of the limits, in bytes.
 pub fn tightest() -> u64 {
@@ -40,6 +44,11 @@ pub fn tightest() -> u64 {
 /// Whether less than a tenth of any limit is still available.
 pub fn any_is_near() -> bool {
     limits(Path::new("/")).iter().any(|limit| limit.available < limit.size / 100 * LEAST_AVAILABLE_PERCENT)
+}
+
+/// Returns how many more bytes can be used before some limit is reached.
+pub fn least_available() -> u64 {
+    limits(Path::new("/")).iter().map(|limit| limit.available).min().unwrap_or(u64::MAX)
 }
 
 fn limits(root: &Path) -> Vec<MemoryLimit> {
@@ -72,7 +81,8 @@ fn group(folder: &Path, names: &Names) -> Option<MemoryLimit> {
     Some(MemoryLimit { size, available: size.saturating_sub(number(names.usage)?.saturating_sub(cache)) })
 }
 
-fn field(text: &str, name: &str) -> Option<u64> {
+/// Returns the number that follows `name` at the start of a line.
+pub(crate) fn field(text: &str, name: &str) -> Option<u64> {
     let mut lines = text.lines().map(str::split_whitespace);
     lines.find_map(|mut words| if words.next()? == name { words.next()?.parse().ok() } else { None })
 }

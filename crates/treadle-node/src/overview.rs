@@ -50,6 +50,7 @@ pub struct Usage {
     pub available: BTreeMap<String, f64>,
     pub jobs: usize,
     pub workers: usize,
+    pub worker_memory_bytes: u64,
     pub tasks_queued: usize,
     pub tasks_running: usize,
     pub stored_parts: usize,
@@ -82,6 +83,8 @@ pub struct JobRow {
     pub tasks: TaskCounts,
     pub tasks_running: usize,
     pub workers: usize,
+    /// The memory that the job's workers use.
+    pub memory_bytes: u64,
     pub cpus: f64,
     /// The job's fraction, from 0 to 1, of the CPUs of the nodes that answered.
     pub share: f64,
@@ -143,11 +146,12 @@ fn node(MemberState { member, status, .. }: &MemberState, node_status: Option<&N
     }
 }
 
-fn usage(NodeStatus { report, slowest_heartbeat, .. }: &NodeStatus) -> Usage {
+fn usage(NodeStatus { report, job_stats, slowest_heartbeat, .. }: &NodeStatus) -> Usage {
     Usage {
         available: amounts(&report.available),
         jobs: report.jobs.len(),
         workers: report.workers,
+        worker_memory_bytes: job_stats.iter().map(|stats| stats.memory_bytes).sum(),
         tasks_queued: report.tasks_queued,
         tasks_running: report.tasks_running,
         stored_parts: report.stored_parts,
@@ -193,6 +197,7 @@ fn jobs(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>
             progress,
             tasks_running: per_node.iter().map(|stats| stats.tasks_running).sum(),
             workers: per_node.iter().map(|stats| stats.workers).sum(),
+            memory_bytes: per_node.iter().map(|stats| stats.memory_bytes).sum(),
             cpus: cpu as f64 / UNIT as f64,
             share: (cpu as f64 / all_cpu.max(1) as f64).min(1.0),
         });

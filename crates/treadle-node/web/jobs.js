@@ -1,6 +1,6 @@
 // Draws the tables of running and past jobs, and the list of failures.
 
-import { bar, byId, count, duration, element, ratio, show, timeOfDay } from "./draw.js";
+import { bar, byId, bytes, count, duration, element, ratio, show, timeOfDay } from "./draw.js";
 import { pageUrl } from "./poll.js";
 
 const cell = (className, ...children) => element("td", className, ...children);
@@ -28,7 +28,7 @@ function nameCell(name, id) {
 }
 
 export function drawJobs(jobs) {
-  show(byId("jobs"), jobs.length ? jobs.map(jobRow) : [emptyRow(9, "No job is running.")]);
+  show(byId("jobs"), jobs.length ? jobs.map(jobRow) : [emptyRow(10, "No job is running.")]);
 }
 
 export function drawPastJobs(jobs) {
@@ -49,7 +49,7 @@ function pastJobRow(job) {
   );
 }
 
-function jobRow({ job_id, driver, driver_is_silent, age_s, tasks, tasks_running, share }) {
+function jobRow({ job_id, driver, driver_is_silent, age_s, tasks, tasks_running, memory_bytes, share }) {
   return element(
     "tr",
     "",
@@ -58,6 +58,7 @@ function jobRow({ job_id, driver, driver_is_silent, age_s, tasks, tasks_running,
     cell("number", driver ? duration(age_s) : ""),
     ...progressCells(tasks),
     cell("number", count(tasks_running)),
+    cell("number", bytes(memory_bytes)),
     cell("share", bar(["slots", share])),
     cell("number", `${Math.round(share * 100)}%`),
   );

@@ -63,6 +63,7 @@ function drawDetail() {
     facts.push(
       slots(node),
       workers(usage.workers),
+      `memory ${bytes(usage.worker_memory_bytes)} of ${bytes(node.resources.memory ?? 0)}`,
       `${count(usage.tasks_queued)} queued`,
       `store ${bytes(usage.memory_bytes)} of ${bytes(node.store_bytes)}`,
       `${bytes(usage.spilled_bytes)} spilled`,

@@ -17,6 +17,7 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 class _Placement(TypedDict, total=False):
     num_cpus: float | None
     num_gpus: float | None
+    memory: float | None
     resources: Mapping[str, float] | None
     scheduling_strategy: Literal["DEFAULT", "SPREAD"] | NodeAffinitySchedulingStrategy | None
     runtime_env: Mapping[str, Any] | None
@@ -62,6 +63,7 @@ Options = dict[str, Any]
 _PLACEMENT: dict[str, Check] = {
     "num_cpus": checks.amount,
     "num_gpus": checks.gpus,
+    "memory": checks.amount,
     "resources": checks.resources,
     "scheduling_strategy": checks.strategy,
     "runtime_env": checks.runtime_env,
@@ -100,7 +102,6 @@ _UNSUPPORTED = {
     "accelerator_type": "Use a custom resource.",
     "label_selector": "Use a custom resource.",
     "fallback_strategy": "Use NodeAffinitySchedulingStrategy with soft=True.",
-    "memory": "Use a custom resource.",
     "object_store_memory": "A full store spills to disk.",
     "tensor_transport": "Tensors travel as other values do.",
 }
@@ -112,7 +113,7 @@ def checked(subject: Literal["task", "actor", "method"], options: Mapping[str, A
     for name, value in options.items():
         if name not in valid and name not in _UNSUPPORTED:
             raise ValueError(f"Invalid option keyword '{name}' for {subject}s. Valid ones are {sorted(valid)}.")
-        if value is None or (name == "memory" and value == 0):
+        if value is None:
             continue
         if name in _UNSUPPORTED:
             raise UnsupportedError(f"Treadle does not support the option '{name}'. {_UNSUPPORTED[name]}")

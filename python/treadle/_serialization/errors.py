@@ -163,6 +163,8 @@ def failure_error(failure: Failure) -> RayError:
                 f"The worker died while running the task for object {failure.object_id}: {failure.reason}. "
                 "Look in its node's log, or allow more attempts with max_retries."
             )
+        case "out_of_memory":
+            return exceptions.OutOfMemoryError(f"Memory ran out: {failure.reason}.")
         case "node_died":
             return exceptions.NodeDiedError(
                 f"Node {failure.node_id} was lost while running the task for object {failure.object_id}. "

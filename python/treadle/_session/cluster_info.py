@@ -42,7 +42,7 @@ def cluster_resources() -> dict[str, float]:
 def available_resources() -> dict[str, float]:
     """Returns the resources that no task or actor holds at the moment. A resource that is used up is left out."""
     return _total(
-        report["available"] | _memory(report, max(0, report["store_bytes"] - report["memory_bytes"]))
+        report["available"] | {"object_store_memory": max(0, report["store_bytes"] - report["memory_bytes"])}
         for report in _native.reports()
     )
 
@@ -50,12 +50,6 @@ def available_resources() -> dict[str, float]:
 def get_node_ip_address() -> str:
     """Returns the host by which other nodes reach this process's node. It is a name if the node advertises one."""
     return _native.identity()["address"].rpartition(":")[0].strip("[]")
-
-
-def _memory(node: MemberState, store_bytes: int) -> dict[str, float]:
-    """Returns Ray's two memory resources. "memory" is what the store leaves to the workers. No task can reserve it."""
-    for_workers = max(0, node["memory_limit_bytes"] - node["store_bytes"])
-    return {"memory": float(for_workers), "object_store_memory": float(store_bytes)}
 
 
 def _describe(node: MemberState) -> NodeInfo:
@@ -69,7 +63,7 @@ def _describe(node: MemberState) -> NodeInfo:
         NodeManagerPort=node["port"],
         NodeName=host,
         MetricsExportPort=node["http_port"],
-        Resources=node["resources"] | _memory(node, node["store_bytes"]) if alive else {},
+        Resources=node["resources"] | {"object_store_memory": float(node["store_bytes"])} if alive else {},
         Labels={},
         Address=node["address"],
         MetricsUrl=f"http://{f'[{host}]' if ':' in host else host}:{node['http_port']}/metrics",

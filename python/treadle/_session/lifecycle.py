@@ -101,13 +101,15 @@ def init(
     key_file: str | os.PathLike[str] | None = None,
     log_to_driver: bool = True,
     ignore_reinit_error: bool = False,
+    _memory: float | None = None,
     **ray_keywords: object,
 ) -> Context:
     """Makes this process the driver of a new job. The first call that needs a cluster does so by itself.
 
     `address` is any node's, or "auto" for a cluster on this machine, or "local" for a new node that ends with this
     process. The default is `$TREADLE_ADDRESS`, then a cluster on this machine, then a new node. `num_cpus`,
-    `num_gpus`, `resources` and `object_store_memory` size a new node.
+    `num_gpus`, `resources`, `object_store_memory` and `_memory` size a new node. `_memory` is the number of bytes that
+    the node's workers may use together.
 
     `runtime_env` may have `working_dir` (a folder or a zip archive, which becomes each worker's current folder),
     `py_modules` (packages, modules, their paths, or wheels), `excludes` (gitignore patterns), `env_vars`, and `pip`
@@ -115,7 +117,7 @@ def init(
     What tasks print goes to their node's log and, if `log_to_driver`, here as well.
     """
     _check_ray_keywords(ray_keywords)
-    size = _checked_size(num_cpus, num_gpus, resources, object_store_memory)
+    size = _checked_size(num_cpus, num_gpus, resources, object_store_memory, _memory)
     job_config = job_config or JobConfig()
     if not isinstance(job_config, JobConfig):
         raise TypeError(f"job_config must be a JobConfig, not {type(job_config).__name__}.")
@@ -177,9 +179,13 @@ def _check_ray_keywords(keywords: Mapping[str, object]) -> None:
 
 
 def _checked_size(
-    cpus: float | None, gpus: float | None, resources: Mapping[str, float] | None, store_bytes: float | None
+    cpus: float | None,
+    gpus: float | None,
+    resources: Mapping[str, float] | None,
+    store_bytes: float | None,
+    memory: float | None,
 ) -> dict[str, Any]:
-    size = _options.checked("task", {"num_cpus": cpus, "num_gpus": gpus, "resources": resources})
+    size = _options.checked("task", {"num_cpus": cpus, "num_gpus": gpus, "resources": resources, "memory": memory})
     if store_bytes is not None:
         checks.amount("object_store_memory", store_bytes)
         size["object_store_memory"] = int(store_bytes)

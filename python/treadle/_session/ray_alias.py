@@ -35,11 +35,8 @@ def install() -> None:
     sys.meta_path.insert(0, _Importer())
 
 
-def _init(*args: Any, _memory: object = None, _redis_password: object = None, **keywords: Any) -> treadle.Context:
-    """Stands for `ray.init`, and ignores two keywords that Modin always passes.
-
-    Neither has a use here: no task can reserve memory, and links are authenticated by the cluster's key.
-    """
+def _init(*args: Any, _redis_password: object = None, **keywords: Any) -> treadle.Context:
+    """Stands for `ray.init`, and ignores a password that Modin always passes. The cluster's key takes its place."""
     return treadle.init(*args, **keywords)
 
 

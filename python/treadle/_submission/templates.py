@@ -112,6 +112,8 @@ def placement_keywords(options: Options, default_cpus: float) -> dict[str, Any]:
     """Returns the keywords of a `Template` that say where its tasks may run."""
     strategy = options.get("scheduling_strategy")
     demand = {"CPU": options.get("num_cpus", default_cpus), "GPU": options.get("num_gpus", 0)}
+    if "memory" in options:
+        demand["memory"] = int(options["memory"])
     keywords = {"resources": {**options.get("resources", {}), **demand}, "spread": strategy == "SPREAD"}
     if isinstance(strategy, NodeAffinitySchedulingStrategy):
         keywords |= {"node_id": strategy.node_id, "soft": strategy.soft}

@@ -59,6 +59,8 @@ pub enum Event {
     IoDone { id: IoJobId, results: Vec<IoResult> },
     /// The machine is short of memory, so the node should retire idle workers and shrink its cache.
     MemoryPressure,
+    /// The shell has measured the workers' memory. It does so for as long as [`Node::is_busy`](super::Node::is_busy).
+    MemorySampled(MemorySample),
     /// Someone has asked to end this job on every node. The job's driver is told so.
     StopJob(JobId),
     /// This many submitted commands are now running on this node. A drain waits for them as it does for actors.
@@ -113,6 +115,44 @@ pub enum JobEvent {
     Reported(Box<DriverReport>),
     /// The job has ended. A job that was stopped is reported on every node, and any job on the nodes that served it.
     Ended { was_stopped: bool },
+}
+
+/// One measurement of the memory that the node's workers use, and of the memory that is left. All amounts are in bytes.
+#[derive(Clone, Debug)]
+pub struct MemorySample {
+    /// What each attached worker and its child processes use, not counting the stored objects that they have mapped.
+    pub workers: Vec<(OwnerId, u64)>,
+    /// What is left of the machine's memory, or of a control group's memory if that is less.
+    pub available: u64,
+    /// The most that the workers may use together, if the node was started with such a limit.
+    pub allowance: Option<u64>,
+}
+
+impl MemorySample {
+    /// The workers must leave this fraction of the memory that they could reach unused. The margin thus grows with a
+    /// node's own use. Of several nodes on one machine the node that uses most acts first, and a node that uses little
+    /// does not kill its tasks for the sake of some other program.
+    const MARGIN_DIVISOR: u64 = 16;
+
+    /// Returns how much more the workers may use.
+    pub fn headroom(&self) -> u64 {
+        self.limit_after_freeing(0).saturating_sub(self.used())
+    }
+
+    /// Returns whether less than twice the margin is left, so that every other use of memory should give way.
+    pub fn is_machine_short(&self) -> bool {
+        self.available < 2 * (self.used() / Self::MARGIN_DIVISOR)
+    }
+
+    /// Returns what the workers may use in all, given that the kernel is about to free `bytes` that the sample missed.
+    pub(crate) fn limit_after_freeing(&self, bytes: u64) -> u64 {
+        let reachable = (self.used() + bytes).saturating_add(self.available);
+        (reachable - reachable / Self::MARGIN_DIVISOR).min(self.allowance.unwrap_or(u64::MAX))
+    }
+
+    fn used(&self) -> u64 {
+        self.workers.iter().map(|&(_, bytes)| bytes).sum()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

@@ -36,6 +36,7 @@ impl Node {
                 executor.retire_idle_workers(ctx);
                 reader.shrink_cache(ctx.now(), TICK);
             }
+            Event::MemorySampled(sample) => executor.on_memory_sampled(ctx, &sample),
             Event::StopJob(job) => cluster.stop_job(ctx, job),
             Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),
             Event::Drain => drain.begin_for_shutdown(ctx, cluster, replicator, executor),

@@ -44,7 +44,9 @@ use std::sync::Arc;
 use self::cluster::Cluster;
 use self::context::Context;
 use self::drain::Drain;
-pub use self::event::{Caching, Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult, JobEvent};
+pub use self::event::{
+    Caching, Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult, JobEvent, MemorySample,
+};
 use self::executor::Executor;
 pub use self::incident::Incident;
 use self::reader::Reader;
@@ -113,6 +115,11 @@ impl Node {
         let next_poll = self.run_schedule();
         self.ctx.take_effects(effects);
         self.ctx.to_real_time(next_poll)
+    }
+
+    /// Returns whether the node has a task or an actor, so that its workers' memory may be growing.
+    pub fn is_busy(&self) -> bool {
+        self.executor.has_tasks() || self.executor.has_actors()
     }
 
     pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> {

@@ -16,6 +16,9 @@ pub enum Failure {
     Raised(Blob),
     /// The worker's process ended while it was running the task, and the task had no retry left.
     WorkerCrashed { reason: String },
+    /// The node killed the task's worker because memory ran out. `reason` names the function and the node, and gives
+    /// advice.
+    OutOfMemory { reason: String },
     /// The node that was running the task was lost, and the task had no retry left.
     NodeDied(NodeId),
     /// The user cancelled `task`, which is this object's task or a task that it depends on.
@@ -53,6 +56,7 @@ impl Failure {
         let description = match self {
             Self::Raised(_) => return self.exception_text().unwrap_or_default(),
             Self::WorkerCrashed { reason } => format!("WorkerCrashedError: {reason}"),
+            Self::OutOfMemory { reason } => format!("OutOfMemoryError: {reason}"),
             Self::NodeDied(node) => format!("NodeDiedError: node {node} was lost while it ran the task"),
             Self::Cancelled { .. } | Self::CancelledWhileRunning { .. } => {
                 "TaskCancelledError: the task, or a task that it needed, was cancelled".into()

@@ -71,5 +71,7 @@ pub struct JobStats {
     /// The CPUs that the job is using on this node, in [`crate::protocol::resources::UNIT`]s.
     pub cpu: u64,
     pub workers: usize,
+    /// What the job's workers used at the node's latest sample.
+    pub memory_bytes: u64,
     pub tasks_running: usize,
 }

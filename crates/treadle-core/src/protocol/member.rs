@@ -22,9 +22,6 @@ pub struct Member {
     pub pid: u32,
     pub resources: Resources,
     pub store_bytes: u64,
-    /// The memory of the node's machine, or of its control group if that is less. It is only reported, and plays no
-    /// part in placement.
-    pub memory_limit_bytes: u64,
     /// The major and minor version of the Python that the node's workers run, or `None` if that could not be found out.
     pub python: Option<(u8, u8)>,
 }
@@ -45,17 +42,7 @@ impl Member {
     /// Returns a member with made-up details, for the tests of this crate and of the crates that use it.
     pub fn sample(id: NodeId) -> Arc<Self> {
         let (host, resources) = Default::default();
-        Arc::new(Self {
-            id,
-            host,
-            port: 1,
-            http_port: 2,
-            pid: 3,
-            resources,
-            store_bytes: 4,
-            memory_limit_bytes: 0,
-            python: None,
-        })
+        Arc::new(Self { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None })
     }
 }
 

@@ -37,6 +37,7 @@ pub struct Counters {
     pub tasks_finished: u64,
     pub tasks_failed: u64,
     pub workers_started: u64,
+    pub workers_killed_for_memory: u64,
     pub peers_suspected: u64,
     pub peers_given_up: u64,
     /// Counts the nodes that this node found dead, or was the first to call silent.

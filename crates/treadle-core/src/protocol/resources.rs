@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub const UNIT: u64 = 10_000;
 pub const CPU: &str = "CPU";
 pub const GPU: &str = "GPU";
+/// One unit of this resource is a byte of the memory that a node has for its workers.
+pub const MEMORY: &str = "memory";
 
 /// The amount of each named resource. A zero amount is never stored, so equal sets of resources compare equal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

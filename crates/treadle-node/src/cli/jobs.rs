@@ -3,6 +3,7 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
 use treadle_core::job_history::JobState;
 use treadle_core::protocol::ids::JobId;
 use treadle_node::job_view::JobView;
@@ -12,8 +13,8 @@ use super::cluster::{ClusterOptions, TIMEOUT};
 use super::history::{self, History};
 use super::{Error, say, text};
 
-const HEADINGS: [&str; 10] =
-    ["JOB", "NAME", "DRIVER", "AGE", "TASKS ENDED", "FAILED", "RUNNING", "WORKERS", "CPUS", "SHARE"];
+const HEADINGS: [&str; 11] =
+    ["JOB", "NAME", "DRIVER", "AGE", "TASKS ENDED", "FAILED", "RUNNING", "WORKERS", "MEMORY", "CPUS", "SHARE"];
 const HISTORY_HEADINGS: [&str; 9] =
     ["JOB", "NAME", "USER", "STARTED", "ENDED", "TOOK", "OUTCOME", "TASKS FAILED", "ERROR"];
 /// The list of all jobs is followed by the tracebacks of this many of the latest jobs that have one.
@@ -87,6 +88,7 @@ fn cells(job: &JobRow) -> [String; HEADINGS.len()] {
         job.tasks.failed.to_string(),
         job.tasks_running.to_string(),
         job.workers.to_string(),
+        ByteSize(job.memory_bytes).to_string(),
         text::amount(job.cpus),
         format!("{:.0}%", job.share * 100.0),
     ]

@@ -120,6 +120,7 @@ impl Node {
             key_file,
             resources: options.resources(),
             store_bytes: options.store_bytes(),
+            worker_memory_bytes: options.memory,
             socket,
             spill: folder.join(folder::SPILL),
             logs: folder.to_owned(),

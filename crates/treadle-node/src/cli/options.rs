@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use treadle_core::protocol::resources::{CPU, GPU, Resources};
+use treadle_core::protocol::resources::{CPU, GPU, MEMORY, Resources};
 use treadle_net::{ClusterKey, discovery};
 use treadle_node::memory_limits;
 
@@ -32,8 +32,14 @@ pub struct NodeOptions {
     #[arg(long, value_name = "AMOUNTS", value_parser = amounts)]
     pub resources: Option<Amounts>,
     /// Memory for each node's objects, as in 4GiB or 10%; more spills to disk [default: 40%, shared out]
-    #[arg(long, value_name = "SIZE", value_parser = store_bytes)]
+    #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
     pub object_store_memory: Option<u64>,
+    /// Memory for each node's workers, as in 8GiB or 50%; beyond it, a task is killed [default: all that is free]
+    #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
+    pub memory: Option<u64>,
+    /// How many nodes share this machine. `treadle up` passes it to its nodes, which divide the `memory` resource by it.
+    #[arg(long, hide = true, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub nodes_on_machine: u16,
     /// Join the cluster of the node at this address, instead of starting a new one. Of several, separated by commas,
     /// one that answers is enough, and the node's own is passed over
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
@@ -70,6 +76,7 @@ impl NodeOptions {
             cpus: self.cpus.or(Some((machine::cpus() / u32::from(nodes)).max(1).into())),
             gpus: self.gpus.or((nodes > 1).then_some(0.0)),
             object_store_memory: Some(self.object_store_memory.unwrap_or_else(|| default_store(nodes))),
+            nodes_on_machine: nodes,
             ..self
         }
     }
@@ -78,7 +85,9 @@ impl NodeOptions {
         let cpus = self.cpus.unwrap_or_else(|| machine::cpus().into());
         let gpus = self.gpus.unwrap_or_else(|| machine::gpus().into());
         let named = self.resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount));
-        Resources::from_amounts(named.chain([(CPU, cpus), (GPU, gpus)]))
+        let share_of_machine = memory_limits::tightest() / u64::from(self.nodes_on_machine);
+        let memory = self.memory.unwrap_or_else(|| share_of_machine.saturating_sub(self.store_bytes()));
+        Resources::from_amounts(named.chain([(CPU, cpus), (GPU, gpus), (MEMORY, memory as f64)]))
     }
 
     pub fn store_bytes(&self) -> u64 {
@@ -118,6 +127,8 @@ impl NodeOptions {
             flag("gpus", self.gpus),
             flag("resources", self.resources.as_ref().map(|amounts| serde_json::json!(amounts))),
             flag("object-store-memory", self.object_store_memory),
+            flag("memory", self.memory),
+            flag("nodes-on-machine", Some(self.nodes_on_machine)),
             flag("join", (!self.join.is_empty()).then(|| self.join.join(","))),
             flag("listen", self.listen),
             flag("port", self.port),
@@ -147,13 +158,14 @@ fn amounts(text: &str) -> Result<Amounts, String> {
     };
     let check = |(name, text): (String, String)| match name.as_str() {
         CPU | GPU => Err(format!("set {name}s with --{}s", name.to_lowercase())),
+        MEMORY => Err("set memory with --memory".to_owned()),
         "" => Err("every resource needs a name".to_owned()),
         _ => amount(&text).map(|amount| (name, amount)),
     };
     pairs.ok_or(r#"write it as '{"licence": 2}' or as licence=2,ssd=1"#)?.into_iter().map(check).collect()
 }
 
-fn store_bytes(text: &str) -> Result<u64, String> {
+fn memory_bytes(text: &str) -> Result<u64, String> {
     let bytes = match text.strip_suffix('%') {
         Some(percent) => {
             amount(percent).ok().map(|percent| (memory_limits::tightest() as f64 * percent / 100.0) as u64)
@@ -186,9 +198,9 @@ mod tests {
 
     #[test]
     fn a_store_is_a_size_or_a_share() {
-        assert_eq!(store_bytes("2GiB"), Ok(2 << 30));
-        assert_eq!(store_bytes("78643200"), Ok(75 << 20));
-        assert_eq!(store_bytes("100%"), Ok(memory_limits::tightest()));
-        assert!(store_bytes("12").is_err() && store_bytes("plenty").is_err());
+        assert_eq!(memory_bytes("2GiB"), Ok(2 << 30));
+        assert_eq!(memory_bytes("78643200"), Ok(75 << 20));
+        assert_eq!(memory_bytes("100%"), Ok(memory_limits::tightest()));
+        assert!(memory_bytes("12").is_err() && memory_bytes("plenty").is_err());
     }
 }

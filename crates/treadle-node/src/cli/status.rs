@@ -1,15 +1,17 @@
 //! `treadle status`: prints one node's view of the membership, with the status that each listed node reports about
 //! itself.
 
+use std::cmp::Reverse;
+
 use bytesize::ByteSize;
 use treadle_core::protocol::member::MemberStatus;
-use treadle_core::protocol::resources::CPU;
-use treadle_node::overview::{CATCHING_UP, FailureRow, NodeRow, Overview, Usage};
+use treadle_core::protocol::resources::{CPU, MEMORY};
+use treadle_node::overview::{CATCHING_UP, FailureRow, JobRow, NodeRow, Overview, Usage};
 
 use super::cluster::ClusterOptions;
 use super::{Error, count_nodes, say, text};
 
-const HEADINGS: [&str; 12] = [
+const HEADINGS: [&str; 13] = [
     "NODE",
     "ADDRESS",
     "STATE",
@@ -17,12 +19,14 @@ const HEADINGS: [&str; 12] = [
     "CPUS BUSY",
     "WORKERS",
     "QUEUED",
+    "MEMORY",
     "STORE",
     "SPILLED",
     "ONE COPY",
     "HEARTBEAT",
     "OTHER RESOURCES",
 ];
+const JOBS_SHOWN: usize = 10;
 const FAILURES_SHOWN: usize = 10;
 
 #[derive(Debug, clap::Args)]
@@ -40,7 +44,7 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect(&self.cluster.address)?;
-        let Overview { nodes, failures, .. } = if self.brief {
+        let Overview { nodes, mut jobs, failures } = if self.brief {
             self.cluster.overview_of_restarted(&mut node)?
         } else {
             self.cluster.overview(&mut node)?
@@ -49,10 +53,16 @@ impl Status {
             let address = node.member().address();
             return say(format_args!(
                 "{:#}",
-                serde_json::json!({ "address": address, "nodes": nodes, "failures": failures })
+                serde_json::json!({ "address": address, "nodes": nodes, "jobs": jobs, "failures": failures })
             ));
         }
         say(text::table(HEADINGS, nodes.iter().map(|row| cells(row, !self.brief))))?;
+        jobs.retain(|job| job.memory_bytes > 0 && !self.brief);
+        jobs.sort_by_key(|job| Reverse(job.memory_bytes));
+        if !jobs.is_empty() {
+            let rows = jobs.iter().take(JOBS_SHOWN).map(job_cells);
+            say(format_args!("\n{}", text::table(["JOB", "NAME", "MEMORY"], rows)))?;
+        }
         if !failures.is_empty() {
             let rows = failures.iter().take(FAILURES_SHOWN).map(failure_cells);
             say(format_args!("\n{}", text::table(["AGO", "TIMES", "JOB", "RECENT FAILURE"], rows)))?;
@@ -79,8 +89,9 @@ fn cells(row: &NodeRow, asked: bool) -> [String; HEADINGS.len()] {
     let known = |cell: &dyn Fn(&Usage) -> String| row.usage.as_ref().map_or("-".to_owned(), cell);
     let total = row.resources.get(CPU).unwrap_or(&0.0);
     let busy = known(&|usage| text::amount(total - usage.available.get(CPU).unwrap_or(&0.0)));
+    let memory = ByteSize(*row.resources.get(MEMORY).unwrap_or(&0.0) as u64);
     let heartbeat = row.usage.as_ref().and_then(|usage| usage.slowest_heartbeat_s);
-    let others = row.resources.iter().filter(|(name, _)| *name != CPU);
+    let others = row.resources.iter().filter(|(name, _)| ![CPU, MEMORY].contains(&name.as_str()));
     [
         row.node_id.clone(),
         row.address.clone(),
@@ -94,12 +105,18 @@ fn cells(row: &NodeRow, asked: bool) -> [String; HEADINGS.len()] {
         format!("{busy} of {total}"),
         known(&|usage| usage.workers.to_string()),
         known(&|usage| usage.tasks_queued.to_string()),
+        format!("{} of {memory}", known(&|usage| ByteSize(usage.worker_memory_bytes).to_string())),
         format!("{} of {}", known(&|usage| ByteSize(usage.memory_bytes).to_string()), ByteSize(row.store_bytes)),
         known(&|usage| ByteSize(usage.spilled_bytes).to_string()),
         known(&|usage| ByteSize(usage.under_replicated_bytes).to_string()),
         heartbeat.map_or("-".to_owned(), |seconds| format!("{:.1} ms", seconds * 1000.0)),
         others.map(|(name, amount)| format!("{name}={amount}")).collect::<Vec<_>>().join(","),
     ]
+}
+
+fn job_cells(job: &JobRow) -> [String; 3] {
+    let name = job.driver.as_ref().map_or("-".to_owned(), |driver| driver.name.clone());
+    [job.job_id.clone(), name, ByteSize(job.memory_bytes).to_string()]
 }
 
 fn failure_cells(row: &FailureRow) -> [String; 4] {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::resources::MEMORY;
 use treadle_net::ClusterKey;
 use treadle_net::discovery::{Entry, Home};
 
@@ -45,7 +46,11 @@ impl Up {
         let first = &entries[0];
 
         let (resources, store) = (options.resources(), ByteSize(options.store_bytes()));
-        let offer: String = resources.amounts().map(|(name, amount)| format!("{name}={amount}, ")).collect();
+        let describe = |(name, amount)| match name {
+            MEMORY => format!("{name}={}, ", ByteSize(amount as u64)),
+            _ => format!("{name}={amount}, "),
+        };
+        let offer: String = resources.amounts().map(describe).collect();
         say(format_args!("Started {}, each with {offer}store={store}.", count_nodes(self.nodes.into())))?;
         say("Watch with `treadle status`, `treadle logs` or `treadle dashboard`. Stop with `treadle down`.")?;
         if !first.listen.is_loopback() && options.key_file.is_none() && options.join.is_empty() {

@@ -22,6 +22,8 @@ pub struct Config {
     pub key_file: PathBuf,
     pub resources: Resources,
     pub store_bytes: u64,
+    /// The most memory that the workers may use together. The limits of the machine and its control groups always apply.
+    pub worker_memory_bytes: Option<u64>,
     /// The path at which the daemon creates its Unix socket.
     pub socket: PathBuf,
     /// The folder for spill files. The daemon deletes its contents at start.

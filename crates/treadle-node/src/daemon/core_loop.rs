@@ -10,6 +10,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use treadle_core::node::{Effect, Event, Node};
 use treadle_core::protocol::ids::{Endpoint, JobId};
+use treadle_core::protocol::resources::UNIT;
 use treadle_core::protocol::time::Time;
 use treadle_net::{now, random};
 
@@ -20,6 +21,7 @@ use super::idle_wait::IdleWait;
 use super::inbox::Input;
 use super::incidents::{self, Incidents};
 use super::io_pool::IoPool;
+use super::memory_sampler::MemorySampler;
 use super::owners::Owners;
 use super::peers::Peers;
 use super::speed_test::SpeedTest;
@@ -40,6 +42,7 @@ pub struct CoreLoop {
     heartbeat_targets: HeartbeatTargets,
     speed_test: SpeedTest,
     housekeeping: Housekeeping,
+    memory_sampler: MemorySampler,
     incidents: Incidents,
     logs: PathBuf,
     joined: Option<oneshot::Sender<()>>,
@@ -64,6 +67,11 @@ impl CoreLoop {
             heartbeat_targets,
             speed_test: SpeedTest::new(&context.member, context.inbox.clone()),
             housekeeping: Housekeeping::default(),
+            memory_sampler: MemorySampler::new(
+                config.worker_memory_bytes,
+                config.resources.cpu / UNIT,
+                context.inbox.clone(),
+            ),
             incidents: Incidents::default(),
             logs: config.logs.clone(),
             joined: Some(joined),
@@ -103,7 +111,8 @@ impl CoreLoop {
         let wake = self.node.poll(now, effects);
         effects.drain(..).for_each(|effect| self.carry_out(effect));
         self.incidents.turn(now, &mut self.node);
-        (wake - now).min(LONGEST_IDLE_WAIT)
+        let next_sample = self.memory_sampler.turn(now, self.node.is_busy(), self.owners.worker_pids());
+        (next_sample.map_or(wake, |at| at.min(wake)) - now).min(LONGEST_IDLE_WAIT)
     }
 
     fn take(&mut self, now: Time, input: Input) {
@@ -119,6 +128,10 @@ impl CoreLoop {
             Input::OwnerLinked { owner, moves, pid, link } => self.owners.attach(owner, moves, pid, *link),
             Input::DriverUnlinked { owner, moves } => self.owners.detach(owner, moves),
             Input::WorkerEnded { owner, reason } => self.owners.worker_ended(owner, reason),
+            Input::MemorySampled { sample, pause } => {
+                self.memory_sampler.on_sampled(now, pause);
+                Some(Event::MemorySampled(sample))
+            }
             Input::Admin(request, reply) => self.answer(now, request, reply),
         };
         if let Some(event) = event {

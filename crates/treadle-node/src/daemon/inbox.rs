@@ -2,11 +2,12 @@
 //! full wait in the order of their arrival.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::process::Pid;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use treadle_core::node::Event;
+use treadle_core::node::{Event, MemorySample};
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::{Endpoint, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
@@ -46,6 +47,11 @@ pub enum Input {
     WorkerEnded {
         owner: OwnerId,
         reason: String,
+    },
+    MemorySampled {
+        sample: MemorySample,
+        /// How long the sampler should wait before the next sample.
+        pause: Duration,
     },
     Admin(Request, oneshot::Sender<Reply>),
 }

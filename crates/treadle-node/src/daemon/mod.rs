@@ -20,6 +20,7 @@ mod io_pool;
 mod jobs;
 mod join;
 mod link_io;
+mod memory_sampler;
 mod owners;
 mod peers;
 mod process_link;
@@ -118,7 +119,6 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         pid: process::id(),
         resources: config.resources.clone(),
         store_bytes: config.store_bytes,
-        memory_limit_bytes: crate::memory_limits::tightest(),
         python: zygote::python_version(&config.python).await,
     };
     let (inbox, inputs) = inbox::channel();

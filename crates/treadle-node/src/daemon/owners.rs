@@ -23,6 +23,7 @@ pub struct Owners {
 struct Handle {
     outbox: Outbox,
     moves: u32,
+    pid: Option<Pid>,
     /// Tells a worker's task why its process ended.
     ended: Option<oneshot::Sender<String>>,
     task: JoinHandle<()>,
@@ -35,6 +36,13 @@ impl Owners {
 
     pub fn has_workers(&self) -> bool {
         self.handles.keys().any(|owner| !owner.is_driver())
+    }
+
+    pub fn worker_pids(&self) -> impl Iterator<Item = (OwnerId, Pid)> {
+        self.handles
+            .iter()
+            .filter(|(owner, _)| !owner.is_driver())
+            .filter_map(|(&owner, handle)| Some((owner, handle.pid?)))
     }
 
     pub fn expect(&mut self, worker: OwnerId) {
@@ -61,7 +69,7 @@ impl Owners {
             let (ended, reason) = oneshot::channel();
             (Some(ended), tokio::spawn(process_link.serve_worker(reason)))
         };
-        self.handles.insert(owner, Handle { outbox, moves, ended, task });
+        self.handles.insert(owner, Handle { outbox, moves, pid, ended, task });
         Some(Event::Attached { owner, moves })
     }
 

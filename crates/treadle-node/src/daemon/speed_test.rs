@@ -99,7 +99,7 @@ fn process_cpu_time(pid: u32) -> Option<Duration> {
     (unsafe { libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) } == 0).then(|| read_clock(clock))?
 }
 
-fn thread_cpu_time() -> Duration {
+pub fn thread_cpu_time() -> Duration {
     read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("every thread has a CPU clock")
 }
 

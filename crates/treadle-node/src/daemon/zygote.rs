@@ -236,6 +236,7 @@ pub(super) mod tests {
             key_file,
             resources,
             store_bytes,
+            worker_memory_bytes: None,
             socket,
             spill,
             history: None,

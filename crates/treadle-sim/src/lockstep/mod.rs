@@ -98,7 +98,6 @@ impl LockstepCluster {
             pid: number,
             resources: Resources::from_amounts([(CPU, 1.0)]),
             store_bytes: 1 << 30,
-            memory_limit_bytes: 0,
             python: Some((3, 11)),
         };
         self.members.push(Arc::new(member.clone()));

@@ -135,7 +135,6 @@ impl World {
             pid: 0,
             resources: Resources::from_amounts([(CPU, cpus.into()), (ACTOR_RESOURCE, 1000.0)]),
             store_bytes: self.plan.store_bytes,
-            memory_limit_bytes: 0,
             python: None,
         }
     }

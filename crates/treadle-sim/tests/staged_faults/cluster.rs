@@ -100,7 +100,6 @@ impl Cluster {
             pid: 0,
             resources: Resources::from_amounts([(CPU, 2.0)]),
             store_bytes: self.store_bytes,
-            memory_limit_bytes: 0,
             python: None,
         });
         let mut node = Node::new(Member::clone(&member), 0, self.now);

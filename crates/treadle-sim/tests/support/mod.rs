@@ -18,7 +18,6 @@ pub fn member(number: u16) -> Arc<Member> {
         pid: 0,
         resources: Resources::from_amounts([(CPU, 1.0)]),
         store_bytes: 1 << 20,
-        memory_limit_bytes: 0,
         python: None,
     })
 }

@@ -141,6 +141,10 @@ impl ActorHost {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.actors.is_empty()
+    }
+
     pub fn has_dirty(&self) -> bool {
         !self.dirty.is_empty()
     }

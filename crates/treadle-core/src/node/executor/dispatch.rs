@@ -55,7 +55,7 @@ impl Executor {
             self.workers.begin_installing(installer);
             installer
         });
-        self.scheduler.on_task_removed(&self.tasks[attempt_id]);
+        self.scheduler.on_task_removed(attempt_id, &self.tasks[attempt_id]);
         self.installations.add_waiting(installer, attempt_id, &self.tasks[attempt_id]);
         self.tasks.await_packages(attempt_id, installer);
     }
@@ -70,7 +70,11 @@ impl Executor {
     fn start_task(&mut self, ctx: &mut Context, first: AttemptId) {
         let Task { job, ref batch, .. } = self.tasks[first];
         let gpus = self.scheduler.gpus_for(&batch.template.demand);
-        let idle = self.workers.take_idle(job, &batch.template, &gpus);
+        let idle = if self.scheduler.needs_new_worker(first) {
+            None
+        } else {
+            self.workers.take_idle(job, &batch.template, &gpus)
+        };
         let worker = idle.unwrap_or_else(|| self.start_worker_for(ctx, first));
         let assigned = self.scheduler.grant_slot(ctx, &self.tasks, first, worker);
         assigned.iter().for_each(|&attempt_id| self.tasks.assign(attempt_id, worker));

@@ -124,6 +124,7 @@ impl JobTable {
             AttemptResult::Failed { failure: Failure::TimedOut(limit), .. } => {
                 format!("ran for more than its {limit:?}")
             }
+            AttemptResult::Failed { failure: Failure::OutOfMemory { .. }, .. } => "ran out of memory".to_owned(),
             AttemptResult::Interrupted { by, .. } => format!("could not reach {}", by.object),
             AttemptResult::ActorGone { may_have_run: true } => "was running when its actor ended".to_owned(),
             _ => return,

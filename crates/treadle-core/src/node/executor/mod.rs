@@ -18,6 +18,7 @@
 //! - `actor_host` orders the calls to each actor, and renews the actors' leases.
 //! - `result_reporter` and `result_batcher` send results to owners, and `backpressure` tells owners when to stop
 //!   sending.
+//! - `memory_monitor` chooses which worker must end when memory runs out.
 //! - `history` remembers when tasks ran.
 //!
 //! Those parts do not change each other. `Executor` moves a task between them, in this file and three more: `intake`
@@ -32,6 +33,7 @@ mod idle_workers;
 mod installations;
 mod intake;
 mod jobs;
+mod memory_monitor;
 mod result_batcher;
 mod result_reporter;
 mod scheduler;
@@ -49,6 +51,7 @@ use self::backpressure::Backpressure;
 use self::clients::Client;
 use self::installations::Installations;
 use self::jobs::JobTable;
+use self::memory_monitor::MemoryMonitor;
 use self::result_batcher::ResultBatcher;
 use self::result_reporter::{ResultReporter, Storage};
 use self::scheduler::Scheduler;
@@ -79,6 +82,7 @@ pub(crate) struct Executor {
     scheduler: Scheduler,
     workers: WorkerPool,
     installations: Installations,
+    memory: MemoryMonitor,
     actors: ActorHost,
     results: ResultReporter,
     result_batcher: ResultBatcher,
@@ -121,6 +125,7 @@ impl Executor {
             scheduler: Scheduler::new(&me.resources),
             workers: WorkerPool::default(),
             installations: Installations::default(),
+            memory: MemoryMonitor::default(),
             actors: ActorHost::default(),
             results: ResultReporter::default(),
             result_batcher: ResultBatcher::default(),
@@ -179,7 +184,7 @@ impl Executor {
         if let Some(worker) = task.streamed_to {
             ctx.send_to_owner(worker, NodeToOwner::DropInputs(attempt_id));
         }
-        self.scheduler.on_task_removed(&task);
+        self.scheduler.on_task_removed(attempt_id, &task);
         if let Stage::AwaitingPackages(installer) = task.stage {
             self.installations.remove_waiting(installer, attempt_id);
         }
@@ -343,6 +348,10 @@ impl Executor {
         self.tasks.count() > 0
     }
 
+    pub fn has_actors(&self) -> bool {
+        !self.actors.is_empty()
+    }
+
     pub fn queued_and_running_tasks(&self) -> (usize, usize) {
         let queued = self.tasks.iter().filter(|(_, task)| task.worker().is_none()).count();
         (queued, self.tasks.count() - queued)
@@ -364,10 +373,25 @@ impl Executor {
             let origin = self.jobs.definition(job).filter(|_| shows_origin).map(|job| job.origin.clone());
             // A driver that has moved away is counted by the node that it is attached to now.
             let progress = self.jobs.progress(job, |owner| peers.processes().is_attached(owner));
-            stats.insert(job, JobStats { job, origin, driver_is_silent, progress, cpu, workers: 0, tasks_running: 0 });
+            stats.insert(
+                job,
+                JobStats {
+                    job,
+                    origin,
+                    driver_is_silent,
+                    progress,
+                    cpu,
+                    workers: 0,
+                    memory_bytes: 0,
+                    tasks_running: 0,
+                },
+            );
         }
-        for (_, worker) in self.workers.iter() {
-            stats.entry(worker.job).and_modify(|stats| stats.workers += 1);
+        for (id, worker) in self.workers.iter() {
+            stats.entry(worker.job).and_modify(|stats| {
+                stats.workers += 1;
+                stats.memory_bytes += self.memory.used_by(id);
+            });
         }
         for (_, task) in self.tasks.iter().filter(|(_, task)| task.worker().is_some()) {
             stats.entry(task.job).and_modify(|stats| stats.tasks_running += 1);
@@ -421,6 +445,7 @@ impl Executor {
         self.installations.check_invariants(&self.tasks, |job| self.jobs.contains(job));
         let installers = self.workers.iter().filter(|(_, worker)| worker.is_installing).map(|(id, _)| id);
         assert_eq!(Set::from_iter(installers), self.installations.workers().collect(), "an installation has no worker");
+        self.memory.check_invariants(&self.workers);
         self.actors.check_invariants(&self.tasks, &self.workers);
         self.scheduler.check_invariants(&self.tasks, &self.workers, |job| self.results.uncommitted_bytes_of(job));
         self.results.check_invariants(&self.workers);

@@ -44,13 +44,16 @@ pub(super) struct Task {
     pub may_spill_back: bool,
     /// The owner has cancelled the task after the task was sent to a worker.
     pub is_cancelled: bool,
+    /// The task returns a stream, and its worker has reported an item.
+    pub has_yielded: bool,
     pub stage: Stage,
     pub input_list: Option<(Arc<InputList>, InputIndices)>,
     pub inputs: Inputs,
     /// The worker that has been sent some of the task's inputs ahead of the task itself.
     pub streamed_to: Option<OwnerId>,
     arguments: Blob,
-    /// The task was among several that a worker held when it crashed, so it must run alone to be blamed or cleared.
+    /// The task may have crashed its last worker or filled its memory, so it must have a worker to itself to be blamed
+    /// or cleared.
     must_run_alone: bool,
     /// Orders the tasks that have been sent to one worker.
     sent_order: u64,
@@ -104,6 +107,7 @@ impl Task {
             arrived_at: ctx.now(),
             may_spill_back: spec.may_spill_back,
             is_cancelled: false,
+            has_yielded: false,
             stage: Stage::Queued,
             input_list,
             inputs: Inputs::NotRequested,
@@ -145,6 +149,11 @@ impl Task {
         let is_plain = template.timeout.is_none() && template.max_calls == 0 && template.returns != Returns::Stream;
         let is_short = self.batch.estimate.is_some_and(|estimate| estimate < PIPELINE_BELOW);
         is_short && template.kind == Kind::Function && template.retries > 0 && is_plain && !self.must_run_alone
+    }
+
+    /// Returns whether the node may run this same attempt again from its start, without telling the owner.
+    pub fn may_be_rerun_here(&self) -> bool {
+        self.batch.template.retries > 0 && !self.has_yielded
     }
 
     /// Returns whether this task may be sent to a worker that is running `other`.
@@ -282,8 +291,17 @@ impl TaskTable {
         Some(task.stage)
     }
 
+    pub fn note_yielded(&mut self, attempt_id: AttemptId) {
+        self.known(attempt_id).has_yielded = true;
+    }
+
     pub fn require_to_run_alone(&mut self, attempt_id: AttemptId) {
         self.known(attempt_id).must_run_alone = true;
+    }
+
+    /// Keeps the task on this node, because its owner would not know that the task needs to run alone.
+    pub fn forbid_spill_back(&mut self, attempt_id: AttemptId) {
+        self.known(attempt_id).may_spill_back = false;
     }
 
     pub fn check_invariants(&self) {

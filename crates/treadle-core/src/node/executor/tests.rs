@@ -1,3 +1,5 @@
+mod memory;
+
 use std::iter;
 use std::ops::Range;
 use std::time::Duration;

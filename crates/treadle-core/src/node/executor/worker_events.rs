@@ -1,7 +1,9 @@
-//! What the executor does when a worker attaches, reports on a task, blocks, freezes, overruns a deadline or exits.
+//! What the executor does when a worker attaches, reports on a task, blocks, freezes, overruns a deadline, runs out of
+//! memory or exits.
 
 use std::time::Duration;
 
+use super::memory_monitor::MemoryKill;
 use super::result_batcher::ResultBatcher;
 use super::result_reporter::Storage;
 use super::tasks::{Inputs, Stage};
@@ -10,6 +12,8 @@ use super::{Executor, ExecutorEvent};
 use crate::Set;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
+use crate::node::event::MemorySample;
+use crate::node::incident::Incident;
 use crate::node::reader::Reader;
 use crate::node::reader::describe_miss;
 use crate::protocol::failure::Failure;
@@ -73,6 +77,7 @@ impl Executor {
             charged_job: Some(job),
         };
         if report.attempt_id != attempt_id {
+            self.tasks.note_yielded(attempt_id);
             return self.report_output(ctx, report, storage);
         }
         match (&report.result, kind) {
@@ -268,6 +273,25 @@ impl Executor {
         }
     }
 
+    /// Retires the idle workers and kills at most one other worker, if the workers use more memory than they may.
+    pub fn on_memory_sampled(&mut self, ctx: &mut Context, sample: &MemorySample) {
+        let demand_of = |worker| self.scheduler.demand_of(worker);
+        let Some(relief) = self.memory.on_sample(ctx.now(), sample, &self.workers, &self.tasks, demand_of) else {
+            return;
+        };
+        relief.idle_workers.into_iter().for_each(|id| self.workers.retire(ctx, id, RetirePolicy::WhenUnneeded));
+        let Some((id, kill)) = relief.victim else { return };
+        ctx.counters.workers_killed_for_memory += 1;
+        match kill.task {
+            Some(task) => {
+                let reason =
+                    kill.describe(&format!("{}()", self.tasks[task].batch.template.name), &ctx.member().address());
+                self.kill_worker_to_stop(ctx, id, task, Failure::OutOfMemory { reason });
+            }
+            None => self.workers.kill(ctx, id),
+        }
+    }
+
     /// Kills a worker in order to stop one task, which then ends with `failure`. If an earlier task's result still
     /// waits for the worker to supply its records, the worker is first given a moment to do so, because that task would
     /// otherwise fail through no fault of its own.
@@ -284,12 +308,16 @@ impl Executor {
     pub fn on_worker_exited(&mut self, ctx: &mut Context, id: OwnerId, reason: &str) {
         let Some(worker) = self.workers.remove(id) else { return };
         self.scheduler.release_slot(id);
+        let memory_kill = self.memory.on_worker_exited(id);
+        let out_of_memory =
+            memory_kill.as_ref().map(|kill| kill.describe("memory ran out, and it", &ctx.member().address()));
+        let reason = out_of_memory.as_deref().unwrap_or(reason);
         let crash =
             AttemptResult::Failed { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
         let lost_result =
             if worker.actor.is_some() { AttemptResult::ActorGone { may_have_run: true } } else { crash.clone() };
         self.results.on_worker_exited(ctx, id, &lost_result);
-        self.end_sent_tasks(ctx, id, &worker, &crash);
+        self.end_sent_tasks(ctx, id, &worker, &crash, memory_kill.as_ref());
         // These tasks spend a retry, because an installation that always kills its worker would otherwise never end.
         for attempt_id in self.installations.end(id, false) {
             self.end_task(ctx, attempt_id, crash.clone());
@@ -313,7 +341,14 @@ impl Executor {
 
     /// Only a task that is known to have been running loses a retry for its worker's crash. The others are queued
     /// again, and each then runs alone so that it can be blamed or cleared.
-    fn end_sent_tasks(&mut self, ctx: &mut Context, id: OwnerId, worker: &Worker, crash: &AttemptResult) {
+    fn end_sent_tasks(
+        &mut self,
+        ctx: &mut Context,
+        id: OwnerId,
+        worker: &Worker,
+        crash: &AttemptResult,
+        memory_kill: Option<&MemoryKill>,
+    ) {
         let sent = self.tasks.in_order_sent(&worker.sent);
         // A worker reports brief tasks together, so several of those may have run unreported. Otherwise only the first
         // has.
@@ -322,7 +357,14 @@ impl Executor {
         let culprit = sent.first().copied().filter(|_| !is_culprit_unknown && worker.killed_to_stop.is_none());
         for attempt_id in sent {
             let result = match &worker.killed_to_stop {
-                Some((stopped, failure)) if *stopped == attempt_id => AttemptResult::failed(failure.clone()),
+                Some((stopped, failure)) if *stopped == attempt_id => {
+                    let kill = memory_kill.filter(|kill| kill.may_fit_alone);
+                    if kill.is_some_and(|kill| self.retry_alone(ctx, id, attempt_id, kill)) {
+                        continue;
+                    }
+                    let retryable = self.tasks[attempt_id].has_yielded && kill.is_some();
+                    AttemptResult::Failed { failure: failure.clone(), retryable }
+                }
                 _ if self.tasks[attempt_id].batch.call.is_some() => AttemptResult::ActorGone { may_have_run: true },
                 _ if culprit != Some(attempt_id) && self.jobs.contains(worker.job) => {
                     self.tasks.require_to_run_alone(attempt_id);
@@ -333,5 +375,26 @@ impl Executor {
             };
             self.end_task_with(ctx, AttemptReport { borrower: Some(id), ..AttemptReport::new(attempt_id, result) });
         }
+    }
+
+    /// Queues a task again that was killed for lack of memory, and returns whether it could. The task's owner is not
+    /// told, so the task loses no retry. Once the owner has been sent a stream's item, only the owner can retry
+    /// that stream.
+    fn retry_alone(&mut self, ctx: &mut Context, worker: OwnerId, attempt_id: AttemptId, kill: &MemoryKill) -> bool {
+        let task = &self.tasks[attempt_id];
+        let template = &task.batch.template;
+        let may_run_again = task.may_be_rerun_here() && !task.is_cancelled;
+        if !may_run_again || !self.scheduler.retry_alone(&self.tasks, attempt_id, kill.competitors.clone()) {
+            return false;
+        }
+        ctx.record_incident(Incident::task_failed(
+            task.job,
+            &template.name,
+            "ran out of memory, and was retried alone",
+        ));
+        self.tasks.require_to_run_alone(attempt_id);
+        self.tasks.forbid_spill_back(attempt_id);
+        self.requeue(ctx, worker, attempt_id);
+        true
     }
 }

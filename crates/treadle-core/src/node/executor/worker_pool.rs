@@ -66,6 +66,8 @@ pub(super) struct Worker {
     /// The task for whose sake the worker is being killed, and the failure that the task's owner will be told.
     pub killed_to_stop: Option<(AttemptId, Failure)>,
     pub idle_since: Time,
+    /// The worker may still hold memory that an earlier task leaked.
+    pub has_ended_a_task: bool,
     /// The worker's task is waiting in `get` or `wait`.
     is_blocked: bool,
     /// The worker has stopped answering, so it gets no tasks.
@@ -101,6 +103,7 @@ impl Worker {
             is_retiring: false,
             killed_to_stop: None,
             idle_since: now,
+            has_ended_a_task: false,
             is_blocked: false,
             is_frozen: false,
             gpus: None,
@@ -124,7 +127,7 @@ impl Worker {
         !self.is_blocked && !self.is_frozen
     }
 
-    fn is_available(&self) -> bool {
+    pub fn is_available(&self) -> bool {
         !self.has_work() && !self.is_retiring && !self.is_frozen
     }
 }
@@ -281,7 +284,9 @@ impl WorkerPool {
     /// Takes a task away from a worker, and returns whether that has left the worker with no work.
     pub fn release_task(&mut self, now: Time, id: OwnerId, attempt_id: AttemptId, release: Release) -> bool {
         let Some(worker) = self.workers.get_mut(&id) else { return false };
-        if !worker.sent.remove(&attempt_id) {
+        if worker.sent.remove(&attempt_id) {
+            worker.has_ended_a_task |= release == Release::Ended;
+        } else {
             worker.unsent.retain(|&unsent| unsent != attempt_id);
             self.dirty.push(id);
         }

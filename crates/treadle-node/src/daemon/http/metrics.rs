@@ -1,4 +1,5 @@
-//! Serves `/metrics` in Prometheus's text format. The endpoint needs no key, so it reveals only amounts and no names.
+//! Serves `/metrics` in Prometheus's text format. The endpoint needs no key, so it reveals only amounts and ids, and no
+//! names.
 
 use std::sync::Arc;
 
@@ -7,11 +8,13 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use treadle_core::protocol::job::JobStats;
 use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::report::{Counters, NodeReport};
-use treadle_core::protocol::resources::UNIT;
+use treadle_core::protocol::resources::{MEMORY, UNIT};
 use treadle_net::heartbeat;
 
 use super::{Context, Denial};
@@ -20,10 +23,13 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 
 pub async fn scrape(State(context): State<Arc<Context>>) -> Result<impl IntoResponse, Denial> {
     let node_status = context.inbox.node_status().await.ok_or(Denial::Leaving)?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], render(context.heartbeats.clone(), &node_status.report)))
+    Ok((
+        [(CONTENT_TYPE, OPEN_METRICS)],
+        render(context.heartbeats.clone(), &node_status.report, &node_status.job_stats),
+    ))
 }
 
-fn render(heartbeats: heartbeat::Metrics, report: &NodeReport) -> String {
+fn render(heartbeats: heartbeat::Metrics, report: &NodeReport, job_stats: &[JobStats]) -> String {
     let mut registry = Registry::with_prefix("treadle");
     registry.register(
         "heartbeat_rtt_seconds",
@@ -47,7 +53,12 @@ fn render(heartbeats: heartbeat::Metrics, report: &NodeReport) -> String {
     {
         registry.register(name, help, ConstGauge::new(cpu as f64 / UNIT as f64));
     }
-    for (name, help, value) in gauges(report) {
+    let memory_by_job = Family::<[(&str, String); 1], Gauge>::default();
+    for stats in job_stats {
+        memory_by_job.get_or_create(&[("job_id", stats.job.to_string())]).set(stats.memory_bytes as i64);
+    }
+    registry.register("job_memory_bytes", "Memory that each job's workers use", memory_by_job);
+    for (name, help, value) in gauges(report, job_stats) {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
     for (name, help, value) in counters(&report.counters) {
@@ -60,7 +71,7 @@ fn render(heartbeats: heartbeat::Metrics, report: &NodeReport) -> String {
 
 type Sample = (&'static str, &'static str, u64);
 
-fn gauges(report: &NodeReport) -> Vec<Sample> {
+fn gauges(report: &NodeReport, job_stats: &[JobStats]) -> Vec<Sample> {
     vec![
         ("draining", "1 while the node drains", u64::from(report.member_state.status == MemberStatus::Draining)),
         (
@@ -70,6 +81,8 @@ fn gauges(report: &NodeReport) -> Vec<Sample> {
         ),
         ("catching_up", "1 until the copies that a lost predecessor held are replaced", report.is_catching_up.into()),
         ("workers", "Worker processes", report.workers as u64),
+        ("worker_memory_bytes", "Memory that workers use", job_stats.iter().map(|stats| stats.memory_bytes).sum()),
+        ("worker_memory_capacity_bytes", "Memory on offer", report.member_state.member.resources.get(MEMORY) / UNIT),
         ("jobs", "Jobs that have something here", report.jobs.len() as u64),
         ("tasks_queued", "Tasks waiting for inputs or a slot", report.tasks_queued as u64),
         ("tasks_running", "Tasks that workers have", report.tasks_running as u64),
@@ -87,6 +100,7 @@ fn counters(counters: &Counters) -> Vec<Sample> {
         ("tasks_finished", "Tasks that ran here to their end", counters.tasks_finished),
         ("tasks_failed", "Attempts that raised, crashed or timed out here", counters.tasks_failed),
         ("workers_started", "Workers forked", counters.workers_started),
+        ("workers_killed_for_memory", "Workers killed because memory ran out", counters.workers_killed_for_memory),
         ("peers_suspected", "Times that a peer fell silent", counters.peers_suspected),
         ("peers_given_up", "Times that a peer was given up on", counters.peers_given_up),
         ("peers_lost", "Nodes that this one found dead, or was the first to call silent", counters.peers_lost),

@@ -9,6 +9,7 @@
 //! - `queues` holds one job's queued tasks and its usage.
 //! - `slots` counts the node's resources, and `extra_slots` grants a few slots beyond the node's CPUs.
 //! - `reservation` holds resources back for a large task, and `admission` limits tasks by the size of their inputs.
+//! - `solo_retries` makes room for a task that was killed for lack of memory.
 //!
 //! A new rule about whether a task may start belongs in `Scheduler::best_task_of`. A new rule about which job goes
 //! first belongs in `JobQueues::turn`, and one about the order within a job belongs in `Rank`.
@@ -18,6 +19,7 @@ mod extra_slots;
 mod queues;
 mod reservation;
 mod slots;
+mod solo_retries;
 
 use std::mem;
 use std::time::Duration;
@@ -27,6 +29,7 @@ use self::extra_slots::{ExtraSlotRequest, ExtraSlots};
 use self::queues::JobQueues;
 use self::reservation::Reservation;
 use self::slots::{SlotGrant, Slots};
+use self::solo_retries::SoloRetries;
 use super::tasks::{Stage, Task, TaskTable};
 use super::worker_pool::{Worker, WorkerPool};
 use crate::node::context::Context;
@@ -53,6 +56,7 @@ pub(super) struct Scheduler {
     /// The slot that each worker holds, with the worker's job.
     grants: Map<OwnerId, (JobId, SlotGrant)>,
     admission: Admission,
+    solo_retries: SoloRetries,
     /// Something has changed since the last round that may let a task start.
     is_dirty: bool,
     /// When a round is due although nothing has changed: a task may then take an extra slot, or a reservation may
@@ -77,6 +81,7 @@ impl Scheduler {
             extra_slots: ExtraSlots::new((resources.cpu / UNIT) as usize),
             grants: Map::default(),
             admission: Admission::default(),
+            solo_retries: SoloRetries::default(),
             is_dirty: false,
             review_at: None,
         }
@@ -96,8 +101,19 @@ impl Scheduler {
         self.jobs.get_mut(&task.job).map(|job| job.insert(attempt_id, task)).is_some()
     }
 
-    pub fn on_task_removed(&mut self, task: &Task) {
-        self.is_dirty |= task.has_bulk_inputs();
+    /// Arranges that a task will next run only after `competitors` have ended. Returns false if that has been tried too
+    /// often, and the task must fail.
+    pub fn retry_alone(&mut self, tasks: &TaskTable, attempt_id: AttemptId, competitors: Vec<AttemptId>) -> bool {
+        self.solo_retries.add(tasks, attempt_id, competitors)
+    }
+
+    /// A task that is retried for lack of memory gets a new process, in which no other task can have leaked any.
+    pub fn needs_new_worker(&self, attempt_id: AttemptId) -> bool {
+        self.solo_retries.contains(attempt_id)
+    }
+
+    pub fn on_task_removed(&mut self, attempt_id: AttemptId, task: &Task) {
+        self.is_dirty |= self.solo_retries.on_task_removed(attempt_id) || task.has_bulk_inputs();
         if task.stage == Stage::Queued && task.batch.call.is_none() {
             self.jobs.get_mut(&task.job).into_iter().for_each(|job| job.remove(task));
         }
@@ -168,7 +184,7 @@ impl Scheduler {
         let mut review_at = has_reservation.then(|| ctx.now() + REVIEW_RESERVATION_AFTER);
         let candidates = self.jobs.iter().filter_map(|(&id, job)| {
             let attempt_id = self.best_task_of(ctx, tasks, workers, job, &reservations, &mut review_at)?;
-            Some((job.is_driver_silent(), job.turn(), id, attempt_id))
+            Some((!self.solo_retries.contains(attempt_id), job.is_driver_silent(), job.turn(), id, attempt_id))
         });
         let next = candidates.min();
         self.review_at = review_at;
@@ -206,14 +222,17 @@ impl Scheduler {
         if has_too_much_uncommitted(ctx, job) {
             return None;
         }
-        let mut can_start = |task: &Task| {
-            let has_worker = workers.has_idle(task.job, &task.batch.template) || workers.may_start(ctx);
+        let mut can_start = |attempt_id, task: &Task| {
+            let has_idle_worker =
+                !self.needs_new_worker(attempt_id) && workers.has_idle(task.job, &task.batch.template);
+            let has_worker = has_idle_worker || workers.may_start(ctx);
             // The job's extra slots count too, so a free regular slot does not show that the job is within the node's
             // CPUs.
             let is_within_cpus =
                 task.demand().cpu == 0 || job.cpu_used() + task.demand().cpu <= ctx.member().resources.cpu;
             if !has_worker
                 || !is_within_cpus
+                || self.solo_retries.holds_back(tasks, workers, attempt_id, task.job)
                 || !self.admission.admits(ctx, tasks, workers, task, reservations.input_memory)
             {
                 return false;
@@ -231,7 +250,7 @@ impl Scheduler {
             due <= ctx.now()
         };
         let startable =
-            job.heads().map(|attempt_id| (&tasks[attempt_id], attempt_id)).filter(|(task, _)| can_start(task));
+            job.heads().map(|attempt_id| (&tasks[attempt_id], attempt_id)).filter(|&(task, id)| can_start(id, task));
         startable.min_by_key(|(task, _)| task.rank).map(|(_, attempt_id)| attempt_id)
     }
 
@@ -290,7 +309,8 @@ impl Scheduler {
         let (&running, &next) = (worker.sent.iter().next()?, job.queue(grant.demand())?.values().next()?);
         // If a slot is free, the next task is only waiting for a worker to start, and should have that slot.
         let is_full = !self.slots.fits(grant.demand()) && job.cpu_used() <= ctx.member().resources.cpu;
-        (is_full && tasks[next].may_follow(&tasks[running])).then_some(next)
+        let is_held_back = self.solo_retries.holds_back(tasks, workers, next, tasks[next].job);
+        (is_full && !is_held_back && tasks[next].may_follow(&tasks[running])).then_some(next)
     }
 
     /// Takes `first` from the head of its queue, together with the brief tasks behind it that should go to the same
@@ -400,6 +420,11 @@ impl Scheduler {
         self.grants.get(&worker).map(|(_, grant)| grant.gpus())
     }
 
+    /// Returns the resources of the worker's slot, or `None` if the worker has no slot.
+    pub fn demand_of(&self, worker: OwnerId) -> Option<&Resources> {
+        self.grants.get(&worker).map(|(_, grant)| grant.demand())
+    }
+
     pub fn available(&self) -> Resources {
         self.slots.available()
     }
@@ -419,6 +444,7 @@ impl Scheduler {
         uncommitted_bytes_of: impl Fn(JobId) -> u64,
     ) {
         self.slots.check_invariants(self.grants.values().map(|(_, grant)| grant));
+        self.solo_retries.check_invariants(tasks);
         let in_extra_slots: Set<OwnerId> =
             self.grants.iter().filter(|(_, (_, it))| it.is_extra()).map(|(&id, _)| id).collect();
         assert_eq!(in_extra_slots, self.extra_slots.occupants().collect(), "an extra slot has leaked");

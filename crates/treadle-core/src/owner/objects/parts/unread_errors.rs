@@ -36,7 +36,8 @@ impl UnreadErrors {
     /// Notes that one of this process's records has failed. Only a task's exception and a worker's crash are tracked,
     /// because the other failures are asked for, or are reported in other ways.
     pub fn track(&mut self, failure: &Arc<Failure>) {
-        let is_tracked = self.is_enabled && matches!(**failure, Failure::Raised(_) | Failure::WorkerCrashed { .. });
+        let is_tracked = self.is_enabled
+            && matches!(**failure, Failure::Raised(_) | Failure::WorkerCrashed { .. } | Failure::OutOfMemory { .. });
         if is_tracked && self.errors.len() < MOST_TRACKED && !self.is_read.contains_key(&address(failure)) {
             self.is_read.insert(address(failure), Cell::new(false));
             self.errors.push(failure.clone());

@@ -1,0 +1,190 @@
+//! Decides what must end when the workers use more memory than they may, so that the kernel never has to choose.
+//!
+//! The monitor guarantees that one shortage has one victim. The memory of a worker that is already on its way out counts
+//! as free, however long the worker takes to exit. Idle workers go first, then tasks, and an actor goes only if the
+//! actor is itself the cause.
+//!
+//! It leaves measuring to the shell, ending workers to the executor, and the victim's retry to the scheduler.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::tasks::TaskTable;
+use super::worker_pool::{Worker, WorkerPool};
+use crate::Map;
+use crate::node::event::MemorySample;
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::resources::{MEMORY, Resources, UNIT};
+use crate::protocol::task::Kind;
+use crate::protocol::time::Time;
+
+/// An amount of memory is negligible beside another amount that is this many times as large.
+const NEGLIGIBLE_RATIO: u64 = 8;
+/// A retired worker that has not exited after this long is staying to serve its objects, so its memory counts again.
+const TIME_TO_RETIRE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct MemoryMonitor {
+    /// What each worker in the latest sample used.
+    used: Map<OwnerId, u64>,
+    /// The workers that were ended for their memory, and that the latest sample still listed.
+    leaving: Map<OwnerId, Leaving>,
+}
+
+#[derive(Debug)]
+struct Leaving {
+    /// What the worker used when it was chosen. A dying process shows no memory before the kernel has freed that memory.
+    bytes: u64,
+    /// When a retired worker's memory counts again. A killed worker has no such time.
+    expected_by: Option<Time>,
+    /// Why the worker was killed, until the executor takes the reason at the worker's exit.
+    kill: Option<MemoryKill>,
+}
+
+/// What the executor must do about a shortage.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Relief {
+    pub idle_workers: Vec<OwnerId>,
+    pub victim: Option<(OwnerId, MemoryKill)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct MemoryKill {
+    /// The task that the worker was running. It is `None` if the worker is an actor.
+    pub task: Option<AttemptId>,
+    pub bytes: u64,
+    /// What all of the node's workers together were allowed to use.
+    pub limit: u64,
+    /// The other running tasks without which the victim would have had noticeably more memory.
+    pub competitors: Vec<AttemptId>,
+    /// The task had competitors, or its worker may have been holding memory that earlier tasks had leaked.
+    pub may_fit_alone: bool,
+}
+
+/// A worker that is running a task or is an actor.
+struct Candidate<'w> {
+    id: OwnerId,
+    worker: &'w Worker,
+    task: Option<AttemptId>,
+    is_retryable: bool,
+    bytes: u64,
+    /// What the worker uses beyond the `memory` that its task or actor reserved.
+    unreserved: u64,
+    /// How much the worker has grown since the previous sample.
+    growth: u64,
+}
+
+impl MemoryKill {
+    /// Says what happened and what to do, in a sentence whose subject is `who`.
+    pub fn describe(&self, who: &str, node_address: &str) -> String {
+        let (used, limit) = (self.bytes >> 20, self.limit >> 20);
+        format!(
+            "{who} was killed when it used {used} MiB on the node at {node_address}, whose workers may use {limit} MiB \
+             in all. Work on less data at a time, say what it needs with the option memory=, or give the node more memory"
+        )
+    }
+}
+
+impl MemoryMonitor {
+    /// Returns what must end, if the workers are over their limit. `demand_of` gives the resources that a worker holds.
+    pub fn on_sample<'d>(
+        &mut self,
+        now: Time,
+        sample: &MemorySample,
+        workers: &WorkerPool,
+        tasks: &TaskTable,
+        demand_of: impl Fn(OwnerId) -> Option<&'d Resources>,
+    ) -> Option<Relief> {
+        let previous = std::mem::replace(&mut self.used, sample.workers.iter().copied().collect());
+        self.leaving.retain(|id, it| self.used.contains_key(id) && it.expected_by.is_none_or(|at| now < at));
+        let being_freed = self.leaving.iter().map(|(id, it)| it.bytes.saturating_sub(self.used[id])).sum();
+        let limit = sample.limit_after_freeing(being_freed);
+        let is_staying = |id: &OwnerId| !self.leaving.contains_key(id);
+        let staying = sample.workers.iter().filter(|(id, _)| is_staying(id));
+        let staying: Vec<_> = staying.filter_map(|&(id, bytes)| Some((id, workers.get(id)?, bytes))).collect();
+        let mut used: u64 = staying.iter().map(|&(.., bytes)| bytes).sum();
+        if used <= limit {
+            return None;
+        }
+        let (mut idle_workers, mut candidates) = (Vec::new(), Vec::new());
+        for (id, worker, bytes) in staying {
+            if worker.is_available() {
+                idle_workers.push(id);
+                self.leaving.insert(id, Leaving { bytes, expected_by: Some(now + TIME_TO_RETIRE), kill: None });
+                used -= bytes;
+            } else if worker.killed_to_stop.is_some() {
+                used -= bytes;
+            } else if worker.actor.is_some() || !worker.sent.is_empty() {
+                let first = tasks.in_order_sent(&worker.sent).first().copied();
+                let task = first.filter(|&it| tasks[it].batch.template.kind == Kind::Function);
+                let reserved = demand_of(id).map_or(0, |demand| demand.get(MEMORY) / UNIT);
+                candidates.push(Candidate {
+                    id,
+                    worker,
+                    task,
+                    is_retryable: task.is_some_and(|it| tasks[it].may_be_rerun_here()),
+                    bytes,
+                    unreserved: bytes.saturating_sub(reserved),
+                    growth: bytes.saturating_sub(previous.get(&id).copied().unwrap_or(0)),
+                });
+            }
+        }
+        let victim = choose_victim(&candidates).filter(|_| used > limit).map(|victim| {
+            let kill = kill_of(victim, &candidates, limit);
+            self.leaving.insert(victim.id, Leaving { bytes: kill.bytes, expected_by: None, kill: Some(kill.clone()) });
+            (victim.id, kill)
+        });
+        Some(Relief { idle_workers, victim })
+    }
+
+    /// Returns why a worker that has exited was killed, if it was killed for its memory.
+    pub fn on_worker_exited(&mut self, worker: OwnerId) -> Option<MemoryKill> {
+        self.leaving.get_mut(&worker)?.kill.take()
+    }
+
+    pub fn used_by(&self, worker: OwnerId) -> u64 {
+        self.used.get(&worker).copied().unwrap_or(0)
+    }
+
+    pub fn check_invariants(&self, workers: &WorkerPool) {
+        for (&id, leaving) in &self.leaving {
+            assert!(self.used.contains_key(&id), "a worker that is no longer measured is remembered: {id:?}");
+            assert!(leaving.kill.is_none() || workers.get(id).is_some(), "a victim's exit was missed: {id:?}");
+            assert!(workers.get(id).is_none_or(|it| it.is_retiring), "a victim could get more tasks: {id:?}");
+        }
+    }
+}
+
+/// Jobs have equal shares of the memory that nobody has reserved, so the job that uses most of that memory is the job
+/// that is furthest over its share.
+fn choose_victim<'c, 'w>(candidates: &'c [Candidate<'w>]) -> Option<&'c Candidate<'w>> {
+    let mut unreserved_of_job: Map<JobId, u64> = Map::default();
+    candidates.iter().for_each(|it| *unreserved_of_job.entry(it.worker.job).or_default() += it.unreserved);
+    let largest = candidates.iter().map(|it| it.unreserved).max()?;
+    let fastest_growth = candidates.iter().map(|it| it.growth).max()?;
+    // Killing a negligible worker would only put off the next kill by a moment.
+    candidates.iter().filter(|it| it.unreserved >= largest / NEGLIGIBLE_RATIO).max_by_key(|it| {
+        let is_suspect = it.task.is_some() || (it.growth > 0 && it.growth == fastest_growth);
+        (is_suspect, unreserved_of_job[&it.worker.job], it.is_retryable, it.unreserved, it.bytes)
+    })
+}
+
+fn kill_of(victim: &Candidate, candidates: &[Candidate], limit: u64) -> MemoryKill {
+    let mut competitors = Vec::new();
+    if victim.bytes < limit {
+        // A blocked task may be waiting for the victim, so the victim must not wait for it in turn.
+        let others = candidates.iter().filter(|it| it.id != victim.id && it.worker.is_active());
+        let mut others: Vec<(u64, AttemptId)> = others.filter_map(|it| Some((it.bytes, it.task?))).collect();
+        others.sort_by_key(|&(bytes, _)| Reverse(bytes));
+        let mut remaining: u64 = others.iter().map(|&(bytes, _)| bytes).sum();
+        for (bytes, task) in others {
+            if remaining >= victim.bytes / NEGLIGIBLE_RATIO {
+                competitors.push(task);
+                remaining -= bytes;
+            }
+        }
+    }
+    let has_shared_its_worker = victim.worker.has_ended_a_task || victim.worker.sent.len() > 1;
+    let may_fit_alone = has_shared_its_worker || !competitors.is_empty();
+    MemoryKill { task: victim.task, bytes: victim.bytes, limit, competitors, may_fit_alone }
+}

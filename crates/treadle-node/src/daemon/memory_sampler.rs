@@ -1,0 +1,183 @@
+//! Measures the memory of the node's workers, off the core loop's thread. The core decides what to do about a sample.
+//!
+//! A node that runs nothing is not sampled. A busy node is sampled once a second while its workers are far from their
+//! limit, and more often as they near it.
+
+use std::fs;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use rustix::process::Pid;
+use tokio::task::spawn_blocking;
+use treadle_core::Map;
+use treadle_core::node::MemorySample;
+use treadle_core::protocol::ids::OwnerId;
+use treadle_core::protocol::time::Time;
+
+use super::inbox::{Inbox, Input};
+use super::speed_test::thread_cpu_time;
+use crate::memory_limits;
+
+/// The next sample is due before workers that each grow this fast could reach the limit.
+const FASTEST_GROWTH_BYTES_PER_SECOND: f64 = 2e9;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A pause is at least this many times the CPU time of the last sample, which bounds the sampler's use of a CPU.
+const LEAST_PAUSE_PER_SAMPLE_TIME: u32 = 4;
+/// A worker without children shares pages only with its zygote, and those are a small part of a worker of this size.
+const LARGE_WORKER_BYTES: u64 = 512 << 20;
+
+pub struct MemorySampler {
+    /// Only the thread that is taking a sample locks the meter.
+    meter: Arc<Mutex<Meter>>,
+    inbox: Inbox,
+    /// When the next sample may begin. It is `None` while a sample is being taken.
+    not_before: Option<Time>,
+    /// A worker has had work since the last sample began.
+    is_stale: bool,
+}
+
+impl MemorySampler {
+    pub fn new(allowance: Option<u64>, cpus: u64, inbox: Inbox) -> Self {
+        let meter = Meter { allowance, cpus: cpus.max(1), overcounts: Map::default() };
+        Self { meter: Arc::new(Mutex::new(meter)), inbox, not_before: Some(Time::default()), is_stale: false }
+    }
+
+    /// Starts a sample if one is due, and returns when the next sample is due. The result arrives through the inbox.
+    pub fn turn(&mut self, now: Time, is_busy: bool, workers: impl Iterator<Item = (OwnerId, Pid)>) -> Option<Time> {
+        self.is_stale |= is_busy;
+        let due_at = self.not_before.filter(|_| self.is_stale)?;
+        if now < due_at {
+            return Some(due_at);
+        }
+        (self.not_before, self.is_stale) = (None, is_busy);
+        let (workers, meter, inbox) = (Vec::from_iter(workers), self.meter.clone(), self.inbox.clone());
+        let measure = move || meter.lock().expect("a panic ends the daemon").measure(&workers);
+        tokio::spawn(async move {
+            if let Ok(input) = spawn_blocking(measure).await {
+                inbox.send(input).await;
+            }
+        });
+        None
+    }
+
+    pub fn on_sampled(&mut self, now: Time, pause: Duration) {
+        self.not_before = Some(now + pause);
+    }
+}
+
+/// Counts the workers' memory in two ways. The quick count includes a page that processes share after a fork once for
+/// each process. The exact count takes about 60 ms for each GiB, during which a leak goes on growing. It is therefore
+/// made only when the quick count would cost a worker its life, and its result is reused.
+struct Meter {
+    /// The value of `--memory`.
+    allowance: Option<u64>,
+    /// The most workers that can be growing at once.
+    cpus: u64,
+    overcounts: Map<OwnerId, Overcount>,
+}
+
+/// By how much a worker's quick count exceeded its exact count. It holds only while the worker has the same processes.
+struct Overcount {
+    bytes: u64,
+    processes: Vec<u32>,
+    expires_at: Instant,
+}
+
+impl Meter {
+    fn measure(&mut self, workers: &[(OwnerId, Pid)]) -> Input {
+        let (now, cpu_time_before) = (Instant::now(), thread_cpu_time());
+        let trees: Map<_, _> = workers.iter().map(|&(id, pid)| (id, process_tree(pid.as_raw_pid() as u32))).collect();
+        self.overcounts.retain(|id, it| now < it.expires_at && trees.get(id) == Some(&it.processes));
+        let quick_count = |(id, tree): (&OwnerId, &Vec<u32>)| {
+            let bytes: u64 = tree.iter().copied().filter_map(resident_anonymous_bytes).sum();
+            (*id, bytes.saturating_sub(self.overcounts.get(id).map_or(0, |it| it.bytes)))
+        };
+        let workers = trees.iter().map(quick_count).collect();
+        let mut sample =
+            MemorySample { workers, available: memory_limits::least_available(), allowance: self.allowance };
+        let least_pause = (thread_cpu_time() - cpu_time_before) * LEAST_PAUSE_PER_SAMPLE_TIME;
+        if sample.headroom() == 0 {
+            sample.workers.iter_mut().for_each(|(id, bytes)| *bytes -= self.find_overcount(*id, &trees[id], *bytes));
+            sample.available = memory_limits::least_available();
+        }
+        // The freed pages that the daemon keeps for reuse must not cost a worker its life. `Housekeeping` undoes this.
+        if sample.is_machine_short() {
+            treadle_net::memory::keep_freed_pages_for(Duration::ZERO);
+        }
+        let pause = pause_after(&sample, self.cpus).max(least_pause).min(LONGEST_PAUSE);
+        Input::MemorySampled { sample, pause }
+    }
+
+    /// Returns how much must still be subtracted from a worker's quick count.
+    fn find_overcount(&mut self, worker: OwnerId, processes: &[u32], quick: u64) -> u64 {
+        if self.overcounts.contains_key(&worker) || (processes.len() == 1 && quick > LARGE_WORKER_BYTES) {
+            return 0;
+        }
+        let started_at = Instant::now();
+        let exact = |&pid: &u32| proportional_anonymous_bytes(pid).or_else(|| resident_anonymous_bytes(pid));
+        let bytes = quick.saturating_sub(processes.iter().filter_map(exact).sum());
+        let expires_at = Instant::now() + LONGEST_PAUSE.max(started_at.elapsed() * LEAST_PAUSE_PER_SAMPLE_TIME);
+        self.overcounts.insert(worker, Overcount { bytes, processes: processes.to_vec(), expires_at });
+        bytes
+    }
+}
+
+fn pause_after(sample: &MemorySample, cpus: u64) -> Duration {
+    let growth = FASTEST_GROWTH_BYTES_PER_SECOND * cpus as f64;
+    Duration::from_secs_f64(sample.headroom() as f64 / growth).max(SHORTEST_PAUSE)
+}
+
+/// Lists a process and its descendants. It finds only the children of main threads, because a library's thread pool
+/// would multiply the number of files to read.
+fn process_tree(root: u32) -> Vec<u32> {
+    let (mut tree, mut visited) = (vec![root], 0);
+    while let Some(&pid) = tree.get(visited) {
+        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
+        tree.extend(children.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
+        visited += 1;
+    }
+    tree
+}
+
+/// Leaves out mapped files and shared memory, and therefore the stored objects that the process is reading.
+fn resident_anonymous_bytes(pid: u32) -> Option<u64> {
+    let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    let mut pages = statm.split_whitespace().skip(1).map(|field| field.parse::<u64>().ok());
+    let (resident, file_backed) = (pages.next()??, pages.next()??);
+    Some(resident.saturating_sub(file_backed) * procfs::page_size())
+}
+
+fn proportional_anonymous_bytes(pid: u32) -> Option<u64> {
+    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
+    memory_limits::field(&rollup, "Pss_Anon:").map(|kib| kib << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::super::inbox;
+    use super::*;
+
+    #[tokio::test]
+    async fn an_idle_node_is_sampled_once_after_its_last_work_and_then_not_at_all() {
+        let (inbox, mut inputs) = inbox::channel();
+        let (mut sampler, mut now) = (MemorySampler::new(None, 1, inbox), Time::default());
+        for (is_busy, is_sampled) in [(false, false), (true, true), (false, true), (false, false)] {
+            assert_eq!(sampler.turn(now, is_busy, iter::empty()), None);
+            assert_eq!(sampler.not_before.is_none(), is_sampled);
+            if is_sampled {
+                let Some(Input::MemorySampled { pause, .. }) = inputs.recv().await else { panic!("no sample came") };
+                sampler.on_sampled(now, pause);
+                now = now + pause;
+            }
+        }
+    }
+
+    #[test]
+    fn samples_come_faster_near_the_limit() {
+        let pause = |allowance| pause_after(&MemorySample { workers: Vec::new(), available: 1 << 40, allowance }, 2);
+        assert_eq!((pause(Some(2_000_000_000)), pause(Some(1))), (Duration::from_millis(500), SHORTEST_PAUSE));
+    }
+}

@@ -1,0 +1,158 @@
+"""A node whose workers run out of memory kills one task and says so, and `memory=` is scheduled like any resource."""
+
+import os
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+import treadle
+from support import command, eventually, metrics
+from support.signals import Gate, Log
+from treadle.exceptions import ActorDiedError, OutOfMemoryError
+
+MIB = 1 << 20
+LIMIT = 400 * MIB
+enforced = pytest.mark.treadle_only("Ray does not hold workers to a node's `memory`")
+
+
+def leak() -> None:
+    """Grows to well beyond the limit, and then waits to be killed."""
+    kept = []
+    for _ in range(60):
+        kept.append(b"x" * (10 * MIB))
+        time.sleep(0.01)
+    time.sleep(60)
+
+
+@treadle.remote
+def leaky(runs: Log) -> None:
+    runs.add()
+    leak()
+
+
+@treadle.remote
+def hold(size: int, gate: Gate) -> int:
+    kept = b"x" * size
+    gate.hold()
+    return len(kept)
+
+
+@treadle.remote
+class Cache:
+    def __init__(self, size: int = 0) -> None:
+        self.kept = b"x" * size
+
+    def pid(self) -> int:
+        return os.getpid()
+
+    def leak(self) -> None:
+        leak()
+
+
+def kills() -> float:
+    return metrics.total("treadle_workers_killed_for_memory_total")
+
+
+@pytest.fixture
+def small_node() -> None:
+    treadle.init(num_cpus=3, _memory=LIMIT)
+
+
+@enforced
+def test_a_leaking_task_is_killed_once_and_named_while_a_larger_actor_lives(small_node, tmp_path: Path):
+    cache, runs = Cache.remote(250 * MIB), Log(tmp_path / "runs")
+    pid = treadle.get(cache.pid.remote())
+    eventually(lambda: metrics.total("treadle_worker_memory_bytes") > 250 * MIB)
+    with pytest.raises(OutOfMemoryError) as raised:
+        treadle.get(leaky.remote(runs))
+    [node] = treadle.nodes()
+    assert re.search(
+        rf"leaky\(\) .* used \d+ MiB on the node at {node['Address']}.*400 MiB.*memory=", str(raised.value)
+    )
+    assert (len(runs.lines()), kills()) == (1, 1)
+    assert treadle.get(cache.pid.remote()) == pid
+
+
+@enforced
+def test_tasks_that_fit_only_alone_all_succeed_without_using_up_a_retry(small_node, tmp_path: Path):
+    @treadle.remote(max_retries=1, retry_exceptions=True)
+    def large(gate: Gate, finishes: Log) -> int:
+        kept = b"x" * (250 * MIB)
+        gate.hold()
+        if finishes.add() == 1:
+            raise ValueError("this needs the task's only retry")
+        return len(kept)
+
+    gate = Gate(tmp_path / "gate")
+    refs = [large.remote(gate, Log(tmp_path / str(index))) for index in range(3)]
+    eventually(lambda: kills() >= 2)
+    gate.open()
+    assert treadle.get(refs) == [250 * MIB] * 3
+
+
+@enforced
+def test_a_leaking_actor_is_killed_and_a_small_task_is_not(small_node, tmp_path: Path):
+    gate = Gate(tmp_path / "gate")
+    small = hold.options(max_retries=0).remote(MIB, gate)
+    gate.wait_for()
+    with pytest.raises(ActorDiedError, match="memory ran out"):
+        treadle.get(Cache.remote().leak.remote())
+    gate.open()
+    assert treadle.get(small) == MIB
+
+
+@enforced
+def test_a_task_answers_for_the_processes_that_it_starts(small_node):
+    @treadle.remote
+    def parent() -> None:
+        subprocess.run([sys.executable, "-c", f"import time; kept = b'x' * {LIMIT}; time.sleep(60)"])
+
+    with pytest.raises(OutOfMemoryError):
+        treadle.get(parent.remote())
+
+
+@enforced
+def test_stored_objects_and_pages_shared_by_a_fork_are_not_counted(small_node):
+    @treadle.remote
+    def forks(stored) -> int:
+        kept = b"x" * (250 * MIB)
+        if os.fork() == 0:
+            time.sleep(60)
+            os._exit(0)
+        total = int(stored.sum())
+        time.sleep(1.5)  # The node takes a sample at least once a second.
+        return total + len(kept)
+
+    ones = pytest.importorskip("numpy").ones(200 * MIB, "uint8")
+    assert treadle.get(forks.remote(treadle.put(ones))) == 450 * MIB
+    assert kills() == 0
+
+
+def test_memory_is_scheduled_like_any_resource(small_node, tmp_path: Path):
+    assert treadle.cluster_resources()["memory"] == LIMIT
+    cache = Cache.options(memory=100 * MIB).remote()
+    treadle.get(cache.pid.remote())
+    gate = Gate(tmp_path / "gate")
+    refs = [hold.options(memory=200 * MIB).remote(1, gate) for _ in range(2)]
+    gate.wait_for()
+    eventually(lambda: treadle.available_resources().get("memory") == 100 * MIB)
+    assert len(gate.arrivals()) == 1
+    gate.open()
+    assert treadle.get(refs) == [1, 1]
+
+
+@enforced
+def test_the_commands_and_the_metrics_show_memory_by_job(down, tmp_path: Path):
+    treadle.init(address=command.up("--memory=400MiB"))
+    gate = Gate(tmp_path / "gate")
+    ref = hold.remote(100 * MIB, gate)
+    eventually(lambda: [job for job in command.ask("status")["jobs"] if 100 * MIB < job["memory_bytes"] < 150 * MIB])
+    [job] = command.ask("jobs")["jobs"]
+    assert re.search(rf"MiB of 400.0 MiB.*{job['job_id']}.* 1\d\d\.\d MiB", command.run("status"), re.DOTALL)
+    assert metrics.total(f'treadle_job_memory_bytes{{job_id="{job["job_id"]}"}}') > 100 * MIB
+    gate.open()
+    treadle.get(ref)
