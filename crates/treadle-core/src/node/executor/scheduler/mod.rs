@@ -127,13 +127,15 @@ impl Scheduler {
         self.jobs.get(&job).map_or(0, JobQueues::count)
     }
 
-    /// Lists the job's queued tasks that need `demand`, starting with the task that would run last.
+    /// Lists the job's queued tasks that need `demand`, starting with the task that would run last. It leaves out solo
+    /// retries, which on another node would start beside new competitors and be killed again.
     pub fn queue_from_back(&self, job: JobId, demand: &Resources) -> impl Iterator<Item = AttemptId> {
         self.jobs
             .get(&job)
             .and_then(|job| job.queue(demand))
             .into_iter()
             .flat_map(|queue| queue.values().rev().copied())
+            .filter(|&attempt_id| !self.solo_retries.contains(attempt_id))
     }
 
     pub fn note_run_time(&mut self, task: &Task, took: Duration) {

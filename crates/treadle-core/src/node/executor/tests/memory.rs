@@ -83,6 +83,16 @@ fn a_task_that_may_fit_alone_waits_for_its_competitors_and_holds_back_only_its_o
 }
 
 #[test]
+fn an_owner_cannot_recall_a_task_that_waits_to_run_alone() {
+    let mut fixture = Fixture::with_tasks(2);
+    assert_eq!(fixture.measure(&[(0, 600), (1, 500)]), [0]);
+    fixture.submit(task(1), 2..3);
+    fixture.executor.recall_queued_tasks(&mut fixture.ctx, driver(), Resources::default(), 10);
+    fixture.poll();
+    assert!(matches!(fixture.results[..], [(2, AttemptResult::NotStarted)]));
+}
+
+#[test]
 fn another_job_is_held_back_once_it_has_got_the_same_task_killed_twice() {
     let mut fixture = Fixture::with_tasks(2);
     assert_eq!(fixture.measure(&[(0, 600), (1, 500)]), [0]);
