@@ -8,7 +8,7 @@ from check.actors import may_have_died
 from check.history import HEAL_S, Fault, Findings, History, Request, process_of
 from check.reachability import RELAY_AFTER_S
 
-# The documents say that a first read that has to be relayed around a partition takes "about 12 s longer".
+# A first read that is relayed around a partition takes 3 s longer, and 10 s more if only large packets are lost.
 _FIRST_READ_S = 18
 # If another holder is reachable, a read waits for a silent holder for 2 s, or for 8 s at most.
 _OTHER_COPY_S = 8
@@ -55,9 +55,7 @@ def coverage(history: History) -> Counter[str]:
     return Counter(
         {
             "gets across a partition, of an only copy": len(reads) - len(twice),
-            "gets across a partition, from both holders": sum(
-                each.end - each.start > _OTHER_COPY_S + 1 for each in twice
-            ),
+            "gets across a partition, of an object with two copies": len(twice),
             "starting actors that were unavailable, and then answered": len(told),
             "starting actors that were unavailable before their constructor began, and then answered": sum(
                 history.births[name][0]["time"] > time for name, time in told.items()

@@ -10,7 +10,7 @@ from check.history import HEAL_S, PAUSE_S, SKEW_S, Fault, History, Process, Requ
 OWNER = "not final: its owner or its actor was out of reach"
 COPIES = "not final: every copy may have been out of reach"
 LATE_HEAL = "not final: the probe found the network still partitioned"
-# The owner's node fetches an object for a reader that has heard from no holder for this long.
+# A reader that has heard from no holder for this long must have found a relay.
 RELAY_AFTER_S = 10
 
 

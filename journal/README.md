@@ -48,7 +48,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 |---|---|---|
 | [timeouts](timeouts.md) | Suspect at 2 s, give up at 15 s, tell waiters by 20 s, delete after an hour. | They follow from a harmless pause of 10 s and a promise of 30 s. |
 | [failure-detector](failure-detector.md) | There is one failure detector, between nodes. | False suspicions on a starved machine fell from up to 326 to at most 1. |
-| [local-liveness-override](local-liveness-override.md) | A node believes its own evidence over gossip, and tells nobody else. | Refuting the gossip failed tasks on three other nodes after 15.6 s. |
+| [local-liveness-override](local-liveness-override.md) | A node believes its own evidence over gossip, and tells nobody else. Replaced. | Refuting the gossip failed tasks on three other nodes after 15.6 s. |
 | [silence-never-kills](silence-never-kills.md) | Only proof of death, or an hour, deletes anything. | One dropped connection ended a healthy job after 10 s. |
 | [driver-failover](driver-failover.md) | A driver tries one node of each machine in turn. | With five nodes on a dead machine, a driver never moved. |
 | [slow-driver-links](slow-driver-links.md) | Bytes that are still arriving count as a sign of life. | A put of 4 MiB at 8 Mbit/s never finished, and now takes about 9 s. |
@@ -69,8 +69,8 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [relays](relays.md) | Beyond 64 nodes, messages to far nodes go through a relay. | A driver's node has 127 heartbeat peers, and not 3,999. |
 | [relayed-small-reads](relayed-small-reads.md) | Reads under 1 MiB go through relays too. | A job that failed with 45% of each core taken ends in 40 to 54 s. |
 | [probe-throttling](probe-throttling.md) | Probes between processes are throttled. Replaced. | A starved job failed three times before, and ended in 38 to 43 s after. |
-| [extra-replica](extra-replica.md) | Behind a partial partition, an owner moves the task or adds a replica. | A simulated job that failed after 18 s ends in 8.5 s. |
-| [proxy-fetch](proxy-fetch.md) | A reader that reaches no holder fetches through the owner's node. | Reads that failed now take 10.3 to 11.0 s. |
+| [extra-replica](extra-replica.md) | Behind a partial partition, an owner moves the task or adds a replica. Replaced. | A simulated job that failed after 18 s ends in 8.5 s. |
+| [proxy-fetch](proxy-fetch.md) | A reader that reaches no holder fetches through the owner's node. Replaced. | Reads that failed now take 10.3 to 11.0 s. |
 | [bulk-connection](bulk-connection.md) | Large payloads have their own connection and thread. | Small tasks' p99 fell from 139 to 78 ms. |
 | [byte-credit](byte-credit.md) | Reads are served under a budget of bytes. | A node that serves 2.7 GB peaks at 58 MiB, against 2,604 MiB. |
 | [link-payload-cache](link-payload-cache.md) | A function or an input list crosses each link once. | The driver's node sends 21 to 23 MB, against 268 MB. |

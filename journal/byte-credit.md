@@ -21,8 +21,8 @@ Only one design was built (c2c4586 and the commits that follow it). We weighed t
 ## The choice
 
 - **The holder loads data only within a budget of bytes, or *credit*.** Credit returns when the reader has acknowledged
-  the reply, because the transport keeps the reply until then. A proxy uses a second credit of the same kind. Sharing
-  one could deadlock, since a proxy holds its credit while it waits for another node's disk.
+  the reply, because the transport keeps the reply until then. A relay [has a credit of its
+  own](routing-around-partitions.md).
 - **A reply takes about 4 MiB from the disk.** It covers the first pieces that were asked for, or one range of a piece
   over 8 MiB, and the reader asks for the rest. So the holder keeps no state between requests, and another holder can
   carry on from the same offset.
@@ -60,8 +60,8 @@ slow link took over 30 s.
 
 ### What is still not bounded
 
-- One object is in memory whole when it first arrives at a node, when it is copied in a repair, when it is verified
-  after a failed checksum, and at a proxy. A load that is larger than the credit goes alone.
+- One object is in memory whole when it first arrives at a node, when it is copied in a repair, and when it is
+  verified after a failed checksum. A load that is larger than the credit goes alone.
 - The reader's node holds the ranges of one large object until it has them all, and then joins them.
 - Each reader that falls silent keeps up to 8 MiB in the holder, which is not counted against the others.
 - Calls to an actor are not admitted by size. Their inputs pile up in the actor's process if it is slower than its

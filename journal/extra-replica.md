@@ -1,6 +1,7 @@
 # Behind a partial partition, move the task or add a replica
 
-> [proxy-fetch.md](proxy-fetch.md) later added a way round such partitions for every reader.
+> [routing-around-partitions.md](routing-around-partitions.md) replaced this, and the later
+> [proxy fetch](proxy-fetch.md), with one router for all traffic.
 
 ## The problem
 

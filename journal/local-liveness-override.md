@@ -1,5 +1,7 @@
 # A node believes its own evidence over gossip
 
+> [routing-around-partitions.md](routing-around-partitions.md) replaced this with one router for all traffic.
+
 ## The problem
 
 The [black-box check](runs/black-box-check.md) partitioned one node of 72 from all the others but one. A driver on that

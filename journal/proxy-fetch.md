@@ -1,5 +1,7 @@
 # A reader that reaches no holder fetches through the owner's node
 
+> [routing-around-partitions.md](routing-around-partitions.md) replaced this with one router for all traffic.
+
 ## The problem
 
 The [black-box check](runs/black-box-check.md) found a borrower's `get` that failed after 19 s. The reader's node was

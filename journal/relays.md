@@ -1,7 +1,8 @@
 # Relays: no node needs a connection to every other
 
 > [failure-detector.md](failure-detector.md) later replaced the way that far nodes are probed.
-> [Small reads](relayed-small-reads.md) later went through relays too.
+> [Small reads](relayed-small-reads.md) later went through relays too, and
+> [one router](routing-around-partitions.md) now takes over when the grid's relays fail.
 
 ## The problem
 

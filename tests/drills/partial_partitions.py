@@ -62,7 +62,7 @@ def get_with_a_loss_behind_a_partition(slowly: bool, fleet: Fleet) -> float:
 
     If `slowly`, the first object beyond the partition takes 40 s to read. Returns the seconds until the `get` raised.
     """
-    home, slow, partitioned, frozen = fleet.members
+    _, slow, partitioned, frozen = fleet.members
     early = [*made_on(slow, [80 * MIB]), *map(treadle.put, range(LONG_GET))]
     beyond, doomed = made_on(partitioned, [40 * MIB if slowly else MIB] + [MIB] * 20), made_on(frozen, [MIB])
     reader = add_reader(fleet)
@@ -75,16 +75,16 @@ def get_with_a_loss_behind_a_partition(slowly: bool, fleet: Fleet) -> float:
     treadle.get(pinned(assert_last_is_lost, reader).remote([*early, *beyond, *doomed]), timeout=PROMISE_S)
     told_s = time.monotonic() - fault_at
     assert told_s <= PROMISE_S
-    assert home.metrics()["fetched_bytes_total"] < 2 * MIB, "what is read ahead is thrown away"
+    assert fleet.total("relayed_bytes_total") < 2 * MIB, "what is read ahead is thrown away"
     return round(told_s, 1)
 
 
 def get_with_a_partition_far_ahead(fleet: Fleet) -> float:
     """Runs a `get` whose first object takes 80 s to read, and whose last is beyond a partition.
 
-    Returns the seconds until the last object was fetched around the partition.
+    Returns the seconds until the reader's node found a path around the partition.
     """
-    home, slow, partitioned = fleet.members
+    _, slow, partitioned = fleet.members
     refs = [*made_on(slow, [80 * MIB]), *map(treadle.put, range(LONG_GET)), *made_on(partitioned, [MIB])]
     reader = add_reader(fleet)
     fleet.network.throttle(slow.host, mbit_s=8)
@@ -92,6 +92,6 @@ def get_with_a_partition_far_ahead(fleet: Fleet) -> float:
     fault_at = time.monotonic()
     fleet.network.cut([reader.host], [partitioned.host])
     getting = pinned(Keeper, reader).remote(refs).call.remote(lambda items: len(treadle.get(items[0])))
-    eventually(lambda: home.metrics()["fetched_bytes_total"] >= MIB, within_s=PROMISE_S)
+    eventually(lambda: reader.metrics()["partitions_bypassed_total"], within_s=PROMISE_S)
     assert not treadle.wait([getting], timeout=0)[0]
     return round(time.monotonic() - fault_at, 1)

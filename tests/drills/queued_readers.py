@@ -40,6 +40,10 @@ def assert_lost(outcomes: list[Any], inputs: list[Any]) -> None:
         assert named, f"{told} of {len(inputs)} were told, and the next got {error!r:.40}"
 
 
+def assert_succeed(outcomes: list[Any]) -> None:
+    treadle.get(outcomes, timeout=PATIENCE_S)
+
+
 @treadle.remote
 def assert_last_is_lost(refs: list[Any]) -> None:
     assert_lost([refs], refs[-1:])
@@ -76,15 +80,21 @@ def wait_behind_a_disk_and_a_partition(fleet: Fleet) -> dict[str, float]:
     there = measure.options(resources={"reader": 1})
     held_up = measure.options(resources={"held": 1}, num_cpus=0)
     waiters: dict[str, Callable[[], object]] = {}
-    for where, refs, keeper in [("on the disk", on_disk, keepers[0]), ("beyond the cut", beyond, keepers[1])]:
-        for kind, call, inputs in [
-            ("tasks with one input", there, refs[:1] * TASKS),
-            ("tasks with an input each", there, refs),
-            ("calls with an input each", keeper.add, refs),
-        ]:
-            waiters[f"{kind} {where}"] = partial(assert_lost, list(map(call.remote, inputs)), inputs)
-        borrower = pinned(assert_last_is_lost, reader).remote([*early, refs[-1]])
-        waiters[f"a borrower's long get that ends {where}"] = partial(treadle.get, borrower)
+    for kind, call, inputs in [
+        ("tasks with one input", there, on_disk[:1] * TASKS),
+        ("tasks with an input each", there, on_disk),
+        ("calls with an input each", keepers[0].add, on_disk),
+    ]:
+        waiters[f"{kind} on the disk"] = partial(assert_lost, list(map(call.remote, inputs)), inputs)
+    # The first node reaches both sides of the partition, so these waiters must have their values, and in the same time.
+    for kind, call, inputs in [
+        ("tasks with one input", there, beyond[:1] * TASKS),
+        ("tasks with an input each", there, beyond),
+        ("calls with an input each", keepers[1].add, beyond),
+    ]:
+        waiters[f"{kind} beyond the partition"] = partial(assert_succeed, list(map(call.remote, inputs)))
+    borrower = pinned(assert_last_is_lost, reader).remote([*early, on_disk[-1]])
+    waiters["a borrower's long get that ends on the disk"] = partial(treadle.get, borrower)
     waiters["the owner's long get that ends on the disk"] = partial(assert_lost, [[*early, on_disk[-1]]], on_disk[-1:])
     waiters["tasks on the disk with no slot"] = partial(assert_lost, list(map(held_up.remote, on_disk)), on_disk)
     free_to_move, can_read = list(map(measure.remote, beyond)), list(map(held_up.remote, beyond))

@@ -235,6 +235,8 @@ def test_a_ref_outlives_its_lender_while_its_borrower_cannot_reach_the_owner():
         time.sleep(2)  # The lender needs time to register its borrow, so that nothing else keeps the object.
         fleet.network.cut([home.host], [beyond.host])
         treadle.get(lender.call.remote(lambda items: treadle.get(items[0].add.remote(items[1]))), timeout=10)
+        # Without this, the borrower's node would reach the owner through the node between them.
+        fleet.network.cut([between.host], [beyond.host])
         os.kill(pid, signal.SIGKILL)
         time.sleep(35)
         fleet.heal()

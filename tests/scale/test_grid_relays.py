@@ -63,7 +63,7 @@ def test_borrowing_from_everyone_needs_few_links_and_survives_a_partition():
         read_among(NODES)
 
 
-def test_a_node_that_others_report_silent_stays_alive_for_the_node_that_hears_it():
+def test_a_node_that_only_one_other_can_reach_stays_alive_and_usable():
     """With so many nodes, the one that still hears from the partitioned node is seldom among its gossip neighbours."""
     with connected_fleet(NODES, networked=True, object_store_memory="64MiB") as fleet:
         _, *others, partitioned = fleet.members
@@ -74,5 +74,5 @@ def test_a_node_that_others_report_silent_stays_alive_for_the_node_that_hears_it
         while time.monotonic() < until:
             assert partitioned.node_id in living_node_ids()
             time.sleep(0.2)
-        assert fleet.total("peers_given_up_total", others) > 0
+        assert fleet.total("partitions_bypassed_total", others) > 0
         assert treadle.get(pinned(echo, partitioned).remote(1), timeout=10) == 1

@@ -39,6 +39,11 @@ fn the_first_seeds_with_slow_machines_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_a_bridged_partition_give_no_error() {
+    assert_all_pass(9_000_000_000..9_000_000_150_u64);
+}
+
+#[test]
 fn seeds_that_once_failed_keep_every_promise() {
     let lines = include_str!("once-failed.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));

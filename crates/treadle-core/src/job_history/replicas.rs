@@ -36,7 +36,7 @@ mod tests {
         let state = |machine: u32, port: u16| {
             let sample = Member::sample(NodeId::new(machine, port.into()));
             let member = Member { host: format!("host{machine}"), port, ..Member::clone(&sample) }.into();
-            MemberState { member, incarnation: 0, status: MemberStatus::Alive }
+            MemberState::new(member, 0, MemberStatus::Alive)
         };
         (0..machines).flat_map(|machine| (0..nodes_on_each).map(move |port| state(machine, port))).collect()
     }

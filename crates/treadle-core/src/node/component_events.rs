@@ -29,8 +29,8 @@ impl Node {
                 self.on_reader_event(event);
             } else if let Some(event) = self.store.next_event() {
                 self.on_store_event(event);
-            } else if let Some(RouterEvent::AddresseeGone(owner)) = self.router.next_event() {
-                self.cluster.mark_dead(&mut self.ctx, owner.into());
+            } else if let Some(event) = self.router.next_event() {
+                self.on_router_event(event);
             } else if let Some(event) = self.cluster.next_event() {
                 self.on_cluster_event(event);
             } else {
@@ -65,6 +65,9 @@ impl Node {
 
     fn on_reader_event(&mut self, event: ReaderEvent) {
         match event {
+            ReaderEvent::HolderUnreachable { holder, owners_node } => {
+                self.router.suggest_relay(&self.ctx, holder, owners_node);
+            }
             ReaderEvent::InputsStreamed(attempt_id, worker) => self.executor.on_inputs_streamed(attempt_id, worker),
             ReaderEvent::InputsGathered(attempt_id, result) => {
                 self.executor.on_inputs_gathered(&mut self.ctx, attempt_id, result);
@@ -90,6 +93,13 @@ impl Node {
                 reader.on_store_changed(attempt_id);
                 replicator.on_store_changed(store, attempt_id);
             }
+        }
+    }
+
+    fn on_router_event(&mut self, event: RouterEvent) {
+        match event {
+            RouterEvent::AddresseeGone(owner) => self.cluster.mark_dead(&mut self.ctx, owner.into()),
+            RouterEvent::GatewayChanged(gateway) => self.cluster.publish_gateway(&self.ctx, gateway),
         }
     }
 

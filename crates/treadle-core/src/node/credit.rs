@@ -1,4 +1,4 @@
-//! Byte credit, which bounds the memory that a node spends on data that it loads from disk or proxies for other nodes.
+//! Byte credit, which bounds the memory that a node spends on data that it loads from disk.
 //!
 //! An item of work waits here until its bytes are granted. A grant is returned when its consumer has acknowledged the
 //! data, because the transport keeps the data in memory until then. The credit guarantees three things:
@@ -10,8 +10,7 @@
 //!   until it answers.
 //! - Small items have a pool of their own, and never wait for large items.
 //!
-//! The credit cannot deadlock as long as no work waits for a second grant from the same credit while it holds one. That
-//! is why proxying, which waits for another node's disk, does not share a credit with loading.
+//! The credit cannot deadlock as long as no work waits for a second grant from the same credit while it holds one.
 
 use std::collections::VecDeque;
 

@@ -274,7 +274,7 @@ mod tests {
         }
 
         fn sibling_answers(&mut self, incarnation: u32, status: MemberStatus) {
-            let state = MemberState { member: member(node(1)), incarnation, status };
+            let state = MemberState::new(member(node(1)), incarnation, status);
             self.drain.on_leaving_noted(&mut self.ctx, &mut self.cluster, node(1), state);
         }
     }

@@ -5,6 +5,7 @@ use super::Node;
 use super::borrow_barrier;
 use super::event::{Effect, Event, JobEvent};
 use super::replicator::Replica;
+use super::router::Arrival;
 use super::store::{LivePieces, PartId, StripeId};
 use crate::protocol::frame::{Frame, Packet};
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
@@ -57,6 +58,9 @@ impl Node {
         if matches!(link, Endpoint::Owner(owner) if !owner.is_driver()) {
             cluster.on_round_trip(ctx, link);
         }
+        if let Endpoint::Node(node) = link {
+            router.note_heard(ctx, node);
+        }
         match (frame, link) {
             // A driver that was declared dead may have attached to a node that has not heard so. It must not wait for
             // this node for ever.
@@ -77,7 +81,13 @@ impl Node {
             (Frame::RelayStatus { node, status }, Endpoint::Node(relay)) => {
                 router.on_relay_status(ctx, relay, node, status)
             }
-            (Frame::UseDirectLink { from }, Endpoint::Node(_)) => router.keep_direct_link(ctx, from),
+            (Frame::SourceRouted(frame), Endpoint::Node(_)) => {
+                match router.on_source_routed(ctx, cluster.peers_mut(), *frame) {
+                    Some(Arrival::Frame(routed_frame)) => self.on_frame(link, routed_frame.into()),
+                    Some(Arrival::Probe(probe)) => self.on_frame(link, Frame::Probes(vec![probe])),
+                    None => {}
+                }
+            }
             (Frame::TestTransfer { lane, echo, .. }, Endpoint::Node(node)) => {
                 cluster.on_test_transfer(node, lane, echo)
             }
@@ -90,7 +100,7 @@ impl Node {
                     if probe.to != ctx.me() {
                         router.relay_probe(ctx, link, probe);
                     } else if let Some(reply) = cluster.on_probe(ctx, probe) {
-                        router.send_probe_reply(ctx, cluster.peers_mut(), reply);
+                        router.send_probe_reply(ctx, cluster.peers_mut(), link, reply);
                     }
                 }
             }
@@ -104,7 +114,7 @@ impl Node {
 
     fn on_packet(&mut self, link: Endpoint, packet: Packet) {
         let (from, now) = (packet.from, self.ctx.now());
-        self.router.note_received(&mut self.ctx, self.cluster.peers(), link, &packet);
+        self.router.note_received(&self.ctx, link, &packet);
         let delivery = self.ctx.transport.receive(now, packet);
         if delivery.round_trip {
             self.cluster.on_round_trip(&self.ctx, from);
@@ -162,9 +172,6 @@ impl Node {
             OwnerToNode::DeleteOrphans { stamp, attempt_ids } => store.remove_orphans(PartId(stamp), &attempt_ids),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),
-            OwnerToNode::AddReplica { attempt_id, indices } => {
-                replicator.add_replica(ctx, store, StripeId { attempt_id, indices });
-            }
             OwnerToNode::SetStripeRow(row) => {
                 executor.job_of(owner).into_iter().for_each(|job| replicator.set_stripe_row(job, row.clone()));
             }
@@ -241,9 +248,6 @@ impl Node {
 
             NodeToNode::Fetch { id, pieces, options } => {
                 reader.serve(ctx, cluster.peers(), store, (node, id), &pieces, options)
-            }
-            NodeToNode::ProxyFetch { id, pieces, options, expected_bytes } => {
-                reader.on_proxy_fetch(ctx, (node, id), pieces, options, expected_bytes);
             }
             NodeToNode::Fetched { id, pieces, status } => {
                 reader.on_fetched(ctx, cluster.peers_mut(), store, id, pieces, status)

@@ -6,6 +6,7 @@ use std::{fmt, mem};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::JobId;
+use crate::protocol::member::Member;
 
 /// The most distinct incidents that are kept until the shell takes them.
 const MOST_INCIDENTS: usize = 32;
@@ -27,6 +28,8 @@ pub enum Incident {
     NodeSlow(String),
     /// Holds the addresses of the link's two ends, in sorted order.
     TransfersStalled([String; 2]),
+    /// Holds the addresses of two nodes that reach each other only through relays, in sorted order.
+    PartitionBypassed([String; 2]),
     CorruptReplica,
     SpillFailed,
 }
@@ -37,13 +40,19 @@ impl Incident {
         Self::TaskFailed { job, name: truncate(name), cause: truncate(cause) }
     }
 
+    pub(crate) fn partition_bypassed(one: &Member, other: &Member) -> Self {
+        let mut ends = [one.address(), other.address()];
+        ends.sort();
+        Self::PartitionBypassed(ends)
+    }
+
     pub fn job(&self) -> Option<JobId> {
         if let Self::TaskFailed { job, .. } = self { Some(*job) } else { None }
     }
 
     /// Returns whether several nodes may each report this same event.
     pub fn is_about_a_peer(&self) -> bool {
-        matches!(self, Self::NodeSilent(_) | Self::NodeDied(_) | Self::TransfersStalled(_))
+        matches!(self, Self::NodeSilent(_) | Self::NodeDied(_) | Self::TransfersStalled(_) | Self::PartitionBypassed(_))
     }
 }
 
@@ -60,6 +69,9 @@ impl fmt::Display for Incident {
                 write!(f, "the node at {address} is slow: check its machine for a CPU quota or other busy programs")
             }
             Self::TransfersStalled([one, other]) => write!(f, "transfers between {one} and {other} stalled"),
+            Self::PartitionBypassed([one, other]) => {
+                write!(f, "{one} and {other} talk through a relay: check the network and firewalls between them")
+            }
             Self::CorruptReplica => write!(f, "a stored copy failed its checksum, and was dropped"),
             Self::SpillFailed => write!(f, "the disk refused a spill: it may be full"),
         }

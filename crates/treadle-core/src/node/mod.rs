@@ -7,9 +7,9 @@
 //!
 //! - `context`: the time, the random numbers, the outbox and the counters, which every component is given.
 //! - `cluster`: which nodes are members, and which endpoints are answering.
-//! - `router`: which link each frame leaves on, and when.
+//! - `router`: which link each frame leaves on and when, and how it gets round a partition.
 //! - `subscriptions`, `borrow_barrier` and `sharing`: three small services for owners.
-//! - `credit`: the bound on the memory that loading and proxying may use.
+//! - `credit`: the bound on the memory that loading from disk may use.
 //! - `store`: the replicas that this node holds, in memory and on disk.
 //! - `reader`: finds pieces for tasks, for `get` and for other nodes.
 //! - `replicator`: gives each stored result two replicas, and replaces replicas that are lost.

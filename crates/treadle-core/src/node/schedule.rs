@@ -82,6 +82,8 @@ steps! {
         Pruning,
         /// The failure detector's steps come last, so that they cover every endpoint that another step has watched.
         LocateProcesses,
+        /// This comes before `Probes`, so that a probe takes a new path at once.
+        FallbackPaths,
         Probes,
         HealthReports,
     }
@@ -153,10 +155,7 @@ impl Node {
             Work::NodeSets => sharing.send_node_sets(ctx, cluster.peers()),
             Work::Gossip => cluster.send_gossip(ctx),
             Work::Subscriptions => subscriptions.send(ctx),
-            Work::Credit => {
-                store.settle_credit(ctx);
-                reader.settle_credit(ctx, cluster.peers(), store);
-            }
+            Work::Credit => store.settle_credit(ctx),
             Work::Pulls => {
                 reader.send_pulls(ctx, cluster.peers_mut(), store);
                 store.start_loads(ctx);
@@ -186,7 +185,7 @@ impl Node {
             Work::NodeSets => self.sharing.node_sets_due_at(),
             Work::Gossip => self.cluster.gossip_due_at(self.ctx.now()),
             Work::Subscriptions => now_if(self.subscriptions.has_unsent()),
-            Work::Credit => now_if(self.store.has_credit_to_settle() || self.reader.has_credit_to_settle()),
+            Work::Credit => now_if(self.store.has_credit_to_settle()),
             Work::Pulls => now_if(self.reader.has_new_pulls()),
             Work::Packets => now_if(self.ctx.transport.has_output()),
             Work::HeldFrames => self.router.held_frames_due_at(),
@@ -217,10 +216,7 @@ impl Node {
             }
             Periodic::Pushes => replicator.review_pushes(ctx, cluster.peers_mut(), store),
             Periodic::Pulls => reader.review_pulls(ctx, cluster.peers_mut(), store),
-            Periodic::Credit => {
-                store.review_credit(ctx, cluster.peers_mut());
-                reader.review_credit(ctx, cluster.peers_mut());
-            }
+            Periodic::Credit => store.review_credit(ctx, cluster.peers_mut()),
             Periodic::Caches => reader.expire_caches(now),
             Periodic::Store => store.tick(ctx, cluster.peers()),
             Periodic::Workers => executor.review_workers(ctx, reader),
@@ -238,6 +234,7 @@ impl Node {
             }
             Periodic::Pruning => {}
             Periodic::LocateProcesses => cluster.locate_processes(ctx),
+            Periodic::FallbackPaths => router.review_fallback_paths(ctx, cluster.peers_mut()),
             Periodic::Probes => {
                 router.update_relays_of_watched_nodes(ctx, cluster.peers_mut());
                 let probes = cluster.run_failure_detector(ctx, |worker| executor.is_worker_idle(worker));
@@ -257,6 +254,7 @@ impl Node {
             Periodic::Workers | Periodic::Leases => self.executor.has_jobs(),
             Periodic::IsolationWarnings | Periodic::Demands | Periodic::HealthReports => !peers.processes().is_empty(),
             Periodic::Drain => peers.is_leaving(),
+            Periodic::FallbackPaths => self.router.has_fallback_paths_to_review(),
             Periodic::Probes => self.router.has_probes_to_send() || peers.detector().unhealthy().next().is_some(),
             // These steps are urgent only while a job, a process or an unhealthy peer keeps the ticks punctual anyway.
             Periodic::SpeedMonitor

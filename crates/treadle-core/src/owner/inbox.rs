@@ -37,7 +37,7 @@ impl Owner {
             Frame::WatchRequest { .. }
             | Frame::Relay { .. }
             | Frame::RelayStatus { .. }
-            | Frame::UseDirectLink { .. }
+            | Frame::SourceRouted(_)
             | Frame::Probes(_)
             | Frame::FinalReport(_)
             | Frame::TestTransfer { .. } => debug_assert!(false, "a node sent an owner {frame:?}"),
@@ -118,9 +118,9 @@ impl Owner {
             QueuedTasksRecalled { demand, more } => placement.on_tasks_recalled(node, &demand, more),
             PreferLocalNode => placement.prefer_own_node(),
             // Only the node that a driver is attached to now speaks for the cluster.
-            NodeSet(_) | StillReachable(_) if node != cx.node().id => {}
+            NodeSet(_) | PartitionedNodes(_) if node != cx.node().id => {}
             NodeSet(set) => placement.on_node_set(cx, set),
-            StillReachable(nodes) => session.set_still_reachable(cx, nodes),
+            PartitionedNodes(nodes) => session.set_partitioned(cx, nodes),
             Membership(states) => self.on_membership(states),
 
             ActorEnded { actor, epoch, .. } if !actors.is_running(actor, epoch) => {}

@@ -21,7 +21,7 @@ const SECOND: u32 = 3;
 const NEW: u32 = 4;
 
 fn member_state(number: u32, status: MemberStatus, incarnation: u32) -> MemberState {
-    MemberState { member: sample_member(number, 1), incarnation, status }
+    MemberState::new(sample_member(number, 1), incarnation, status)
 }
 
 fn new_worker() -> Owner {

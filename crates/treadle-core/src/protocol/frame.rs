@@ -1,7 +1,7 @@
 //! The frames that can be forwarded across the cluster. Each variant means the same as the [`Frame`] variant of that
 //! name.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,17 @@ use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::Health;
 use crate::protocol::message::Message;
+use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
+
+/// The size of a test of whether a link or a path carries large transfers. It is many packets even with jumbo frames.
+pub(crate) const TEST_TRANSFER_BYTES: usize = 128 << 10;
+
+/// Filler of [`TEST_TRANSFER_BYTES`]. All callers share one buffer.
+pub(crate) fn full_size_padding() -> Blob {
+    static PADDING: LazyLock<Blob> = LazyLock::new(|| vec![0; TEST_TRANSFER_BYTES].into());
+    PADDING.clone()
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Frame {
@@ -50,9 +60,8 @@ pub enum Frame {
     /// From a relay node to the nodes that send through it: says that `node` seems to be out of the relay's reach, or
     /// that it can be reached again.
     RelayStatus { node: NodeId, status: RelayStatus },
-    /// From one node to another, perhaps through a relay: says that `from` sends to the receiver over a direct link, so
-    /// the receiver should do the same. It has no answer.
-    UseDirectLink { from: NodeId },
+    /// A frame that travels over a fallback path, or that helps to find one.
+    SourceRouted(Box<SourceRouted>),
     /// From one node to another: padding that shows whether full-size packets get through on this lane. If `echo` is
     /// set, the receiver answers with a `TestTransfer` of its own.
     TestTransfer { lane: Lane, echo: bool, padding: Blob },
@@ -101,7 +110,54 @@ pub enum RelayStatus {
 pub enum RoutedFrame {
     Packet(Packet),
     OwnerDied { owner: OwnerId, to: Endpoint },
-    UseDirectLink { from: NodeId, to: NodeId },
+}
+
+/// A frame that names every node on its way. Each relay finds itself in the path, and passes the frame to the next node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SourceRouted {
+    /// The sender, the relays and the destination, in that order. A reply travels the same path backwards.
+    pub path: Vec<NodeId>,
+    pub body: SourceRoutedBody,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SourceRoutedBody {
+    Frame(RoutedFrame),
+    Probe(Probe),
+    /// Tests the path. The destination sends the check back in a `CheckReply`.
+    Check(PathCheck),
+    CheckReply(PathCheck),
+    /// Asks the relays for room. The destination sends the request back in a `CreditReply`.
+    CreditRequest(Credit),
+    /// Each relay that has no room sets the bytes to zero as the reply passes.
+    CreditReply(Credit),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PathCheck {
+    /// By the clock of the node that sent the check.
+    pub sent_at: Time,
+    pub purpose: CheckPurpose,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CheckPurpose {
+    /// The sender wants to know whether a path that it knows of works.
+    Test,
+    /// The sender's path to the destination is failing. With `may_extend`, the last relay continues the path with its own
+    /// path to the destination.
+    Search { may_extend: bool },
+    /// The sender is about to adopt the path, and wants to know whether it carries large transfers.
+    Confirm { padding: Blob },
+}
+
+/// A request for room at the relays of a path, or the answer to one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Credit {
+    pub lane: Lane,
+    /// Identifies the request. It is by the sender's clock, and stays the same when the request is repeated.
+    pub asked_at: Time,
+    pub bytes: u64,
 }
 
 impl From<RoutedFrame> for Frame {
@@ -109,12 +165,15 @@ impl From<RoutedFrame> for Frame {
         match routed_frame {
             RoutedFrame::Packet(packet) => Self::Packet(packet),
             RoutedFrame::OwnerDied { owner, to } => Self::OwnerDied { owner, to },
-            RoutedFrame::UseDirectLink { from, .. } => Self::UseDirectLink { from },
         }
     }
 }
 
 impl RoutedFrame {
+    pub(crate) fn lane(&self) -> Lane {
+        if let Self::Packet(packet) = self { packet.lane } else { Lane::Main }
+    }
+
     /// Returns the endpoint that sent the frame. Only a packet names its sender.
     pub(crate) fn sender(&self) -> Option<Endpoint> {
         if let Self::Packet(packet) = self { Some(packet.from) } else { None }
@@ -123,14 +182,13 @@ impl RoutedFrame {
     pub(crate) fn addressee(&self) -> Endpoint {
         match self {
             Self::Packet(Packet { to, .. }) | Self::OwnerDied { to, .. } => *to,
-            Self::UseDirectLink { to, .. } => (*to).into(),
         }
     }
 
     pub(crate) fn weight(&self) -> usize {
         match self {
             Self::Packet(packet) => packet.weight(),
-            Self::OwnerDied { .. } | Self::UseDirectLink { .. } => 0,
+            Self::OwnerDied { .. } => 0,
         }
     }
 }
@@ -152,6 +210,11 @@ impl Frame {
         match self {
             Self::Packet(packet) | Self::Relay { routed_frame: RoutedFrame::Packet(packet), .. } => packet.lane,
             Self::TestTransfer { lane, .. } => *lane,
+            Self::SourceRouted(routed) => match &routed.body {
+                SourceRoutedBody::Frame(frame) => frame.lane(),
+                SourceRoutedBody::CreditRequest(request) => request.lane,
+                _ => Lane::Main,
+            },
             _ => Lane::Main,
         }
     }
@@ -162,6 +225,9 @@ impl Frame {
         match self {
             Self::Packet(packet) | Self::Relay { routed_frame: RoutedFrame::Packet(packet), .. } => {
                 packet.messages.is_some()
+            }
+            Self::SourceRouted(routed) => {
+                matches!(&routed.body, SourceRoutedBody::Frame(RoutedFrame::Packet(packet)) if packet.messages.is_some())
             }
             _ => matches!(self, Self::TestTransfer { .. }),
         }

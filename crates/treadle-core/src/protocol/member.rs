@@ -91,9 +91,17 @@ pub struct MemberState {
     /// suspicion.
     pub incarnation: u32,
     pub status: MemberStatus,
+    /// A node that is partitioned from most of its peers names one that it still reaches. The others send to it through
+    /// that gateway, and give it no new work or replicas while another node can take them.
+    pub gateway: Option<NodeId>,
 }
 
 impl MemberState {
+    /// The state of a node that names no gateway.
+    pub fn new(member: Arc<Member>, incarnation: u32, status: MemberStatus) -> Self {
+        Self { member, incarnation, status, gateway: None }
+    }
+
     /// A node raises its incarnation past this when it begins to drain. Every later state of the node then shows that
     /// it was draining, including a state in which another node calls it silent or dead.
     pub const FIRST_DRAINING_INCARNATION: u32 = 1 << 31;

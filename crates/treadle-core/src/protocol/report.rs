@@ -48,6 +48,10 @@ pub struct Counters {
     pub times_found_slow: u64,
     /// Counts the pushes and fetches that were withdrawn from a slow peer, and made with another peer.
     pub transfers_hedged: u64,
+    /// Times that this node began to send to a peer through relays, because the two were partitioned from each other.
+    pub partitions_bypassed: u64,
+    /// What this node has passed on between peers that were partitioned from each other.
+    pub bytes_relayed: u64,
     pub corrupt_copies: u64,
     pub spills_failed: u64,
     pub bytes_pushed: u64,

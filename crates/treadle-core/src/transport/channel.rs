@@ -103,6 +103,14 @@ impl Channel {
         self.flags.probe = true;
     }
 
+    /// Removes obsolete messages from the packets that may have to be sent again. The packets keep their sequence numbers
+    /// and their weights.
+    pub fn withdraw(&mut self, is_obsolete: impl Fn(&Message) -> bool) {
+        for packet in self.in_flight.iter_mut().filter(|packet| packet.messages.iter().any(&is_obsolete)) {
+            Arc::make_mut(&mut packet.messages).retain(|message| !is_obsolete(message));
+        }
+    }
+
     pub fn has_credit(&self) -> bool {
         self.waiting_bytes + self.in_flight_bytes < WINDOW_BYTES
     }
@@ -179,7 +187,8 @@ impl Channel {
         if delivery.round_trip {
             self.forget_probes();
         }
-        self.bytes_to_acknowledge += packet.weight();
+        // A packet whose messages were all withdrawn must be acknowledged too.
+        self.bytes_to_acknowledge += packet.weight().max(usize::from(packet.messages.is_some()));
         if let Some(messages) = packet.messages {
             self.acknowledge_due |= self.bytes_to_acknowledge >= ACKNOWLEDGE_BYTES;
             if packet.sequence == self.received {
@@ -221,7 +230,6 @@ impl Channel {
         assert_eq!(self.waiting_bytes, self.waiting.iter().map(|(_, weight)| weight).sum::<usize>());
         assert_eq!(self.in_flight_bytes, self.in_flight.iter().map(|packet| packet.weight).sum::<usize>());
         assert!((self.waiting_bytes + self.in_flight_bytes) as u64 <= self.sent_bytes);
-        assert!(self.in_flight.iter().all(|packet| !packet.messages.is_empty()));
         let last_packet = self.in_flight.back().map_or(0, |packet| packet.weight);
         assert!(self.in_flight_bytes - last_packet < WINDOW_BYTES, "a packet was sent without credit");
         assert!(self.gap_reported.is_none_or(|gap| gap <= self.received));

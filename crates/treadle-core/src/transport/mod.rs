@@ -132,6 +132,12 @@ impl Transport {
 
     /// Whether the main lane to this peer has room in its window. A sender of optional or bulky messages should wait
     /// until it has.
+    /// Stops the retransmission of the messages on the main lane that `is_obsolete` picks. The peer may still receive such
+    /// a message from an earlier transmission, but never twice or out of order.
+    pub fn withdraw(&mut self, peer: Endpoint, is_obsolete: impl Fn(&Message) -> bool) {
+        self.channels.entry((peer, Lane::Main)).and_modify(|channel| channel.withdraw(is_obsolete));
+    }
+
     pub fn has_credit(&self, to: Endpoint) -> bool {
         self.channels.get(&(to, Lane::Main)).is_none_or(Channel::has_credit)
     }

@@ -48,7 +48,7 @@ fn poll_for(owner: &mut Owner, now: &mut Time, duration: Duration) {
     }
 }
 
-fn submission(template: Template, target: Target, inputs: Vec<ObjectId>) -> Submission {
+pub(super) fn submission(template: Template, target: Target, inputs: Vec<ObjectId>) -> Submission {
     let (arguments, nested) = Default::default();
     Submission { template: Arc::new(template), target, arguments, inputs, put_bytes: 0, nested, parent: None }
 }

@@ -57,6 +57,9 @@ struct LockstepCluster {
     partly_isolated: Vec<usize>,
     /// Says whether two hosts are partitioned. It is tried in both orders, and frames between such hosts are lost.
     partition: Option<fn(usize, usize) -> bool>,
+    /// No search for a fallback path gets to this host or leaves it. That is how packet loss at a node looks to the router,
+    /// while the small messages on the node's other links still pass.
+    unroutable: Option<usize>,
     now: Time,
     steps: usize,
     /// Whether every host's bytes are counted. Encoding all gossip is slow, so by default only the first host's bytes
@@ -152,6 +155,10 @@ impl LockstepCluster {
         self.first_hosts_writes +=
             ends.filter(|&(from, to)| from == 0 || to == 0).collect::<treadle_core::Set<_>>().len();
         under_way.retain(|(from, to, _)| !is_partitioned(*from, place(*to, nodes_per_machine)));
+        under_way.retain(|(from, to, frame)| {
+            let is_its_link = |host| [*from, place(*to, nodes_per_machine)].contains(&host);
+            !(matches!(frame, Frame::SourceRouted(_)) && self.unroutable.is_some_and(is_its_link))
+        });
         for (from, to, frame) in under_way {
             if connects(from, to) { self.deliver(from, to, frame) } else { self.held_up.push((from, to, frame)) }
         }

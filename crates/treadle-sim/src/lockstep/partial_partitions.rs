@@ -1,20 +1,18 @@
-//! Scenarios in which readers are partitioned from every holder of an object, while the owner's node reaches both
-//! sides.
+//! Scenarios in which readers are partitioned from every holder of an object, while other nodes reach both sides.
 
 use std::iter;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::node::Event;
-use treadle_core::owner::{Answer, Hints, Status, Step};
+use treadle_core::owner::{Answer, Hints, Permit, Status, Step, Target};
 use treadle_core::protocol::failure::{Failure, Loss};
-use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{RecordId, Span};
-use treadle_core::protocol::message::{Message, NodeToNode};
-use treadle_core::protocol::task::{Strategy, Template};
-use treadle_core::protocol::timing::{GIVE_UP_AFTER, SUSPECT_AFTER};
+use treadle_core::protocol::task::{Function, Kind, Strategy, Template};
+use treadle_core::protocol::timing::{GIVE_UP_AFTER, PROMISED_LIMIT, SUSPECT_AFTER};
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
+use super::blocked_tasks::submission;
 use super::shuffle::{number_in, submit_as, template};
 use super::{LockstepCluster, STEP, TIME_LIMIT};
 
@@ -22,6 +20,7 @@ const OWNER: usize = 0;
 const MAKER: usize = 1;
 /// The readers join after the object is saved, so none of them has a replica.
 const READERS: Range<usize> = 3..24;
+const SUBMITTER: usize = READERS.end - 1;
 /// Partitions the readers from the two nodes that are neither the owner's nor a reader's.
 const PARTITIONED: fn(usize, usize) -> bool = |one, other| READERS.contains(&one) && [MAKER, 2].contains(&other);
 /// In a grid of ten by ten, no two of the three `FAR_` hosts share a row or a column.
@@ -69,7 +68,7 @@ impl LockstepCluster {
         self.run_for(GIVE_UP_AFTER);
         let answer = self.hosts[FAR_READER].driver(self.now).take_answer(operation);
         assert!(matches!(answer, Some(Answer::Pieces(..))), "{answer:?}");
-        assert!(self.hosts[FAR_OWNER].node.report().counters.bytes_fetched >= 2 << 20, "it has met no cut");
+        assert!(self.bytes_relayed() >= 2 << 20, "the read has met no partition");
     }
 
     fn pin_to(&self, template: Template, host: usize) -> Template {
@@ -110,7 +109,7 @@ impl LockstepCluster {
 
     /// Has the last reader's driver pass the object to tasks on the first reader's node. Returns their common status.
     fn pass_to_tasks(&mut self, span: Span, tasks: usize) -> Status {
-        let (submitter, template) = (READERS.end - 1, self.pin_to(template(1), READERS.start));
+        let (submitter, template) = (SUBMITTER, self.pin_to(template(1), READERS.start));
         self.hosts[READERS.start].task_takes = Duration::ZERO;
         let inputs = iter::repeat_n(vec![span.first()], tasks);
         let tasks = submit_as(self.hosts[submitter].driver(self.now), template, &Default::default(), inputs);
@@ -120,20 +119,14 @@ impl LockstepCluster {
         statuses.remove(0)
     }
 
-    /// How many times over the owner's node has fetched a large loan.
-    fn fetches_by_the_owners_node(&self) -> u64 {
-        self.hosts[OWNER].node.report().counters.bytes_fetched / SHARE_FROM_BYTES as u64
+    /// Returns what all the nodes together have passed on for fallback paths.
+    fn bytes_relayed(&self) -> u64 {
+        self.hosts.iter().map(|host| host.node.report().counters.bytes_relayed).sum()
     }
 
-    /// The answers to fetches that the owner's node sent in the last step.
-    fn answers_from_the_owners_node(&self) -> usize {
-        let messages = self.hosts.iter().flat_map(|host| &host.inbox).filter_map(|event| match event {
-            Event::Frame { link, frame: Frame::Packet(packet) } if *link == self.members[OWNER].id.into() => {
-                packet.messages.as_deref()
-            }
-            _ => None,
-        });
-        messages.flatten().filter(|it| matches!(it, Message::NodeToNode(NodeToNode::Fetched { .. }))).count()
+    /// Returns how many times over a large borrowed result has passed through a relay.
+    fn times_relayed(&self) -> u64 {
+        self.bytes_relayed() / SHARE_FROM_BYTES as u64
     }
 }
 
@@ -142,25 +135,27 @@ fn a_get_goes_around_a_partition_from_both_holders_and_the_next_does_so_at_once(
     let (mut cluster, span) = LockstepCluster::with_a_borrowed_result(template(3000), 0);
     cluster.partition = Some(PARTITIONED);
     let first = cluster.read_everywhere(span, |_| {});
-    assert!(SUSPECT_AFTER < first && first < GIVE_UP_AFTER, "{first:?}");
+    assert!(SUSPECT_AFTER < first && first < 3 * SUSPECT_AFTER, "{first:?}");
     cluster.run_for(2 * GIVE_UP_AFTER);
     assert!(cluster.read_everywhere(span, |_| {}) < 20 * STEP);
 }
 
 #[test]
-fn the_owners_node_fetches_a_large_object_once_and_its_readers_pass_it_on() {
-    let ((mut cluster, span), mut answers) = (LockstepCluster::with_a_large_borrowed_result(), 0);
+fn a_large_object_crosses_a_partition_twice_and_its_readers_pass_it_on() {
+    let (mut cluster, span) = LockstepCluster::with_a_large_borrowed_result();
     cluster.partition = Some(PARTITIONED);
-    cluster.read_everywhere(span, |cluster| answers += cluster.answers_from_the_owners_node());
-    assert_eq!((cluster.fetches_by_the_owners_node(), answers), (1, 2));
+    cluster.read_everywhere(span, |_| {});
+    assert_eq!(cluster.times_relayed(), 2);
 }
 
 #[test]
-fn a_partition_of_a_few_seconds_brings_no_reads_to_the_owners_node() {
-    let (mut cluster, span) = LockstepCluster::with_a_large_borrowed_result();
-    let heals_at = cluster.now + Duration::from_secs(8);
-    cluster.read_everywhere(span, |cluster| cluster.partition = (cluster.now < heals_at).then_some(PARTITIONED));
-    assert_eq!(cluster.fetches_by_the_owners_node(), 0);
+fn a_holder_that_falls_behind_for_a_few_seconds_brings_no_reads_to_any_relay() {
+    for seconds in [3, 8, 12] {
+        let (mut cluster, span) = LockstepCluster::with_a_large_borrowed_result();
+        cluster.hosts[MAKER].unreachable_until = cluster.now + Duration::from_secs(seconds);
+        cluster.read_everywhere(span, |_| {});
+        assert_eq!(cluster.bytes_relayed(), 0);
+    }
 }
 
 #[test]
@@ -168,17 +163,67 @@ fn fifty_thousand_tasks_share_one_read_around_a_partition() {
     let (mut cluster, span) = LockstepCluster::with_a_large_borrowed_result();
     cluster.partition = Some(PARTITIONED);
     assert_eq!(cluster.pass_to_tasks(span, 50_000), Status::Saved);
-    assert_eq!(cluster.fetches_by_the_owners_node(), 1);
+    assert_eq!(cluster.times_relayed(), 1);
 }
 
 #[test]
-fn tasks_are_told_in_time_if_the_way_around_is_partitioned_too() {
+fn tasks_read_their_input_although_their_node_is_partitioned_from_the_owners_node_too() {
     let (mut cluster, span) = LockstepCluster::with_a_large_borrowed_result();
+    // The tasks' node reaches only their submitter's, which reaches only the owner's besides.
+    cluster.partition = Some(|one, other| match one {
+        SUBMITTER => ![OWNER, READERS.start].contains(&other),
+        _ => one == READERS.start && other != SUBMITTER,
+    });
+    assert_eq!(cluster.pass_to_tasks(span, 50_000), Status::Saved);
+    assert!(cluster.hosts.iter().all(|host| host.node.report().counters.peers_given_up == 0));
+}
+
+#[test]
+fn tasks_are_told_in_time_if_no_path_can_be_found() {
+    let (mut cluster, span) = LockstepCluster::with_a_large_borrowed_result();
+    cluster.unroutable = Some(READERS.start);
     cluster.partition = Some(|one, other| one == READERS.start && other < READERS.start);
     let partitioned_at = cluster.now;
     let failure = Failure::Lost { object: span.first(), cause: Loss::Unreachable };
     assert_eq!(cluster.pass_to_tasks(span, 50_000), Status::Failed(failure.into()));
     assert!(cluster.now - partitioned_at < Duration::from_secs(25), "{:?}", cluster.now - partitioned_at);
+}
+
+#[test]
+fn calls_and_a_long_get_are_told_in_time_if_no_path_can_be_found() {
+    const READER: usize = READERS.start;
+    let (mut cluster, span) =
+        LockstepCluster::with_a_borrowed_result(Template { second_copy: false, ..template(300) }, 1000);
+    let constructor = cluster.pin_to(Template { kind: Kind::Actor, retries: 0, ..template(1) }, READER);
+    let function = Target::Function(Arc::new(Function { id: constructor.function, code: Default::default() }));
+    let driver = cluster.hosts[SUBMITTER].driver(cluster.now);
+    let actor = driver.reserve_actor();
+    driver.create_actor(actor, submission(constructor, function, Vec::new()), false);
+    cluster.run_for(SUSPECT_AFTER);
+
+    (cluster.unroutable, cluster.partition) = (Some(READER), Some(PARTITIONED));
+    let driver = cluster.hosts[SUBMITTER].driver(cluster.now);
+    let mut permit = Permit::new(driver.id());
+    let call_with = |input| {
+        driver.renew(&mut permit).expect("the backlog has room");
+        let call = submission(Template { kind: Kind::Method, ..template(1) }, Target::Actor(actor), vec![input]);
+        let id = permit.admit(&call).expect("it has just been renewed");
+        driver.submit(id, call);
+        id
+    };
+    let calls: Vec<RecordId> = span.objects().map(call_with).collect();
+    // The get never comes to its first chunk, so only reading ahead can show that the chunk is out of reach.
+    let reader = cluster.hosts[READER].driver(cluster.now);
+    let feed = reader.open_completion_queue();
+    let long_get = reader.begin_long_get(vec![[span].into()], feed);
+    cluster.run_for(PROMISED_LIMIT);
+
+    let answer = cluster.hosts[READER].driver(cluster.now).take_answer(long_get);
+    assert!(matches!(&answer, Some(Answer::Failed(_, failure)) if failure.is_transient()), "{answer:?}");
+    for call in calls {
+        let status = cluster.hosts[SUBMITTER].driver(cluster.now).status(call);
+        assert!(matches!(&status, Status::Failed(failure) if failure.is_transient()), "{status:?}");
+    }
 }
 
 /// A node that has many late peers waits 8 s for a read, so its tasks miss nothing for that long.
@@ -192,8 +237,12 @@ fn a_slow_try_at_the_way_around_does_not_start_the_wait_of_queued_tasks_again() 
     let watched: Vec<Span> = LATE.map(put).collect();
     cluster.run_for(GIVE_UP_AFTER);
     cluster.hosts[RUNNER].driver(cluster.now).acquire(&watched, Hints::default());
-    assert!(!cluster.hosts[RUNNER].watched.contains(&cluster.members[OWNER].id), "only the try may show this cut");
+    assert!(
+        !cluster.hosts[RUNNER].watched.contains(&cluster.members[OWNER].id),
+        "only the try may show this partition"
+    );
 
+    cluster.unroutable = Some(RUNNER);
     cluster.partition = Some(|one, other| one == RUNNER && other < READERS.start);
     let (partitioned_at, submitter, template) = (cluster.now, READERS.end - 1, cluster.pin_to(template(1), RUNNER));
     let inputs = iter::repeat_n(vec![span.first()], 5000);
@@ -237,8 +286,9 @@ fn the_way_around_serves_every_task_though_the_owners_node_once_fell_behind() {
 }
 
 #[test]
-fn the_owners_node_is_asked_for_a_little_at_a_time() {
+fn a_relay_is_sent_a_little_at_a_time() {
     const PIECES: u32 = 64;
+    const HEADER_BYTES: u64 = 64 << 10;
     for piece_bytes in [SHARE_FROM_BYTES / 2, SHARE_FROM_BYTES] {
         let (mut cluster, span) =
             LockstepCluster::with_a_borrowed_result(Template { second_copy: false, ..template(PIECES) }, piece_bytes);
@@ -246,18 +296,19 @@ fn the_owners_node_is_asked_for_a_little_at_a_time() {
         let Step::Pending(operation) = cluster.hosts[READERS.start].driver(cluster.now).get(&[span], None) else {
             panic!()
         };
-        let fetched = |cluster: &LockstepCluster, host: usize| cluster.hosts[host].node.report().counters.bytes_fetched;
+        let fetched = |cluster: &LockstepCluster| cluster.hosts[READERS.start].node.report().counters.bytes_fetched;
         let (started, mut most_in_flight) = (cluster.now, 0);
         let answer = loop {
             assert!(cluster.now - started < GIVE_UP_AFTER, "the reader has had no answer");
             cluster.step();
-            most_in_flight = most_in_flight.max(fetched(&cluster, OWNER) - fetched(&cluster, READERS.start));
+            most_in_flight = most_in_flight.max(cluster.bytes_relayed().saturating_sub(fetched(&cluster)));
             if let Some(answer) = cluster.hosts[READERS.start].driver(cluster.now).take_answer(operation) {
                 break answer;
             }
         };
         assert!(matches!(answer, Answer::Pieces(got, _) if got.iter().map(number_in).eq(0..PIECES.into())));
-        assert!((piece_bytes as u64..=4 << 20).contains(&most_in_flight), "{most_in_flight}");
+        // The relay counts the headers of messages too, and the reader counts only the pieces.
+        assert!((piece_bytes as u64..=(4 << 20) + HEADER_BYTES).contains(&most_in_flight), "{most_in_flight}");
     }
 }
 
@@ -308,7 +359,7 @@ fn a_reader_that_is_partitioned_from_nearly_all_does_not_time_each_holder_afresh
 
 /// The nodes that vanished stay watched for an hour, and so outnumber the few peers that are in use.
 #[test]
-fn a_short_partition_brings_no_reads_to_the_owners_node_though_many_vanished_earlier() {
+fn a_holder_that_falls_behind_brings_no_reads_to_any_relay_though_many_vanished_earlier() {
     const READER: usize = READERS.start;
     const VANISHED: Range<usize> = READERS.end - 12..READERS.end;
     let (mut cluster, span) =
@@ -322,11 +373,42 @@ fn a_short_partition_brings_no_reads_to_the_owners_node_though_many_vanished_ear
     cluster.partition = Some(|one, _| VANISHED.contains(&one));
     cluster.run_for(TIME_LIMIT);
 
-    cluster.partition = Some(|one, other| VANISHED.contains(&one) || (one, other) == (READER, MAKER));
+    cluster.hosts[MAKER].unreachable_until = cluster.now + Duration::from_secs(4);
     let Step::Pending(operation) = cluster.hosts[READER].driver(cluster.now).get(&[span], None) else { panic!() };
     cluster.run_for(Duration::from_secs(4));
-    cluster.partition = Some(|one, _| VANISHED.contains(&one));
     cluster.run_for(GIVE_UP_AFTER);
     assert!(matches!(cluster.hosts[READER].driver(cluster.now).take_answer(operation), Some(Answer::Pieces(..))));
-    assert_eq!(cluster.fetches_by_the_owners_node(), 0);
+    assert_eq!(cluster.bytes_relayed(), 0);
+}
+
+/// Only the nodes that depend on it meet the partition, so the others must learn of it from the membership.
+#[test]
+fn a_nearly_isolated_node_is_given_no_work_but_runs_what_is_tied_to_it() {
+    const ISOLATED: usize = 150;
+    let mut cluster = LockstepCluster::start(200);
+    let value = cluster.hosts[ISOLATED].driver(cluster.now).put(vec![0].into(), Vec::new(), true).span();
+    cluster.hosts[FAR_OWNER].driver(cluster.now).acquire(&[value], Hints::default());
+    cluster.run_for(3 * GIVE_UP_AFTER);
+    cluster.partition = Some(|one, other| one == ISOLATED && other != FAR_OWNER);
+    cluster.run_for(2 * GIVE_UP_AFTER);
+
+    let once = Template { retries: 0, ..template(1) };
+    for submitter in [FAR_READER, FAR_MAKER, 199] {
+        let (started, inputs) = (cluster.now, iter::repeat_n(Vec::new(), 600));
+        let spread = Template { strategy: Strategy::Spread, ..once.clone() };
+        for task in submit_as(cluster.hosts[submitter].driver(cluster.now), spread, &Default::default(), inputs) {
+            assert_eq!(cluster.await_task(submitter, task), Status::Saved);
+        }
+        assert!(cluster.now - started < SUSPECT_AFTER, "{:?}", cluster.now - started);
+    }
+    assert_eq!(cluster.hosts[ISOLATED].node.report().counters.tasks_finished, 0);
+
+    for submitter in [FAR_READER, FAR_MAKER, 199] {
+        let (tied, inputs) = (cluster.pin_to(once.clone(), ISOLATED), iter::once(Vec::new()));
+        let task = submit_as(cluster.hosts[submitter].driver(cluster.now), tied, &Default::default(), inputs)[0];
+        assert_eq!(cluster.await_task(submitter, task), Status::Saved);
+    }
+    cluster.partition = None;
+    cluster.run_for(2 * SUSPECT_AFTER);
+    assert!(cluster.hosts[OWNER].node.membership().iter().all(|state| state.gateway.is_none()));
 }

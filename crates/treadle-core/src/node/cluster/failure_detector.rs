@@ -25,7 +25,7 @@ use crate::protocol::member::{Health, health_after};
 use crate::protocol::time::Time;
 use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::protocol::timing::{
-    HARMLESS_PAUSE, HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
+    HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
 };
 
 #[derive(Debug)]
@@ -53,6 +53,8 @@ struct WatchedNode {
     heartbeat_at: Option<Time>,
     /// A node that is reached through a relay is sent no heartbeats.
     relay: Option<RelayRoute>,
+    /// Messages reach the node through the relays of a fallback path. Heartbeats still test the direct link.
+    is_on_fallback_path: bool,
     probed_at: Time,
     /// Nothing listened at the node's address when it was last dialled.
     refused: bool,
@@ -99,6 +101,7 @@ impl WatchedNode {
             has_answered: false,
             heartbeat_at: None,
             relay: None,
+            is_on_fallback_path: false,
             probed_at: now,
             refused: false,
             unhealthy_at: None,
@@ -275,6 +278,11 @@ impl FailureDetector {
         self.heartbeat_targets_changed |= before.is_some() != relay.is_some();
         before != relay
     }
+
+    /// Call this before each tick, for each watched node.
+    pub fn set_on_fallback_path(&mut self, node: NodeId, is_on_fallback_path: bool) {
+        self.nodes.entry(node).and_modify(|node| node.is_on_fallback_path = is_on_fallback_path);
+    }
 }
 
 /// Taking in evidence.
@@ -314,7 +322,8 @@ impl FailureDetector {
     /// the node is only suspect until its next round trip, and is given up on no sooner than any other silent node.
     pub fn refused(&mut self, now: Time, node: NodeId) {
         self.watch(now, node.into());
-        self.update_node(now, node, |watched| watched.refused = true);
+        // A fallback path gets round the firewall, while the checks of the direct link go on being refused.
+        self.update_node(now, node, |watched| watched.refused = !watched.is_on_fallback_path);
     }
 
     fn update_node(&mut self, now: Time, node: NodeId, change: impl FnOnce(&mut WatchedNode)) {
@@ -447,7 +456,7 @@ impl FailureDetector {
 
     /// Lists the answering nodes that are reached over a direct link.
     pub fn answering_direct_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.answering_nodes().filter(|node| self.nodes[node].relay.is_none())
+        self.answering_nodes().filter(|node| self.nodes[node].relay.is_none() && !self.nodes[node].is_on_fallback_path)
     }
 
     pub fn local_health(&self) -> LocalHealth {
@@ -460,9 +469,27 @@ impl FailureDetector {
         self.score.is_congested
     }
 
-    /// Returns whether most of the watched nodes have been silent for longer than any harmless pause.
-    pub fn is_partitioned_from_most(&self) -> bool {
-        self.score.majority_unheard_for >= HARMLESS_PAUSE
+    pub fn is_on_fallback_path(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.is_on_fallback_path)
+    }
+
+    pub fn nodes_on_fallback_paths(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(|(_, node)| node.is_on_fallback_path).map(|(&id, _)| id)
+    }
+
+    /// Returns whether the node has made a round trip, is healthy, and needs no relays besides those of the grid.
+    pub fn answers_on_preferred_path(&self, node: NodeId) -> bool {
+        self.nodes
+            .get(&node)
+            .is_some_and(|it| it.has_answered && it.health == Health::Healthy && !it.is_on_fallback_path)
+    }
+
+    /// Returns the same as `silence`, except that round trips over a fallback path do not count.
+    pub fn silence_of_direct_link(&self, now: Time, node: NodeId) -> Duration {
+        match self.nodes.get(&node) {
+            Some(watched) if watched.is_on_fallback_path => now - watched.heartbeat_at.unwrap_or_default(),
+            _ => self.silence(now, node.into()),
+        }
     }
 
     /// Returns whether a read or a route should stay with `endpoint`. A congested node stays with a suspect for as long

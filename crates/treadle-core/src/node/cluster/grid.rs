@@ -37,6 +37,10 @@ impl GridCache {
         membership.len() > self.one_row_up_to
     }
 
+    pub fn latest(&self) -> &Grid {
+        &self.grid
+    }
+
     pub fn get(&mut self, ctx: &Context, membership: &Membership, max_age: Duration) -> &Arc<Grid> {
         let last_change = membership.last_change();
         if self.computed.is_none_or(|(change, at)| change != last_change && ctx.now() - at >= max_age) {
@@ -98,6 +102,7 @@ impl Grid {
     }
 }
 
+/// A few relays. As a path, it lists the nodes between the two ends in order, so a direct link has none.
 pub(crate) type Relays = smallvec::SmallVec<[NodeId; 2]>;
 
 #[cfg(test)]

@@ -66,7 +66,7 @@ fn stalled_endpoints(peers: &Peers) -> Vec<Endpoint> {
     }
     let nodes = peers.transfer_monitor.unhealthy().map(Endpoint::Node);
     let endpoints = nodes.chain(peers.detector.watched_processes().map(Endpoint::Owner));
-    let is_stalled = |&endpoint: &Endpoint| peers.transfer_monitor.health(peers.node_of(endpoint)) != Health::Healthy;
+    let is_stalled = |&endpoint: &Endpoint| peers.health_of_transfers(peers.node_of(endpoint)) != Health::Healthy;
     endpoints.filter(is_stalled).filter(|&endpoint| peers.detector.health(endpoint) == Health::Healthy).collect()
 }
 

@@ -4,20 +4,16 @@
 //! The monitor's conclusions take effect through `Peers::health`, so pushes, fetches and owners react to a failing link
 //! exactly as they react to silence.
 
-use std::sync::LazyLock;
-
 use super::peers::Peers;
-use super::transfer_monitor::{LinkTest, TEST_TRANSFER_BYTES};
+use super::transfer_monitor::LinkTest;
 use crate::node::context::Context;
 use crate::node::event::Effect;
-use crate::protocol::frame::Frame;
+use crate::protocol::frame::{Frame, full_size_padding};
 use crate::protocol::ids::NodeId;
 use crate::protocol::link_quality::StallNotice;
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::timing::SUSPECT_AFTER;
 use crate::protocol::wire::Blob;
-
-static PADDING: LazyLock<Blob> = LazyLock::new(|| vec![0; TEST_TRANSFER_BYTES].into());
 
 #[derive(Debug, Default)]
 pub(super) struct LinkTester {
@@ -27,13 +23,13 @@ pub(super) struct LinkTester {
 
 impl LinkTester {
     pub fn frame(LinkTest { lane, padding_bytes, echo, .. }: LinkTest) -> Frame {
-        Frame::TestTransfer { lane, echo, padding: Blob(PADDING.slice(..padding_bytes)) }
+        Frame::TestTransfer { lane, echo, padding: Blob(full_size_padding().slice(..padding_bytes)) }
     }
 
     /// Call this at each tick, before the monitor is asked for its tests.
     pub fn update_monitor(ctx: &mut Context, peers: &mut Peers) {
         for node in peers.transfer_monitor.peers().collect::<Vec<_>>() {
-            let silence = peers.silence(ctx, node);
+            let silence = peers.detector.silence_of_direct_link(ctx.now(), node);
             if silence >= SUSPECT_AFTER {
                 peers.transfer_monitor.on_silence(ctx.now(), node, silence);
             }

@@ -47,8 +47,6 @@ pub(super) struct LocalHealthScore {
     pub level: LocalHealth,
     /// So many nodes are late together that more traffic would only make things worse.
     pub is_congested: bool,
-    /// More than half of the watched nodes have been silent for this long.
-    pub majority_unheard_for: Duration,
     /// The lag rises by one with each tick that comes late, and falls by one for each `SUSPECT_AFTER` of punctual
     /// ticks.
     lag: u32,
@@ -78,11 +76,6 @@ impl LocalHealthScore {
 
         let newly_late = nodes.iter().filter(|node| node.is_late() && node.health < Health::GivenUp).count();
         self.is_congested = newly_late >= MANY.max(nodes.len() / 4);
-
-        let mut silences: Vec<Duration> =
-            nodes.iter().filter(|it| it.is_recently_late()).map(|it| it.unheard_for).collect();
-        silences.sort_unstable_by(|one, other| other.cmp(one));
-        self.majority_unheard_for = silences.get((nodes.len() / 2).max(SEVERAL - 1)).copied().unwrap_or_default();
     }
 
     /// Returns how long a healthy peer may be silent before it is suspect. `many_are_late` refers to peers of the same
@@ -151,11 +144,9 @@ mod tests {
     }
 
     #[test]
-    fn nodes_that_vanished_long_ago_show_neither_congestion_nor_a_partition() {
+    fn nodes_that_vanished_long_ago_show_neither_congestion_nor_isolation() {
         let score = score_of(&[(VANISHED, 30), (SUSPECT, 2), (ANSWERING, 2)]);
         assert!(score.level < LocalHealth::Isolated && !score.is_congested);
-        assert_eq!(score.majority_unheard_for, Duration::ZERO);
-        assert_eq!(score_of(&[(GIVEN_UP, 3), (ANSWERING, 2)]).majority_unheard_for, GIVE_UP_AFTER);
     }
 
     #[test]

@@ -21,6 +21,8 @@ pub(crate) struct Membership {
     /// this map.
     changes: BTreeMap<u64, Subject>,
     last_change: u64,
+    /// An index of the members that have announced a gateway and have not expired or died.
+    gateways: Map<NodeId, NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,12 +43,14 @@ struct Entry {
 
 impl Membership {
     pub fn new(me: Arc<Member>) -> Self {
-        let mut membership = Self { me: me.id, entries: Map::default(), changes: BTreeMap::new(), last_change: 0 };
-        membership.merge(
-            Time(0),
-            GossipUpdate::Node(MemberState { member: me, incarnation: 0, status: MemberStatus::Alive }),
-            None,
-        );
+        let mut membership = Self {
+            me: me.id,
+            entries: Map::default(),
+            changes: BTreeMap::new(),
+            last_change: 0,
+            gateways: Map::default(),
+        };
+        membership.merge(Time(0), GossipUpdate::Node(MemberState::new(me, 0, MemberStatus::Alive)), None);
         membership
     }
 
@@ -67,10 +71,24 @@ impl Membership {
             }
             self.changes.remove(&known.change);
         }
+        if let GossipUpdate::Node(state) = &update {
+            match state.gateway.filter(|_| state.status < MemberStatus::Expired) {
+                Some(gateway) => self.gateways.insert(state.member.id, gateway),
+                None => self.gateways.remove(&state.member.id),
+            };
+        }
         self.last_change += 1;
         self.changes.insert(self.last_change, subject);
         self.entries.insert(subject, Entry { update, change: self.last_change, heard_from, heard_at: now });
         true
+    }
+
+    pub fn gateway_of(&self, node: NodeId) -> Option<NodeId> {
+        if self.gateways.is_empty() { None } else { self.gateways.get(&node).copied() }
+    }
+
+    pub fn nodes_with_gateways(&self) -> impl Iterator<Item = NodeId> {
+        self.gateways.keys().copied()
     }
 
     pub fn last_change(&self) -> u64 {
@@ -186,6 +204,9 @@ impl Membership {
         assert_eq!(self.changes.len(), self.entries.len(), "the membership's change log does not list each entry once");
         for (subject, entry) in &self.entries {
             assert_eq!(self.changes.get(&entry.change), Some(subject), "an entry would never be gossiped");
+        }
+        for (&node, &gateway) in &self.gateways {
+            assert_eq!(self.member_state(node).and_then(|it| it.gateway), Some(gateway), "a stale gateway is indexed");
         }
     }
 }

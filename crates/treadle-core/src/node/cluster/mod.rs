@@ -13,7 +13,7 @@
 //! - `failure_detector`, with `process_monitor` and `local_health`, judges silence.
 //! - `transfer_monitor` and `link_tester` judge links by the progress of their transfers.
 //! - `speed_monitor` and `outliers` find slow machines. Slowness steers work and never changes an endpoint's health.
-//! - `local_processes`, `health_report` and `liveness_override` serve the processes that are attached to this node.
+//! - `local_processes`, `health_report` and `partition_notifier` serve the processes that are attached to this node.
 //!
 //! A new kind of evidence about a peer belongs in a monitor of its own, whose conclusion [`Peers::health`] combines
 //! with the others. A new fact that every node must learn is a `GossipUpdate`, handled in [`Cluster::merge`].
@@ -25,11 +25,11 @@ mod gossip;
 mod grid;
 mod health_report;
 mod link_tester;
-mod liveness_override;
 mod local_health;
 mod local_processes;
 mod membership;
 mod outliers;
+mod partition_notifier;
 mod peers;
 mod process_monitor;
 mod speed_monitor;
@@ -47,17 +47,17 @@ pub(super) use self::failure_detector::RelayRoute;
 use self::gossip::Gossip;
 pub(super) use self::grid::{Grid, Relays};
 use self::link_tester::LinkTester;
-use self::liveness_override::LivenessOverride;
 pub(super) use self::local_health::LocalHealth;
 pub(super) use self::outliers::Transfer;
+use self::partition_notifier::PartitionNotifier;
 pub(super) use self::peers::Peers;
 use self::speed_monitor::{SPEED_CONTROL_GROUP_SIZE, SpeedMonitor, SpeedMonitorAction};
-use self::transfer_monitor::{LinkTest, TEST_TRANSFER_BYTES};
+use self::transfer_monitor::LinkTest;
 use crate::Set;
 use crate::node::context::Context;
 use crate::node::event::{Effect, JobEvent};
 use crate::node::incident::Incident;
-use crate::protocol::frame::{Frame, Lane, Probe, ProbeBody, ProcessReport};
+use crate::protocol::frame::{Frame, Lane, Probe, ProbeBody, ProcessReport, TEST_TRANSFER_BYTES};
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use crate::protocol::link_quality::{LinkSample, StallNotice};
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
@@ -74,7 +74,7 @@ pub(crate) struct Cluster {
     expiry: Expiry,
     link_tester: LinkTester,
     speed_monitor: SpeedMonitor,
-    liveness_override: LivenessOverride,
+    partition_notifier: PartitionNotifier,
     events: VecDeque<ClusterEvent>,
 }
 
@@ -114,7 +114,8 @@ pub(crate) enum ClusterEvent {
 
 impl Cluster {
     pub fn new(me: &Arc<Member>) -> Self {
-        let (gossip, cluster_merge, expiry, link_tester, speed_monitor, liveness_override, events) = Default::default();
+        let (gossip, cluster_merge, expiry, link_tester, speed_monitor, partition_notifier, events) =
+            Default::default();
         Self {
             peers: Peers::new(me),
             gossip,
@@ -122,7 +123,7 @@ impl Cluster {
             expiry,
             link_tester,
             speed_monitor,
-            liveness_override,
+            partition_notifier,
             events,
         }
     }
@@ -165,7 +166,7 @@ impl Cluster {
 
     pub fn on_handshake_completed(&mut self, ctx: &mut Context, member: Arc<Member>) {
         self.peers.reset_retransmission_backoff(ctx, &Set::from_iter([member.id]));
-        self.merge(ctx, GossipUpdate::Node(MemberState { member, incarnation: 0, status: MemberStatus::Alive }), None);
+        self.merge(ctx, GossipUpdate::Node(MemberState::new(member, 0, MemberStatus::Alive)), None);
     }
 
     pub fn on_misdirected_dial(&mut self, caller: Arc<Member>, wanted: NodeId) {
@@ -271,8 +272,15 @@ impl Cluster {
         self.publish_own_state(ctx, status, self.peers.membership.own().incarnation.max(least) + 1);
     }
 
+    /// Announces the node through which this node is reached while it is partitioned from most others.
+    pub fn publish_gateway(&mut self, ctx: &Context, gateway: Option<NodeId>) {
+        let own = self.peers.membership.own();
+        let state = MemberState { incarnation: own.incarnation + 1, gateway, ..own.clone() };
+        self.peers.membership.merge(ctx.now(), GossipUpdate::Node(state), None);
+    }
+
     fn publish_own_state(&mut self, ctx: &Context, status: MemberStatus, incarnation: u32) {
-        let state = MemberState { member: ctx.member().clone(), incarnation, status };
+        let state = MemberState { incarnation, status, ..self.peers.membership.own().clone() };
         self.peers.membership.merge(ctx.now(), GossipUpdate::Node(state), None);
         self.gossip.send_without_delay();
     }
@@ -452,7 +460,7 @@ impl Cluster {
         if owner.is_driver() && self.peers.processes.attached_drivers() <= ctx.cpus() {
             ctx.send_to_owner(owner, NodeToOwner::PreferLocalNode);
         }
-        self.liveness_override.inform_new_subscriber(ctx, owner);
+        self.partition_notifier.inform_new_subscriber(ctx, owner);
         self.gossip.add_subscriber(owner);
     }
 
@@ -466,7 +474,7 @@ impl Cluster {
 
     /// Corrects what this node's processes and its heartbeat thread have been told, where that is out of date.
     pub fn refresh_health_reports(&mut self, ctx: &mut Context) {
-        self.liveness_override.tick(ctx, &mut self.peers, self.gossip.subscribers());
+        self.partition_notifier.tick(ctx, &self.peers, self.gossip.subscribers());
         health_report::correct_stale_reports(ctx, &mut self.peers);
         if let Some(nodes) = self.peers.detector.take_heartbeat_targets() {
             ctx.emit(Effect::Watch(nodes.into_iter().filter_map(|node| self.peers.member(node).cloned()).collect()));
@@ -639,7 +647,7 @@ impl Cluster {
         };
         self.peers.transfer_monitor.on_stall_notice(ctx.now(), node, notice.is_sending_stalled);
         if let Some(incarnation) = notice.degraded_incarnation {
-            let state = MemberState { member, incarnation, status: MemberStatus::Degraded };
+            let state = MemberState::new(member, incarnation, MemberStatus::Degraded);
             self.merge(ctx, GossipUpdate::Node(state), Some(node));
         }
     }

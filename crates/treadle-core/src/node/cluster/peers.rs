@@ -87,13 +87,33 @@ impl Peers {
         self.grid.has_several_rows(&self.membership)
     }
 
+    /// Returns the grid that `grid` last returned.
+    pub fn latest_grid(&self) -> &Grid {
+        self.grid.latest()
+    }
+
     /// Combines all the evidence about an endpoint. An endpoint that nothing watches counts as healthy.
     pub fn health(&self, ctx: &Context, endpoint: impl Into<Endpoint>) -> Health {
         let endpoint = endpoint.into();
         if ctx.is_dead(endpoint) {
             return Health::Dead;
         }
-        self.detector.health(endpoint).max(self.transfer_monitor.health(self.node_of(endpoint)))
+        self.detector.health(endpoint).max(self.health_of_transfers(self.node_of(endpoint)))
+    }
+
+    /// Returns the transfer monitor's conclusion about the link to `node`, unless a fallback path avoids that link.
+    pub fn health_of_transfers(&self, node: NodeId) -> Health {
+        let health = self.transfer_monitor.health(node);
+        if health != Health::Healthy && self.detector.is_on_fallback_path(node) { Health::Healthy } else { health }
+    }
+
+    /// Returns whether a partial partition leaves `node` reachable only through relays. A node that has announced a
+    /// gateway is presumed to be so until it answers, unless that gateway is this node or is this node's gateway too.
+    pub fn is_partitioned_from(&self, ctx: &Context, node: NodeId) -> bool {
+        let is_foreign = |gateway| gateway != ctx.me() && Some(gateway) != self.membership.gateway_of(ctx.me());
+        self.detector.is_on_fallback_path(node)
+            || (self.membership.gateway_of(node).is_some_and(is_foreign)
+                && !self.detector.answers_on_preferred_path(node))
     }
 
     pub fn is_healthy(&self, ctx: &Context, endpoint: impl Into<Endpoint>) -> bool {
@@ -107,7 +127,9 @@ impl Peers {
     pub fn last_known_good(&self, ctx: &Context, endpoint: impl Into<Endpoint>) -> Time {
         let endpoint = endpoint.into();
         let heard_at = self.detector.last_known_good(ctx.now(), endpoint);
-        let transferred_at = self.transfer_monitor.last_known_good(self.node_of(endpoint));
+        let node = self.node_of(endpoint);
+        let transferred_at =
+            self.transfer_monitor.last_known_good(node).filter(|_| !self.detector.is_on_fallback_path(node));
         let asked_at = ctx.transport.unacknowledged_since(endpoint).filter(|_| !self.is_healthy(ctx, endpoint));
         transferred_at.into_iter().chain(asked_at).fold(heard_at, Time::min)
     }
@@ -124,7 +146,9 @@ impl Peers {
 
     /// Returns whether transfers with `node` should go to another peer, if there is a peer that is not slow too.
     pub fn is_slow(&self, ctx: &Context, node: NodeId) -> bool {
-        self.status(node) == MemberStatus::Degraded || self.outliers.is_ejected(ctx.now(), node)
+        self.status(node) == MemberStatus::Degraded
+            || self.outliers.is_ejected(ctx.now(), node)
+            || self.is_partitioned_from(ctx, node)
     }
 
     /// Returns whether a process is known to be dead, or could only be on this node and is not here.
@@ -192,6 +216,11 @@ impl Peers {
     /// Tells the failure detector how a watched node is reached. Returns whether that has changed.
     pub fn set_relay_route(&mut self, ctx: &Context, node: NodeId, route: Option<RelayRoute>) -> bool {
         self.detector.set_relay(ctx.now(), node, route)
+    }
+
+    /// Tells the failure detector whether a watched node is reached through the relays of a fallback path.
+    pub fn set_on_fallback_path(&mut self, node: NodeId, is_on_fallback_path: bool) {
+        self.detector.set_on_fallback_path(node, is_on_fallback_path);
     }
 
     /// Records how long a push or a fetch took, for outlier detection.

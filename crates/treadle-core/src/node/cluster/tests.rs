@@ -9,7 +9,7 @@ fn events(cluster: &mut Cluster) -> Vec<ClusterEvent> {
 }
 
 fn update(id: NodeId, incarnation: u32, status: MemberStatus) -> GossipUpdate {
-    GossipUpdate::Node(MemberState { member: member(id), incarnation, status })
+    GossipUpdate::Node(MemberState::new(member(id), incarnation, status))
 }
 
 /// Runs the failure detector for a while, during which `silent` is watched and answers nothing.

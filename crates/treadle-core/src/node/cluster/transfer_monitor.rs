@@ -18,7 +18,7 @@
 use std::mem;
 use std::time::Duration;
 
-use crate::protocol::frame::Lane;
+use crate::protocol::frame::{Lane, TEST_TRANSFER_BYTES};
 use crate::protocol::ids::NodeId;
 use crate::protocol::link_quality::LinkSample;
 use crate::protocol::member::Health;
@@ -29,8 +29,6 @@ use crate::protocol::timing::{
 };
 use crate::{Map, Set};
 
-/// The size of a test transfer, which is many packets even on a network with jumbo frames.
-pub(crate) const TEST_TRANSFER_BYTES: usize = 128 << 10;
 /// The size of a spot check, which is more than one jumbo frame.
 const SPOT_CHECK_BYTES: usize = 16 << 10;
 const TESTS_PER_TICK: usize = 8;

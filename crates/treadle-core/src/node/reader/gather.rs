@@ -12,9 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::Map;
-use crate::node::cluster::{LocalHealth, Peers};
+use crate::node::cluster::Peers;
 use crate::node::context::Context;
-use crate::node::credit::{Consumer, Grant};
+use crate::node::credit::Consumer;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId};
 use crate::protocol::message::{
     FetchStatus, InputPieces, NodeToNode, NodeToOwner, ReadMiss, RequestId, Sources, StreamId,
@@ -29,6 +29,9 @@ const STREAM_FROM_BYTES: u64 = 1 << 20;
 
 #[derive(Debug)]
 pub(crate) enum ReaderEvent {
+    /// A read has passed over a holder that does not answer. Unless the piece's owner declares a loss, the owner's node
+    /// reaches some holder, and so may serve as a relay.
+    HolderUnreachable { holder: NodeId, owners_node: NodeId },
     /// Some of the attempt's inputs have been sent ahead to this worker, and the node no longer has them.
     InputsStreamed(AttemptId, OwnerId),
     /// The attempt's inputs are complete, or one of them could not be read. Pieces that were streamed are empty.
@@ -39,8 +42,6 @@ pub(crate) enum ReaderEvent {
 pub(super) struct Gathers {
     open: Map<Purpose, Gather>,
     last_serial: u32,
-    /// The credit of proxy fetches that have been answered since the last `take_spent_grants`.
-    spent_grants: Vec<Grant>,
     /// A gather has got a recipient or has been abandoned since the puller last looked at which gathers are paused.
     may_have_resumed: bool,
     events: VecDeque<ReaderEvent>,
@@ -83,8 +84,6 @@ struct Gather {
     unsent_bytes: u64,
     /// When another node's fetch is answered with whatever has come.
     deadline: Option<Time>,
-    /// The credit that a proxy fetch holds.
-    grant: Option<Grant>,
 }
 
 /// Names one position in one gather.
@@ -132,18 +131,12 @@ impl Gathers {
         )
     }
 
-    /// Opens a gather of `count` pieces that answers another node's fetch. Returns the index of its first position.
-    pub fn open_for_node(
-        &mut self,
-        (node, id): (NodeId, RequestId),
-        count: usize,
-        deadline: Option<Time>,
-        grant: Option<Grant>,
-    ) -> GatherIndex {
-        let (pieces, most_unsent_bytes) = (vec![Bytes::new(); count], u64::MAX);
+    /// Opens a gather of one piece that answers another node's fetch. Returns the index of that piece.
+    pub fn open_for_node(&mut self, (node, id): (NodeId, RequestId), deadline: Time) -> GatherIndex {
+        let (pieces, most_unsent_bytes, deadline) = (vec![Bytes::new()], u64::MAX, Some(deadline));
         self.insert(
             Purpose::Serve(node, id),
-            Gather { pieces, missing: count, most_unsent_bytes, deadline, grant, ..Gather::default() },
+            Gather { pieces, missing: 1, most_unsent_bytes, deadline, ..Gather::default() },
         )
     }
 
@@ -235,8 +228,7 @@ impl Gathers {
     }
 
     fn finish(&mut self, ctx: &mut Context, purpose: Purpose) {
-        let Gather { pieces, grant, .. } = self.open.remove(&purpose).expect("only an open gather is finished");
-        self.spent_grants.extend(grant);
+        let Gather { pieces, .. } = self.open.remove(&purpose).expect("only an open gather is finished");
         self.deliver(ctx, purpose, Ok(pieces));
     }
 
@@ -265,18 +257,6 @@ impl Gathers {
         for purpose in overdue.map(|(&purpose, _)| purpose).collect::<Vec<_>>() {
             self.finish(ctx, purpose);
         }
-    }
-
-    pub fn has_spent_grants(&self) -> bool {
-        !self.spent_grants.is_empty()
-    }
-
-    pub fn take_spent_grants(&mut self) -> Vec<Grant> {
-        mem::take(&mut self.spent_grants)
-    }
-
-    pub fn grants(&self) -> impl Iterator<Item = &Grant> {
-        self.open.values().filter_map(|gather| gather.grant.as_ref()).chain(&self.spent_grants)
     }
 
     pub fn tasks(&self) -> impl Iterator<Item = (AttemptId, Option<OwnerId>)> {
@@ -314,10 +294,5 @@ pub(crate) fn describe_miss(
     let endpoints = outcome.map(|outcome| outcome.sources(object)).unwrap_or_default();
     let are_all_silent = outcome.is_some() && !endpoints.iter().any(|&source| peers.is_healthy(ctx, source));
     let heard_at = endpoints.iter().map(|&source| peers.last_known_good(ctx, source)).max().filter(|_| are_all_silent);
-    ReadMiss {
-        object,
-        sought_for: heard_at.map_or(stalled_for, |at| ctx.now() - at),
-        cut_off: are_all_silent,
-        isolated: peers.local_health() >= LocalHealth::Degraded,
-    }
+    ReadMiss { object, sought_for: heard_at.map_or(stalled_for, |at| ctx.now() - at), cut_off: are_all_silent }
 }

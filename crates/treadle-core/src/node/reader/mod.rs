@@ -6,18 +6,18 @@
 //! - The memory that a read takes in the node is bounded however large the read is, because a large read is streamed to
 //!   its process and pauses while that process is behind.
 //!
-//! It leaves to the object's owner what a miss means, and it never stores a replica.
+//! It leaves to the object's owner what a miss means, and it never stores a replica. It leaves to the router how
+//! to reach a holder beyond a partition, and only names the owner's node as a possible relay.
 //!
 //! - `gather` collects the list of pieces that one read wants, and streams a long list.
 //! - `resolved_inputs` and `cache` avoid looking a piece up again and fetching it again.
 //! - `puller` tries a piece's sources in turn. `request` is its state for one piece, and `pull_queues` batches and
 //!   paces its requests.
 //! - `sources` chooses which source to ask and when to stop waiting for it. A new rule about sources belongs there.
-//! - `server` answers other nodes' fetches, and `proxy` fetches for a node that is partitioned from the holders.
+//! - `server` answers other nodes' fetches.
 
 mod cache;
 mod gather;
-mod proxy;
 mod pull_queues;
 mod puller;
 mod request;
@@ -34,7 +34,6 @@ use bytes::Bytes;
 
 pub(super) use self::gather::{BULK_FROM_BYTES, ReaderEvent, describe_miss};
 use self::gather::{Gathers, Purpose, Read};
-use self::proxy::Proxy;
 use self::puller::{Pulled, Puller};
 use self::request::PullRequest;
 use self::resolved_inputs::ResolvedInputCache;
@@ -47,7 +46,7 @@ use crate::protocol::ids::{AttemptId, InputListId, NodeId, ObjectId, OwnerId};
 use crate::protocol::member::Member;
 use crate::protocol::message::{FetchOptions, FetchStatus, InputIndices, Redirect, RequestId, Sources};
 use crate::protocol::outcome::Outcome;
-use crate::protocol::replica_locations::{Holders, ReplicaLocations};
+use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::time::Time;
 use crate::protocol::timing::REDIRECT_WAIT;
 use crate::protocol::wire::Blobs;
@@ -65,7 +64,6 @@ pub(crate) struct Reader {
     resolved_inputs: ResolvedInputCache,
     puller: Puller,
     server: Server,
-    proxy: Proxy,
 }
 
 /// Asks for the inputs of one attempt.
@@ -84,12 +82,12 @@ pub(crate) struct InputRequest {
 /// Reads for this node's tasks and processes.
 impl Reader {
     pub fn new(me: &Member) -> Self {
-        let (gathers, resolved_inputs, server, proxy) = Default::default();
-        Self { gathers, resolved_inputs, puller: Puller::new(me.store_bytes / 5), server, proxy }
+        let (gathers, resolved_inputs, server) = Default::default();
+        Self { gathers, resolved_inputs, puller: Puller::new(me.store_bytes / 5), server }
     }
 
     pub fn next_event(&mut self) -> Option<ReaderEvent> {
-        self.gathers.next_event()
+        self.gathers.next_event().or_else(|| self.puller.next_event())
     }
 
     /// Starts to collect an attempt's inputs. [`ReaderEvent::InputsGathered`] gives the result.
@@ -257,7 +255,6 @@ impl Reader {
     pub fn check_invariants(&self, store: &Store) {
         self.gathers.check_invariants();
         self.puller.check_invariants(self.gathers.missing_pieces());
-        self.proxy.check_invariants(self.gathers.grants());
         self.resolved_inputs.check_invariants(store.parts());
         let loads = store.loads().filter(|load| matches!(load, LoadFor::Read(_))).count();
         assert_eq!(loads, self.puller.loads() + self.server.loads(), "a read waits for a load that is not running");
@@ -285,50 +282,11 @@ impl Reader {
 
     /// Answers a node that was redirected here. The piece may still be on its way to this node.
     fn serve_from_cache(&mut self, ctx: &mut Context, peers: &Peers, fetch: (NodeId, RequestId), object: ObjectId) {
-        let target = self.gathers.open_for_node(fetch, 1, Some(ctx.now() + REDIRECT_WAIT), None);
+        let target = self.gathers.open_for_node(fetch, ctx.now() + REDIRECT_WAIT);
         let cached = self.puller.cached(ctx.now(), object);
         if cached.is_some() || !self.puller.join_shared_pull(object, target) {
             self.gathers.fill(ctx, peers, target, object, cached.ok_or(Duration::ZERO));
         }
-    }
-
-    pub fn on_proxy_fetch(
-        &mut self,
-        ctx: &mut Context,
-        fetch: (NodeId, RequestId),
-        pieces: Vec<(AttemptId, u32, Holders)>,
-        options: FetchOptions,
-        expected_bytes: u64,
-    ) {
-        if let [(attempt_id, index, _)] = pieces[..]
-            && self.server.try_to_redirect(ctx, fetch, attempt_id.record.object(index), options)
-        {
-            return;
-        }
-        self.proxy.enqueue(fetch, pieces, options.verify, expected_bytes);
-    }
-
-    pub fn has_credit_to_settle(&self) -> bool {
-        self.gathers.has_spent_grants()
-    }
-
-    /// Takes back the credit for the proxied pieces that have been acknowledged, and starts the fetches that waited for
-    /// it.
-    pub fn settle_credit(&mut self, ctx: &mut Context, peers: &Peers, store: &mut Store) {
-        self.proxy.settle_credit(ctx, self.gathers.take_spent_grants());
-        while let Some(requests) = self.proxy.start_next(&mut self.gathers) {
-            for request in requests {
-                if request.verify {
-                    self.puller.evict(request.object());
-                }
-                self.puller.start(ctx, peers, store, request);
-            }
-        }
-        self.fill_gathers(ctx, peers);
-    }
-
-    pub fn review_credit(&mut self, ctx: &Context, peers: &mut Peers) {
-        self.proxy.review_credit(ctx, peers);
     }
 }
 

@@ -20,8 +20,6 @@ use crate::protocol::time::Time;
 pub(super) const STEP_BYTES: u64 = 4 << 20;
 /// At most this much may be in flight to one source for paced requests, or one piece if that is more.
 const WINDOW_BYTES: u64 = 4 * STEP_BYTES;
-/// A proxy holds all that it is asked for in memory, and may be a driver's small machine.
-const PROXY_WINDOW_BYTES: u64 = STEP_BYTES;
 /// A request searches this many queues for one to join. If it finds none it starts another queue, which is only less
 /// efficient.
 const QUEUES_SEARCHED: usize = 32;
@@ -30,8 +28,6 @@ const QUEUES_SEARCHED: usize = 32;
 pub(super) enum Source {
     Disk,
     Holder(NodeId),
-    /// A node that has no replica, and asks the holders on this node's behalf.
-    Proxy(NodeId),
     /// The owner of a small object, which keeps it in its own memory.
     Owner(OwnerId),
 }
@@ -40,7 +36,7 @@ impl Source {
     pub fn endpoint(self) -> Option<Endpoint> {
         match self {
             Self::Disk => None,
-            Self::Holder(node) | Self::Proxy(node) => Some(node.into()),
+            Self::Holder(node) => Some(node.into()),
             Self::Owner(owner) => Some(owner.into()),
         }
     }
@@ -96,9 +92,9 @@ impl PullQueues {
     pub fn enqueue(&mut self, source: Source, options: FetchOptions, request: PullRequest) {
         // The next range of a piece goes before any new piece. Otherwise every piece of a long list would be half
         // received.
-        let waits = takes_window(source, &request) && options.offset == 0;
+        let waits = request.is_paced && options.offset == 0;
         // The disk's byte credit is accounted by reader, so each of the disk's batches is for one reader.
-        let reader = (source == Source::Disk || (waits && request.is_paced)).then(|| request.target.purpose());
+        let reader = (source == Source::Disk || waits).then(|| request.target.purpose());
         let queues = self.sources.entry(source).or_default();
         let queues = if waits { &mut queues.paced } else { &mut queues.immediate };
         let is_its = |queue: &&mut Queue| queue.options == options && queue.reader == reader;
@@ -124,6 +120,10 @@ impl PullQueues {
 
     pub fn mark_in_flight(&mut self, id: RequestId, batch: PullBatch) {
         self.in_flight.insert(id, batch);
+    }
+
+    pub fn is_in_flight(&self, id: RequestId) -> bool {
+        self.in_flight.contains_key(&id)
     }
 
     pub fn discard(&mut self, batch: &PullBatch) {
@@ -211,10 +211,9 @@ impl SourceQueues {
                 out.push(batch);
             }
         }
-        let window = if matches!(source, Source::Proxy(_)) { PROXY_WINDOW_BYTES } else { WINDOW_BYTES };
         let is_queue_paused = |queue: &Queue| queue.reader.is_some_and(&is_paused);
         let may_go = |queue: &Queue| queue.requests[0].caching == CacheUse::Shared || !is_queue_paused(queue);
-        while self.charged_bytes + STEP_BYTES <= window
+        while self.charged_bytes + STEP_BYTES <= WINDOW_BYTES
             && let Some(mut queue) = self.paced.iter().position(may_go).and_then(|turn| self.paced.remove(turn))
         {
             let batch = queue.take_batch(now, source, STEP_BYTES, is_queue_paused(&queue));
@@ -235,17 +234,13 @@ impl Queue {
                 break;
             }
             count += 1;
-            charged_bytes += if takes_window(source, request) { request.expected_bytes.max(1) } else { 0 };
+            charged_bytes += if request.is_paced { request.expected_bytes.max(1) } else { 0 };
         }
         let takes_all = count == self.requests.len();
         let requests =
             if takes_all { std::mem::take(&mut self.requests) } else { self.requests.drain(..count).collect() };
         PullBatch { source, options: self.options, requests, sent_at: now, charged_bytes }
     }
-}
-
-fn takes_window(source: Source, request: &PullRequest) -> bool {
-    request.is_paced || matches!(source, Source::Proxy(_))
 }
 
 #[cfg(test)]

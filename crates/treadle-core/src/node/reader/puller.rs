@@ -1,17 +1,17 @@
-//! Pulls a piece from one source after another: this node's store, each holder, a proxy, or the piece's owner.
+//! Pulls a piece from one source after another: this node's store, each holder, or the piece's owner.
 //!
 //! A source that has a replica but cannot read it just now is asked again, with backoff, after the other sources have
 //! been tried. When no source is left, the pull ends with how long no source has been good. Several gathers that want
 //! the same piece share one pull through the cache.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::cache::{Cache, CacheAdmission};
-use super::gather::{GatherIndex, Gathers};
+use super::gather::{GatherIndex, Gathers, ReaderEvent};
 use super::pull_queues::{PullBatch, PullQueues, Source};
 use super::request::{CacheUse, NextSource, PullRequest};
 use super::sources;
@@ -22,7 +22,7 @@ use crate::node::event::{Extent, IoError, IoJob, IoResult};
 use crate::node::store::{LoadFor, ReadLoad, Store};
 use crate::protocol::ids::{NodeId, ObjectId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{FetchOptions, FetchStatus, NodeToNode, NodeToOwner, Redirect, RequestId};
+use crate::protocol::message::{FetchOptions, FetchStatus, Message, NodeToNode, NodeToOwner, Redirect, RequestId};
 use crate::protocol::time::Time;
 use crate::protocol::timing::DISK_SUSPECT_AFTER;
 use crate::protocol::wire::Blobs;
@@ -38,6 +38,8 @@ pub(super) struct Puller {
     /// A request has been queued since the queues were last asked for their ready batches.
     has_new_requests: bool,
     pulled: VecDeque<Pulled>,
+    /// The holders that reads have passed over and that no event has reported yet, each with the node of a piece's owner.
+    unreachable_holders: BTreeSet<(NodeId, NodeId)>,
 }
 
 /// The end of a pull, for one gather that waited for it.
@@ -51,7 +53,7 @@ pub(super) struct Pulled {
 
 impl Puller {
     pub fn new(cache_bytes: u64) -> Self {
-        let (queues, reassembling, pulled) = Default::default();
+        let (queues, reassembling, pulled, unreachable_holders) = Default::default();
         Self {
             queues,
             cache: Cache::new(cache_bytes),
@@ -59,7 +61,13 @@ impl Puller {
             last_reassembly: 0,
             has_new_requests: false,
             pulled,
+            unreachable_holders,
         }
+    }
+
+    pub fn next_event(&mut self) -> Option<ReaderEvent> {
+        let (holder, owners_node) = self.unreachable_holders.pop_first()?;
+        Some(ReaderEvent::HolderUnreachable { holder, owners_node })
     }
 
     pub fn next_pulled(&mut self) -> Option<Pulled> {
@@ -103,11 +111,10 @@ impl Puller {
                     if request.holders.contains(&ctx.me()) {
                         store.report_lost(ctx, request.attempt_id, request.index..request.index + 1);
                     }
-                    sources::proxy(ctx, peers, store, &request)
-                        .or_else(|| sources::next_holder(ctx, peers, &mut request))
+                    self.next_holder(ctx, peers, store, &mut request)
                 }
             },
-            NextSource::Holders => sources::next_holder(ctx, peers, &mut request),
+            NextSource::Holders => self.next_holder(ctx, peers, store, &mut request),
             NextSource::Owner => sources::owner(ctx, peers, &request),
         };
         match source {
@@ -121,11 +128,27 @@ impl Puller {
         }
     }
 
+    fn next_holder(
+        &mut self,
+        ctx: &Context,
+        peers: &Peers,
+        store: &Store,
+        request: &mut PullRequest,
+    ) -> Option<Source> {
+        let attempt_id = request.attempt_id;
+        sources::next_holder(ctx, peers, request, |holder| {
+            let owners_node = peers.node_of(store.responsible_for(ctx, attempt_id));
+            let is_silent = matches!(peers.health(ctx, holder), Health::Suspect | Health::GivenUp);
+            if is_silent && peers.health(ctx, owners_node) < Health::GivenUp {
+                self.unreachable_holders.insert((holder, owners_node));
+            }
+        })
+    }
+
     fn ask(&mut self, source: Source, request: PullRequest) {
         let PullRequest { verify, redirect, .. } = request;
         let options = match source {
             Source::Holder(_) => FetchOptions { verify, redirect, offset: request.offset() },
-            Source::Proxy(_) => FetchOptions { verify, redirect, offset: 0 },
             Source::Disk | Source::Owner(_) => FetchOptions::default(),
         };
         self.enqueue(source, options, request);
@@ -184,12 +207,6 @@ impl Puller {
                 let pieces = requests.map(|request| (request.attempt_id, request.index)).collect();
                 peers.watch(ctx, node);
                 ctx.send_to_node(node, NodeToNode::Fetch { id, pieces, options });
-            }
-            Source::Proxy(node) => {
-                let expected_bytes = requests.clone().map(|request| request.expected_bytes).sum();
-                let pieces = requests.map(|it| (it.attempt_id, it.index, it.holders.clone())).collect();
-                peers.watch(ctx, node);
-                ctx.send_to_node(node, NodeToNode::ProxyFetch { id, pieces, options, expected_bytes });
             }
             Source::Owner(owner) => {
                 ctx.send_to_owner(
@@ -322,9 +339,8 @@ impl Puller {
         for mut request in requests {
             // If the other reader cannot help, the request returns to the same source and refuses to be redirected
             // again.
-            match source {
-                Source::Holder(holder) => request.holders.insert(0, holder),
-                _ => request.next = NextSource::Store,
+            if let Source::Holder(holder) = source {
+                request.holders.insert(0, holder);
             }
             request.redirect = Redirect::Refused;
             if to == ctx.me() || !peers.is_healthy(ctx, to) {
@@ -343,10 +359,16 @@ impl Puller {
     pub fn review(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
         let now = ctx.now();
         let given_up =
-            self.queues.cancel(now, |source, requests| sources::should_give_up(ctx, peers, store, source, requests));
+            self.queues.cancel(now, |source, requests| sources::should_give_up(ctx, peers, source, requests));
         let hedged = self.queues.cancel(now, |source, requests| sources::should_hedge(ctx, peers, source, requests));
         for source in self.queues.sources().filter_map(Source::endpoint).collect::<Set<_>>() {
             peers.watch(ctx, source);
+        }
+        // If a fetch was lost in a partition, its answer would otherwise cross the relays only to be thrown away.
+        for source in given_up.iter().filter_map(|batch| batch.source.endpoint()).collect::<Set<_>>() {
+            ctx.transport.withdraw(source, |message| {
+                matches!(message, Message::NodeToNode(NodeToNode::Fetch { id, .. }) if !self.queues.is_in_flight(*id))
+            });
         }
         for PullBatch { source, requests, sent_at, .. } in given_up {
             let source = source.endpoint().expect("the disk is never given up on");

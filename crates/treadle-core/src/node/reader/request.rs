@@ -31,8 +31,6 @@ pub(super) struct PullRequest {
     pub is_paced: bool,
     /// The request belongs to a read that is so long that it would flush the cache.
     pub is_scan: bool,
-    /// This node is the proxy, so it must not turn to a proxy itself.
-    pub is_proxied: bool,
     pub next: NextSource,
     /// The holders that have yet to be tried, best first.
     pub holders: Holders,
@@ -109,7 +107,6 @@ impl PullRequest {
             verify: false,
             is_paced: false,
             is_scan: false,
-            is_proxied: false,
             next: NextSource::Store,
             holders,
             has_suspect_holder: false,

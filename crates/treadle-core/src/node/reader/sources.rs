@@ -10,13 +10,18 @@ use super::pull_queues::Source;
 use super::request::{CacheUse, PullRequest};
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
-use crate::node::store::Store;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::Health;
-use crate::protocol::timing::{HARMLESS_PAUSE, LAST_HOLDER_WAIT};
+use crate::protocol::timing::LAST_HOLDER_WAIT;
 
-/// Removes the best holder that is worth asking from the request's list, together with the holders before it.
-pub(super) fn next_holder(ctx: &Context, peers: &Peers, request: &mut PullRequest) -> Option<Source> {
+/// Removes the best holder that is worth asking from the request's list, together with the holders before it. Each
+/// of those is given to `on_passed_over`.
+pub(super) fn next_holder(
+    ctx: &Context,
+    peers: &Peers,
+    request: &mut PullRequest,
+    mut on_passed_over: impl FnMut(NodeId),
+) -> Option<Source> {
     if let [first, rest @ ..] = &request.holders[..]
         && has_better_holder(ctx, peers, *first, rest)
     {
@@ -30,6 +35,7 @@ pub(super) fn next_holder(ctx: &Context, peers: &Peers, request: &mut PullReques
         if is_worth_waiting_for(ctx, peers, node.into()) && !is_futile_to_ask(ctx, peers, node, request) {
             return Some(Source::Holder(node));
         }
+        on_passed_over(node);
         if peers.health(ctx, node) == Health::Suspect {
             request.has_suspect_holder = true;
             request.note_failure(peers.last_known_good(ctx, node));
@@ -43,26 +49,6 @@ pub(super) fn owner(ctx: &Context, peers: &Peers, request: &PullRequest) -> Opti
     may_ask_owner(ctx, peers, owner, request).then_some(Source::Owner(owner))
 }
 
-/// Returns the node of the piece's owner, if a partition seems to separate this node from every holder but not from
-/// that node.
-pub(super) fn proxy(ctx: &Context, peers: &Peers, store: &Store, request: &PullRequest) -> Option<Source> {
-    let (holders, detector) = (|| request.holders.iter().copied().filter(|&node| node != ctx.me()), peers.detector());
-    let is_unreachable = |node: NodeId| match peers.health(ctx, node) {
-        // A node that is partitioned from most others need not time the silence of each holder afresh.
-        Health::Healthy => detector.is_partitioned_from_most() && detector.is_futile_to_try(node.into()),
-        Health::Suspect if detector.is_partitioned_from_most() => true,
-        // Holders that are merely slow must not divert a whole job's reads to its driver's node.
-        Health::Suspect => peers.silence(ctx, node) >= HARMLESS_PAUSE,
-        Health::GivenUp | Health::Dead => true,
-    };
-    if request.is_proxied || !holders().all(is_unreachable) || holders().all(|node| ctx.is_dead(node)) {
-        return None;
-    }
-    let owner = store.responsible_for(ctx, request.attempt_id);
-    let proxy = peers.node_of(owner);
-    (proxy != ctx.me() && peers.is_healthy(ctx, proxy) && peers.is_healthy(ctx, owner)).then_some(Source::Proxy(proxy))
-}
-
 /// Returns whether requests that wait for a slow holder should turn to their other holders.
 pub(super) fn should_hedge(ctx: &Context, peers: &Peers, source: Source, requests: &VecDeque<PullRequest>) -> bool {
     let Source::Holder(node) = source else { return false };
@@ -71,13 +57,7 @@ pub(super) fn should_hedge(ctx: &Context, peers: &Peers, source: Source, request
 
 /// Returns whether requests should stop waiting for their source. The disk is never given up on here, because the store
 /// fails a load that stalls.
-pub(super) fn should_give_up(
-    ctx: &Context,
-    peers: &Peers,
-    store: &Store,
-    source: Source,
-    requests: &VecDeque<PullRequest>,
-) -> bool {
+pub(super) fn should_give_up(ctx: &Context, peers: &Peers, source: Source, requests: &VecDeque<PullRequest>) -> bool {
     match source {
         Source::Disk => false,
         Source::Holder(node) => {
@@ -86,11 +66,6 @@ pub(super) fn should_give_up(
         Source::Owner(owner) => {
             !is_worth_waiting_for(ctx, peers, owner.into())
                 && !requests.iter().all(|it| may_ask_owner(ctx, peers, owner, it))
-        }
-        // Once a driver has moved, its old node may be waiting for this node to proxy the same piece.
-        Source::Proxy(node) => {
-            let has_owner_moved = |it: &PullRequest| peers.node_of(store.responsible_for(ctx, it.attempt_id)) != node;
-            !is_worth_waiting_for(ctx, peers, node.into()) || requests.iter().any(has_owner_moved)
         }
     }
 }
@@ -104,7 +79,7 @@ fn has_better_holder(ctx: &Context, peers: &Peers, node: NodeId, others: &[NodeI
 }
 
 fn is_worth_waiting_for(ctx: &Context, peers: &Peers, source: Endpoint) -> bool {
-    peers.transfer_monitor().health(peers.node_of(source)) == Health::Healthy && answers_probes(ctx, peers, source)
+    peers.health_of_transfers(peers.node_of(source)) == Health::Healthy && answers_probes(ctx, peers, source)
 }
 
 fn answers_probes(ctx: &Context, peers: &Peers, source: Endpoint) -> bool {

@@ -224,16 +224,6 @@ impl Replicator {
         }
     }
 
-    /// An owner wants one more replica of a stripe, because some reader cannot reach the present holders.
-    pub fn add_replica(&mut self, ctx: &mut Context, store: &Store, stripe: StripeId) {
-        if self.table.get(&stripe).is_some() {
-            self.repairer.request(stripe);
-        } else {
-            self.on_pieces_lost(ctx, stripe.attempt_id, stripe.indices.clone());
-            store.report_lost(ctx, stripe.attempt_id, stripe.indices);
-        }
-    }
-
     pub fn on_replica_added(
         &mut self,
         ctx: &mut Context,

@@ -203,14 +203,7 @@ impl Pusher {
                 .targets
                 .choose_in_row_of_job(ctx, peers, store.job_of(attempt_id), apart_from, except)
                 .or_else(|| self.targets.fallback_for(ctx, peers, intended, except)),
-            PushReason::FirstReplica { .. } => None,
-            // A node that can reach few others prefers the owner's node, which the owner's readers can most likely
-            // reach too.
-            PushReason::Repair(_) => Some(peers.node_of(store.responsible_for(ctx, attempt_id))).filter(|&node| {
-                let is_usable =
-                    !ctx.is_on_this_machine(node) && !except.contains(&node) && may_push_to(ctx, peers, node);
-                is_usable && peers.local_health() >= LocalHealth::Degraded
-            }),
+            PushReason::FirstReplica { .. } | PushReason::Repair(_) => None,
         };
         preferred.or_else(|| self.targets.choose(ctx, peers, apart_from, except))
     }

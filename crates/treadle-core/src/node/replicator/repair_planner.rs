@@ -13,7 +13,7 @@
 
 use std::mem;
 
-use indexmap::{IndexMap, IndexSet};
+use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use super::replica_table::{ReplicaSet, ReplicaTable};
@@ -88,8 +88,6 @@ pub(super) struct RepairPlanner {
     shortages: IndexMap<ReplicaSet, Shortage, FxBuildHasher>,
     /// The position in `shortages` whose turn is next.
     turn: usize,
-    /// The stripes of which an owner wants one more replica, however many they have already.
-    requested: IndexSet<StripeId, FxBuildHasher>,
     running: Map<StripeId, Running>,
     charged_from_memory: u64,
     charged_from_disk: u64,
@@ -188,12 +186,6 @@ impl RepairPlanner {
         }
     }
 
-    /// Asks for one more replica of a stripe. The copy is tried only once.
-    pub fn request(&mut self, stripe: StripeId) {
-        self.requested.insert(stripe);
-        self.may_start = true;
-    }
-
     /// Returns the copies to start now. The caller must report the end of each with `finished`.
     pub fn start(
         &mut self,
@@ -205,17 +197,6 @@ impl RepairPlanner {
         if !mem::take(&mut self.may_start) {
             return started;
         }
-        for _ in 0..BUDGET.min(self.requested.len()) {
-            let stripe = self.requested.last().expect("the loop is no longer than the list").clone();
-            if table.get(&stripe).is_some() && !self.running.contains_key(&stripe) {
-                if !self.try_to_start(now, table, &stripe, is_on_disk(&stripe)) {
-                    break;
-                }
-                started.push((stripe, Goal::AnotherReplica));
-            }
-            self.requested.pop();
-        }
-
         // The groups take turns, one stripe at a time. No stripe need be looked at twice in one call.
         let sizes = self.shortages.keys().filter_map(|set| table.group(set)).map(|group| group.stripes.len());
         let steps = sizes.max().unwrap_or(0) * self.shortages.len();
@@ -274,7 +255,7 @@ impl RepairPlanner {
 
     /// Returns whether `start` should be called again without waiting for the next tick.
     pub fn has_work(&self) -> bool {
-        self.may_start && !(self.shortages.is_empty() && self.requested.is_empty())
+        self.may_start && !self.shortages.is_empty()
     }
 
     /// Returns whether every replica that can be replaced has been replaced, as of the last `assess`. A replica cannot

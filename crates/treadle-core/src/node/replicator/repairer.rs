@@ -40,10 +40,6 @@ impl Repairer {
         &self.planner
     }
 
-    pub fn request(&mut self, stripe: StripeId) {
-        self.planner.request(stripe);
-    }
-
     pub fn assess(
         &mut self,
         ctx: &Context,

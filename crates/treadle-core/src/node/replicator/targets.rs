@@ -12,7 +12,7 @@ use crate::Map;
 use crate::node::cluster::{Grid, LocalHealth, Peers};
 use crate::node::context::Context;
 use crate::protocol::ids::{JobId, NodeId};
-use crate::protocol::member::MemberStatus;
+use crate::protocol::member::{MemberState, MemberStatus};
 use crate::protocol::replica_locations::StripeRow;
 use crate::protocol::time::Time;
 
@@ -161,11 +161,16 @@ impl TargetSelector {
 }
 
 pub(super) fn may_push_to(ctx: &Context, peers: &Peers, node: NodeId) -> bool {
-    peers.is_healthy(ctx, node) && peers.status(node) == MemberStatus::Alive
+    peers.is_healthy(ctx, node) && peers.status(node) == MemberStatus::Alive && !peers.is_partitioned_from(ctx, node)
 }
 
-/// Lists the degraded nodes that still answer this node well. A replica on such a node is better than no replica.
+/// Lists the nodes that answer this node well, but are degraded or can be reached only through relays. A replica on such
+/// a node is better than no replica.
 pub(super) fn last_resort_targets(ctx: &Context, peers: &Peers) -> impl Iterator<Item = NodeId> {
-    let degraded = peers.membership().member_states().filter(|state| state.status == MemberStatus::Degraded);
-    degraded.map(|state| state.member.id).filter(|&node| node != ctx.me() && peers.is_healthy(ctx, node))
+    let is_second_best = |state: &&MemberState| match state.status {
+        MemberStatus::Alive => peers.is_partitioned_from(ctx, state.member.id),
+        status => status == MemberStatus::Degraded,
+    };
+    let states = peers.membership().member_states().filter(is_second_best);
+    states.map(|state| state.member.id).filter(|&node| node != ctx.me() && peers.is_healthy(ctx, node))
 }

@@ -1,12 +1,14 @@
 //! Decides which link each frame leaves on, and when. It carries this node's own packets, the packets of the processes
 //! that are attached to this node, and the frames that this node relays for other nodes.
 //!
-//! The router guarantees that frames which take the same route stay in order, and that it holds no frame for longer
-//! than a tick. It does not guarantee delivery. It drops a frame for which it has no route, and the channels retransmit
-//! from end to end. No other component knows whether a node is reached directly or through a relay, except that the
-//! failure detector is told so that it can do without heartbeats.
+//! The router guarantees that frames which take the same route stay in order. It also routes round partial partitions:
+//! if a reader's node reaches the node of an object's owner, and that node reaches a holder, then the reader's node
+//! reaches that holder. It does not guarantee delivery. It drops a frame for which it has no route, and the channels
+//! retransmit from end to end. Other components know of routes only through `Peers::is_partitioned_from`, which steers
+//! new work and replicas, and through what the failure detector is told.
 //!
-//! - `route_table` chooses between a direct link and a relay. A new rule about routes belongs there.
+//! - `route_table` chooses the preferred path, which is a direct link or a relay of the grid.
+//! - `path_health` decides when a path is failing, and `fallback` then finds another and sends over it under credit.
 //! - `relay` watches the nodes for which this node is a relay.
 //! - `fan_out` decides how long a process's packets may wait to share a write, and `batcher` holds them.
 //!
@@ -14,7 +16,9 @@
 //! messages can pass, which a heartbeat on its own socket does not.
 
 mod batcher;
+mod fallback;
 mod fan_out;
+mod path_health;
 mod relay;
 mod route_table;
 
@@ -22,22 +26,28 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use self::batcher::Batcher;
+pub(super) use self::fallback::Arrival;
+use self::fallback::FallbackPaths;
 use self::fan_out::FanOut;
+use self::path_health::PathHealth;
 use self::relay::RelayMonitor;
 use self::route_table::RouteTable;
 use crate::node::cluster::{Peers, RelayRoute};
 use crate::node::context::Context;
 use crate::node::event::Effect;
-use crate::protocol::frame::{Frame, Packet, Probe, RelayStatus, RoutedFrame};
+use crate::node::incident::Incident;
+use crate::protocol::frame::{Frame, Packet, Probe, RelayStatus, RoutedFrame, SourceRouted};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::Member;
 use crate::protocol::resources::UNIT;
 use crate::protocol::time::Time;
+use crate::protocol::timing::TICK;
 use crate::{Map, Set};
 
 #[derive(Debug)]
 pub(crate) struct Router {
     routes: RouteTable,
+    fallback: FallbackPaths,
     relay: RelayMonitor,
     fan_out: FanOut,
     batcher: Batcher,
@@ -51,12 +61,16 @@ pub(crate) struct Router {
 pub(crate) enum RouterEvent {
     /// A packet was addressed to a process that no longer exists.
     AddresseeGone(OwnerId),
+    /// This node should announce that it is reached through this gateway, or with `None` that it needs no gateway.
+    GatewayChanged(Option<NodeId>),
 }
 
 impl Router {
     pub fn new(me: &Member) -> Self {
         let (routes, relay, batcher, contacts, events) = Default::default();
-        Self { routes, relay, fan_out: FanOut::new((me.resources.cpu / UNIT) as u32), batcher, contacts, events }
+        let (fallback, fan_out) =
+            (FallbackPaths::new(me.id, me.id.bits()), FanOut::new((me.resources.cpu / UNIT) as u32));
+        Self { routes, fallback, relay, fan_out, batcher, contacts, events }
     }
 
     pub fn next_event(&mut self) -> Option<RouterEvent> {
@@ -64,9 +78,7 @@ impl Router {
     }
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
-        for node in self.routes.tick(ctx, peers) {
-            self.batcher.send_now(ctx, peers, node, Frame::UseDirectLink { from: ctx.me() });
-        }
+        self.routes.tick(ctx, peers);
         for (sender, frame) in self.relay.tick(ctx, peers, &mut self.routes) {
             self.batcher.send_now(ctx, peers, sender, frame);
         }
@@ -76,6 +88,7 @@ impl Router {
 
     pub fn check_invariants(&self, peers: &Peers) {
         self.batcher.check_invariants();
+        self.fallback.check_invariants();
         let mut processes = 0;
         for owner in peers.processes().last_attached_here() {
             assert!(self.contacts.contains_key(&owner), "a process's death would not be announced: {owner:?}");
@@ -91,25 +104,19 @@ impl Router {
     pub fn send_packets(&mut self, ctx: &mut Context, peers: &mut Peers) {
         let now = ctx.now();
         for packet in ctx.transport.flush(now) {
-            self.note_own_traffic(ctx, peers, packet.to, &packet);
+            if let Endpoint::Node(node) = packet.to {
+                self.routes.note_own_traffic(now, node, &packet);
+            }
             self.forward(ctx, peers, packet);
         }
     }
 
     /// Call this for each packet that is addressed to this node, with the link that the packet came on.
-    pub fn note_received(&mut self, ctx: &mut Context, peers: &Peers, link: Endpoint, packet: &Packet) {
-        if let (Endpoint::Node(link), Endpoint::Node(sender), Some(_)) = (link, packet.from, &packet.messages) {
-            self.routes.note_arrival(ctx.now(), sender, link);
-        }
-        self.note_own_traffic(ctx, peers, packet.from, packet);
-    }
-
-    fn note_own_traffic(&mut self, ctx: &mut Context, peers: &Peers, peer: Endpoint, packet: &Packet) {
-        if let Endpoint::Node(node) = peer
-            && let Some(relay) = self.routes.note_own_traffic(ctx.now(), node, packet)
-        {
-            let routed_frame = RoutedFrame::UseDirectLink { from: ctx.me(), to: node };
-            self.batcher.send_now(ctx, peers, relay, Frame::Relay { node, routed_frame, interval: Duration::ZERO });
+    pub fn note_received(&mut self, ctx: &Context, link: Endpoint, packet: &Packet) {
+        match packet.from {
+            Endpoint::Node(sender) if link == packet.from => self.routes.note_own_traffic(ctx.now(), sender, packet),
+            Endpoint::Node(sender) => self.routes.note_arrival_through_relay(ctx.now(), sender),
+            Endpoint::Owner(_) => {}
         }
     }
 
@@ -135,6 +142,10 @@ impl Router {
             }
             addressee => peers.node_of(addressee),
         };
+        if self.fallback.is_relayed(node) {
+            self.fallback.send(ctx.now(), node, routed_frame);
+            return self.flush_fallback(ctx, peers);
+        }
         let relay = self.watched_relay_to(ctx, peers, node);
         if let (Some(_), RoutedFrame::Packet(Packet { from: Endpoint::Owner(owner), to, messages: Some(_), .. })) =
             (relay, &routed_frame)
@@ -154,9 +165,14 @@ impl Router {
         }
     }
 
-    /// Returns the relay to use for `node`, if there is one, and has the failure detector watch that relay.
+    /// Returns the relay of the grid to use for `node`, unless a direct link or a fallback path is in use.
+    fn grid_relay_to(&mut self, ctx: &Context, peers: &mut Peers, node: NodeId) -> Option<NodeId> {
+        self.routes.use_preferred_path(ctx, peers, node).filter(|_| self.fallback.relays_to(node).is_none())
+    }
+
+    /// Returns the same as `grid_relay_to`, and has the failure detector watch the relay.
     fn watched_relay_to(&mut self, ctx: &Context, peers: &mut Peers, node: NodeId) -> Option<NodeId> {
-        let relay = self.routes.relay_to(ctx, peers, node).filter(|_| peers.is_addressable(ctx, node))?;
+        let relay = self.grid_relay_to(ctx, peers, node).filter(|_| peers.is_addressable(ctx, node))?;
         peers.watch(ctx, relay);
         Some(relay)
     }
@@ -201,14 +217,82 @@ impl Router {
     }
 }
 
+/// Fallback paths round a partition.
+impl Router {
+    /// Call this for every frame that comes from another node, because the nodes that are heard are the best relays.
+    pub fn note_heard(&mut self, ctx: &Context, link: NodeId) {
+        self.fallback.note_heard(ctx.now(), link);
+    }
+
+    /// Says that `relay` is believed to reach `node`, which this node cannot reach.
+    pub fn suggest_relay(&mut self, ctx: &Context, node: NodeId, relay: NodeId) {
+        self.fallback.hint(ctx.now(), node, relay);
+    }
+
+    /// Passes the frame on or answers it, or returns what it carries for this node.
+    pub fn on_source_routed(&mut self, ctx: &mut Context, peers: &mut Peers, frame: SourceRouted) -> Option<Arrival> {
+        if peers.uses_relays() {
+            peers.grid(ctx, TICK);
+        }
+        let arrival = self.fallback.receive(ctx.now(), frame, &PathHealth { ctx, peers, routes: &self.routes });
+        self.flush_fallback(ctx, peers);
+        arrival
+    }
+
+    /// Searches for a path to each watched node whose path is failing, and gives up the fallback paths that are not
+    /// needed any more.
+    pub fn review_fallback_paths(&mut self, ctx: &mut Context, peers: &mut Peers) {
+        let health = PathHealth { ctx, peers, routes: &self.routes };
+        let is_failing = |&node: &NodeId| health.is_failing(&self.fallback, node);
+        let failing: Set<NodeId> = peers.detector().watched_nodes().filter(is_failing).collect();
+        self.fallback.tick(ctx.now(), &failing, &health);
+        let announced = peers.membership().own().gateway;
+        let gateway = self.fallback.gateway(announced, || health.peers_without_fallback());
+        self.events.extend((gateway != announced).then_some(RouterEvent::GatewayChanged(gateway)));
+        self.flush_fallback(ctx, peers);
+
+        // The only node that can serve as a relay may be one that this node has never talked to.
+        if !failing.is_empty() {
+            peers.probe_for_isolation(ctx);
+        }
+        for node in self.routes.nodes_to_watch(ctx.now()).chain(self.fallback.nodes_to_watch()) {
+            if peers.is_addressable(ctx, node) {
+                peers.watch(ctx, node);
+            }
+        }
+    }
+
+    pub fn has_fallback_paths_to_review(&self) -> bool {
+        !self.fallback.is_idle()
+    }
+
+    /// Call this after each call of `fallback` that may have sent a frame or changed a path.
+    fn flush_fallback(&mut self, ctx: &mut Context, peers: &Peers) {
+        for (link, frame) in self.fallback.take_output() {
+            self.batcher.send_now(ctx, peers, link, Frame::SourceRouted(frame.into()));
+        }
+        ctx.counters.bytes_relayed = self.fallback.bytes_relayed();
+        let changed: Set<NodeId> = self.fallback.take_changes().into_iter().collect();
+        for member in changed.iter().filter(|&&node| self.fallback.is_relayed(node)).filter_map(|&it| peers.member(it))
+        {
+            ctx.counters.partitions_bypassed += 1;
+            ctx.record_incident(Incident::partition_bypassed(ctx.member(), member));
+        }
+        peers.reset_retransmission_backoff(ctx, &changed);
+    }
+}
+
 /// The failure detector's probes. A lost probe is not sent again, because the detector sends a new one.
 impl Router {
     /// Tells the failure detector how each node that it watches is reached just now.
     pub fn update_relays_of_watched_nodes(&mut self, ctx: &mut Context, peers: &mut Peers) {
         let mut rerouted = Set::default();
         for node in peers.detector().watched_nodes().collect::<Vec<_>>() {
-            let relay = self.routes.relay_to(ctx, peers, node);
-            let route = relay.map(|relay| RelayRoute { node: relay, is_blocked: self.routes.has_blocked_relay(node) });
+            let route = self.grid_relay_to(ctx, peers, node).map(|relay| RelayRoute {
+                node: relay,
+                is_blocked: self.routes.has_blocked_relay(node) || self.fallback.is_relayed(relay),
+            });
+            peers.set_on_fallback_path(node, self.fallback.is_relayed(node));
             rerouted.extend(peers.set_relay_route(ctx, node, route).then_some(node));
         }
         peers.reset_retransmission_backoff(ctx, &rerouted);
@@ -217,13 +301,26 @@ impl Router {
     /// Sends these probes, together with the relayed probes and replies that have waited for this tick.
     pub fn send_probes(&mut self, ctx: &mut Context, peers: &mut Peers, probes: Vec<Probe>) {
         for probe in probes {
-            let link = self.watched_relay_to(ctx, peers, probe.to).unwrap_or(probe.to);
-            self.batcher.add_probe(link, probe);
+            if self.fallback.is_relayed(probe.to) {
+                self.fallback.send_probe(probe);
+            } else {
+                let link = self.watched_relay_to(ctx, peers, probe.to).unwrap_or(probe.to);
+                self.batcher.add_probe(link, probe);
+            }
         }
+        self.flush_fallback(ctx, peers);
         self.batcher.send_probes(ctx, peers);
     }
 
-    pub fn send_probe_reply(&mut self, ctx: &mut Context, peers: &mut Peers, reply: Probe) {
+    /// `link` is the node over whose link the probe came.
+    pub fn send_probe_reply(&mut self, ctx: &mut Context, peers: &mut Peers, link: NodeId, reply: Probe) {
+        if link != reply.to {
+            self.routes.note_arrival_through_relay(ctx.now(), reply.to);
+        }
+        if self.fallback.is_relayed(reply.to) {
+            self.fallback.send_probe(reply);
+            return self.flush_fallback(ctx, peers);
+        }
         match self.watched_relay_to(ctx, peers, reply.to) {
             Some(relay) => self.batcher.add_probe(relay, reply),
             None => self.batcher.send_now(ctx, peers, reply.to, Frame::Probes(vec![reply])),

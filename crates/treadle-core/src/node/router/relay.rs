@@ -45,7 +45,8 @@ impl RelayMonitor {
                 routes.keep_direct(now, node);
                 peers.watch(ctx, node);
             }
-            let is_blocked = !is_addressable || peers.detector().is_late(now, node);
+            let is_blocked =
+                !is_addressable || peers.detector().is_late(now, node) || peers.detector().is_on_fallback_path(node);
             let has_changed = mem::replace(&mut destination.is_blocked, is_blocked) != is_blocked;
             let affects_many = destination.senders.len() >= MANY_SENDERS;
             let status = if is_blocked { RelayStatus::Blocked { affects_many } } else { RelayStatus::Open };

@@ -1,12 +1,12 @@
-//! Chooses how to reach another node: over a direct link, or through a relay in the grid.
+//! Chooses the preferred path to another node: a direct link, or a relay in the grid. When that path fails, `fallback`
+//! finds another.
 //!
 //! A driver talks to every node that it uses, and a borrower talks to every owner. In a large cluster, a link and a
 //! heartbeat for each such pair would overload a small machine. So packets between a process and a far node go through
 //! the node where this node's row meets that node's column, over links that the grid has anyway. Channels run from end
 //! to end, so a change of route costs at most a retransmission.
 
-use std::mem;
-
+use crate::Map;
 use crate::node::cluster::{Peers, Relays};
 use crate::node::context::Context;
 use crate::protocol::frame::{Packet, RelayStatus};
@@ -14,8 +14,9 @@ use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::Message;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{DIAL_DIRECTLY_AFTER, DIAL_MANY_DIRECTLY_AFTER, KEEP_ROUTE_FOR, SUSPECT_AFTER, TICK};
-use crate::{Map, Set};
+use crate::protocol::timing::{
+    DIAL_DIRECTLY_AFTER, DIAL_MANY_DIRECTLY_AFTER, KEEP_ROUTE_FOR, SUSPECT_AFTER, TICK, WATCH_FOR,
+};
 
 /// A pair of nodes whose load reaches this gets a direct link. That takes about half of this load in every tick.
 const DIRECT_LINK_LOAD: usize = 8 << 20;
@@ -27,9 +28,6 @@ const LARGE_PACKET_BYTES: usize = 1 << 20;
 #[derive(Debug, Default)]
 pub(super) struct RouteTable {
     routes: Map<NodeId, Route>,
-    /// The nodes for which no relay has been usable since the last tick. Their route to this node is most likely
-    /// blocked too, so they are asked to use a direct link.
-    lacked_a_relay: Set<NodeId>,
 }
 
 #[derive(Debug, Default)]
@@ -43,20 +41,20 @@ struct Route {
     blocked_relays: Vec<(NodeId, Time)>,
     /// The last relay to be blocked said that many other senders were trying to reach the node.
     blockage_affects_many: bool,
-    outage: Option<RelayOutage>,
-    /// The relay through which the node's last messages came. It is cleared when the node is asked to use a direct
-    /// link.
-    arrived_through: Option<NodeId>,
+    /// Since when none of the relays has been open, without a break.
+    blocked_since: Option<Time>,
+    /// When a frame from the node last came through a relay.
+    arrived_through_relay_at: Option<Time>,
 }
 
-/// A period in which none of the relays to a node was usable.
-#[derive(Debug)]
-struct RelayOutage {
-    since: Time,
-    /// When a frame last found no usable relay.
-    last_seen: Time,
-    /// The outage has lasted long enough for the node to be dialled directly.
-    has_dialled: bool,
+/// How the best of the grid's relays for a node stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RelayState {
+    Open,
+    /// The relay is late, or says that it cannot reach the node. It may soon open again.
+    Blocked,
+    /// This node cannot reach any of the relays.
+    Unreachable,
 }
 
 impl RouteTable {
@@ -85,71 +83,89 @@ impl RouteTable {
         self.routes.get(&node).is_some_and(|route| !route.blocked_relays.is_empty())
     }
 
-    pub fn note_arrival(&mut self, now: Time, sender: NodeId, link: NodeId) {
-        self.route(now, sender).arrived_through = (link != sender).then_some(link);
+    pub fn note_arrival_through_relay(&mut self, now: Time, sender: NodeId) {
+        self.route(now, sender).arrived_through_relay_at = Some(now);
     }
 
-    /// Call this for each packet between this node itself and `node`. Most such packets earn a direct link. Small
-    /// fetches do not, because a task that reads one piece from each of hundreds of nodes would have its node dial them
-    /// all.
-    ///
-    /// Returns a relay if `node` still sends through that relay while this node sends directly. `node` must then be
-    /// asked to use the direct link too. If that link is broken, both ends must notice, and `node` would not while a
-    /// relay reports that this node is well.
-    pub fn note_own_traffic(&mut self, now: Time, node: NodeId, packet: &Packet) -> Option<NodeId> {
-        if !packet.messages.as_ref()?.iter().all(Message::may_be_relayed) || packet.weight() >= LARGE_PACKET_BYTES {
+    /// Call this for each packet that this node itself sends to `node`, or receives over the direct link from `node`.
+    /// Most such packets earn a direct link. Small fetches do not, because a task that reads one piece from each of
+    /// hundreds of nodes would have its node dial them all.
+    pub fn note_own_traffic(&mut self, now: Time, node: NodeId, packet: &Packet) {
+        let Some(messages) = &packet.messages else { return };
+        if !messages.iter().all(Message::may_be_relayed) || packet.weight() >= LARGE_PACKET_BYTES {
             self.keep_direct(now, node);
         }
-        let route = self.route(now, node);
-        route.arrived_through.take_if(|_| now < route.direct_until)
     }
 
-    /// Returns the relay to send through, or `None` to use a direct link to `node`.
-    pub fn relay_to(&mut self, ctx: &Context, peers: &mut Peers, node: NodeId) -> Option<NodeId> {
+    /// Returns the relay of the preferred path, or `None` if that path is a direct link to `node`.
+    pub fn use_preferred_path(&mut self, ctx: &Context, peers: &mut Peers, node: NodeId) -> Option<NodeId> {
         let now = ctx.now();
-        if !peers.uses_relays() || ctx.is_on_this_machine(node) || now < self.route(now, node).direct_until {
+        if !self.may_use_grid(ctx, peers, node) {
             return None;
         }
-        let relays = Some(peers.grid(ctx, TICK).relays_to(node)).filter(|relays| !relays.is_empty())?;
-        let chosen = self.choose_relay(now, peers, node, relays);
-        match chosen {
-            // The relay is pinned to a direct link. After a change of the grid it could otherwise need a relay of its
-            // own, and that relay another.
-            Some(relay) => self.keep_direct(now, relay),
-            None => _ = self.lacked_a_relay.insert(node),
-        }
-        chosen
+        peers.grid(ctx, TICK);
+        let preferred = self.preferred_relay(ctx, peers, node);
+        let blocked_since = &mut self.route(now, node).blocked_since;
+        let is_blocked = preferred.is_some_and(|(_, state)| state != RelayState::Open);
+        *blocked_since = is_blocked.then(|| blocked_since.unwrap_or(now));
+        // The relay is pinned to a direct link. After a change of the grid it could otherwise need a relay of its own,
+        // and that relay another.
+        preferred.map(|(relay, _)| relay).inspect(|&relay| self.keep_direct(now, relay))
     }
 
-    /// Chooses an open relay. If none is open, it stays with a blocked relay for a while, since that relay may open
-    /// again.
-    fn choose_relay(&mut self, now: Time, peers: &Peers, node: NodeId, mut relays: Relays) -> Option<NodeId> {
-        let detector = peers.detector();
-        relays.retain(|&mut relay| {
-            peers.status(relay) == MemberStatus::Alive && detector.is_worth_waiting_for(now, relay.into())
-        });
-        let (first, route) = (*relays.first()?, self.route(now, node));
-        let is_blocked = |relay: NodeId| route.blocked_relays.iter().any(|(blocked, _)| *blocked == relay);
-        let open = relays.into_iter().find(|&relay| !is_blocked(relay) && !detector.is_late(now, relay));
-        if open.is_some() {
-            // A short outage is forgotten here, so that several short ones do not add up to a long one. A long outage
-            // is kept, because the relay may seem open only because its last report has expired.
-            route.outage.take_if(|outage| !outage.has_dialled);
-            return open;
-        }
-        let outage = route.outage.get_or_insert(RelayOutage { since: now, last_seen: now, has_dialled: false });
-        let many_would_dial = route.blockage_affects_many || detector.is_congested();
-        outage.last_seen = now;
-        outage.has_dialled =
-            now - outage.since >= if many_would_dial { DIAL_MANY_DIRECTLY_AFTER } else { DIAL_DIRECTLY_AFTER };
-        (!outage.has_dialled).then_some(first)
+    /// Chooses an open relay if there is one, and otherwise the relay that is likeliest to open again.
+    pub fn preferred_relay(&self, ctx: &Context, peers: &Peers, node: NodeId) -> Option<(NodeId, RelayState)> {
+        let (now, detector, relays) = (ctx.now(), peers.detector(), self.grid_relays(ctx, peers, node));
+        let blocked = self.routes.get(&node).map_or(&[][..], |route| &route.blocked_relays);
+        let state_of = |relay: NodeId| {
+            if !detector.is_worth_waiting_for(now, relay.into()) || peers.is_partitioned_from(ctx, relay) {
+                RelayState::Unreachable
+            } else if detector.is_late(now, relay) || blocked.iter().any(|&(other, _)| other == relay) {
+                RelayState::Blocked
+            } else {
+                RelayState::Open
+            }
+        };
+        relays.into_iter().map(|relay| (relay, state_of(relay))).min_by_key(|&(_, state)| state as u8)
+    }
+
+    /// Lists the relays that the grid offers for `node`. There are none if a direct link is preferred.
+    pub fn grid_relays(&self, ctx: &Context, peers: &Peers, node: NodeId) -> Relays {
+        let relays = self.may_use_grid(ctx, peers, node).then(|| peers.latest_grid().relays_to(node));
+        relays.into_iter().flatten().filter(|&relay| peers.status(relay) == MemberStatus::Alive).collect()
+    }
+
+    fn may_use_grid(&self, ctx: &Context, peers: &Peers, node: NodeId) -> bool {
+        peers.uses_relays()
+            && !ctx.is_on_this_machine(node)
+            && self.routes.get(&node).is_none_or(|route| ctx.now() >= route.direct_until)
+    }
+
+    /// Returns whether the relays to `node` have been blocked for so long that the node should be dialled.
+    pub fn has_waited_for_relays(&self, ctx: &Context, peers: &Peers, node: NodeId) -> bool {
+        self.routes.get(&node).is_some_and(|route| {
+            let many_would_dial = route.blockage_affects_many || peers.detector().is_congested();
+            let patience = if many_would_dial { DIAL_MANY_DIRECTLY_AFTER } else { DIAL_DIRECTLY_AFTER };
+            route.blocked_since.is_some_and(|since| ctx.now() - since >= patience)
+        })
+    }
+
+    /// Lists the nodes whose paths the failure detector must test, although nothing here may depend on those nodes. One
+    /// kind has no open relay. The other kind sends through a relay while this node answers directly, so only this node
+    /// can notice that the direct link is broken.
+    pub fn nodes_to_watch(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let is_in_doubt = move |route: &Route| {
+            let arrives_through_relay = route.arrived_through_relay_at.is_some_and(|at| now - at < WATCH_FOR);
+            if now < route.direct_until { arrives_through_relay } else { route.blocked_since.is_some() }
+        };
+        self.routes.iter().filter(move |(_, route)| is_in_doubt(route)).map(|(&node, _)| node)
     }
 
     pub fn on_relay_status(&mut self, now: Time, relay: NodeId, node: NodeId, status: RelayStatus) {
         let route = self.route(now, node);
         route.blocked_relays.retain(|(blocked, _)| *blocked != relay);
         match status {
-            RelayStatus::Open => route.outage = None,
+            RelayStatus::Open => route.blocked_since = None,
             RelayStatus::Blocked { affects_many } => {
                 route.blocked_relays.push((relay, now));
                 route.blockage_affects_many = affects_many;
@@ -157,21 +173,23 @@ impl RouteTable {
         }
     }
 
-    /// Ages the routes, and returns the nodes that should be asked to use a direct link.
-    pub fn tick(&mut self, ctx: &Context, peers: &Peers) -> Set<NodeId> {
+    /// Ages the routes.
+    pub fn tick(&mut self, ctx: &Context, peers: &Peers) {
         let now = ctx.now();
         self.routes.retain(|&node, route| {
             route.load /= 2;
             route.blocked_relays.retain(|(_, at)| now - *at < KEEP_ROUTE_FOR);
-            route.outage.take_if(|outage| now - outage.last_seen > DIAL_MANY_DIRECTLY_AFTER);
-            // A direct route is kept while its node is unhealthy. Otherwise a node whose link is broken would seem to
+            // A direct route is kept while its link does not work. Otherwise a node whose link is broken would seem to
             // recover through a relay, until the next packet that needs the link. The extension is short, because a
             // node that is slow from having too many links must be able to shed them.
-            if now < route.direct_until && peers.detector().health(node.into()) != Health::Healthy {
-                route.direct_until = route.direct_until.max(now + SUSPECT_AFTER);
+            if now < route.direct_until {
+                route.blocked_since = None;
+                if peers.detector().health(node.into()) != Health::Healthy || peers.detector().is_on_fallback_path(node)
+                {
+                    route.direct_until = route.direct_until.max(now + SUSPECT_AFTER);
+                }
             }
             now - route.used_at < KEEP_ROUTE_FOR
         });
-        mem::take(&mut self.lacked_a_relay)
     }
 }

@@ -46,8 +46,8 @@ pub struct ClusterHealth {
     /// The nodes that gossip has just called silent, and that may yet refute that. When a partition heals, each side
     /// brings stale news of the other.
     newly_accused: Map<NodeId, Time>,
-    /// The nodes that gossip calls silent, but that still answer this process's node.
-    still_reachable: Set<NodeId>,
+    /// The nodes that this process's node reaches only through relays, because of a partition.
+    partitioned: Set<NodeId>,
     blackouts: Blackouts,
     /// When this process last looked for owners whose silence has outlasted `LOSS_DEADLINE`.
     ticked_at: Time,
@@ -56,7 +56,7 @@ pub struct ClusterHealth {
 
 impl ClusterHealth {
     pub(super) fn new(me: OwnerId, own_node: Arc<Member>) -> Self {
-        let own_state = MemberState { member: own_node.clone(), incarnation: 0, status: MemberStatus::Alive };
+        let own_state = MemberState::new(own_node.clone(), 0, MemberStatus::Alive);
         Self {
             me,
             member_states: Map::from_iter([(own_node.id, own_state)]),
@@ -67,7 +67,7 @@ impl ClusterHealth {
             unhealthy: Map::default(),
             just_left: Map::default(),
             newly_accused: Map::default(),
-            still_reachable: Set::default(),
+            partitioned: Set::default(),
             blackouts: Blackouts::default(),
             ticked_at: Time(0),
             changes: HealthChanges::default(),
@@ -97,10 +97,10 @@ impl ClusterHealth {
         self.member_states().filter(|state| state.status < MemberStatus::Expired).map(|state| &state.member)
     }
 
-    /// The node's gossiped status, except that a node which still answers this process's node is not silent.
+    /// The node's gossiped status, except that a node beyond a partial partition is degraded, so that new work avoids it.
     pub fn status(&self, node: NodeId) -> Option<MemberStatus> {
         self.member_state(node).map(|state| match state.status {
-            MemberStatus::Silent if self.still_reachable.contains(&node) => MemberStatus::Alive,
+            MemberStatus::Alive if self.partitioned.contains(&node) => MemberStatus::Degraded,
             status => status,
         })
     }
@@ -189,7 +189,8 @@ impl ClusterHealth {
         if self.member_state(node).is_some_and(|known| !state.supersedes(known)) {
             return false;
         }
-        if status == MemberStatus::Silent && self.status(node) == Some(MemberStatus::Alive) {
+        if status == MemberStatus::Silent && self.member_state(node).is_some_and(|it| it.status == MemberStatus::Alive)
+        {
             self.newly_accused.insert(node, now);
         }
         self.member_states.insert(node, state);
@@ -201,8 +202,8 @@ impl ClusterHealth {
         self.note_changes(HealthChanges::NODES);
     }
 
-    pub(super) fn set_still_reachable(&mut self, nodes: Vec<NodeId>) {
-        self.still_reachable = nodes.into_iter().collect();
+    pub(super) fn set_partitioned(&mut self, nodes: Vec<NodeId>) {
+        self.partitioned = nodes.into_iter().collect();
         self.note_changes(HealthChanges::NODES);
     }
 
@@ -234,7 +235,7 @@ impl ClusterHealth {
         for state in self.member_states.values_mut().filter(|state| state.status == MemberStatus::Silent) {
             state.status = MemberStatus::Alive;
         }
-        self.still_reachable.clear();
+        self.partitioned.clear();
         self.note_changes(HealthChanges::EVERYONE);
     }
 

@@ -132,8 +132,8 @@ impl Session {
         cx.cluster.finish_membership_update();
     }
 
-    pub fn set_still_reachable(&mut self, cx: &mut Context, nodes: Vec<NodeId>) {
-        cx.cluster.set_still_reachable(nodes);
+    pub fn set_partitioned(&mut self, cx: &mut Context, nodes: Vec<NodeId>) {
+        cx.cluster.set_partitioned(nodes);
     }
 
     /// Replaces the list of unhealthy endpoints. Returns the endpoints whose health has changed.

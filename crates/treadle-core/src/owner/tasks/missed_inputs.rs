@@ -1,8 +1,7 @@
 //! Attempts whose nodes could not read an input, above all because of a partition that this process does not see.
 //!
-//! There are two ways round such a partition. If the reader's node is out of touch with much of the cluster, the task runs
-//! elsewhere. Otherwise one of the input's holders makes an extra replica, on a node that it can still reach. If neither
-//! has helped by the deadline, every task that needs the input is blocked.
+//! The nodes route round a partition wherever a path is left. This module sets the deadline for when none is, as under
+//! heavy packet loss: every task that needs the input is then blocked.
 
 use std::sync::Arc;
 
@@ -13,11 +12,8 @@ use crate::owner::session::Context;
 use crate::owner::types::Target;
 use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{NodeId, ObjectId, RecordId};
-use crate::protocol::member::Health;
-use crate::protocol::message::{OwnerToNode, ReadMiss};
+use crate::protocol::message::ReadMiss;
 use crate::protocol::timing::AVOID_AFTER_MISS_FOR;
-
-const MOST_HOLDERS: usize = 4;
 
 /// A miss that has been reported, and whose task has yet to be queued again.
 #[derive(Debug, PartialEq, Eq)]
@@ -38,12 +34,11 @@ impl Tasks {
         node: NodeId,
         miss: ReadMiss,
     ) {
-        let ReadMiss { object, sought_for, cut_off, .. } = miss;
+        let ReadMiss { object, sought_for, cut_off } = miss;
         if cut_off {
             for source in objects.outcome_of(object.record).sources(object) {
                 self.partitions.add_miss(cx.now(), node, source, object.record, sought_for);
             }
-            self.work_around_partition(cx, objects, placement, id, node, miss);
         }
         let is_overdue =
             objects.count_miss(cx.now(), self.partitions.outage_of_task(id.serial), object.record, sought_for);
@@ -73,40 +68,6 @@ impl Tasks {
         }
         self.input_lists.restart_walk(task.input_list().expect("a task that missed an input has an input list"));
         self.try_again(cx, objects, placement, id);
-    }
-
-    fn work_around_partition(
-        &mut self,
-        cx: &mut Context,
-        objects: &Objects,
-        placement: &mut Placement,
-        id: RecordId,
-        node: NodeId,
-        miss: ReadMiss,
-    ) {
-        let is_unavailable = objects.unavailable().contains(miss.object.record);
-        if is_unavailable || (miss.isolated && self.prefer_other_nodes(cx, placement, id, node)) {
-            return;
-        }
-        let Some(missed_stripe) = owned_stripe_of(objects, miss.object) else { return };
-        if self.partitions.has_extra_replica(missed_stripe) {
-            return self.partitions.note_extra_replica(cx.now(), missed_stripe);
-        }
-        // A miss names one input. Each of the task's other inputs beyond the same partition would cost another miss.
-        let is_beyond = |input: &ObjectId| {
-            objects
-                .outcome_of(input.record)
-                .sources(*input)
-                .iter()
-                .all(|&source| self.partitions.contains(node, source))
-        };
-        let stripes =
-            self.inputs(&self.table[id]).filter(is_beyond).filter_map(|input| owned_stripe_of(objects, input));
-        for stripe in stripes.filter(|&stripe| !self.partitions.has_extra_replica(stripe)).collect::<Vec<_>>() {
-            if request_extra_replica(cx, objects, stripe) {
-                self.partitions.note_extra_replica(cx.now(), stripe);
-            }
-        }
     }
 
     /// An input that none of the nodes which could run the task has been able to reach by the deadline. A task that has
@@ -151,23 +112,4 @@ impl Tasks {
             objects.request_recheck();
         }
     }
-}
-
-/// The object's record and stripe, if this process owns the object and it is stored on nodes.
-fn owned_stripe_of(objects: &Objects, object: ObjectId) -> Option<(RecordId, u32)> {
-    let locations = objects.get(object.record)?.locations().filter(|_| objects.owns(object.record))?;
-    Some((object.record, locations.stripe_of(object.index)))
-}
-
-/// Returns whether a holder was asked to make the replica.
-fn request_extra_replica(cx: &mut Context, objects: &Objects, (id, stripe): (RecordId, u32)) -> bool {
-    let locations = objects[id].locations().expect("a record with stripes is stored");
-    let holders = locations.holders(stripe);
-    let source = holders.iter().copied().find(|&node| cx.health(node) == Health::Healthy);
-    let Some(source) = source.filter(|_| !objects[id].wants_one_replica() && holders.len() < MOST_HOLDERS) else {
-        return false;
-    };
-    let (attempt_id, indices) = (locations.attempt_id(id), locations.indices_of(stripe));
-    cx.send_to_node(source, OwnerToNode::AddReplica { attempt_id, indices });
-    true
 }

@@ -64,20 +64,12 @@ impl Tasks {
         self.advance(cx, objects, placement, id);
     }
 
-    /// Keeps tasks like this one off a node for a while, if another node can take them. Returns whether one can.
-    pub(super) fn prefer_other_nodes(
-        &self,
-        cx: &Context,
-        placement: &mut Placement,
-        id: RecordId,
-        than: NodeId,
-    ) -> bool {
+    /// Keeps tasks like this one off a node for a while, if another node can take them.
+    pub(super) fn prefer_other_nodes(&self, cx: &Context, placement: &mut Placement, id: RecordId, than: NodeId) {
         let template = &self.table[id].template;
-        let has_choice = template.kind != Kind::Method && placement.has_other_node(template, than);
-        if has_choice {
+        if template.kind != Kind::Method && placement.has_other_node(template, than) {
             placement.exclude(template, than, cx.now() + AVOID_UNFIT_NODE_FOR);
         }
-        has_choice
     }
 }
 

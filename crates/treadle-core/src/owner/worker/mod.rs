@@ -278,7 +278,7 @@ impl Worker {
             let reason = "an input kept failing its checksum".to_owned();
             return AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
         };
-        let miss = ReadMiss { object, sought_for: took, isolated: false, cut_off: false };
+        let miss = ReadMiss { object, sought_for: took, cut_off: false };
         if running.kind == Kind::Method {
             let latest = self.latest_concurrent_calls.get(&task.owner);
             if self.queue.has_reordered() || latest.is_some_and(|&latest| latest > running.position) {

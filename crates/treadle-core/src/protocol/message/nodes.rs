@@ -75,16 +75,7 @@ pub enum NodeToNode {
     /// From a node that needs these pieces, each given by its attempt and index, to a holder. Answered by `Fetched` or
     /// `Redirect`.
     Fetch { id: RequestId, pieces: Vec<(AttemptId, u32)>, options: FetchOptions },
-    /// From a node that cannot reach the holders of these pieces, to a node that is to fetch the pieces for it.
-    /// Answered as `Fetch` is.
-    ProxyFetch {
-        id: RequestId,
-        pieces: Vec<(AttemptId, u32, Holders)>,
-        options: FetchOptions,
-        /// The approximate total size of the pieces, for the proxy's byte credit.
-        expected_bytes: u64,
-    },
-    /// Answers `Fetch` or `ProxyFetch`. A piece that could not be read is empty. If there are fewer pieces than were
+    /// Answers `Fetch`. A piece that could not be read is empty. If there are fewer pieces than were
     /// asked for, the reader asks again for the rest.
     Fetched { id: RequestId, pieces: Blobs, status: FetchStatus },
     /// Answers a `Fetch` of one large piece that many nodes want: tells the reader to fetch from `to`, which has the

@@ -97,9 +97,9 @@ pub enum NodeToOwner {
     Membership(Vec<MemberState>),
     /// Answers `Demand`, with the nodes that the process's job is to work on.
     NodeSet(super::NodeSet),
-    /// To a process that subscribes to the membership: lists all the nodes that gossip calls silent, but that still
-    /// answer this node.
-    StillReachable(Vec<NodeId>),
+    /// To a process that subscribes to the membership: lists all the nodes that this node reaches only through relays,
+    /// because of a partial partition.
+    PartitionedNodes(Vec<NodeId>),
     /// To a worker, before its first task: describes the job that the worker runs for.
     DefineJob(Arc<Job>),
     /// To a worker, before its first task: asks it to install the packages of the environment that has these settings.

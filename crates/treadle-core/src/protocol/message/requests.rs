@@ -65,9 +65,6 @@ pub enum OwnerToNode {
     /// From an owner to a holder, in answer to `ReplicaReport`: deletes the replicas of these attempts, except those
     /// that were stored after `stamp`.
     DeleteOrphans { stamp: u64, attempt_ids: Vec<AttemptId> },
-    /// From an owner to a holder: asks it to give this stripe one more replica than it has. The node that takes the
-    /// replica sends `ReplicaReport`.
-    AddReplica { attempt_id: AttemptId, indices: Range<u32> },
     /// From an owner to a node that may have an unreported replica. Answered at once by `ReportsFlushed`, which the
     /// channel delivers after any earlier `ReplicaReport`.
     FlushReports(RequestId),

@@ -206,7 +206,4 @@ pub struct ReadMiss {
     pub sought_for: Duration,
     /// Whether the node hears from none of the endpoints that have the object.
     pub cut_off: bool,
-    /// Whether the node also fails to hear from many of its other peers, which makes it likelier that the fault is the
-    /// node's own.
-    pub isolated: bool,
 }

@@ -148,3 +148,12 @@ fn several_reports_of_one_gap_cause_one_retransmission() {
     }
     assert_eq!(pair.under_way[0].len(), 5);
 }
+
+#[test]
+fn a_withdrawn_message_is_not_sent_again_and_its_packet_is_still_acknowledged() {
+    let mut pair = Pair::default();
+    [Step::Send { weight: 1 }, Step::Flush, Step::Lose].into_iter().for_each(|step| pair.take(0, step));
+    pair.ends[0].withdraw(|_| true);
+    (0..20).for_each(|_| pair.run_well());
+    assert!(pair.ends[0].is_delivered() && pair.delivered == [0, 0]);
+}

@@ -111,6 +111,8 @@ fn counters(counters: &Counters) -> Vec<Sample> {
         ),
         ("found_slow", "Times that this machine was found far slower than others", counters.times_found_slow),
         ("transfers_hedged", "Copies and reads that turned from a slow peer to another", counters.transfers_hedged),
+        ("partitions_bypassed", "Times that a peer had to be reached through relays", counters.partitions_bypassed),
+        ("relayed_bytes", "Bytes passed on between peers that cannot reach each other", counters.bytes_relayed),
         ("spills_failed", "Writes that the disk refused", counters.spills_failed),
         ("corrupt_copies", "Copies that failed their checksum", counters.corrupt_copies),
         ("pushed_bytes", "Bytes sent as second copies", counters.bytes_pushed),

@@ -1,4 +1,5 @@
 use super::*;
+use crate::protocol::timing::HARMLESS_PAUSE;
 use crate::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER, TICK};
 
 fn node(number: u32) -> NodeId {

@@ -187,12 +187,3 @@ fn the_staying_holder_takes_over_from_a_draining_one_only_if_that_makes_no_progr
     assert!(holder.tick_after(REPAIR_STALLED_AFTER / 2).is_empty());
     assert_eq!(holder.tick_after(REPAIR_STALLED_AFTER / 2).len(), 2);
 }
-
-#[test]
-fn every_extra_copy_is_made_once_though_more_are_requested_than_can_be_made_at_a_time() {
-    let mut holder = Holder::with_stripes(400, MIB, &[node(2, 0)], true);
-    (0..400).chain(0..400).for_each(|serial| holder.planner.request(stripe(serial, 0..1)));
-    let running = holder.start();
-    assert_eq!(holder.copy_all(running), 400);
-    assert!(holder.table.groups().all(|(set, _)| set.siblings().len() == 2));
-}

@@ -9,7 +9,6 @@ use std::time::Duration;
 use crate::owner::outage::Outage;
 use crate::protocol::ids::{Endpoint, NodeId, RecordId};
 use crate::protocol::time::Time;
-use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -20,9 +19,6 @@ pub struct Partitions {
     task_outages: Map<u64, Outage>,
     /// The borrowed inputs whose owners have been asked where they are, because they seemed to lie beyond a partition.
     located_inputs: Set<RecordId>,
-    /// The stripes that have been given an extra replica, by record and stripe, with the time of their latest miss. A
-    /// stripe is given only one for as long as it keeps being missed.
-    extra_replicas: Map<(RecordId, u32), Time>,
 }
 
 #[derive(Debug, Default)]
@@ -44,11 +40,6 @@ impl Partitions {
         outage.was_good_at(now.earlier_by(silent_for));
     }
 
-    /// Whether this reader has lately found this holder silent.
-    pub fn contains(&self, reader: NodeId, holder: Endpoint) -> bool {
-        self.pairs.contains_key(&(reader, holder))
-    }
-
     /// Whether the partition has outlasted the deadline, and has just caused a miss. Nobody announces that it has healed.
     pub fn is_overdue(&self, now: Time, reader: NodeId, holder: Endpoint) -> bool {
         self.pairs.get(&(reader, holder)).is_some_and(|partition| partition.outage.is_overdue(now))
@@ -63,15 +54,6 @@ impl Partitions {
         self.located_inputs.insert(input)
     }
 
-    pub fn has_extra_replica(&self, stripe: (RecordId, u32)) -> bool {
-        self.extra_replicas.contains_key(&stripe)
-    }
-
-    /// Notes that the stripe has been given an extra replica, and was missed just now.
-    pub fn note_extra_replica(&mut self, now: Time, stripe: (RecordId, u32)) {
-        self.extra_replicas.insert(stripe, now);
-    }
-
     /// Returns whether any partition has become overdue, or has ceased to be.
     pub fn tick(&mut self, now: Time) -> bool {
         let mut has_changed = false;
@@ -84,7 +66,6 @@ impl Partitions {
             self.located_inputs = Set::default();
         }
         self.task_outages.retain(|_, outage| outage.is_current(now));
-        self.extra_replicas.retain(|_, missed_at| now - *missed_at <= GIVE_UP_AFTER);
         has_changed
     }
 }
