@@ -15,6 +15,8 @@ use crate::{Map, Set};
 
 /// How many other nodes are offered at a time. They are dialled one after another.
 const CANDIDATES: usize = 4;
+/// How often a driver that is forwarded to an isolated node tries again at once, before it stays there for a while.
+const MOST_FAILED_MOVES: u32 = 8;
 
 /// Why a driver is looking for a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub(super) struct Failover {
     first_lost: Option<NodeId>,
     /// Until this time, the driver does not leave an isolated node that it has come back to.
     stay_until: Time,
+    /// How often the driver has landed on one of the nodes in `isolated`.
+    failed_moves: u32,
 }
 
 impl Failover {
@@ -61,15 +65,19 @@ impl Failover {
             fallback: None,
             first_lost: None,
             stay_until: Time(0),
+            failed_moves: 0,
         }
     }
 
     /// The node that answered need not be the one that was dialled, for example behind a port forwarder. A driver that
-    /// lands on a node that it has already left for being isolated has nowhere better to go, and stays for a while.
+    /// lands on a node that it has already left for being isolated tries again, since a forwarder may pick any node.
+    /// After several such moves it has nowhere better to go, and stays for a while.
     pub fn on_attached(&mut self, now: Time, node: NodeId) {
         self.offered_at = None;
         if self.isolated.contains(&node) && now - self.isolation_reported_at <= GIVE_UP_AFTER {
-            self.stay_until = now + STAY_AFTER_FAILED_MOVE;
+            self.failed_moves += 1;
+            let tries_again = self.failed_moves <= MOST_FAILED_MOVES;
+            self.stay_until = now + if tries_again { FAILOVER_RETRY_EVERY } else { STAY_AFTER_FAILED_MOVE };
         }
     }
 
@@ -137,6 +145,7 @@ impl Failover {
     fn leave_out_isolated_nodes(&mut self, now: Time, current: NodeId, others: &mut Vec<Candidate>) {
         if now - self.isolation_reported_at > GIVE_UP_AFTER {
             self.isolated.clear();
+            self.failed_moves = 0;
         }
         self.isolated.insert(current);
         self.isolation_reported_at = now;
@@ -200,6 +209,18 @@ mod tests {
         machines(&mut failover, Time(0), MoveReason::NodeIsolated, &node(0, 0));
         failover.on_attached(Time(0), node(0, 0).id);
         assert_eq!(machines(&mut failover, Time(0), MoveReason::NodeIsolated, &node(0, 0)), []);
+    }
+
+    #[test]
+    fn a_forwarded_driver_tries_several_times_to_leave_an_isolated_node_before_it_stays() {
+        let (mut failover, mut moves) = (Failover::new(node(0, 0)), 0);
+        for now in (0..30).map(|turn| Time(0) + turn * FAILOVER_RETRY_EVERY) {
+            if !machines(&mut failover, now, MoveReason::NodeIsolated, &node(0, 0)).is_empty() {
+                failover.on_attached(now, node(0, 0).id);
+                moves += 1;
+            }
+        }
+        assert_eq!(moves, MOST_FAILED_MOVES + 1);
     }
 
     #[test]
