@@ -71,6 +71,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [probe-throttling](probe-throttling.md) | Probes between processes are throttled. Replaced. | A starved job failed three times before, and ended in 38 to 43 s after. |
 | [extra-replica](extra-replica.md) | Behind a partial partition, an owner moves the task or adds a replica. Replaced. | A simulated job that failed after 18 s ends in 8.5 s. |
 | [proxy-fetch](proxy-fetch.md) | A reader that reaches no holder fetches through the owner's node. Replaced. | Reads that failed now take 10.3 to 11.0 s. |
+| [routing-around-partitions](routing-around-partitions.md) | One router carries all traffic round a partial partition. | None of 2,000 simulated partitions gives an error, against 313. A first read takes 3 s, and not 10 s. |
 | [bulk-connection](bulk-connection.md) | Large payloads have their own connection and thread. | Small tasks' p99 fell from 139 to 78 ms. |
 | [byte-credit](byte-credit.md) | Reads are served under a budget of bytes. | A node that serves 2.7 GB peaks at 58 MiB, against 2,604 MiB. |
 | [link-payload-cache](link-payload-cache.md) | A function or an input list crosses each link once. | The driver's node sends 21 to 23 MB, against 268 MB. |
