@@ -51,7 +51,7 @@ fn main() -> ExitCode {
             true
         }
         Command::Search { count, from, fault_profile, first } => {
-            // The search prints each panic as its seed's verdict, so the default panic message is not wanted.
+            // The search prints each panic as its seed's failure, so the default panic message is not wanted.
             std::panic::set_hook(Box::new(|_| {}));
             let runs = runs(from..from + count, fault_profile);
             if first { replay_first_failure(runs) } else { summarise(runs) }

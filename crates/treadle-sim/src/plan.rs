@@ -15,14 +15,14 @@ const RELAYS_FROM: u64 = 2_000_000_000;
 /// Seeds in this range have the faults of real networks and operations: packet loss, partial partitions, remote drivers
 /// whose links drop, machines of several nodes, frozen workers, I/O errors and rolling restarts.
 const OPERATIONAL_FAULTS_FROM: u64 = 3_000_000_000;
-/// Seeds in this range have one silence of over an hour. Their clusters are small, so that the hour is cheap to
-/// simulate.
+/// Seeds in this range have one silence of over an hour. Their clusters are small, so that so long a silence is cheap
+/// to simulate.
 const LONG_SILENCES_FROM: u64 = 4_000_000_000;
 /// Seeds in this range are ordinary ones, except that tasks and actors have several environments, some with packages.
 const ENVIRONMENTS_FROM: u64 = 6_000_000_000;
 /// Seeds in this range have slow machines or slow links, alone or among other faults.
 const SLOW_MACHINES_FROM: u64 = 7_000_000_000;
-/// From here on, every seed has one partial partition that some node can bridge. Such a fault excuses no error.
+/// From here on, every seed has one partial partition that some node can bridge. Such a fault must cause no error.
 const BRIDGED_PARTITIONS_FROM: u64 = 9_000_000_000;
 
 /// How many faults a seed has, and how close together they come.
@@ -121,7 +121,8 @@ pub enum Fault {
     SlowLink,
     /// Two nodes are partitioned from each other, and every other node reaches both.
     BridgedPair,
-    /// The same, but only TCP packets are dropped, so the two nodes still answer each other's heartbeats.
+    /// Two nodes are partitioned as in `BridgedPair`, but only TCP packets are dropped, so the nodes still answer each
+    /// other's heartbeats.
     BridgedPairForTcp,
     /// One node is partitioned from all other nodes but one.
     BridgedNode,

@@ -114,7 +114,8 @@ impl<T> ByteCredit<T> {
         self.undelivered.push((grant, None));
     }
 
-    /// Call this once in each poll, after the messages that carry the data have been given to the transport.
+    /// Releases the grants whose data has been acknowledged. Call this once in each poll, after the messages that carry
+    /// the data have been given to the transport.
     pub fn settle(&mut self, transport: &mut Transport) {
         let is_delivered = |(grant, receipt): &mut (Grant, Option<Receipt>)| match grant.consumer {
             Consumer::Reader(endpoint) => {

@@ -173,7 +173,7 @@ impl Drain {
         }
     }
 
-    /// Returns `None` unless the node is draining or has left.
+    /// Returns how far the drain has got, or `None` unless the node is draining or has left.
     pub fn report(&self, ctx: &Context, replicator: &Replicator, executor: &Executor) -> Option<DrainReport> {
         let time_left = self.time_left(ctx)?;
         let functions = || executor.task_templates().filter(|template| template.kind == Kind::Function);

@@ -25,7 +25,7 @@ use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 
-/// Refs and puts.
+/// These calls count the program's refs, and put values.
 impl Owner {
     /// Counts one more ref to each object. Use it for refs that were just unpickled, with the hints that came with them.
     pub fn acquire(&mut self, spans: &[Span], hints: Hints) {
@@ -37,7 +37,8 @@ impl Owner {
         self.route_component_events();
     }
 
-    /// What to send along with these refs. Hints differ between attempts, so they must be kept out of tasks' results.
+    /// Returns the known outcomes to send along with these refs, so that the receiver need not ask for them. Such hints
+    /// differ between attempts, so they must be kept out of tasks' results.
     pub fn hints(&mut self, spans: &[Span]) -> Hints {
         self.objects.hints(&self.cx, spans)
     }
@@ -60,7 +61,8 @@ impl Owner {
     }
 }
 
-/// Waiting and reading. The caller must keep its refs to the objects until it has the answer or forgets the operation.
+/// These calls wait for objects and read them. The caller must keep its refs to the objects until it has the answer or
+/// forgets the operation.
 impl Owner {
     /// The status of the record as a whole. A record of which only some pieces are lost is `Saved`.
     pub fn status(&self, record: RecordId) -> Status {
@@ -141,7 +143,7 @@ impl Owner {
     }
 }
 
-/// Tasks.
+/// These calls submit and cancel tasks, and read the items that generator tasks yield.
 impl Owner {
     /// Makes the permit admit at least one more task, if the backlog has room.
     pub fn renew(&mut self, permit: &mut Permit) -> Result<(), Backpressure> {
@@ -194,7 +196,7 @@ impl Owner {
     }
 }
 
-/// Actors.
+/// These calls create, name and kill actors.
 impl Owner {
     /// Reserves the id of the next actor, so that a name can be claimed before any constructor runs.
     pub fn reserve_actor(&mut self) -> RecordId {
@@ -241,13 +243,14 @@ impl Owner {
     }
 }
 
-/// Running tasks, in a worker.
+/// A worker's main loop uses these calls to take tasks, and to report how they ended.
 impl Owner {
     pub fn next_task(&mut self, now: Time) -> Option<Assignment> {
         self.next_task_where(now, |_| true)
     }
 
-    /// Passes over the tasks whose concurrency group is full, which `has_room` tells.
+    /// Returns the next task that this worker should run, passing over those for which `has_room` says that their
+    /// concurrency group is full.
     pub fn next_task_where(&mut self, now: Time, has_room: impl Fn(&Template) -> bool) -> Option<Assignment> {
         self.session.advance_clock(&mut self.cx, now);
         self.worker.next_task(&self.cx, now, has_room)
@@ -284,7 +287,8 @@ impl Owner {
         self.route_component_events();
     }
 
-    /// Release the task's arguments first, so that the refs which it did not keep need not be registered with their owners.
+    /// Reports to this worker's node how a running task has ended. Release the task's arguments first, so that the refs
+    /// which it did not keep need not be registered with their owners.
     pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
         let Self { cx, objects, inheritance, worker, .. } = self;
         let children = worker.finish(cx, objects, inheritance, task, ending, (now, took));
@@ -301,7 +305,9 @@ impl Owner {
     /// A function's main thread is blocked in `get` or `wait`, or no longer is. An actor does not call this.
     pub fn set_blocked(&mut self, is_blocked: bool) {
         if is_blocked {
-            // The function's children must be at the node before its slot is free, or a shallower task would take the slot.
+            // The tasks that the function has submitted must reach the node before the function's slot is free. The
+            // node runs the most deeply nested task first, and would otherwise give the slot to a less deeply nested
+            // one.
             self.launch_ready_tasks();
         }
         self.worker.set_blocked(&mut self.cx, is_blocked);
@@ -313,7 +319,7 @@ impl Owner {
     }
 }
 
-/// The process and its link.
+/// These calls concern the process as a whole: its job's setup, its link to its node, and its exit.
 impl Owner {
     /// Replaces the job's setup, for a driver that has had to store things that the setup names.
     pub fn amend_setup(&mut self, setup: Blob) {
@@ -344,7 +350,7 @@ impl Owner {
     }
 }
 
-/// Observability.
+/// These calls tell people about the cluster, about pending futures, and about what tasks have printed.
 impl Owner {
     /// Answers with every node, and with this process's own view of its health where that is worse than the gossip.
     pub fn membership(&mut self) -> Step {

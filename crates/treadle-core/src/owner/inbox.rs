@@ -261,7 +261,8 @@ impl Owner {
     }
 }
 
-/// News of health. Most of its consequences wait for the next poll, so that one pass serves a whole batch of news.
+/// These methods take in news of which nodes and processes are answering. Most consequences of such news wait for the
+/// next poll, so that one pass serves a whole batch of news.
 impl Owner {
     fn on_membership(&mut self, states: Vec<MemberState>) {
         for state in states {

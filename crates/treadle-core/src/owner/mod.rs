@@ -115,7 +115,7 @@ impl Owner {
         self.cx.id()
     }
 
-    /// A worker is told its job just before its first task.
+    /// Returns this process's job. A worker has none until just before its first task.
     pub fn job(&self) -> Option<&Arc<Job>> {
         self.cx.job()
     }

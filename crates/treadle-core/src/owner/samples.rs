@@ -47,7 +47,8 @@ pub fn sample_job() -> Job {
     Job { id, origin: Default::default(), setup: Default::default() }
 }
 
-/// The clock starts late enough that any outage can be dated back.
+/// Returns the time this many seconds into a test. Tests begin well after time zero, so that a test can name a time
+/// before its own start.
 pub fn at_second(second: u64) -> Time {
     Time(0) + Duration::from_secs(1000 + second)
 }

@@ -197,7 +197,9 @@ impl Span {
     }
 }
 
-/// Numbers the tries at running one task. The task's owner accepts the result of exactly one.
+/// Numbers the tries at running one task. The number rises each time that the task is sent to a node, whether for a
+/// retry, a speculative attempt or a rerun, or after a node has handed the task back. The task's owner accepts the
+/// result of exactly one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Attempt(pub u32);
 

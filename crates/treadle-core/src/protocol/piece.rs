@@ -105,6 +105,7 @@ impl Header {
         Self { checksum: bits as u64, tag: (bits >> 64) as u8, body_bytes: (bits >> 72) as usize }
     }
 
+    /// Encodes this header, which goes in front of the piece's body.
     pub fn to_bytes(self) -> [u8; HEADER_BYTES] {
         let word = (self.body_bytes as u64) << 8 | u64::from(self.tag);
         (u128::from(word) << 64 | u128::from(self.checksum)).to_le_bytes()

@@ -1,4 +1,5 @@
-//! Scenarios in which tasks are blocked by a transient loss. They check the deadline by which the waiters are told.
+//! Scenarios in which tasks are blocked by a transient loss. They check that the waiters are told within the promised
+//! 30 s.
 
 use std::iter;
 use std::sync::Arc;

@@ -317,7 +317,7 @@ fn a_relay_is_sent_a_little_at_a_time() {
 fn a_large_read_goes_around_a_partition_from_far_holders_as_soon_as_from_near_ones() {
     let (mut cluster, spans) = LockstepCluster::with_a_far_borrowed_result();
     cluster.run_for(3 * GIVE_UP_AFTER);
-    // From all but the owner's node, and its own row and column.
+    // The reader is partitioned from every node except the owner's, and those of its own row and column.
     cluster.partition =
         Some(|one, other| one == FAR_READER && other != FAR_OWNER && other / 10 != 2 && other % 10 != 2);
     cluster.read_around_the_partition(&spans);

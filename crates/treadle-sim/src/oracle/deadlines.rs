@@ -56,7 +56,7 @@ impl Oracle {
         assert!(!has_stalled || has_lost_nothing(), "no progress: {reader:?} {waiter:?}");
     }
 
-    /// Checks the deadline of a waiter that has just been told that `object` is lost.
+    /// Checks that a waiter which has just been told that `object` is lost was told within 30 s of the fault.
     pub(super) fn check_was_told_in_time(&self, reader: OwnerId, waiter: &Waiter, object: ObjectId) {
         // While the reader waited for other objects, a fault may have hit the owner of this one, which had been
         // readable.

@@ -37,8 +37,8 @@ impl Oracle {
         let all = self.returned.get_mut(&object).into_iter().flatten();
         let all = all.filter(|returned| accepted_worker.is_none_or(|worker| worker == returned.worker));
         let alike: Vec<_> = all.filter(|returned| returned.result == result && returned.stamp == stamp).collect();
-        // Deterministic attempts have the same stamp, so a small result does not show which worker's attempt was
-        // accepted.
+        // Deterministic attempts put the same stamp on their values, so a small result does not show which worker's
+        // attempt was accepted.
         let is_unambiguous = alike.iter().all(|returned| returned.worker == alike[0].worker);
         for returned in alike.into_iter().filter(|returned| returned.read_at.is_none()) {
             (returned.read_at, returned.is_known_to_be_accepted) = (Some(self.now), is_unambiguous);

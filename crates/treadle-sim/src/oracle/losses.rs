@@ -219,7 +219,7 @@ impl Oracle {
         let Some(task) = self.tasks.get(&id) else { return false };
         let saved_at = self.last_saved_at(object.record, time);
         let is_busy = |node: NodeId| {
-            // A run that ends at this very moment has not yet freed its slot.
+            // An attempt that ends at this very moment has not yet freed its slot.
             let is_running = |run: &Run| run.was_open_at(time) || run.until == Some(time);
             let mut runs = self.runs().filter(|run| run.worker.home == node);
             runs.any(|run| is_running(run) && self.was_alive(run.worker.into(), time))

@@ -13,7 +13,8 @@ use crate::python::Value;
 /// What the attempts at one task, or one put, have made, and what readers have been told of it.
 #[derive(Debug, Default)]
 pub(super) struct Made {
-    /// One stamp for each attempt that made different bytes.
+    /// A stamp is a number in each simulated value that identifies the bytes of the attempt that made it. This lists
+    /// one stamp for each attempt that made different bytes.
     stamps: Vec<u64>,
     has_refs: bool,
     outcome: Option<AgreedOutcome>,

@@ -11,7 +11,8 @@ use treadle_core::protocol::timing::PROMISED_LIMIT;
 use super::reachability::{HEALING_TIME, Period};
 use super::{End, Life, Oracle};
 
-/// The promises say an hour. No node can tell exactly when a silence began, so this is a little less.
+/// The promises allow a job or a borrow to be ended after an hour of silence. No node can tell exactly when a silence
+/// began, so this is a little less.
 const AN_HOUR: Duration = Duration::from_secs(3570);
 
 impl Oracle {

@@ -6,8 +6,8 @@
 
 /// The events that a run may take for each node. This is six times the most that any run was seen to need.
 const WORK_PER_NODE: u64 = 1_000_000;
-/// The rate of events allowed during the long wait. This is about twice the highest mean that was seen over a whole
-/// wait.
+/// The rate of events allowed while a run waits an hour for an unproved death. This is about twice the highest mean
+/// that was seen over a whole wait.
 const WAITING_PER_ENDPOINT_PER_SECOND: u64 = 100;
 /// The size of the token bucket, in seconds of the rate. This is four times what the largest observed burst needed.
 const BURST_SECONDS: u64 = 5;

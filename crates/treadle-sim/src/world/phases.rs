@@ -81,7 +81,8 @@ impl World {
         self.event_queue.after(Duration::from_secs(1), SimEvent::Inspect);
     }
 
-    /// Whether the run is waiting for the one-hour timeout. `is_clear` allows that only if some death is unproved.
+    /// Whether the run is waiting for `FORGET_AFTER`, the hour after which what a silent node kept alive is released.
+    /// `is_clear` allows that wait only if some death is unproved.
     fn is_waiting_out_the_hour(&self) -> bool {
         let (Phase::Releasing { since } | Phase::Leaving { since }) = self.phase else { return false };
         self.now() - since.max(self.oracle.last_activity) >= CLEARING_LIMIT
@@ -171,8 +172,8 @@ impl World {
         daemon.joined && self.daemons.iter().all(|(&id, other)| other.is_draining() || alive(id))
     }
 
-    /// Whether a node still lists a vanished node as a member. This is checked only in runs that wait for the hour
-    /// anyway.
+    /// Whether a node still lists a vanished node as a member. A silent node leaves the membership only after
+    /// `FORGET_AFTER` (an hour), so this is checked only in the runs that must last that long anyway.
     fn lists_a_vanished_node(&self, daemon: &Daemon) -> bool {
         let has_vanished = |member_state: &MemberState| {
             member_state.status != MemberStatus::Dead && !self.daemons.contains_key(&member_state.member.id)

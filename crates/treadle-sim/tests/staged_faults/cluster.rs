@@ -56,7 +56,7 @@ pub struct Cluster {
     driver_moves: u32,
 }
 
-/// Starting, and faults.
+/// These methods start nodes and processes, and inject faults.
 impl Cluster {
     pub fn start(nodes: usize) -> Self {
         Self::with_stores_of(nodes, 1 << 30)
@@ -169,7 +169,7 @@ impl Cluster {
     }
 }
 
-/// The passing of time.
+/// These methods let simulated time pass.
 impl Cluster {
     pub fn run_for(&mut self, duration: Duration) {
         let until = self.now + duration;
@@ -299,7 +299,7 @@ impl Cluster {
     }
 }
 
-/// What programs do.
+/// These methods do what a user's program would do.
 impl Cluster {
     pub fn owner(&mut self, process: OwnerId) -> &mut Owner {
         &mut self.processes.get_mut(&process).expect("the process is alive").0

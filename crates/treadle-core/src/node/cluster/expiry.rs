@@ -6,8 +6,8 @@
 //! - A node expires after an hour in which it was silent to the larger side of the cluster. Expiry deletes nothing, and
 //!   the node rejoins if it returns.
 //! - A job ends only after an hour in which its driver was silent to every node. The driver may be attached to a node
-//!   that is unreachable, so the hour does not run while such a node is unaccounted for. A job whose driver vanished
-//!   together with its node therefore stays, listed as silent, until someone stops the job.
+//!   that is unreachable, so that hour of silence is not counted while such a node is unaccounted for. A job whose
+//!   driver vanished together with its node therefore stays, listed as silent, until someone stops the job.
 //!
 //! The failure detector decides who is silent, and gossip spreads its conclusions.
 

@@ -120,7 +120,7 @@ impl WatchedNode {
         self.has_answered && self.health < Health::GivenUp
     }
 
-    /// Returns the node's health if that has changed.
+    /// Works out the watched node's health from its silence, and returns the health if that has changed.
     fn judge(&mut self, now: Time, score: &LocalHealthScore) -> Option<Health> {
         let is_healthy = self.health == Health::Healthy;
         // Worsening local health must not clear a node that is already suspect.
@@ -135,8 +135,8 @@ impl WatchedNode {
         (mem::replace(&mut self.health, health) != health).then_some(health)
     }
 
-    /// `oldest` is the earliest of the last round trips of the node and its watched processes, and `worst` is their
-    /// worst health.
+    /// Returns whether the node should be probed now. `oldest` is the earliest of the last round trips of the node and
+    /// its watched processes, and `worst` is their worst health.
     fn is_due_a_probe(&self, now: Time, oldest: Time, worst: Health) -> bool {
         let is_beating = self.heartbeat_at.is_some_and(|at| now - at < LATE_AFTER);
         let interval = if is_beating && worst == Health::Healthy { PROBE_EVERY } else { HEARTBEAT_INTERVAL };
@@ -157,7 +157,8 @@ impl RemoteProcess {
         };
     }
 
-    /// `node` is `None` if the process's node is dead. A driver outlives its node, and may yet move to another.
+    /// Works out the watched process's health from its silence. `node` is `None` if the process's node is dead. A
+    /// driver outlives its node, and may yet move to another.
     fn judge(&mut self, now: Time, node: Option<&WatchedNode>) -> Option<Health> {
         let is_in_doubt = self.is_reported_silent || node.is_none_or(|node| node.health != Health::Healthy);
         let at_best = if is_in_doubt { Health::Suspect } else { Health::Healthy };
@@ -172,7 +173,7 @@ fn is_no_longer_needed(now: Time, wanted_at: Time, last_good: Time) -> bool {
     now - wanted_at > WATCH_FOR && now - last_good < WATCH_FOR
 }
 
-/// Choosing which endpoints to watch.
+/// These methods choose which endpoints the detector watches.
 impl FailureDetector {
     pub fn new(me: NodeId) -> Self {
         let (nodes, remote_processes, local_processes, score, changes) = Default::default();
@@ -285,7 +286,7 @@ impl FailureDetector {
     }
 }
 
-/// Taking in evidence.
+/// These methods take in evidence that an endpoint is answering, or is not.
 impl FailureDetector {
     /// Call this when `endpoint` has answered a probe or acknowledged a packet. A process can do that only through its
     /// node.
@@ -392,7 +393,7 @@ impl FailureDetector {
     }
 }
 
-/// Reading the conclusions.
+/// These methods say what the detector has concluded about each endpoint.
 impl FailureDetector {
     fn state(&self, endpoint: Endpoint) -> Option<(Health, Time)> {
         match endpoint {

@@ -41,8 +41,9 @@ impl LinkTester {
         }
     }
 
-    /// Controls are chosen from the nodes that are watched anyway, so that testing them opens no new links. A good link
-    /// within this machine says nothing about the network, but a failing one shows that this node is at fault.
+    /// Chooses the control group, which is a few other peers whose links are tested for comparison. Controls are chosen
+    /// from the nodes that are watched anyway, so that testing them opens no new links. A good link within this machine
+    /// says nothing about the network, but a failing one shows that this node is at fault.
     fn choose_controls(ctx: &mut Context, peers: &mut Peers) {
         let is_suitable = |&node: &NodeId| {
             let answers_from_another_machine =

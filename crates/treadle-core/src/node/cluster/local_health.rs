@@ -55,7 +55,8 @@ pub(super) struct LocalHealthScore {
 }
 
 impl LocalHealthScore {
-    /// `real_now` is by the clock that counts pauses, because a starved process is one that is paused again and again.
+    /// Judges this node's local health afresh. `real_now` is by the clock that counts pauses, because a starved process
+    /// is one that is paused again and again.
     pub fn update(&mut self, real_now: Time, nodes: &[Observation]) {
         if self.ticked_at.replace(real_now).is_some_and(|last| real_now - last > LATE_AFTER) {
             let most = SUSPECT_AT_THE_LATEST.div_duration_f32(SUSPECT_AFTER) as u32;

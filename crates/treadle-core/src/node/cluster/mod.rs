@@ -150,7 +150,7 @@ impl Cluster {
     }
 }
 
-/// Joining, and the membership.
+/// These methods join a cluster, and keep the membership up to date.
 impl Cluster {
     pub fn is_joining(&self) -> bool {
         self.gossip.is_joining()
@@ -395,7 +395,7 @@ impl Cluster {
     }
 }
 
-/// This node's own processes.
+/// These methods track the workers and drivers that are attached to this node.
 impl Cluster {
     pub fn on_worker_started(&mut self, worker: OwnerId) {
         self.peers.processes.add_started_worker(worker);
@@ -482,7 +482,7 @@ impl Cluster {
     }
 }
 
-/// Silence and death.
+/// These methods run the failure detector, and record which endpoints are silent or dead.
 impl Cluster {
     pub fn on_round_trip(&mut self, ctx: &Context, endpoint: Endpoint) {
         self.peers.detector.round_trip(ctx.now(), endpoint);
@@ -632,7 +632,7 @@ impl Cluster {
     }
 }
 
-/// Failing links and slow machines.
+/// These methods find the links whose transfers fail, and find out whether this node's machine is slow.
 impl Cluster {
     pub fn on_link_sample(&mut self, ctx: &Context, node: NodeId, lane: Lane, sample: &LinkSample) {
         if self.peers.is_addressable(ctx, node) {
@@ -747,8 +747,8 @@ impl Cluster {
         }
     }
 
-    /// The control group is drawn from the watched nodes. Nodes on other machines come first, because the nodes of one
-    /// machine are slow together.
+    /// Asks a few other nodes, the control group, to measure their speed for comparison. They are drawn from the
+    /// watched nodes. Nodes on other machines come first, because the nodes of one machine are slow together.
     fn ask_controls_for_their_speed(&mut self, ctx: &mut Context) {
         let is_running =
             |&node: &NodeId| self.peers.is_healthy(ctx, node) && self.peers.status(node) <= MemberStatus::Degraded;

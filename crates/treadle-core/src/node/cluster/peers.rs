@@ -32,7 +32,7 @@ pub(crate) struct Peers {
     pub(super) grid: GridCache,
 }
 
-/// What a component can ask.
+/// With these methods, any component can ask about the members and their health.
 impl Peers {
     pub(super) fn new(me: &Arc<Member>) -> Self {
         let (processes, transfer_monitor, outliers, grid) = Default::default();
@@ -157,8 +157,8 @@ impl Peers {
         ctx.is_dead(owner) || (should_be_here() && !self.processes.is_hosted(owner))
     }
 
-    /// Describes a process to a node that asked about it. Returns `None` for a driver that has moved away, so the
-    /// asking node goes on counting the driver's silence until it hears of the move.
+    /// Describes a process to a node that asked about it. Returns `None` for a driver that has left this node and
+    /// attached to another, so the asking node goes on counting the driver's silence until it hears of the move.
     pub(super) fn report_on(&self, ctx: &Context, owner: OwnerId) -> Option<ProcessReport> {
         if self.is_gone(ctx, owner) {
             return Some(ProcessReport::Dead);
@@ -192,7 +192,7 @@ impl Peers {
     }
 }
 
-/// What a component can change.
+/// With these methods, a component says which endpoints it depends on, and contributes what it has measured.
 impl Peers {
     /// Says that something depends on the endpoint. Repeat it at least every `WATCH_FOR` for as long as that is true.
     pub fn watch(&mut self, ctx: &Context, endpoint: impl Into<Endpoint>) {

@@ -35,8 +35,8 @@ const STARVED_BELOW: Speed = Speed::percent(16);
 /// A slow node that gets this much has recovered, whatever its peers get.
 const RECOVERED_FROM: Speed = Speed::percent(40);
 const SLOWER_BY: u8 = 3;
-/// A control must also be ahead by this many percentage points. On a machine with ten nodes for each core, chance alone
-/// gives a factor of `SLOWER_BY`.
+/// A control, which is a node that this node compares itself with, must also be ahead by this many percentage points.
+/// On a machine with ten nodes for each core, chance alone gives a factor of `SLOWER_BY`.
 const MARGIN: u8 = 15;
 /// A control stops its test at this speed, because it is far faster than any starved node.
 const ENOUGH_FOR_A_CONTROL: Speed = Speed::percent(STARVED_BELOW.as_percent() * SLOWER_BY + MARGIN);

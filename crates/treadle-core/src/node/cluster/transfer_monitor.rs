@@ -140,13 +140,13 @@ impl Peer {
         }
     }
 
-    /// Returns `None` unless a link is failing, in one direction or the other.
+    /// Returns when transfers with the peer last worked, or `None` if no link to or from the peer is failing.
     fn last_good(&self) -> Option<Time> {
         let ours = self.links.values().filter(|link| link.is_failing).map(|link| link.last_good);
         ours.chain(self.notice.map(|notice| notice.last_good)).min()
     }
 
-    /// Returns the peer's health if that has changed.
+    /// Works out the peer's health from its links, and returns the health if that has changed.
     fn judge(&mut self, now: Time) -> Option<Health> {
         self.links.retain(|_, link| !link.has_proved_itself());
         self.notice.take_if(|notice| now - notice.heard_at > STALL_NOTICE_LASTS);

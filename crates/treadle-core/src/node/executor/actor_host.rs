@@ -77,7 +77,7 @@ pub(super) enum Obstacle {
     },
 }
 
-/// Actors and their calls.
+/// These methods track the actors on this node, and queue each caller's calls in order.
 impl ActorHost {
     pub fn worker_of(&self, actor: RecordId, epoch: Attempt) -> Option<OwnerId> {
         self.actors.get(&actor).filter(|actor| actor.epoch == epoch).map(|actor| actor.worker)
@@ -197,7 +197,7 @@ impl CallQueue {
     }
 }
 
-/// Leases.
+/// These methods renew the leases that let this node run calls to each owner's actors.
 impl ActorHost {
     /// Renews the leases that are due, and forgets unused leases and dead callers.
     pub fn tick(&mut self, ctx: &mut Context) {

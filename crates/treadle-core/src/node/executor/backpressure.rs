@@ -21,7 +21,7 @@ const SIGNAL_BUSY_AFTER: Duration = Duration::from_millis(5);
 pub(super) struct Backpressure {
     /// Tasks whose owners must be told if the tasks are still queued at that time, in about the order of those times.
     waits: VecDeque<(Time, AttemptId)>,
-    /// For each owner and demand that was last signalled as busy, when that was.
+    /// When each owner was told that this node is busy, for each set of resources that has not come free since.
     signalled_busy: Map<(OwnerId, Resources), Time>,
 }
 

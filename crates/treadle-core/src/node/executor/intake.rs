@@ -22,7 +22,7 @@ use crate::protocol::task::Job;
 use crate::protocol::time::Time;
 use crate::protocol::timing::ACTOR_EXIT_LIMIT;
 
-/// Jobs and their processes.
+/// These methods handle the start and the end of jobs, and of the processes that send tasks here.
 impl Executor {
     pub fn client(&mut self, owner: OwnerId) -> &mut Client {
         self.clients.entry(owner).or_default()
@@ -80,8 +80,9 @@ impl Executor {
     }
 }
 
-/// Tasks.
+/// These methods accept, cancel and hand back tasks, and commit large puts.
 impl Executor {
+    /// Takes in a batch of attempts that an owner has placed here, queues them, and may begin to fetch their inputs.
     pub fn accept_tasks(&mut self, ctx: &mut Context, owner: OwnerId, batch: Arc<Batch>, specs: Vec<TaskSpec>) {
         // If the job has ended, the sender is about to be killed.
         let Some(job) = self.job_of(owner) else { return };
@@ -167,7 +168,7 @@ impl Executor {
     }
 }
 
-/// Actors.
+/// These methods end the actors that this node hosts.
 impl Executor {
     pub fn stop_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt, force: bool) {
         match self.actors.worker_of(actor, epoch) {

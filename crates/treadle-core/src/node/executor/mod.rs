@@ -21,7 +21,7 @@
 //! - `memory_monitor` chooses which worker must end when memory runs out.
 //! - `history` remembers when tasks ran.
 //!
-//! Those parts do not change each other. `Executor` moves a task between them, in this file and three more: `intake`
+//! Those modules do not change each other. `Executor` moves a task between them, in this file and three more: `intake`
 //! acts on what owners send, `dispatch` gives tasks to workers, and `worker_events` acts on what workers do.
 
 mod actor_host;
@@ -115,7 +115,7 @@ pub(crate) enum ExecutorEvent {
     WorkerStarted(OwnerId),
 }
 
-/// The steps of a task's life that several of the executor's files share.
+/// These methods are the steps of a task's life that several of the executor's files share.
 impl Executor {
     pub fn new(me: &Member) -> Self {
         Self {
@@ -175,7 +175,7 @@ impl Executor {
         }
     }
 
-    /// Removes an attempt from every part of the executor, without telling its owner.
+    /// Removes an attempt from all of the executor's tables, without telling its owner.
     fn remove_task(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> Option<Box<Task>> {
         let task = self.tasks.remove(attempt_id)?;
         if matches!(task.inputs, Inputs::Coming) {
@@ -266,7 +266,7 @@ impl Executor {
     }
 }
 
-/// Leaving the cluster.
+/// These methods hand work back to its owners when this node drains or is found to be slow.
 impl Executor {
     pub fn stop_accepting_tasks(&mut self) {
         self.is_leaving = true;
@@ -303,7 +303,7 @@ impl Executor {
     }
 }
 
-/// What the rest of the node, and people, can ask.
+/// These methods tell the rest of the node, and people, what the executor is doing.
 impl Executor {
     pub fn has_jobs(&self) -> bool {
         !self.jobs.is_empty()

@@ -24,7 +24,8 @@ struct HeldResults {
 }
 
 impl ResultBatcher {
-    /// Other messages may overtake a result that is held. That is safe only for a small result that involves no refs.
+    /// Returns whether this result may wait in a batch. Other messages may overtake a result that is held. That is safe
+    /// only for a small result that involves no refs.
     pub fn accepts(batch: &Batch, report: &AttemptReport) -> bool {
         let AttemptResult::Succeeded(TaskOutput { body: OutputBody::Inline(segment), nested: None, .. }) =
             &report.result

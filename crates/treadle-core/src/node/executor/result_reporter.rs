@@ -61,8 +61,8 @@ impl ResultReporter {
         }
     }
 
-    /// Takes a report that may carry an output. If that output must be committed first, this returns the request for
-    /// the commit.
+    /// Takes a report on an attempt, which may carry the values that the task returned (its output). If that output
+    /// must be committed first, this returns the request for the commit.
     pub fn report_output(
         &mut self,
         ctx: &mut Context,
@@ -90,7 +90,8 @@ impl ResultReporter {
         request
     }
 
-    /// Returns the job that was charged for the result's bytes, and those bytes.
+    /// Sends a report whose output has now been committed, unless it waits for anything else. Returns the job that was
+    /// charged for the result's bytes, and those bytes.
     pub fn on_commit_ended(
         &mut self,
         ctx: &mut Context,
@@ -106,7 +107,8 @@ impl ResultReporter {
         charge
     }
 
-    /// Returns the worker that supplied the records, if a result was waiting for them.
+    /// Adds standby records to the result that was waiting for them. Returns the worker that supplied the records, if a
+    /// result was waiting for them.
     pub fn on_standby_records(
         &mut self,
         ctx: &mut Context,

@@ -1,6 +1,6 @@
 //! The attempts that owners have placed on this node, from their arrival until they end.
 //!
-//! The other parts of the executor read a [`Task`] freely, but only the [`TaskTable`] changes one.
+//! The other modules of the executor read a [`Task`] freely, but only the [`TaskTable`] changes one.
 
 use std::cmp::Reverse;
 use std::mem;
@@ -61,8 +61,8 @@ pub(super) struct Task {
     prefetch_bytes: u64,
 }
 
-/// The order in which one job's tasks get slots: deepest first, and then oldest first. A blocked task keeps its
-/// process, so a tree of tasks must be run depth first.
+/// The order in which one job's tasks get slots: the most deeply nested first, and then oldest first. A blocked task
+/// keeps its process, so a tree of tasks must be run depth first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub depth: Reverse<u16>,
@@ -238,7 +238,7 @@ impl TaskTable {
         self.known(attempt_id).streamed_to = Some(worker);
     }
 
-    /// Returns the task, unless it has ended.
+    /// Gives the task its inputs, and returns the task, unless it has ended.
     pub fn set_inputs(&mut self, attempt_id: AttemptId, result: Result<InputPieces, ReadMiss>) -> Option<&Task> {
         let task = self.tasks.get_mut(&attempt_id)?;
         task.inputs = result.map_or_else(Inputs::Missing, Inputs::Here);
@@ -284,7 +284,7 @@ impl TaskTable {
         task.streamed_to.take().inspect(|_| task.inputs = Inputs::NotRequested)
     }
 
-    /// Returns the task's stage, unless the task has ended.
+    /// Marks the task as cancelled, and returns its state, unless the task has ended.
     pub fn mark_cancelled(&mut self, attempt_id: AttemptId) -> Option<Stage> {
         let task = self.tasks.get_mut(&attempt_id)?;
         task.is_cancelled = true;

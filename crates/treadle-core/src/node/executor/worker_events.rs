@@ -27,9 +27,10 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, SUSPECT_AFTER};
 use crate::protocol::wire::Blob;
 
-/// A worker that is working normally.
+/// These methods handle a worker that is working normally.
 impl Executor {
-    /// Does nothing unless `id` is one of this node's workers.
+    /// A worker that this node started has attached, and can be sent its tasks. This does nothing unless `id` is one of
+    /// this node's workers.
     pub fn on_worker_attached(&mut self, ctx: &mut Context, id: OwnerId) {
         let Some(worker) = self.workers.on_attached(ctx.now(), id) else { return };
         if let Some(job) = self.jobs.definition(worker.job) {
@@ -99,7 +100,8 @@ impl Executor {
         self.workers.count_call(ctx, worker, &task.batch.template);
         ctx.counters.tasks_finished += 1;
         self.jobs.count_if_failed(ctx, &task, &report.result);
-        // The time at which the task ended means nothing on another machine, so it goes no further than the history.
+        // The time at which the task ended is by this machine's clock. It is kept for this node's timeline of runs, and
+        // is not sent to the owner.
         if let (ended_at, Some(took)) = (report.at.take(), report.took) {
             self.scheduler.note_run_time(&task, took);
             ended_at.into_iter().for_each(|at| self.jobs.record_run(ctx, &task, worker, &report.result, at, took));
@@ -190,7 +192,7 @@ impl Executor {
     }
 }
 
-/// A worker that is stuck, must be stopped, or has died.
+/// These methods handle a worker that is stuck, must be stopped, or has died.
 impl Executor {
     /// Acts on a change in the health of a process. It does nothing unless `id` is one of this node's workers.
     ///
@@ -304,7 +306,8 @@ impl Executor {
         }
     }
 
-    /// Does nothing unless `id` is one of this node's workers.
+    /// Ends or queues again the tasks of a worker that has exited. This does nothing unless `id` is one of this node's
+    /// workers.
     pub fn on_worker_exited(&mut self, ctx: &mut Context, id: OwnerId, reason: &str) {
         let Some(worker) = self.workers.remove(id) else { return };
         self.scheduler.release_slot(id);

@@ -1,6 +1,6 @@
 //! The worker processes: which tasks each holds, and starting, retiring and killing them.
 //!
-//! The other parts of the executor read a [`Worker`] freely, but only the [`WorkerPool`] changes one. The pool knows
+//! The other modules of the executor read a [`Worker`] freely, but only the [`WorkerPool`] changes one. The pool knows
 //! nothing of slots, which belong to the scheduler.
 
 use std::collections::BTreeSet;
@@ -132,7 +132,7 @@ impl Worker {
     }
 }
 
-/// Starting workers and giving them tasks.
+/// These methods start workers, and give them tasks.
 impl WorkerPool {
     pub fn count(&self) -> usize {
         self.workers.len()
@@ -192,7 +192,7 @@ impl WorkerPool {
         id
     }
 
-    /// Returns the worker, unless `id` is some other process.
+    /// Notes that a worker has attached to this node, and returns the worker, unless `id` is some other process.
     pub fn on_attached(&mut self, now: Time, id: OwnerId) -> Option<&Worker> {
         let worker = self.workers.get_mut(&id)?;
         worker.is_attached = true;
@@ -315,7 +315,8 @@ impl WorkerPool {
         }
     }
 
-    /// Returns the worker, unless it is an actor or `id` is some other process. An actor never counts as blocked.
+    /// Notes whether a worker's task is waiting in `get` or `wait`. Returns the worker, unless it is an actor or `id`
+    /// is some other process. An actor never counts as blocked.
     pub fn set_blocked(&mut self, id: OwnerId, is_blocked: bool) -> Option<&Worker> {
         let worker = self.workers.get_mut(&id).filter(|worker| worker.actor.is_none())?;
         worker.is_blocked = is_blocked;
@@ -337,7 +338,7 @@ impl WorkerPool {
     }
 }
 
-/// Ending workers.
+/// These methods ask workers to exit, kill them, and forget those that have exited.
 impl WorkerPool {
     fn stop_using(&mut self, id: OwnerId) {
         if let Some(worker) = self.workers.get_mut(&id) {
@@ -375,8 +376,8 @@ impl WorkerPool {
         }
     }
 
-    /// Call this when the node begins to drain. Workers that retired earlier may have stayed only to serve their
-    /// objects.
+    /// Tells each worker that has already been asked to exit to do so as soon as it is idle. Such a worker may have
+    /// stayed only to serve the objects that it owns, which it must not do once the node has begun to drain.
     pub fn hurry_retiring_workers(&self, ctx: &mut Context) {
         for (id, _) in self.iter().filter(|(_, worker)| worker.is_retiring && worker.is_attached) {
             ctx.send_to_owner(id, NodeToOwner::Retire(RetirePolicy::BeforeItsNodeLeaves));

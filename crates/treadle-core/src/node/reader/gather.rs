@@ -1,4 +1,4 @@
-//! Collects the list of pieces that one read wants, and delivers them.
+//! A *gather* collects the list of pieces that one read wants, and delivers them.
 //!
 //! A short list is delivered whole. A bulk read is streamed instead: its pieces go on to the reading process as they
 //! come, and the read pauses while that process is behind. The node therefore never holds a second copy of a bulk read.

@@ -79,7 +79,7 @@ pub(crate) struct InputRequest {
     pub prefetch_bytes: u64,
 }
 
-/// Reads for this node's tasks and processes.
+/// These methods read pieces for this node's own tasks and processes.
 impl Reader {
     pub fn new(me: &Member) -> Self {
         let (gathers, resolved_inputs, server) = Default::default();
@@ -188,7 +188,8 @@ impl Reader {
         self.fill_gathers(ctx, peers);
     }
 
-    /// Passes the pulls that have ended to the gathers that wait for them. Call it after each call of the puller.
+    /// Hands each piece that the puller has fetched, or has failed to fetch, to the reads that wait for that piece.
+    /// Call this after each call of the puller.
     fn fill_gathers(&mut self, ctx: &mut Context, peers: &Peers) {
         while let Some(Pulled { target, object, result }) = self.puller.next_pulled() {
             self.gathers.fill(ctx, peers, target, object, result);
@@ -241,7 +242,8 @@ impl Reader {
         self.fill_gathers(ctx, peers);
     }
 
-    /// Turns away from sources that have stopped answering or are slow, and acts on the timers of pulls and gathers.
+    /// Turns away from sources that have stopped answering or are slow, and acts on the timers of the fetches and reads
+    /// that are under way.
     pub fn review_pulls(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
         self.puller.review(ctx, peers, store);
         self.fill_gathers(ctx, peers);
@@ -261,7 +263,7 @@ impl Reader {
     }
 }
 
-/// Reads for other nodes.
+/// These methods answer other nodes' fetches.
 impl Reader {
     pub fn serve(
         &mut self,
@@ -290,7 +292,7 @@ impl Reader {
     }
 }
 
-/// The caches.
+/// These methods keep the caches of fetched pieces and of input lists within their bounds.
 impl Reader {
     pub fn cached_bytes(&self) -> u64 {
         self.puller.cached_bytes()

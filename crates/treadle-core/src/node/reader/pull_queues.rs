@@ -225,7 +225,7 @@ impl SourceQueues {
 }
 
 impl Queue {
-    /// Takes at least one request.
+    /// Takes the requests for the next batch from the queue, which is always at least one request.
     fn take_batch(&mut self, now: Time, source: Source, most_bytes: u64, only_shared: bool) -> PullBatch {
         let (mut count, mut bytes, mut charged_bytes) = (0, 0, 0);
         for request in self.requests.iter().take(self.options.most_pieces()) {

@@ -427,7 +427,7 @@ impl Puller {
     }
 }
 
-/// The cache.
+/// These methods give access to the cache of fetched pieces.
 impl Puller {
     pub fn cached(&mut self, now: Time, object: ObjectId) -> Option<Bytes> {
         self.cache.get(now, object)

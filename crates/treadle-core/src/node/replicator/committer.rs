@@ -62,8 +62,8 @@ impl Committer {
         self.ended.pop_front()
     }
 
-    /// If there is no stripe to push, this returns the whole result as one stripe with no other holders, for the
-    /// replica table.
+    /// Stores a result on this node, and begins to push its stripes. If there is no stripe to push, this returns the
+    /// whole result as one stripe with no other holders, for the replica table.
     pub fn start(
         &mut self,
         ctx: &mut Context,

@@ -86,7 +86,7 @@ pub(crate) enum ReplicatorEvent {
     CommitEnded(AttemptId, Result<ReplicaLocations, NoRoom>),
 }
 
-/// Commits and pushes.
+/// These methods make the first two replicas of a result, and take in the replicas that other nodes push here.
 impl Replicator {
     pub fn next_event(&mut self) -> Option<ReplicatorEvent> {
         self.committer.next_ended().map(|(attempt_id, result)| ReplicatorEvent::CommitEnded(attempt_id, result))
@@ -207,7 +207,7 @@ impl Replicator {
     }
 }
 
-/// Repairs.
+/// These methods replace the replicas that have been lost.
 impl Replicator {
     pub fn on_store_changed(&mut self, store: &Store, attempt_id: AttemptId) {
         self.table.resize(attempt_id, |indices| store.parts().bytes_of(&StripeId { attempt_id, indices }));
@@ -284,7 +284,7 @@ impl Replicator {
     }
 }
 
-/// Finding damaged replicas.
+/// These methods find damaged replicas, by having this node and the other holders verify theirs.
 impl Replicator {
     pub fn on_verify_replicas(&mut self, ctx: &Context, store: &Store, sibling: NodeId, must_read_all: bool) {
         self.scrubber.on_request(ctx, store, &self.table, sibling, must_read_all);
@@ -339,13 +339,16 @@ impl Replicator {
         self.sibling_verification.on_answer(ctx.now(), sibling, is_complete);
     }
 
+    /// Stops waiting for a dead node to verify its replicas. This starts no repair. Repairs start from [`Self::tick`],
+    /// which finds every stripe that is short of a replica, whatever the cause.
     pub fn on_node_died(&mut self, node: NodeId) {
         self.sibling_verification.on_node_died(node);
     }
 }
 
-/// Changes of the membership, and catching up.
+/// These methods handle ticks and changes of the membership, and let a restarted node catch up.
 impl Replicator {
+    /// Looks for stripes that need repair, and answers the joining nodes that have waited for this node's repairs.
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
         self.assess(ctx, peers);
         self.catch_up.tick(ctx, peers);

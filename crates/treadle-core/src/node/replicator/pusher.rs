@@ -298,8 +298,8 @@ impl Push {
     }
 }
 
-/// A result makes do with one replica only when every other node has been given up on. A suspect node may be back in a
-/// moment.
+/// Returns whether any node outside `except` is healthy or only suspect. A result makes do with one replica only when
+/// every other node has been given up on. A suspect node may be back in a moment.
 fn may_any_target_recover(ctx: &Context, peers: &Peers, except: &[NodeId]) -> bool {
     let is_isolated = peers.local_health() == LocalHealth::LongIsolated;
     let mut within_reach = peers.membership().others().filter(|&node| !is_isolated || ctx.is_on_this_machine(node));

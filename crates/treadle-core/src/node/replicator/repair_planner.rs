@@ -118,6 +118,8 @@ struct Running {
 }
 
 impl Shortage {
+    /// Returns whether this node should make the copies. It should unless a draining holder of the same stripes is
+    /// making them, and has made progress within `REPAIR_STALLED_AFTER`.
     fn is_ours(&self, now: Time) -> bool {
         self.left_to_sibling.is_none_or(|(_, changed_at)| now - changed_at >= REPAIR_STALLED_AFTER)
     }

@@ -150,8 +150,9 @@ impl Repairer {
 fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterView {
     let describe = |node: NodeId| {
         let (state, health) = (peers.membership().member_state(node)?, peers.health(ctx, node));
-        // If this node was paused, it has counted none of a sibling's silence. A surplus replica does no harm, so here
-        // it is enough that other nodes have given up on the sibling.
+        // A holder that is only suspect here counts as given up on if gossip already lists it as silent, which means
+        // that another node has given up on it. This node may have been paused, and so have counted none of the
+        // silence. If the holder does come back, the surplus replica does no harm.
         let others_have_given_up = health == Health::Suspect && state.status == MemberStatus::Silent;
         let health = if others_have_given_up { Health::GivenUp } else { health };
         (health != Health::Dead).then_some((node, Sibling { health, is_draining: state.has_begun_to_drain() }))

@@ -98,7 +98,7 @@ impl Router {
     }
 }
 
-/// Packets.
+/// These methods send, forward and relay packets.
 impl Router {
     /// Sends everything that this node's own channels have ready.
     pub fn send_packets(&mut self, ctx: &mut Context, peers: &mut Peers) {
@@ -337,7 +337,8 @@ impl Router {
     }
 }
 
-/// Death notices. A notice is sent only once, so the cluster also checks on every known process once a minute.
+/// These methods tell a dead process's contacts of its death. A notice is sent only once, so the cluster also checks on
+/// every known process once a minute.
 impl Router {
     pub fn on_process_attached(&mut self, owner: OwnerId) {
         self.contacts.entry(owner).or_default();

@@ -1,4 +1,4 @@
-//! Rewrites a part without its freed pieces, once those are a good share of the part.
+//! Rewrites a part (a stored result or stripe) without its freed pieces, once those are a good share of the part.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -74,7 +74,7 @@ impl Compactor {
         self.waiting.push_back((attempt_id, live));
     }
 
-    /// Returns the jobs to start now. A part that has no live pieces needs no job, and is removed here.
+    /// Returns the I/O jobs to start now. A part that has no live pieces needs no I/O, and is removed here.
     pub fn start(&mut self, ctx: &mut Context, parts: &mut PartTable) -> Vec<(IoJob, Compaction)> {
         while let Some((_, attempt_id, live)) = self.backing_off.pop_front_if(|(at, ..)| *at <= ctx.now()) {
             self.request(attempt_id, live);
@@ -101,7 +101,7 @@ impl Compactor {
         jobs
     }
 
-    /// `result` is `None` if the part proved corrupt and has been removed.
+    /// Replaces a part with its compacted form. `result` is `None` if the part proved corrupt and has been removed.
     pub fn on_ended(
         &mut self,
         ctx: &mut Context,

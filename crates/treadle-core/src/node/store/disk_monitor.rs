@@ -1,5 +1,5 @@
-//! Judges this node's disk by the progress of its jobs. The shell reports each step of a long job, so a large job needs
-//! no more time than a small one, and a disk that is slow but moving is never called stalled.
+//! Judges this node's disk by the progress of its I/O jobs. The shell reports each step of a long read or write, so a
+//! large one needs no more time than a small one, and a disk that is slow but moving is never called stalled.
 //!
 //! Reads and writes are judged separately, because a disk can block one kind and not the other. The monitor only
 //! answers questions. The `io_scheduler` fails the loads that have stalled, and the `spill_manager` refuses new parts.
@@ -39,7 +39,8 @@ impl DiskMonitor {
         self.writes.insert(id);
     }
 
-    /// Jobs that do not touch the disk are ignored, here and in `ended`.
+    /// Notes that an I/O job has moved some bytes. I/O jobs that do not touch the disk are ignored, here and in
+    /// `ended`.
     pub fn progressed(&mut self, now: Time, id: IoJobId) {
         if let Some(progress_at) = self.reads.get_mut(&id) {
             *progress_at = now;
@@ -58,7 +59,8 @@ impl DiskMonitor {
         }
     }
 
-    /// Call this also while nothing is on disk, because there is nothing to probe then.
+    /// Notes that the disk is readable now. Call this also while nothing is on disk, because there is nothing to probe
+    /// then.
     pub fn note_readable(&mut self, now: Time) {
         (self.read_progress_at, self.are_reads_failing) = (now, false);
     }

@@ -1,7 +1,8 @@
 //! Hands I/O jobs to the shell, and matches each result with the purpose for which its job was started.
 //!
-//! A job that reads from the disk into memory is a load. A load waits for byte credit and for one of a few threads. It
-//! always ends in bounded time: if it stalls, or if the whole disk has stalled, it fails with a transient error.
+//! An I/O job that reads from the disk into memory is a load. A load waits for byte credit and for one of a few
+//! threads. It always ends in bounded time: if it stalls, or if the whole disk has stalled, it fails with a transient
+//! error.
 
 use super::disk_monitor::DiskMonitor;
 use crate::Map;
@@ -17,7 +18,7 @@ pub(super) const IO_JOBS_AT_ONCE: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct IoScheduler<P> {
-    /// The jobs that the shell has been given, except for loads that have stalled and have been failed already.
+    /// The I/O jobs that the shell has been given, except for loads that have stalled and have been failed already.
     running: Map<IoJobId, Running<P>>,
     /// The loads that wait for credit.
     credit: ByteCredit<(IoJob, P)>,
@@ -42,7 +43,7 @@ impl<P> IoScheduler<P> {
         &self.disk
     }
 
-    /// Lists the purposes of all jobs that have not ended.
+    /// Lists the purposes of all I/O jobs that have not ended.
     pub fn purposes(&self) -> impl Iterator<Item = &P> {
         self.running.values().map(|running| &running.purpose).chain(self.credit.waiting().map(|(_, purpose)| purpose))
     }
@@ -88,7 +89,8 @@ impl<P> IoScheduler<P> {
         self.disk.progressed(now, id);
     }
 
-    /// Returns `None` for the late result of a load that stalled, because that load has been failed already.
+    /// Ends an I/O job, and returns its purpose. Returns `None` for the late result of a load that stalled, because
+    /// that load has been failed already.
     pub fn on_done(&mut self, now: Time, id: IoJobId, results: Vec<IoResult>) -> Option<(P, Vec<IoResult>)> {
         self.disk.ended(now, id, results.iter().all(|result| *result == Err(IoError::Transient)));
         let Running { purpose, grant, .. } = self.running.remove(&id)?;
@@ -136,7 +138,7 @@ impl<P> IoScheduler<P> {
     }
 }
 
-/// Returns how much memory a job needs for what it reads from the disk.
+/// Returns how much memory an I/O job needs for what it reads from the disk.
 fn loaded_bytes(job: &IoJob) -> u64 {
     let from_disk = |extent: &Extent| if matches!(extent, Extent::Disk { .. }) { extent.bytes() } else { 0 };
     match job {

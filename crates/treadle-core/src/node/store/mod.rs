@@ -13,7 +13,8 @@
 //! - `parts` is the table of what is stored, and `worker_jobs` knows which process is responsible for each part.
 //! - `spill_manager` admits new parts and chooses what to spill. A new rule for either belongs there.
 //! - `compactor` rewrites a part when many of its pieces have been freed.
-//! - `io_scheduler` runs the jobs that touch the disk, and `disk_monitor` judges the disk by their progress.
+//! - `io_scheduler` runs the I/O jobs, which read and write the disk, and `disk_monitor` judges the disk by their
+//!   progress.
 //! - `replica_reports` tells owners what is stored here, so that orphans are collected and a stalled disk is noticed.
 
 mod compactor;
@@ -69,7 +70,7 @@ pub(crate) struct Store {
 pub(crate) enum StoreEvent {
     /// The store has admitted a part that was given to [`Store::insert`], or has refused it for lack of room.
     AdmissionDecided { reply_to: ReplyTo, is_admitted: bool },
-    /// A job that was given to [`Store::load`] has ended, with these results.
+    /// An I/O job that was given to [`Store::load`] has ended, with these results.
     Loaded(LoadFor, Vec<IoResult>),
     /// These pieces were corrupt and have been removed. This event comes before the `Changed` for the same removal.
     FoundCorrupt { attempt_id: AttemptId, indices: Range<u32> },
@@ -104,7 +105,7 @@ enum IoPurpose {
     Load(LoadFor),
 }
 
-/// What is stored.
+/// These methods add and remove replicas, and make room for them.
 impl Store {
     pub fn next_event(&mut self) -> Option<StoreEvent> {
         self.events.pop_front().or_else(|| {
@@ -206,7 +207,7 @@ impl Store {
     }
 }
 
-/// Which process is responsible for a replica.
+/// These methods know which process is responsible for each replica, and report to that process.
 impl Store {
     /// Call this before a replica of this attempt's output is stored or pushed.
     pub fn note_job_of(&mut self, ctx: &mut Context, attempt_id: AttemptId, job: Option<JobId>) {
@@ -282,9 +283,9 @@ impl Store {
     }
 }
 
-/// Reading from the disk.
+/// These methods read spilled replicas back from the disk.
 impl Store {
-    /// Starts a job that produces bytes in memory. [`StoreEvent::Loaded`] later gives the results.
+    /// Starts an I/O job that produces bytes in memory. [`StoreEvent::Loaded`] later gives the results.
     pub fn load(&mut self, ctx: &mut Context, consumer: Consumer, job: IoJob, load_for: LoadFor) {
         self.io.start(ctx, consumer, job, IoPurpose::Load(load_for));
     }

@@ -1,4 +1,5 @@
-//! Keeps the store within its size. It admits new parts, and spills to disk the parts that are least likely to be read.
+//! Keeps the store within its size. It admits new parts (whole results or stripes), and spills to disk the parts that
+//! are least likely to be read.
 //!
 //! A new part is already in memory when the store hears of it. If the part overfills the store, it is not admitted
 //! until spilling has made room, which slows whoever produced it. If the disk cannot help, the part is refused.

@@ -20,7 +20,8 @@ pub(super) struct Leases {
 }
 
 impl Leases {
-    /// A suspect node is granted nothing, so that its lease has run out by the time that this process gives up on it.
+    /// Answers a node's request for a lease. A suspect node is granted nothing, so that its lease has run out by the
+    /// time that this process gives up on the node.
     pub fn on_request(&mut self, cx: &mut Context, node: NodeId, asked: Time) {
         match cx.health(node) {
             Health::Healthy => {

@@ -66,13 +66,14 @@ impl Actors {
     }
 }
 
-/// Ending an actor.
+/// These methods end an actor, because it was killed, has lost its last handle or has failed for good.
 impl Actors {
     /// Asks an actor's owner, which may be this process, to kill it.
     pub fn request_kill(cx: &mut Context, objects: &mut Objects, tasks: &mut Tasks, actor: RecordId, restart: bool) {
         tasks.expect_actor_death(cx, objects, actor, restart);
         if !restart {
-            // The owner removes the name too, but this message reaches the driver before this process's next claim.
+            // The actor's owner removes the actor's name too, but this message reaches the driver before this process's
+            // next claim.
             cx.send_to_owner(cx.driver_id(), OwnerToOwner::RemoveActorName(actor));
         }
         cx.send_to_owner(actor.owner, OwnerToOwner::KillActor { actor, restart });
@@ -161,7 +162,7 @@ impl Actors {
     }
 }
 
-/// Instances that have ended or fallen silent.
+/// These methods decide what follows when an actor's instance has ended or fallen silent.
 impl Actors {
     /// Whether this is the instance that the actor's calls go to.
     pub fn is_running(&self, id: RecordId, epoch: Attempt) -> bool {
@@ -189,7 +190,8 @@ impl Actors {
         may_restart
     }
 
-    /// A frozen instance is never restarted, because it keeps its state and its resources, and may continue at any moment.
+    /// Records that an instance has frozen or thawed. A frozen instance is never restarted, because it keeps its state
+    /// and its resources, and may continue at any moment.
     pub fn on_frozen(
         &mut self,
         cx: &mut Context,
@@ -246,7 +248,8 @@ impl Actors {
         }
     }
 
-    /// A constructor with no restart left stays in flight while its node is silent, as a running instance would stay.
+    /// Returns the state to publish for an actor that is still being constructed. A constructor with no restart left
+    /// stays in flight while its node is silent, as a running instance would stay.
     fn state_of_constructor(&self, cx: &Context, objects: &Objects, tasks: &Tasks, id: RecordId) -> ActorState {
         let attempts = tasks.in_flight().of(id.serial);
         let mut nodes = attempts.iter().map(|attempt| attempt.node).chain(required_node(tasks, id));

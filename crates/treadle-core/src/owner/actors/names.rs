@@ -44,7 +44,7 @@ impl NameRequests {
     }
 }
 
-/// The driver's side.
+/// These methods run in the driver, which keeps the registry of names and answers requests about it.
 impl Actors {
     /// Returns the actor that has the name. If none has, the name is given to `claim`.
     pub fn look_up_or_claim(&mut self, name: String, claim: Option<NamedActor>) -> Option<NamedActor> {
@@ -70,7 +70,7 @@ impl Actors {
     }
 }
 
-/// The side of a process that asks.
+/// These methods run in any process that looks a name up, or claims one, at the driver.
 impl Actors {
     pub fn resolve_name(
         &mut self,
@@ -141,7 +141,8 @@ impl Actors {
         }
     }
 
-    /// Other processes may have found the actor by its name already, and must not wait for a constructor that never comes.
+    /// Gives up a name that was claimed for an actor whose constructor will not be submitted. Other processes may have
+    /// found the actor by its name already, and must not wait for a constructor that never comes.
     fn withdraw_claim(
         &mut self,
         cx: &mut Context,

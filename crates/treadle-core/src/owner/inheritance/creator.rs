@@ -26,8 +26,8 @@ use crate::{Map, Set};
 const INLINE_TOTAL_BYTES: usize = 1 << 20;
 /// A value this small takes no more room than the list of nodes that would hold it.
 const TINY_BYTES: usize = 256;
-/// A value that is moved to the store gets an attempt number from here on, so that its replicas are never mistaken for
-/// those of an attempt at the task that made it.
+/// A small value that is moved to the store for an heir is stored under an attempt number of at least this. No task has
+/// so many attempts, so the value's replicas are never mistaken for those of an attempt at the task that made it.
 const FIRST_STORE_ATTEMPT: u32 = 1 << 31;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,9 +83,10 @@ fn inheritable(objects: &Objects, id: RecordId) -> Option<&Record> {
     objects.get(id).filter(|record| record.has_refs() && !record.is_freed() && !record.is_living_actor())
 }
 
-/// Preparing batches.
+/// These methods collect standby records into batches, and wait for the values in a batch to be stored.
 impl Creator {
-    /// Returns the records if the batch is complete already.
+    /// Collects the standby records for the refs in a task's result. Returns the records if none of their values must
+    /// be stored first.
     pub fn collect_for_result(
         &mut self,
         cx: &mut Context,
@@ -97,7 +98,8 @@ impl Creator {
         Some(self.collect(cx, objects, Recipient::Result(attempt_id), records, inline_bytes)?.saved)
     }
 
-    /// Returns the records if the batch is complete already. Otherwise [`Self::on_stored`] returns them later.
+    /// Collects the standby records that an exiting worker leaves to the driver. Returns the records if none of their
+    /// values must be stored first. Otherwise [`Self::on_stored`] returns them later.
     pub fn collect_for_handover(&mut self, cx: &mut Context, objects: &mut Objects) -> Option<Vec<SavedRecord>> {
         let records = objects.borrowers().records().collect();
         Some(self.collect(cx, objects, Recipient::Handover, records, inline_limit(0))?.saved)
@@ -147,7 +149,7 @@ impl Creator {
                 _ if record.is_in_memory() => to_store.push(id),
                 _ => batch.saved.push(saved),
             }
-            // A standby record must stay right, so a run of puts takes no more values.
+            // A standby record must not go out of date, so no more small puts may join this record.
             objects.close_run_of_puts(id);
         }
         if to_store.is_empty() {
@@ -253,7 +255,8 @@ impl Creator {
     }
 }
 
-/// Dealing with heirs.
+/// These methods answer heirs' requests for standby records, and keep the heirs informed when a record changes or is
+/// freed.
 impl Creator {
     pub fn on_requested(
         &mut self,

@@ -1,4 +1,4 @@
-//! The stages by which a worker that is about to exit leaves its records to the driver. The worker exits once the driver
+//! The steps by which a worker that is about to exit leaves its records to the driver. The worker exits once the driver
 //! has them, and the driver then inherits them as it would after any death.
 
 use crate::owner::session::Context;

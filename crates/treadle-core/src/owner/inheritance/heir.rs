@@ -1,7 +1,8 @@
 //! The heir's side of inheritance: acknowledging standby records, and acting when their creator falls silent or dies.
 //!
-//! A worker then sends its standby records to the driver. It also tells the driver beforehand whose heir it is, so that the
-//! driver does not call a record lost while the worker is paused.
+//! When a creator falls silent or dies, an heir that is a worker sends its standby records of that creator to the
+//! driver. It also tells the driver beforehand whose heir it is, so that the driver does not call a record lost while
+//! the worker is paused.
 
 use super::takeover::Takeovers;
 use crate::Set;
@@ -66,7 +67,8 @@ impl Heir {
     }
 }
 
-/// Until the driver has the standby records, this worker passes no borrow barrier, so nobody frees what they name.
+/// Sends the driver this worker's standby records of one creator. Until the driver has them, this worker passes no
+/// borrow barrier, so nobody frees what they name.
 fn send_records_to_driver(cx: &mut Context, objects: &mut Objects, creator: OwnerId) {
     let saved = objects.take_standby_records_of(creator);
     if !saved.is_empty() {

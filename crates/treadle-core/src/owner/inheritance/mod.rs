@@ -15,8 +15,9 @@
 //! **Left to others.** `objects` keeps the standby records, and has a borrower turn to the driver (`objects/heirs`).
 //! `recovery` finds the replicas of an inherited record.
 //!
-//! **Where a new rule goes.** Each role has a part: `creator` prepares standby records, `heir` keeps the creator and the
-//! driver informed of them, `takeover` is the driver after a creator's death, and `handover` is a worker about to exit.
+//! **Where a new rule goes.** Each role has a file: `creator` prepares standby records, `heir` keeps the creator and
+//! the driver informed of them, `takeover` is the driver after a creator's death, and `handover` is a worker about to
+//! exit.
 
 mod creator;
 mod handover;
@@ -42,7 +43,7 @@ pub struct InheritanceProtocol {
     handover: Handover,
 }
 
-/// Messages and events.
+/// These methods handle the inheritance messages of other processes, and the events of `objects`.
 impl InheritanceProtocol {
     pub fn on_message(&mut self, cx: &mut Context, objects: &mut Objects, from: OwnerId, message: Inheritance) {
         match message {
@@ -131,7 +132,7 @@ impl InheritanceProtocol {
     }
 }
 
-/// A worker's results, and its exit.
+/// These methods supply standby records when a worker reports a result, and when the worker is about to exit.
 impl InheritanceProtocol {
     /// The standby records for the refs in a result. If some of their values must be stored first, this returns `None`,
     /// and the node is sent the records later.
@@ -180,13 +181,14 @@ impl InheritanceProtocol {
         self.heir.check_creators(cx, objects, &mut self.takeovers);
     }
 
-    /// See [`Handover::is_over`].
+    /// Returns whether an exiting worker has finished leaving its records to the driver. [`Handover::is_over`] has the
+    /// rule.
     pub fn is_handover_over(&self, cx: &Context, may_stay: bool) -> bool {
         self.handover.is_over(may_stay, || cx.health(cx.driver_id()) == Health::Healthy)
     }
 }
 
-/// Deferred and periodic work.
+/// The owner's schedule calls these methods, in a poll or at a tick.
 impl InheritanceProtocol {
     pub fn has_records_to_inherit(&self) -> bool {
         self.takeovers.has_records_to_inherit()
@@ -200,7 +202,8 @@ impl InheritanceProtocol {
         self.creator.has_unsent() || objects.standby().creators_with_unsent_messages().len() > 0
     }
 
-    /// Sends, in batches, what has been queued for heirs and for creators.
+    /// Sends the inheritance messages that have been queued since the last poll, in batches. An heir is a process that
+    /// keeps standby records, and a creator is the worker that owns the originals. This process may be both.
     pub fn send(&mut self, cx: &mut Context, objects: &mut Objects) {
         self.creator.send(cx);
         self.heir.send(cx, objects, &mut self.takeovers);
@@ -215,7 +218,8 @@ impl InheritanceProtocol {
         !objects.standby().is_empty() || !self.heir.is_idle()
     }
 
-    /// When the grace periods that the open takeovers wait for began.
+    /// Returns when each dead worker's grace period began. The driver frees nothing that it has inherited from that
+    /// worker until the period is over.
     pub fn grace_period_starts(&self) -> impl Iterator<Item = Time> {
         self.takeovers.grace_period_starts()
     }

@@ -1,7 +1,8 @@
 //! Distributed reference counting: keeping an object alive while refs to it are in other processes, or on their way there.
 //!
-//! The protocol has three sides, each of which is a part: `borrowed_refs` in the borrower, `borrowers` in the owner, and
-//! `in_transit` in whoever passes a ref on. `barrier` covers the death of any of them. Read `borrowed_refs` first.
+//! The protocol has three sides, each of which has its own module: `borrowed_refs` in the borrower, `borrowers` in the
+//! owner, and `in_transit` in whoever passes a ref on. `barrier` covers the death of any of them. Read `borrowed_refs`
+//! first.
 
 use super::parts::borrowers::Borrowers;
 use super::parts::in_transit::{Carrier, InTransitPins, RefsInTransit};
@@ -11,7 +12,7 @@ use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, OwnerId, Sp
 use crate::protocol::message::{OwnerToOwner, RequestId};
 use crate::protocol::time::Time;
 
-/// This process as a borrower.
+/// These methods register and release this process's borrows of records that other processes own.
 impl Objects {
     pub fn borrowed_record_count(&self) -> usize {
         self.borrowed.record_count()
@@ -63,7 +64,8 @@ impl Objects {
 
     /// `oldest_read` says when the `get` that has been reading for longest began to read.
     pub fn tick_registration_deferral(&mut self, cx: &Context, oldest_read: impl FnOnce() -> Option<Time>) {
-        // A driver never defers. It is not one of hundreds of processes that do the same, and it tends to keep its refs.
+        // A driver never defers the registration of its borrows. A driver is not one of hundreds of processes that do
+        // the same, and it tends to keep its refs.
         if !cx.is_driver() {
             self.borrowed.tick_deferral(cx.now(), oldest_read);
         }
@@ -84,7 +86,7 @@ impl Objects {
     }
 }
 
-/// This process as an owner.
+/// These methods count other processes' borrows of the records that this process owns.
 impl Objects {
     pub fn borrowers(&self) -> &Borrowers {
         &self.borrowers
@@ -131,7 +133,7 @@ impl Objects {
     }
 }
 
-/// This process as a sender of refs.
+/// These methods keep objects alive while this process is passing refs to them to another process.
 impl Objects {
     pub fn in_transit(&self) -> &InTransitPins {
         &self.in_transit
@@ -187,14 +189,14 @@ impl Objects {
     }
 }
 
-/// The borrow barrier.
+/// These methods run the borrow barrier, which decides when the borrows of a dead process may be released.
 impl Objects {
     /// Whether every ref that a process passed on before it died at `since` must have been registered by now.
     pub fn is_grace_over(&self, now: Time, since: Time) -> bool {
         self.barrier.is_grace_over(now, since)
     }
 
-    /// `other_starts` says when the grace periods that other components wait for began.
+    /// Advances the borrow barrier. `other_starts` says when the grace periods that other components wait for began.
     pub fn tick_barrier(&mut self, cx: &mut Context, other_starts: impl Iterator<Item = Time>) {
         let starts = self.borrowers.grace_period_starts().chain(self.in_transit.grace_period_starts());
         self.barrier.tick(cx, starts.chain(other_starts));

@@ -33,7 +33,7 @@ pub(super) fn driver_stands_in_for(cx: &Context, record: &Record) -> bool {
     }
 }
 
-/// Who answers for a record.
+/// These methods say which process answers for a record: the process that created it, or the job's driver.
 impl Objects {
     /// The process to ask about a record. It is not always the creator that the id names, so use this and not `id.owner`.
     pub fn current_owner(&self, cx: &Context, id: RecordId) -> OwnerId {
@@ -79,7 +79,7 @@ impl Objects {
     }
 }
 
-/// This process as a creator.
+/// These methods run in the worker that created a record, and prepare the record for its heirs.
 impl Objects {
     /// The standby form of an owned record, or `None` if the record is pending.
     pub fn to_saved_record(&self, id: RecordId) -> Option<SavedRecord> {
@@ -114,7 +114,7 @@ impl Objects {
     }
 }
 
-/// This process as an heir.
+/// These methods run in an heir, and keep its standby records of other workers' records.
 impl Objects {
     pub fn standby(&self) -> &StandbyRecords {
         &self.standby
@@ -224,14 +224,15 @@ impl Objects {
     }
 }
 
-/// The refs inside a record that its standby record keeps alive. A creator that is silent for an hour loses its borrows of
-/// other processes' objects, while its own objects stay readable. So the driver borrows those other objects too.
+/// The refs inside a record that its standby record keeps alive. A creator that is silent for `FORGET_AFTER` (an hour)
+/// loses its borrows of other processes' objects, while its own objects stay readable. So the driver borrows those
+/// other objects too.
 fn refs_kept_for(cx: &Context, record: &SavedRecord) -> Vec<Span> {
     let inside = record.nested.iter().flat_map(|(_, spans)| spans).filter(|_| cx.is_driver());
     inside.copied().filter(|span| span.record.owner != record.id.owner).collect()
 }
 
-/// This process as a borrower of records that other workers created.
+/// These methods run in a borrower of a worker's record, and turn to the driver when that worker does not answer.
 impl Objects {
     /// Whether the creator of some borrowed record does not answer.
     pub fn relies_on_driver(&self) -> bool {
@@ -331,8 +332,8 @@ impl Objects {
         self.lookups.expire_cache(now);
     }
 
-    /// Whether a record has been pending for `LOSS_DEADLINE` since its creator stopped answering. That one deadline covers
-    /// the creator's silence, the proof of its death and the wait for the driver's word on it.
+    /// Whether a record has been pending for `LOSS_DEADLINE` since its creator stopped answering. That one period
+    /// covers the creator's silence, the proof of its death and the wait for the driver's word on it.
     pub(super) fn is_lookup_overdue(&self, cx: &Context, id: RecordId) -> bool {
         self.lookups.is_overdue(id) && cx.health(id.owner) != Health::Healthy
     }

@@ -15,6 +15,7 @@ const MOST_HINT_VALUE_BYTES: usize = 256;
 const MOST_HINTS_FROM_DRIVER: usize = 64;
 
 impl Objects {
+    /// Returns what this process knows of these objects' outcomes, to be sent along with refs to them.
     pub fn hints(&mut self, cx: &Context, spans: &[Span]) -> Hints {
         let records = || spans.chunk_by(|left, right| left.record == right.record).map(|spans| spans[0].record);
         let all_from_driver = self.are_all_found_at_driver(cx, records().filter(|id| !id.owner.is_driver()));

@@ -1,7 +1,8 @@
 //! Recording that a record is unavailable, lost or blocked, and telling its waiters and borrowers.
 //!
-//! Only a record's owner decides that the record is lost, in the `recovery` component. A borrower whose read misses asks
-//! the owner. If the owner has not answered by the deadline, the borrower tells its own waiters.
+//! Only a record's owner decides that the record is lost, in the `recovery` component. A borrower whose read misses
+//! asks the owner. If the owner has not answered within `LOSS_DEADLINE` of the record's last being readable, the
+//! borrower tells its own waiters.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::Holders;
 use crate::protocol::time::Time;
 
-/// Saved records that cannot be read.
+/// These methods record that a saved record cannot be read, or can be read again, and tell those who wait for it.
 impl Objects {
     pub fn unavailable(&self) -> &UnavailableRecords {
         &self.unavailable
@@ -36,7 +37,8 @@ impl Objects {
         self.get(object.record).is_some_and(|it| !it.can_recompute_pieces() && it.has_freed_piece(object.index))
     }
 
-    /// Counts a miss against a reader's outage. Returns whether the reader's deadline has passed.
+    /// Counts a failed read as part of a reader's [`Outage`]. Returns whether that outage has now lasted for
+    /// `LOSS_DEADLINE`.
     pub fn count_miss(&mut self, now: Time, outage: &mut Outage, id: RecordId, stalled_for: Duration) -> bool {
         outage.add_miss(now, id, stalled_for);
         self.unavailable.on_miss(id, *outage);
@@ -84,7 +86,7 @@ impl Objects {
         self.unavailable.take_recheck()
     }
 
-    /// Returns the unavailable records whose deadlines have passed since the last call.
+    /// Returns the unavailable records whose `LOSS_DEADLINE` has passed since the last call.
     pub fn take_newly_overdue(&mut self, now: Time) -> Vec<RecordId> {
         self.unavailable.take_newly_overdue(now)
     }
@@ -172,7 +174,7 @@ impl Objects {
     }
 }
 
-/// The lists of holders, which `recovery` keeps true.
+/// `recovery` uses these methods to keep each record's list of holders true.
 impl Objects {
     pub fn set_holders(&mut self, id: RecordId, stripe: u32, holders: Holders) {
         self.table.set_holders(id, stripe, holders);
@@ -199,7 +201,7 @@ impl Objects {
     }
 }
 
-/// Pending records whose tasks are blocked by a transient loss.
+/// These methods record that a pending record's task is blocked by a transient loss, or no longer is.
 impl Objects {
     pub fn blocked_by(&self, id: RecordId) -> Option<&Arc<Failure>> {
         self.blocked.loss(id)

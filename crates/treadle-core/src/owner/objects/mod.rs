@@ -8,8 +8,8 @@
 //! **Left to others.** This component does not know how a record is computed (`tasks`), who waits for it (`reads`), or what
 //! to do when its replicas are out of reach (`recovery`). It records what those components decide, and tells the borrowers.
 //!
-//! **Where a new rule goes.** State lives in `parts/`, where each part keeps its fields private and can be tested alone.
-//! The files beside this one hold the operations that involve several parts:
+//! **Where a new rule goes.** State lives in `parts/`, where each module keeps its fields private and can be tested
+//! alone. The files beside this one hold the operations that involve several of those modules:
 //!
 //! - `ref_counting`: adding and releasing refs, pins, and garbage collection.
 //! - `values`: puts, and taking in what an attempt made.

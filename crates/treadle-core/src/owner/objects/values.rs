@@ -25,7 +25,7 @@ pub fn inline_limit(bytes_in_memory: usize) -> u32 {
     if bytes_in_memory < MOST_BYTES_IN_MEMORY { INLINE_BYTES } else { INLINE_BYTES_WHEN_FULL }
 }
 
-/// Puts.
+/// These methods give a record the value that the program has passed to `put`.
 impl Objects {
     pub fn next_put_id(&self, cx: &Context, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
         self.puts.next_id(cx, &self.table, piece_bytes, has_refs_inside)
@@ -94,7 +94,7 @@ impl Objects {
     }
 }
 
-/// The results of attempts.
+/// These methods give a record the value that an attempt made, or discard that value.
 impl Objects {
     pub fn set_wants_one_replica(&mut self, id: RecordId) {
         if let Some(record) = self.table.get_mut(id) {

@@ -5,7 +5,8 @@
 //!
 //! **Left to others.** Each node keeps its own history and its own report. Python formats the answers.
 //!
-//! **Where a new rule goes.** Each kind of question has a part of its own, and the `Owner` calls the parts directly.
+//! **Where a new rule goes.** Each kind of question has a module of its own, and the `Owner` calls those modules
+//! directly.
 
 mod cluster_queries;
 mod explain;

@@ -20,8 +20,9 @@ const FORGET_CLASS_AFTER: Duration = Duration::from_secs(30);
 
 /// The nodes that could run such a task if they were healthy, each with how many it could run at once.
 fn feasible_nodes(cx: &Context, ClassKey { demand, strategy }: &ClassKey) -> Vec<(NodeId, u32)> {
-    // A worker does not wait for the membership. Its children must reach its node before it blocks, or the node would start
-    // a shallower task.
+    // A worker does not wait for the membership, and may send the tasks that it submits to its own node. They must
+    // arrive there before the worker blocks in `get`. The node runs the most deeply nested task first, and would
+    // otherwise give the freed slot to a less deeply nested one, which takes one more process.
     let may_use_own_node = !cx.is_driver() && *strategy == Strategy::Default;
     if !cx.cluster().has_membership() && !may_use_own_node {
         return Vec::new();

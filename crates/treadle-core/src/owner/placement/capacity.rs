@@ -1,8 +1,9 @@
 //! One node's room for the tasks of one scheduling class, and how long the node keeps the tasks that prefer it.
 //!
-//! A reader of a shuffle is kept in the column of the grid that has its stripe. In any other column it would need a link to
-//! every node of that column, and those links would stay. So a column shares out its own work, and other columns help only
-//! with work that has been seen to be long. A cluster that is merely slow gains nothing by moving work.
+//! A *reader* here is a task that reads one stripe of many results, as the reducer of a shuffle does. A reader is kept
+//! in the column of the grid that has its stripe. In any other column it would need a link to every node of that
+//! column, and those links would stay. So a column shares out its own work, and other columns help only with work that
+//! has been seen to be long. A cluster that is merely slow gains nothing by moving work.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -16,9 +17,11 @@ use crate::protocol::timing::TICK;
 pub(super) const WINDOW: Duration = Duration::from_millis(8);
 /// An idle slot is given at least this much work at once, if that much is queued.
 pub(super) const LEAST_BATCH_WORK: Duration = Duration::from_micros(500);
-/// A node keeps its readers while it is expected to finish them within this time.
+/// The tasks that were queued for a node, because it has their inputs, are not recalled or stolen by another column
+/// while the node is expected to finish them within this time.
 const KEEP_FOR: Duration = Duration::from_secs(2);
-/// A node that has finished no reader for this long is running a long one, and any idle node may take the rest.
+/// The tasks that were queued for a node go only to that node's column of the grid, until the node has finished none of
+/// them for this long. It must then be running a long task, so any idle node may take the rest.
 const BIND_FOR: Duration = Duration::from_secs(20);
 /// Starting a worker on another node takes about this many times as long as a task's round trip, on an idle cluster and on
 /// a saturated one alike.
@@ -60,9 +63,9 @@ pub(super) struct NodeCapacity {
     affinity: Option<Affinity>,
     /// The longest round trip that the node's tasks have lately had. It is `None` until one of them has ended.
     round_trip: Option<Duration>,
-    /// Until then the node's tasks are not recalled, and only its own column may steal them.
+    /// Until this time the node's tasks are not recalled, and only its own column may steal them.
     keeps_until: Option<Time>,
-    /// Until then the node's tasks go only to its own column.
+    /// Until this time the node's tasks go only to its own column.
     bound_until: Option<Time>,
     /// The node has said that this process's tasks are waiting there, and has not yet said otherwise.
     is_full: bool,
@@ -74,7 +77,7 @@ pub(super) struct NodeCapacity {
     excluded_until: Option<Time>,
 }
 
-/// Room.
+/// These methods count the attempts that take up room on the node, and say whether there is room for more.
 impl NodeCapacity {
     pub fn placed(&self) -> u32 {
         self.placed
@@ -126,7 +129,8 @@ impl NodeCapacity {
         self.idle_slots() > 0 || (!self.is_full && self.has_less_work_than(LEAST_BATCH_WORK))
     }
 
-    /// An excluded node never has.
+    /// Returns whether each of the node's slots has been sent less than this much expected run time. It is false for a
+    /// node that is excluded.
     pub fn has_less_work_than(&self, work_per_slot: Duration) -> bool {
         !self.is_excluded() && self.placed_work < work_per_slot * self.slots
     }
@@ -139,7 +143,8 @@ impl NodeCapacity {
         self.latest_function == Some(function) && self.slots > 0 && !self.is_excluded() && !self.is_outside_set
     }
 
-    /// Returns whether any period has ended.
+    /// Ends the periods for which the node was excluded or kept its tasks, if their time is up. Returns whether any has
+    /// ended.
     pub fn tick(&mut self, now: Time, is_class_busy: bool) -> bool {
         self.column.take_if(|_| !is_class_busy);
         let periods = [&mut self.keeps_until, &mut self.bound_until, &mut self.excluded_until];
@@ -147,7 +152,7 @@ impl NodeCapacity {
     }
 }
 
-/// Recalling tasks that wait on the node.
+/// These methods recall tasks that are waiting on the node, so that idle slots elsewhere can run them.
 impl NodeCapacity {
     pub fn may_recall(&self) -> bool {
         self.has_waiting && self.recalling == 0 && self.slots > 0 && self.placed > 0 && self.keeps_until.is_none()
@@ -169,7 +174,7 @@ impl NodeCapacity {
     }
 }
 
-/// Keeping the tasks that prefer the node.
+/// These methods decide for how long the tasks that prefer the node are kept from other nodes.
 impl NodeCapacity {
     pub fn column(&self) -> Option<Column> {
         self.column

@@ -85,7 +85,7 @@ pub(super) struct SchedulingClass {
     sparse_bucket_drains_at: Time,
 }
 
-/// The queues.
+/// These methods add tasks to the class's queues, and take tasks from them.
 impl SchedulingClass {
     pub fn queued(&self) -> usize {
         self.anywhere.len() + self.preferred
@@ -196,7 +196,7 @@ fn reserve(
     Some(capacity)
 }
 
-/// The fan-out limit.
+/// These methods apply the fan-out limit, which bounds how many nodes are sent brief tasks.
 ///
 /// An owner can feed only so many slots with brief tasks. Using more slots finishes nothing sooner. It only cuts the same
 /// tasks into more and smaller packets, which the owner's machine pays for, and which a reader's request must queue behind.
@@ -252,10 +252,10 @@ impl SchedulingClass {
     }
 }
 
-/// Work stealing.
+/// These methods let an idle node steal the tasks that were queued for another node.
 impl SchedulingClass {
-    /// The node for a reader that was handed back. That is an idle node of the reader's column, or else the column's least
-    /// busy node, unless the reader was recalled so that it could leave the column.
+    /// Chooses the node for a shuffle's reader that was handed back. That is an idle node of the reader's column, or
+    /// else the column's least busy node, unless the reader was recalled so that it could leave the column.
     pub fn node_in_column(&self, column: Column) -> Option<NodeId> {
         let members = || self.nodes.iter().filter(|(_, it)| it.column() == Some(column) && it.slots > 0);
         let has_room = |capacity: &NodeCapacity| capacity.idle_slots() as usize > capacity.preferred.len();

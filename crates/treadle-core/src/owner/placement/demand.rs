@@ -1,9 +1,10 @@
 //! An owner's part in sharing a busy cluster by space. The owner declares its demand, and keeps its tasks and its replicas to
 //! the node set that its node works out for it (`node/sharing`).
 //!
-//! The node set is where tasks that could run anywhere are sent. The row is where results are striped. The row is the node
-//! set, unless that is too large for one row. Results that were striped over another row than most of their siblings cross
-//! the network twice, so when the set changes in the middle of a stage, the row is kept until the stage ends.
+//! The node set is where tasks that could run anywhere are sent. The row is where results are striped. The row is the
+//! node set, unless that is too large for one row. Results that were striped over another row than most of the job's
+//! other results cross the network twice, so when the set changes while a stage of the job (such as the maps of a
+//! shuffle) is under way, the old row is kept until that stage's tasks have been sent.
 //!
 //! An owner with few tasks declares nothing, and is never confined to a node set.
 
@@ -47,7 +48,7 @@ pub(super) struct ClusterDemand {
     has_ever_had_a_row: bool,
 }
 
-/// Declaring the demand.
+/// These methods tell this process's node how much of the cluster the process could use.
 impl ClusterDemand {
     pub fn is_declared(&self) -> bool {
         self.declared.is_some()
@@ -120,7 +121,7 @@ impl ClusterDemand {
     }
 }
 
-/// The node set and the row.
+/// These methods adopt the node set that the node has worked out, and choose the row over which results are striped.
 impl ClusterDemand {
     pub fn includes(&self, node: NodeId) -> bool {
         let NodeSet::Only(nodes) = &self.set else { return true };
@@ -174,7 +175,8 @@ impl ClusterDemand {
         }
     }
 
-    /// Returns whether the stage had ended.
+    /// Moves the stripe row to the present node set, if the tasks for which the old row was kept have all been sent.
+    /// Returns whether it did.
     fn follow_set_if_stage_has_ended(&mut self) -> bool {
         let has_ended = self.keeps_row_for == Some(0);
         if has_ended {

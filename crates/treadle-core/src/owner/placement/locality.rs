@@ -24,11 +24,13 @@ pub(super) struct Sample<'a> {
     stripe: u32,
     /// The size of all the task's inputs, if the others are like this one.
     all_bytes: u64,
-    /// The node on which this stripe of every sibling result is gathered, if the task has enough inputs for that to matter.
+    /// The node on which this stripe of every result in the task's inputs is gathered, if the task has enough inputs
+    /// for that to matter.
     gathered_on: Option<NodeId>,
 }
 
-/// The largest of a few of a task's stored inputs. Sibling tasks sample different positions, and so share out a column.
+/// The largest of a few of a task's stored inputs. Tasks with the same inputs sample different positions, and so share
+/// out a column.
 pub(super) fn sample_inputs(
     objects: &Objects,
     serial: u64,

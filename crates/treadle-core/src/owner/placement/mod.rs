@@ -4,12 +4,17 @@
 //! is sent only enough of a class to cover the round trip, measured in expected run time: a few long tasks for each slot,
 //! or hundreds of brief ones. The rest stay queued here, where any node can still be given them.
 //!
-//! **Guarantees.** A task is offered only to a node that has the resources for it. An idle slot comes before a busy one,
-//! and a node that has a task's inputs comes before any other. A task that waits on one node while another node has an idle
-//! slot is recalled. Silence never makes a task unschedulable.
+//! **Guarantees.** A task is offered only to a node that has the resources for it. A task whose inputs are on some node
+//! goes to that node first, even if the node is busy, and another node steals the task only when the preferred node has
+//! all the work that it can use. A task that prefers no node goes to an idle slot before a busy one. A task that waits
+//! on one node while another node has an idle slot is recalled. Silence never makes a task unschedulable.
 //!
 //! **Left to others.** This component knows a task only by its serial and its template. `tasks` sends the attempts, and
 //! skips an offered task that is no longer queued. Each node decides which of the tasks that it was sent runs next.
+//!
+//! **What a rule can see.** A class mixes the tasks of many functions, and its queues hold only serials. A round
+//! chooses the node before it learns which task is next, so a rule that depends on the function must act in `enqueue`,
+//! or become part of `ClassKey`. Every count here covers only this owner's tasks.
 //!
 //! **Where a new rule goes.**
 //!
@@ -194,7 +199,7 @@ impl Placement {
     }
 }
 
-/// Sharing a busy cluster.
+/// These methods keep this process to its share of a busy cluster. `demand` has the rules.
 impl Placement {
     fn confined_classes(&self) -> impl Iterator<Item = (&ClassKey, &SchedulingClass)> {
         self.classes.iter().filter(|(key, _)| key.is_confined())

@@ -1,7 +1,8 @@
 //! One round of placement, which offers a bounded number of queued tasks to nodes.
 //!
-//! Each dirty class is given five passes, so that idle slots are filled before busy ones, and tasks go to the nodes that they
-//! prefer before any task is stolen. If slots are still idle afterwards, tasks that wait on other nodes are recalled.
+//! Each dirty class is given five passes, in the order of `PASSES`. Tasks go first to idle slots, and then to busy
+//! nodes that still have room. Only after that does an idle slot steal a task that prefers another node. If slots are
+//! still idle afterwards, tasks that wait on other nodes are recalled.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -25,7 +26,8 @@ const LEAST_WORK: Duration = Duration::from_micros(20);
 const MOST_WORK: Duration = Duration::from_millis(2);
 /// A task this long is worth an idle node, even at the price of starting a worker there.
 const SPILL_BACK_FROM: Duration = Duration::from_millis(20);
-/// How often a node may hand a task back because another node might be idle.
+/// The most spillbacks of one task. In a spillback, a node hands a task back unstarted because another node might be
+/// idle.
 const MOST_SPILLBACKS: u8 = 2;
 
 /// The terms on which a task is sent to a node.
@@ -97,7 +99,7 @@ impl Round {
 }
 
 impl Placement {
-    /// Returns `None` if nothing has changed that could let a task be placed.
+    /// Begins a round of placement, or returns `None` if nothing has changed that could let a task be placed.
     pub fn begin_round(&mut self, cx: &mut Context, objects: &Objects, unfinished_tasks: usize) -> Option<Round> {
         if !mem::take(&mut self.is_dirty) {
             return None;

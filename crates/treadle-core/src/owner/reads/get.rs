@@ -71,8 +71,8 @@ enum NextStep {
 }
 
 impl Get {
-    /// Counts the time that a fault keeps this get waiting as part of its outage, so that the get does not begin its
-    /// deadline afresh when it goes on to read, or when a driver moves.
+    /// Counts the time that a fault keeps this get waiting as part of its outage, so that `LOSS_DEADLINE` is not
+    /// counted afresh when it goes on to read, or when a driver moves.
     fn count_wait(&mut self, cx: &Context, objects: &mut Objects) {
         let readability = |id: RecordId| objects.readability_as_input(cx, id.object(0));
         let is_held_up = |&id: &RecordId| match readability(id) {

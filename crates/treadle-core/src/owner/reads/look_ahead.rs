@@ -1,5 +1,5 @@
 //! A long get is a `get` of so many objects that it is read one chunk at a time. Its early chunks could hold it up for
-//! longer than the deadline for reporting a loss in a later chunk, so this module looks ahead.
+//! longer than `LOSS_DEADLINE`, by which a loss in a later chunk must be reported, so this module looks ahead.
 //!
 //! While a long get lasts, its unread chunks are scanned every [`LOOK_AHEAD_EVERY`], one chunk in each poll. A failure in
 //! any of them ends the get at once. A partition is found only by trying to cross it, so a borrowed object whose holders

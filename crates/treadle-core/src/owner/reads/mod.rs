@@ -1,7 +1,8 @@
 //! The calls with which Python waits for objects and reads them: `get`, `wait` and completion queues.
 //!
 //! **Guarantees.** Each call checks and subscribes in one step, and queues nothing for an object that is ready. A `get`
-//! whose reads keep missing fails at its deadline, however often the cause changes or the driver moves to another node.
+//! whose reads keep missing fails `LOSS_DEADLINE` after its source was last good, however often the cause changes or
+//! the driver moves to another node.
 //!
 //! **Left to others.** `objects` says whether a record can be read, and `recovery` decides that it is lost. This
 //! process's node finds the bytes. The caller verifies the checksums.
@@ -41,7 +42,8 @@ pub struct Reads {
     streamed: StreamedPieces,
 }
 
-/// The calls. [`Owner`](super::Owner) documents each of them.
+/// These methods implement Python's calls. The method of [`Owner`](super::Owner) with the same name documents each of
+/// them.
 impl Reads {
     pub fn get(&mut self, cx: &mut Context, objects: &mut Objects, spans: &[Span], retry: Option<Outage>) -> Step {
         self.gets.start(cx, objects, spans, retry)
@@ -98,7 +100,8 @@ impl Reads {
     }
 }
 
-/// Events.
+/// These methods handle what a waiting call waits for: a record that has changed, a read that has ended, or a lost
+/// node.
 impl Reads {
     /// A [`Watcher::Operation`] has fired.
     pub fn on_awaited_record_changed(
@@ -167,7 +170,7 @@ impl Reads {
     }
 }
 
-/// Deferred and periodic work.
+/// The owner's schedule calls these methods, in a poll or at a tick.
 impl Reads {
     pub fn retry_missed_reads(&mut self, cx: &mut Context, objects: &mut Objects) {
         self.gets.count_waits(cx, objects);

@@ -71,7 +71,7 @@ impl Waits {
         self.missing.drain().for_each(|(operation, _)| cx.wake_and_close(operation));
     }
 
-    /// A queue's id fits in 32 bits, so that it and a token fit in a [`Watcher`].
+    /// Opens a completion queue. A queue's id fits in 32 bits, so that it and a token fit in a [`Watcher`].
     pub fn open_queue(&mut self, cx: &mut Context) -> OperationId {
         let queue = cx.open_small_operation();
         self.queues.insert(queue, VecDeque::new());

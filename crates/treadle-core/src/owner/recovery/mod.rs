@@ -3,9 +3,10 @@
 //! Only the record's owner decides. It runs the record's task again if it can, and otherwise waits for the holders until
 //! it gives up on them. The driver also decides in place of a silent worker whose heir it is.
 //!
-//! **Guarantees.** The waiters of an unavailable record are told by its deadline. A declared loss fails those waiters and
-//! deletes nothing, so later readers get the record if a replica comes back. Only the stripes that have no replica within
-//! reach are lost. A loss is final only when every node that may be alive has said that it has no replica.
+//! **Guarantees.** The waiters of an unavailable record are told within `LOSS_DEADLINE` of its last being readable. A
+//! declared loss fails those waiters and deletes nothing, so later readers get the record if a replica comes back. Only
+//! the stripes that have no replica within reach are lost. A loss is final only when every node that may be alive has
+//! said that it has no replica.
 //!
 //! **Left to others.** The holders replace lost replicas by themselves (`node/replicator`). `objects` keeps the deadlines
 //! and tells the waiters and borrowers. `tasks` reruns a task, and accepts the result only if its digest is the same.
@@ -45,7 +46,7 @@ pub struct Recovery {
     reruns: u64,
 }
 
-/// Messages and events.
+/// These methods handle failed reads, nodes' reports of their replicas, and changes of health.
 impl Recovery {
     /// Some node or process has become healthy, silent or dead, so every record is examined again.
     pub fn on_health_changed(&mut self, objects: &mut Objects, changes: HealthChanges) {
@@ -149,7 +150,7 @@ impl Recovery {
     }
 }
 
-/// Deferred and periodic work.
+/// The owner's schedule calls these methods, in a poll or at a tick.
 impl Recovery {
     pub fn has_records_to_examine(&self, objects: &Objects) -> bool {
         objects.unavailable().has_records_to_examine() || self.scan.is_running()
@@ -179,7 +180,8 @@ impl Recovery {
         }
     }
 
-    /// Acts on the deadlines that have passed. A borrower whose owner has not answered by then tells its own waiters.
+    /// Acts on the records that have now been unavailable for `LOSS_DEADLINE`. A borrower whose owner has not answered
+    /// by then tells its own waiters.
     pub fn tick_deadlines(&mut self, cx: &mut Context, objects: &mut Objects) {
         let now = cx.now();
         for id in objects.take_newly_overdue(now).into_iter().chain(self.stalled_disks.tick(now)) {
@@ -216,7 +218,7 @@ impl Recovery {
     }
 }
 
-/// Deciding what is lost.
+/// These methods decide whether a record can be read, must be computed again, or is lost.
 impl Recovery {
     /// Works out afresh whether a record can be read, from where its replicas are and from the health of their holders.
     fn examine(
@@ -238,8 +240,8 @@ impl Recovery {
         if health != Health::Healthy || objects[id].lacks_wanted_pieces() {
             tasks.forget_if_its_refs_are_gone(cx, objects, id);
         }
-        // Only a rerun wants pieces that were trimmed. If they cannot be made in time, that rerun has to wait, while the
-        // pieces that were kept are as readable as ever.
+        // Only a rerun wants pieces that were trimmed, which means freed while the rest of their record was kept. If
+        // they cannot be made in time, that rerun has to wait, while the pieces that were kept are as readable as ever.
         let (record, now) = (&objects[id], cx.now());
         let needs_rerun =
             record.lacks_wanted_pieces() && record.has_task() && !objects.unavailable().is_overdue(now, id);

@@ -96,7 +96,8 @@ impl<'a> Stripes<'a> {
         let of_stripe = |stripe| {
             let of_replica =
                 |node| self.cx.last_known_good(node).min(self.stalled_since(node, locations, stripe).unwrap_or(now));
-            // A silence as old as the deadline was noticed long ago, so a better replica must have been removed just now.
+            // A silence as old as `LOSS_DEADLINE` was noticed long ago, so a better replica must have been removed just
+            // now.
             locations.holders(stripe).into_iter().map(of_replica).max().filter(|&at| now - at < LOSS_DEADLINE)
         };
         self.wanted(locations).filter_map(of_stripe).min().unwrap_or(now)

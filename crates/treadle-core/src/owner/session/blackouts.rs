@@ -2,7 +2,8 @@
 //!
 //! A node does not count its own pauses, and a node that a driver has just moved to has watched nobody for that driver.
 //! Either node reports a silence as shorter than this process has felt it. So an endpoint that has not answered since a
-//! blackout ended is dated from before that blackout, and neither a pause nor a move restarts a waiter's deadline.
+//! blackout ended is dated from before that blackout, and neither a pause nor a move restarts a waiter's
+//! `LOSS_DEADLINE`.
 //!
 //! Only the deadlines of waiters use these dates. The node alone still decides whether an endpoint is given up on.
 

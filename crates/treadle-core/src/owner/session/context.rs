@@ -39,7 +39,7 @@ pub struct Context {
     pub(super) worker_warnings: VecDeque<String>,
 }
 
-/// Identity, time and fresh ids.
+/// These methods give this process's identity, the time, and fresh ids.
 impl Context {
     pub fn new(id: OwnerId, node: Arc<Member>, seed: u64, now: Time) -> Self {
         Self {
@@ -67,7 +67,7 @@ impl Context {
         self.id.is_driver()
     }
 
-    /// A worker is told its job just before its first task.
+    /// Returns this process's job. A worker has none until just before its first task.
     pub fn job(&self) -> Option<&Arc<Job>> {
         self.job.as_ref()
     }
@@ -131,7 +131,7 @@ impl Context {
     }
 }
 
-/// Messages and effects. Nothing leaves the process until the next poll.
+/// These methods queue messages and effects. Nothing leaves the process until the next poll.
 impl Context {
     pub fn send_to_node(&mut self, node: NodeId, message: OwnerToNode) {
         self.outbox.send_to_node(node, message);
@@ -204,7 +204,7 @@ impl Context {
     }
 }
 
-/// Operations, which are the calls that could not be answered at once.
+/// These methods open, answer and close operations, which are the calls that could not be answered at once.
 impl Context {
     pub fn open_operation(&mut self) -> OperationId {
         self.operations.open()
@@ -252,7 +252,7 @@ impl Context {
     }
 }
 
-/// The health of nodes and of other processes.
+/// These methods say what this process believes of the health of nodes and of other processes.
 impl Context {
     pub fn cluster(&self) -> &ClusterHealth {
         &self.cluster

@@ -81,7 +81,7 @@ impl Failover {
         }
     }
 
-    /// Whether it is time to offer candidates. If so, the offer is counted as made.
+    /// Returns whether it is time to offer the shell nodes to move to. If so, the offer is counted as made.
     pub fn take_turn(&mut self, now: Time) -> bool {
         let is_due = self.offered_at.is_none_or(|at| now - at >= FAILOVER_RETRY_EVERY);
         if is_due {

@@ -195,7 +195,9 @@ impl Session {
         }
     }
 
-    /// The node says that it cannot reach the rest of the cluster properly.
+    /// This process's node says that it cannot reach the rest of the cluster properly, so a driver looks for another
+    /// node. `is_degraded` is true if the node's transfers are failing, and false if the node is partitioned from the
+    /// others.
     pub fn on_node_isolated(&mut self, cx: &mut Context, is_degraded: bool) {
         self.link.set_node_degraded(is_degraded);
         // A driver may have chosen to stay with an isolated node, but only because that node still hears the driver.

@@ -29,6 +29,8 @@ pub struct OutgoingTask<'a> {
     pub inline_bytes: u32,
     pub call: Option<ActorCall>,
     pub restarted: bool,
+    /// Whether the task has spent a retry. The node is not told this. It only has the node asked to acknowledge at
+    /// once.
     pub is_retry: bool,
 }
 

@@ -161,7 +161,7 @@ impl Tasks {
     }
 }
 
-/// Watchers and worklists.
+/// These methods find the tasks that must be advanced, because one of their inputs has changed.
 impl Tasks {
     pub fn has_inline_inputs(&self, id: RecordId) -> bool {
         self.table.get(id).is_some_and(|task| !task.inline_inputs().is_empty())

@@ -1,4 +1,5 @@
-//! Sending an attempt to a node, together with whatever that node does not have yet, and taking it off the books again.
+//! Sends an attempt to a node, together with whatever that node does not have yet, and removes the attempt when it has
+//! ended or is abandoned.
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use crate::protocol::task::Kind;
 /// A task with no inputs that is passed a longer list of refs most likely reads those refs itself, as a reducer does.
 const MOST_REFS_IGNORED_FOR_LOCALITY: usize = 8;
 
+/// Returns what `placement` needs to know of a task.
 fn describe(serial: u64, task: &Task) -> ReadyTask<'_> {
     ReadyTask {
         serial,
@@ -66,6 +68,7 @@ impl Tasks {
         is_ready
     }
 
+    /// Starts a new attempt at a task, and puts it in the outbox behind the function and the input list that it needs.
     pub(super) fn send_attempt(
         &mut self,
         cx: &mut Context,

@@ -12,8 +12,8 @@
 //! **Left to others.** `placement` chooses nodes. `recovery` decides when a finished task is run again. `actors` decides
 //! what the end of a constructor means for its actor, and when the actor is restarted.
 //!
-//! **Where a new rule goes.** State lives in `parts/`, where each part keeps its fields private. The files beside this one
-//! hold the rules, and are listed here in the order of a task's life:
+//! **Where a new rule goes.** State lives in `parts/`, where each module keeps its fields private. The files beside
+//! this one hold the rules, and are listed here in the order of a task's life:
 //!
 //! - `submission`: what a task keeps alive when it is submitted or run again, and backpressure.
 //! - `advancing`: whether a task may start, given the state of its inputs.

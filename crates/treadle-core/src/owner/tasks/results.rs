@@ -48,7 +48,7 @@ impl Tasks {
         self.act_on_result(cx, objects, placement, node, attempt_id, result);
     }
 
-    /// The attempt was in flight until now.
+    /// Accepts an attempt's result, or retries or fails the attempt's task. The attempt was in flight until now.
     fn act_on_result(
         &mut self,
         cx: &mut Context,
@@ -80,7 +80,9 @@ impl Tasks {
                 // A call is not retried, because it has run, and its actor's later calls may have run too.
                 self.retry_or_fail(cx, objects, placement, id, failure, retryable && kind != Kind::Method);
             }
-            // The task has ended in time before, so a slow machine is likelier than a hang, and must not cost the object.
+            // This attempt is a rerun that has exceeded its timeout. The task ended in time when it first ran, so a
+            // slow machine is likelier than a hang. The rerun is therefore tried again, because failing it would lose
+            // the object.
             (AttemptResult::Failed { failure: Failure::TimedOut(limit), .. }, _)
                 if kind == Kind::Function && is_rerun =>
             {

@@ -73,7 +73,7 @@ impl Tasks {
     }
 }
 
-/// Parking.
+/// These methods park a task that has met a transient loss, until another attempt is worth making.
 impl Tasks {
     /// The task's code has raised an error because of a transient loss. Returns whether the task was parked for that.
     pub(super) fn park_interrupted_task(

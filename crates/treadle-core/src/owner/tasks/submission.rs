@@ -15,7 +15,7 @@ use crate::protocol::task::Returns;
 const MOST_BACKLOG_BYTES: usize = 768 << 20;
 const MOST_INLINE_INPUTS: usize = 8;
 
-/// Backpressure.
+/// These methods make callers wait while the backlog of unfinished tasks is full.
 impl Tasks {
     /// Makes the permit admit at least one more task, if the backlog has room.
     pub fn renew(&mut self, cx: &mut Context, permit: &mut Permit) -> Result<(), Backpressure> {

@@ -87,7 +87,7 @@ pub enum ChildrenToCancel {
     Unreferenced(Vec<RecordId>),
 }
 
-/// Messages from the node.
+/// These methods handle what the node sends to a worker: tasks, cancellations, leases and requests to exit.
 impl Worker {
     pub fn define_function(&mut self, function: Arc<Function>) {
         self.queue.define_function(function);
@@ -147,7 +147,7 @@ impl Worker {
         }
     }
 
-    /// The caller follows this with [`Self::exit_if_ready`].
+    /// The node has asked this worker to exit. The caller follows this with [`Self::exit_if_ready`].
     pub fn on_retire(&mut self, cx: &mut Context, when: RetirePolicy) {
         self.retirement.request(when);
         if when == RetirePolicy::WhenIdle {
@@ -156,9 +156,9 @@ impl Worker {
     }
 }
 
-/// Running a task.
+/// These methods follow one task from its start to the report on how it ended.
 impl Worker {
-    /// `now` is on the machine's clock.
+    /// Starts the next queued task that may run, and returns it. `now` is on the machine's clock.
     pub fn next_task(&mut self, cx: &Context, now: Time, has_room: impl Fn(&Template) -> bool) -> Option<Assignment> {
         let (batch, target, execution) = self.queue.pop(now, has_room, |task| self.running.contains_key(&task))?;
         let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus } = execution;
@@ -289,8 +289,8 @@ impl Worker {
         AttemptResult::InputMissing(miss)
     }
 
-    /// A function is blocked in `get` or `wait`, or no longer is. The caller must first have sent the function's children,
-    /// or a shallower task would take the slot that the function gives up.
+    /// A function is blocked in `get` or `wait`, or no longer is. The caller must first have sent the function's
+    /// children, or a less deeply nested task would take the slot that the function gives up.
     pub fn set_blocked(&mut self, cx: &mut Context, is_blocked: bool) {
         if is_blocked {
             self.queue.hand_back(cx, AttemptResult::NotStarted);
@@ -305,7 +305,7 @@ impl Worker {
     }
 }
 
-/// Backpressure on generators.
+/// These methods make a generator wait while too many of its items are unread.
 impl Worker {
     /// A task that has ended needs no room. Its thread may still ask, if the task was cancelled while the thread waited.
     pub fn reserve_item(&mut self, cx: &mut Context, task: RecordId, limits: UnreadLimits) -> Result<(), Backpressure> {
@@ -326,7 +326,7 @@ impl Worker {
     }
 }
 
-/// Deferred and periodic work.
+/// The owner's schedule calls these methods, in a poll or at a tick.
 impl Worker {
     /// When the queued functions are to be handed back, because the running one is taking long. If no task is running
     /// yet, the time is counted from now.
@@ -378,7 +378,7 @@ impl Worker {
     }
 }
 
-/// What `observability` asks.
+/// These methods tell `observability` what the worker is running.
 impl Worker {
     /// When a running task started, on the machine's clock.
     pub fn started_at(&self, task: RecordId) -> Option<Time> {

@@ -102,7 +102,8 @@ impl TaskQueue {
         batch.is_brief() && (batch.call.is_none() || self.tasks.len() >= BATCH_RESULTS_FROM_CALLS)
     }
 
-    /// How long the queued functions may wait behind another task. This is `None` if no function waits behind one.
+    /// Returns how long the queued functions may wait behind another task before they are handed back to the node. This
+    /// is `None` if no function waits behind one.
     pub fn patience(&self, running_tasks: usize) -> Option<Duration> {
         let ((first, ..), (last, ..)) = self.tasks.front().zip(self.tasks.back())?;
         let is_waiting = last.template.kind == Kind::Function && self.tasks.len() + running_tasks >= 2;

@@ -54,7 +54,7 @@ impl Admission {
         heads.filter(would_fit_soon).map(|task| task.rank.arrival).min()
     }
 
-    /// `reserved_for` is the arrival that `review` returned.
+    /// Returns whether there is memory for the task's inputs. `reserved_for` is the arrival that `review` returned.
     pub fn admits(
         &self,
         ctx: &Context,

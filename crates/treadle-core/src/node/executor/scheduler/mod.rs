@@ -12,7 +12,9 @@
 //! - `solo_retries` makes room for a task that was killed for lack of memory.
 //!
 //! A new rule about whether a task may start belongs in `Scheduler::best_task_of`. A new rule about which job goes
-//! first belongs in `JobQueues::turn`, and one about the order within a job belongs in `Rank`.
+//! first belongs in `JobQueues::turn`, and one about the order within a job belongs in `Rank`, in `executor/tasks.rs`.
+//! A task's rank must not change while the task is queued. `reservation` follows the rank, but `admission` reserves
+//! memory by arrival alone. A rule can use only what the owner sends in a `Batch` and a `TaskSpec`.
 
 mod admission;
 mod extra_slots;
@@ -72,7 +74,7 @@ struct Reservations<'t> {
     input_memory: Option<u64>,
 }
 
-/// The queues.
+/// These methods create the scheduler, and add jobs and tasks to its queues or remove them.
 impl Scheduler {
     pub fn new(resources: &Resources) -> Self {
         Self {
@@ -155,7 +157,7 @@ impl Scheduler {
     }
 }
 
-/// Choosing the next task.
+/// These methods choose the task that starts next.
 impl Scheduler {
     pub fn mark_dirty(&mut self) {
         self.is_dirty = true;
@@ -337,7 +339,7 @@ impl Scheduler {
     }
 }
 
-/// The slots that workers hold.
+/// These methods grant slots to workers, and take the slots back.
 impl Scheduler {
     /// Gives `worker` a slot for the task that `choose_next` returned. Returns the tasks that the worker is to run.
     pub fn grant_slot(

@@ -20,7 +20,7 @@ pub(super) type Turn = (u64, u64);
 
 #[derive(Debug, Default)]
 pub(super) struct JobQueues {
-    /// One queue for each demand. No queue is empty.
+    /// There is one queue for each set of resources that tasks need. No queue is empty.
     queues: Vec<(Resources, BTreeMap<Rank, AttemptId>)>,
     /// The CPUs that the job's workers are using, in regular and extra slots together.
     cpu_used: u64,
@@ -64,7 +64,7 @@ impl JobQueues {
         self.is_driver_silent
     }
 
-    /// Returns whether that is a change.
+    /// Notes whether the job's driver is silent, and returns whether that is a change.
     pub fn set_driver_silent(&mut self, is_silent: bool) -> bool {
         mem::replace(&mut self.is_driver_silent, is_silent) != is_silent
     }

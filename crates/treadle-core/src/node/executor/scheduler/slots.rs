@@ -73,7 +73,7 @@ impl Slots {
         available
     }
 
-    /// Returns how many more tasks with this demand the idle CPUs could run.
+    /// Returns how many more tasks that each need these resources the idle CPUs could run.
     pub fn cpu_room(&self, demand: &Resources) -> u64 {
         self.total.cpu.saturating_sub(self.used.cpu).checked_div(demand.cpu).unwrap_or(u64::MAX)
     }
@@ -124,12 +124,12 @@ impl Slots {
         }
     }
 
-    /// Returns the change in the CPUs that the grant is using.
+    /// Notes whether the worker is blocked or frozen, and returns the change in the CPUs that the grant is using.
     pub fn set_lent(&mut self, grant: &mut SlotGrant, is_lent: bool) -> i64 {
         self.change(grant, |grant| grant.is_lent = is_lent)
     }
 
-    /// Returns the change in the CPUs that the grant is using.
+    /// Notes whether the job's driver is silent, and returns the change in the CPUs that the grant is using.
     pub fn set_surrendered(&mut self, grant: &mut SlotGrant, is_surrendered: bool) -> i64 {
         self.change(grant, |grant| grant.is_surrendered = is_surrendered)
     }
@@ -144,7 +144,7 @@ impl Slots {
         difference
     }
 
-    /// Returns the change in the CPUs that the grant is using.
+    /// Frees the grant's resources, and returns the change in the CPUs that the grant is using.
     pub fn give_back(&mut self, mut grant: SlotGrant) -> i64 {
         let change = self.set_lent(&mut grant, true);
         grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += grant.demand.get(GPU).min(UNIT));

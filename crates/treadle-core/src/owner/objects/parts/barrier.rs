@@ -34,7 +34,8 @@ struct BarrierRound {
 }
 
 impl BorrowBarrier {
-    /// Whether the grace period that began at `since` is over. If the barrier never completes, it ends after an hour.
+    /// Whether the grace period that began at `since` is over. If the barrier never completes, the period ends after
+    /// `FORGET_AFTER`, which is an hour.
     pub fn is_grace_over(&self, now: Time, since: Time) -> bool {
         now - since >= if self.has_cleared(since) { DEAD_BORROWER_GRACE } else { FORGET_AFTER }
     }

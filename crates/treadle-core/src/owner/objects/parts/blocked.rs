@@ -27,7 +27,8 @@ pub struct BlockedRecords {
 struct BlockedRecord {
     loss: Arc<Failure>,
     since: Time,
-    /// The borrowers that have been told. Each must hear of the end, even if it has dropped its ref in between.
+    /// The borrowers that have been told. Each must hear when the record is no longer blocked, even if it has dropped
+    /// its ref in between.
     borrowers: Vec<OwnerId>,
 }
 

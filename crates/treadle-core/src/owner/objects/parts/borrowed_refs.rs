@@ -154,7 +154,8 @@ impl BorrowedRefs {
         self.has_work() || !self.unconfirmed.is_empty() || !self.other_unconfirmed.is_empty()
     }
 
-    /// `oldest_read` says when the `get` that has been reading for longest began to read.
+    /// Decides whether to go on putting off the registration of borrows (see `deferral`). `oldest_read` says when the
+    /// `get` that has been reading for longest began to read.
     pub fn tick_deferral(&mut self, now: Time, oldest_read: impl FnOnce() -> Option<Time>) {
         self.deferral.tick(now, self.source_count(), oldest_read);
     }
@@ -192,7 +193,8 @@ impl BorrowedRefs {
         unused
     }
 
-    /// Owners count registrations, so a new one may safely overtake an earlier release of the same object.
+    /// Tells a record's owner which objects this process now borrows. Owners count registrations, so a new one may
+    /// safely overtake an earlier release of the same object.
     fn register(&mut self, cx: &mut Context, table: &mut ObjectTable, records: Vec<RecordId>) -> Vec<RecordId> {
         let (mut changes, mut unused) = (Map::<OwnerId, (Vec<Span>, Vec<Span>)>::default(), Vec::new());
         for id in records {

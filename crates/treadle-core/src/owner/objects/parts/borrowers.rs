@@ -76,8 +76,9 @@ impl Borrowers {
         removed
     }
 
-    /// A dead borrower may have passed a ref on just before it died, so its borrows outlast it by a grace period. A silent
-    /// borrower's borrows expire after an hour.
+    /// Marks the borrows of dead and long-silent borrowers for release. A dead borrower may have passed a ref on just
+    /// before it died, so its borrows outlast it by a grace period. A silent borrower's borrows expire after
+    /// `FORGET_AFTER`, which is an hour.
     pub fn expire(&mut self, cx: &Context, barrier: &BorrowBarrier) {
         let has_expired = |&id: &OwnerId, borrower: &mut Borrower| {
             cx.is_long_silent(id)

@@ -1,5 +1,5 @@
-//! The parts of the `objects` component. Each keeps its state private. `table` is the lowest, and the others are given it
-//! when they need it.
+//! The data structures that hold the state of the `objects` component. Each keeps its fields private, and can be tested
+//! alone. `table` holds the records themselves, and the others are passed the table when they need it.
 
 pub mod barrier;
 pub mod blocked;

@@ -21,14 +21,15 @@ pub const MOST_BYTES_IN_MEMORY: usize = 512 << 20;
 /// each further record of a task's puts is stored, striped and tracked separately.
 const MOST_PIECES_IN_RUN: usize = 16 << 10;
 const MOST_BYTES_IN_RUN: usize = 32 << 20;
-/// The pieces of a run are cut from blocks of up to this size, because allocating each piece cost more than writing it.
+/// The pieces of a run are sliced from blocks of up to this size, because allocating each piece cost more than writing
+/// it.
 const BLOCK_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Default)]
 pub struct Puts {
     /// The record that the next small value joins, and the bytes that it has so far.
     open_run: Option<(RecordId, usize)>,
-    /// What is left of the block that the latest run's last pieces were cut from. No two runs share a block.
+    /// What is left of the block that the latest run's last pieces were sliced from. No two runs share a block.
     rest_of_block: BytesMut,
     /// The values that this process's node has been asked to store.
     storing: Map<RecordId, LargePut>,

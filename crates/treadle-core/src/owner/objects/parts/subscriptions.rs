@@ -50,7 +50,8 @@ impl Subscriptions {
         self.owed.entry(node).or_default().push_back(id);
     }
 
-    /// A record that was ready before the node subscribed does not wait behind records that have only just become ready.
+    /// Puts records at the front of those whose outcomes a node is owed. A record that was ready before the node
+    /// subscribed does not wait behind records that have only just become ready.
     pub fn notify_first(&mut self, node: NodeId, id: RecordId) {
         self.owed.entry(node).or_default().push_front(id);
     }

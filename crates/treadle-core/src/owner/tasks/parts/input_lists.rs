@@ -106,7 +106,7 @@ fn bytes_of(records: &[RecordId]) -> usize {
     size_of::<InputList>() + size_of_val(records)
 }
 
-/// Sharing lists, and keeping their records alive.
+/// These methods let tasks share a list, and keep the list's records alive.
 impl InputLists {
     pub fn len(&self) -> usize {
         self.all.len()
@@ -252,7 +252,8 @@ impl InputLists {
     }
 }
 
-/// Waiting for a list's records. The serials of the tasks that a change affects are added to `to_advance`.
+/// These methods wait for a list's records to become readable. The serials of the tasks that a change affects are added
+/// to `to_advance`.
 impl InputLists {
     pub fn state(&self, id: InputListId) -> InputState<'_> {
         let list = &self.all[&id];

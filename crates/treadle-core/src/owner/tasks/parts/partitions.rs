@@ -1,4 +1,5 @@
-//! What the misses of this process's tasks have shown: which nodes cannot reach which holders, and for how long.
+//! What the failed reads of this process's tasks have shown about network partitions: which nodes cannot reach which
+//! holders, and for how long.
 //!
 //! Such a partition may be invisible to this process, which can often reach both sides. Its clock belongs to the pair of
 //! nodes, so tasks that have not had a turn to miss are blocked together with those that have.

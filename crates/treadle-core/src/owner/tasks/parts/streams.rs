@@ -33,7 +33,7 @@ impl Stream {
     }
 }
 
-/// Each method that changes a stream returns its new state.
+/// These methods track the items of each stream. Each method that changes a stream returns the stream's new state.
 impl Streams {
     pub fn open(&mut self, serial: u64) {
         self.all.insert(serial, Stream::default());
@@ -79,7 +79,7 @@ impl Streams {
     }
 }
 
-/// Reports of reads, for the generators that have backpressure.
+/// These methods report how many items have been read, to the generators that have backpressure.
 impl Streams {
     pub fn subscribe(&mut self, cx: &mut Context, worker: OwnerId, serial: u64) {
         let Some(stream) = self.get(serial).filter(|stream| !stream.is_closed) else {
@@ -91,7 +91,7 @@ impl Streams {
         send_read_count(cx, worker, serial, stream.read);
     }
 
-    /// Returns whether the stream has any subscriber.
+    /// Counts an item that the program has read, and returns whether any worker wants to be told of that.
     pub fn mark_item_read(&mut self, cx: &mut Context, serial: u64) -> bool {
         let stream = self.update(serial, |stream| stream.read += 1).expect("the stream is open");
         let Some(subscribers) = self.subscribers.get(&serial) else { return false };

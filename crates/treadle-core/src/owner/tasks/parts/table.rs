@@ -102,7 +102,7 @@ impl Task {
         self.stage
     }
 
-    /// Moves an unfinished task to another unfinished stage.
+    /// Moves an unfinished task to another unfinished state.
     pub fn set_stage(&mut self, stage: Stage) {
         debug_assert!(self.is_unfinished() && stage != Stage::Lineage, "only the table finishes or reopens a task");
         self.stage = stage;

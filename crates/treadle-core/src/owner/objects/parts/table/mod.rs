@@ -210,7 +210,7 @@ impl ObjectTable {
     }
 }
 
-/// Reference counts and pins.
+/// These methods change records' reference counts and pins.
 impl ObjectTable {
     /// Counts one more ref to each object, and makes the record if it is not here. Returns what is newly borrowed.
     #[inline]
@@ -324,7 +324,7 @@ impl ObjectTable {
     }
 }
 
-/// Garbage collection.
+/// These methods free the records and the pieces that nobody refers to.
 ///
 /// A rerun may want a piece again after it was freed. So a piece is never left readable once the refs inside it have been
 /// released. If it were, the rerun would be given refs to objects that no longer exist.
@@ -394,7 +394,8 @@ impl ObjectTable {
     }
 }
 
-/// Watchers. Resolving a record costs the same however many wait for it, because its list of watchers is queued whole.
+/// These methods add and fire watchers, which are whatever waits for a record to change. Resolving a record costs the
+/// same however many wait for it, because its list of watchers is queued whole.
 impl ObjectTable {
     /// Returns whether the record's list of watchers is now full, and should be pruned before it grows.
     pub fn add_watcher(&mut self, id: RecordId, watcher: Watcher) -> bool {

@@ -293,8 +293,9 @@ impl Record {
         }
     }
 
-    /// A borrower is not given a value that has refs inside, and reads it from its owner each time. A copy of the value
-    /// would stay readable after its owner had died, when nothing would keep those refs alive.
+    /// Returns what a borrower is told of the record's outcome. A borrower is not given a value that has refs inside,
+    /// and reads it from its owner each time. A copy of the value would stay readable after its owner had died, when
+    /// nothing would keep those refs alive.
     pub fn outcome_for_borrower(&self) -> Option<Outcome> {
         match self.state {
             RecordState::Value(_) if self.has_refs_inside() && self.counted_by == CountedBy::Creator => {
@@ -305,7 +306,7 @@ impl Record {
     }
 }
 
-/// Setters for the fields that no total depends on.
+/// These setters change only fields on which none of the table's totals depends.
 impl Record {
     /// Takes in news of a borrowed record. An owned record's state is set by the table, which counts its bytes.
     pub fn set_borrowed_state(&mut self, state: RecordState) {
@@ -322,7 +323,7 @@ impl Record {
         is_change
     }
 
-    /// Returns the previous status.
+    /// Records what this borrower now knows about the record's heir, and returns what it knew before.
     pub fn set_heir(&mut self, heir: HeirStatus) -> HeirStatus {
         mem::replace(&mut self.heir, heir)
     }

@@ -69,7 +69,8 @@ impl OwnedReplicas {
         self.holders.extend(nodes);
     }
 
-    /// No later attempt has the same id, so it does not matter what overtakes a deletion.
+    /// Tells the holders to delete an attempt's replicas. No later attempt has the same id, so it does not matter what
+    /// overtakes a deletion.
     pub(super) fn delete(&mut self, cx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
         let deletion = (locations.attempt_id(id), locations);
         if deletion.1.stripes() < BATCH_DELETIONS_FROM_STRIPES {
