@@ -84,7 +84,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [placement](placement.md) | Owners push tasks to nodes, and nodes do not pull them. | Tasks of 1 ms take 1.55 times the ideal, against 1.98. |
 | [column-affinity](column-affinity.md) | Readers stay in the grid column that has their inputs. | Nodes had 175 peers where the grid needs about 46. |
 | [fan-out-limit](fan-out-limit.md) | Very short tasks go to only as many nodes as their owner can feed. | The owner sends 13,692 packets, against 93,499. |
-| [warm-worker-affinity](warm-worker-affinity.md) | Occasional short tasks stay on their driver's node. | Their p99 beside one job was 88 ms, against 287 to 375 ms on earlier machines. |
+| [warm-worker-affinity](warm-worker-affinity.md) | Occasional short tasks stay on their driver's node. Partly replaced. | Their p99 beside one job was 88 ms, against 287 to 375 ms on earlier machines. |
 | [fair-shares](fair-shares.md) | The job that uses the fewest CPUs on a node goes first. | No rival was built. A job beside a flood is 2.05 times slower than alone. |
 | [out-of-memory](out-of-memory.md) | A node kills one task before the kernel does, and retries it alone. | No rival was built. A leaking task is killed once and not four times. |
 | [extra-slots](extra-slots.md) | A node has a fixed pool of slots beyond its CPUs. | Forty jobs run 10 long tasks on 8 CPUs, against 26. |

@@ -1,5 +1,7 @@
 # Readers stay in their column of the grid
 
+> [saturated-machines.md](saturated-machines.md) later changed how long a slow node keeps its readers.
+
 ## The problem
 
 On 40 machines of 10 nodes each, the [main job](main-job.md) took 36.9 and 24.6 s, and later

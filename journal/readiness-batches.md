@@ -67,5 +67,5 @@ Check out each of the three commits, build it with `make build PROFILE=quick`, a
 python bench/storms/borrowed_round_trips.py --nodes 4 --count 200
 python bench/storms/flood.py --hold 0.5 --fail
 python bench/storms/flood.py --hold 0.5
-python bench/shuffle.py --form puts --size 1000 --nodes 32
+python bench/shuffle.py --form puts --size 1000 --address HOST:PORT   # a running cluster of 32 nodes
 ```

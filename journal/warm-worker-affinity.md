@@ -1,5 +1,8 @@
 # Occasional short tasks stay on their driver's node
 
+> [saturated-machines.md](saturated-machines.md) replaced the rules about the gap between tasks and the length of a queue
+> with one rule for a trickle of short tasks.
+
 ## The problem
 
 On 40 one-core machines, other analysts' small tasks had a p99 of 375 and 287 ms beside one main job, against a limit of

@@ -54,7 +54,7 @@ impl Outage {
         self.has_missed_within(now, LONGEST_GAP_BETWEEN_MISSES)
     }
 
-    /// Whether the deadline has passed, and a read has missed very recently.
+    /// Whether the source has not been good for `LOSS_DEADLINE`, and a read has missed very recently.
     pub(super) fn is_overdue(&self, now: Time) -> bool {
         self.has_just_missed(now) && now - self.last_good >= LOSS_DEADLINE
     }

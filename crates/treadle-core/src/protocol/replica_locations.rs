@@ -1,9 +1,9 @@
 //! Says which nodes hold the replicas of a stored record.
 //!
 //! The first replica stays whole on the node that made the record. The second replica is divided by index into stripes,
-//! one for each node of a row. Sibling tasks use the same rows, so a reader that wants the same index from each of them
-//! finds those pieces gathered on a few nodes. If the node that made the record had no room, every stripe is listed as
-//! moved, and that node holds none.
+//! one for each node of a row. The tasks of one stage use the same rows, so a reader that wants the same index from
+//! each of them finds those pieces gathered on a few nodes. If the node that made the record had no room, every stripe
+//! is listed as moved, and that node holds none.
 
 use std::ops::Range;
 use std::sync::Arc;

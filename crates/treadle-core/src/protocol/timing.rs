@@ -202,10 +202,10 @@ pub const TIME_TO_LOCATE: Duration = SUSPECT_AFTER;
 pub const LONGEST_GAP_BETWEEN_MISSES: Duration = Duration::from_secs(10);
 /// A partition between a reader and a holder is assumed to last for this long after a read has met it.
 pub const PARTITION_BELIEVED_FOR: Duration = Duration::from_secs(2);
-// A waiter that is not reading is told by the owner's timers: one tick finds the deadline, and the next wakes every
-// waiter.
+// A waiter that is not reading is told by the owner's timers: one tick finds that `LOSS_DEADLINE` has passed, and the
+// next wakes every waiter.
 const _: () = assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, TICK], Duration::from_secs(25)));
-// A waiter whose read began just before the deadline is told when that read misses.
+// A waiter whose read began just before `LOSS_DEADLINE` is told when that read misses.
 const _: () = assert!(fit_within(&[LOSS_DEADLINE, LONGEST_STALLED_READ, TICK, TICK], Duration::from_secs(29)));
 const _: () = assert!(fit_within(&[Duration::from_secs(29)], PROMISED_LIMIT));
 // A reader that keeps retrying stays within one outage, and a parked task that keeps retrying keeps a known partition

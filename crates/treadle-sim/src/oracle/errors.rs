@@ -59,6 +59,7 @@ impl Oracle {
         );
     }
 
+    /// Returns why an object may have been freed while `borrower` had a ref to it, or `None` if nothing allows that.
     fn justify_freeing(&self, borrower: OwnerId, object: ObjectId) -> Option<Justification> {
         if self.job_has_ended(borrower) {
             Some(Allowed(AllowedError::JobEnded))
@@ -70,6 +71,7 @@ impl Oracle {
         }
     }
 
+    /// Returns why the program may be given this error, or `None` if the error breaks a promise.
     fn justify(&self, &ErrorSeen { reader, object, ref failure }: &ErrorSeen) -> Option<Justification> {
         if self.job_has_ended(reader) {
             return Some(Allowed(AllowedError::JobEnded));

@@ -83,6 +83,7 @@ impl Oracle {
         self.search_inputs(task, Period::leading_to(self.now), &mut Set::default())
     }
 
+    /// Looks among a task's inputs, and whatever else it waits for, for a loss that is allowed to hold the task up.
     fn search_inputs(&self, id: RecordId, period: Period, visited: &mut Set<(RecordId, u64)>) -> Option<AllowedError> {
         let task = self.tasks.get(&id).filter(|_| visited.insert((id, period.until.0)))?;
         let inputs = || task.inputs.iter().copied().chain(task.actor.map(|actor| actor.object(0)));

@@ -147,6 +147,7 @@ impl AddAssign for RunStats {
 }
 
 impl Oracle {
+    /// Records that a node or a process has started at this site.
     pub fn born(&mut self, endpoint: Endpoint, site: Site) {
         let life = Life {
             site,

@@ -79,6 +79,7 @@ impl Oracle {
         }
     }
 
+    /// Updates the history of every piece from the replicas that the world has just found in the stores.
     pub fn take_inventory(&mut self, mut inventory: Inventory) {
         for (&piece, _) in self.pieces.iter().filter(|(_, history)| !history.latest().is_empty()) {
             inventory.entry(piece).or_default();
@@ -90,6 +91,7 @@ impl Oracle {
         }
     }
 
+    /// Records which replicas one piece has now, and whether a fault has destroyed its last intact replica.
     fn update(&mut self, history: &mut PieceHistory, object: ObjectId, replicas: Vec<Replica>) {
         let (intact, damaged): (Vec<Replica>, Vec<Replica>) = replicas.into_iter().partition(|replica| replica.intact);
         let is_destroyed =

@@ -85,6 +85,7 @@ impl Script {
         self.ask_since(cx, request, Waiter { since: cx.now, objects, needs_all }, timeout);
     }
 
+    /// Makes a blocking call on the owner, for a waiter that may already have been waiting for some time.
     fn ask_since(&mut self, cx: &mut Context, request: Request, waiter: Waiter, timeout: Option<Time>) {
         cx.note(format_args!("asks {request:?} of {:?}", waiter.objects));
         let spans = spans(waiter.objects.iter().copied());
@@ -115,6 +116,7 @@ impl Script {
         }
     }
 
+    /// Continues the call in which the thread is blocked, if that call has been woken or has timed out.
     pub(super) fn look_again(&mut self, cx: &mut Context, woken: &mut Set<OperationId>) {
         let Some(blocked) = &mut self.blocked else { return };
         if !woken.remove(&blocked.operation) {
@@ -149,6 +151,7 @@ impl Script {
         }
     }
 
+    /// Acts on the answer to a blocking call, and reports the answer to the oracle.
     fn take(&mut self, cx: &mut Context, request: Request, waiter: Waiter, answer: Answer) {
         match &answer {
             Answer::Pieces(pieces, _) => cx.note(format_args!("is given {} pieces", pieces.len())),

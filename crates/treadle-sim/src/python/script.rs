@@ -49,6 +49,7 @@ impl Script {
         }
     }
 
+    /// Lets the thread run until it blocks, sleeps or has taken a few steps.
     pub fn resume(&mut self, cx: &mut Context, woken: &mut Set<OperationId>) {
         self.refs.check_still_ready(cx);
         if self.running().is_some_and(|running| running.interrupted) {

@@ -167,6 +167,8 @@ impl World {
         self.daemons[&node].wake_timer.is_paused(self.now())
     }
 
+    /// Runs one turn of a node's event loop: it hands the node some of its events, polls it, and carries out its
+    /// effects.
     pub(super) fn node_turn(&mut self, id: NodeId) {
         let now = self.now();
         let Some(daemon) = self.daemons.get_mut(&id) else { return };

@@ -31,6 +31,7 @@ impl Disk {
         }
     }
 
+    /// Carries out an I/O job against the simulated disk, and returns its results.
     pub fn perform(&mut self, now: Time, job: IoJob) -> Vec<IoResult> {
         let read = |extent: &Extent| match extent {
             Extent::Disk { .. } if now < self.failing_until => Err(IoError::Transient),

@@ -127,6 +127,8 @@ impl World {
         [from, to].iter().filter_map(|node| self.daemons.get(node)).any(|daemon| self.now() < daemon.slow_link_until)
     }
 
+    /// Delivers the first frame on a wire. If a fault blocks the wire, this tries again later, or breaks the link once
+    /// it has timed out.
     pub(super) fn arrive(&mut self, wire: Wire) {
         let now = self.now();
         let clear = self.lets_first_frame_through(wire);

@@ -49,6 +49,8 @@ struct UnprovedDeaths {
 }
 
 impl World {
+    /// Checks for missed repairs and overdue waiters, and moves on if the current phase has ended. It runs once a
+    /// second.
     pub(super) fn inspect(&mut self) {
         let has_waiters = self.processes.values().any(|process| process.python.waiters().next().is_some());
         let is_busy =

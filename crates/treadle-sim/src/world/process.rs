@@ -61,6 +61,7 @@ impl World {
         self.event_queue.after(self.rng.millis(1..200), SimEvent::Fork(worker));
     }
 
+    /// Starts a worker that a node has asked for, unless a fault makes the start fail.
     pub(super) fn fork(&mut self, worker: OwnerId) {
         let Some(daemon) = self.daemons.get(&worker.home) else { return };
         if std::mem::take(&mut self.next_fork_fails) {
@@ -115,6 +116,8 @@ impl World {
         }
     }
 
+    /// Runs one turn of a process: it hands the owner some frames, runs the program, polls the owner, and carries out
+    /// its effects.
     pub(super) fn owner_turn(&mut self, id: OwnerId) {
         let now = self.now();
         let Some(process) = self.processes.get_mut(&id) else { return };

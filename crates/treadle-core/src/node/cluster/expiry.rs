@@ -108,6 +108,7 @@ impl Expiry {
         peers.processes.drivers().filter_map(changed_state).collect()
     }
 
+    /// Finds the nodes and the drivers that have now been silent for long enough to expire.
     pub fn review(&mut self, ctx: &Context, peers: &Peers, jobs: impl Iterator<Item = JobId>) -> Review {
         let drivers = silent_drivers(ctx, peers, jobs);
         let has_changed = drivers.len() != self.silent_drivers.len()

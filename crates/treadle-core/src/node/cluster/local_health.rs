@@ -97,6 +97,7 @@ impl Observation {
     }
 }
 
+/// Returns the local health that these watched nodes suggest, from how many of them are late or silent.
 fn level_among<'a>(nodes: impl Iterator<Item = &'a Observation> + Clone) -> LocalHealth {
     let watched = nodes.clone().count();
     let late = nodes.clone().filter(|node| node.is_late()).count();

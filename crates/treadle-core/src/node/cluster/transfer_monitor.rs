@@ -100,6 +100,7 @@ impl DoubtedLink {
         Self { last_good, score, delivered_since_bad, is_failing, next_test_at, needs_padding: true }
     }
 
+    /// Raises the link's score for a bad sample, or lowers it for a good one.
     fn add(&mut self, now: Time, sample: &LinkSample, weight: Duration) {
         let score_before = self.score;
         if sample.is_bad() {

@@ -67,6 +67,7 @@ impl Executor {
         worker
     }
 
+    /// Grants a slot for the task, assigns it to an idle worker or a new one, and asks for its inputs.
     fn start_task(&mut self, ctx: &mut Context, first: AttemptId) {
         let Task { job, ref batch, .. } = self.tasks[first];
         let gpus = self.scheduler.gpus_for(&batch.template.demand);
@@ -158,6 +159,7 @@ impl Executor {
         }
     }
 
+    /// Sends these attempts to a worker, with their inputs, in `Execute` messages.
     fn execute(&mut self, ctx: &mut Context, worker: OwnerId, attempt_ids: &[AttemptId]) {
         self.workers.note_sent(worker, attempt_ids, &self.tasks);
         let gpus = self.scheduler.gpus_of(worker).unwrap_or_default();

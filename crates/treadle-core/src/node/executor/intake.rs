@@ -137,7 +137,8 @@ impl Executor {
         }
     }
 
-    /// Hands back up to `most` of the owner's queued tasks that need `demand`, starting with those that would run last.
+    /// Hands back up to `most` of the owner's queued tasks that need these resources, starting with those that would
+    /// run last.
     pub fn recall_queued_tasks(&mut self, ctx: &mut Context, owner: OwnerId, demand: Resources, most: u32) {
         let queued = self.job_of(owner).into_iter().flat_map(|job| self.scheduler.queue_from_back(job, &demand));
         let mut recalled: Vec<AttemptId> =

@@ -135,6 +135,7 @@ impl Reader {
         self.gather(ctx, peers, store, read, sources, input_indices);
     }
 
+    /// Begins a read. It takes the pieces that are in this node's memory, and starts a pull for each of the others.
     fn gather(
         &mut self,
         ctx: &mut Context,
@@ -265,6 +266,7 @@ impl Reader {
 
 /// These methods answer other nodes' fetches.
 impl Reader {
+    /// Answers another node's fetch from the store or the cache, or redirects that node to an earlier reader.
     pub fn serve(
         &mut self,
         ctx: &mut Context,

@@ -72,6 +72,7 @@ impl ResolvedInputCache {
     }
 }
 
+/// Finds the segment of each record that has the piece `index`. Returns `None` unless all of them are in memory.
 fn resolve(parts: &PartTable, sources: &Sources, index: u32) -> Option<ResolvedInputs> {
     let (mut found, mut indices) = (Vec::new(), 0..u32::MAX);
     for (record, outcome) in &sources.0 {

@@ -152,6 +152,8 @@ impl Committer {
         self.under_way.get_mut(&attempt_id).expect("a commit lasts until all its answers have come")
     }
 
+    /// Notes that one of a commit's pushes, or the store's decision, has ended. The commit ends with the last of them,
+    /// unless its first replica was refused and must now be pushed too.
     fn count_answer(
         &mut self,
         ctx: &mut Context,

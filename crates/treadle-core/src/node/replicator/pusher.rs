@@ -189,6 +189,7 @@ impl Pusher {
         if goes_on { self.send(ctx, peers, store, push, to) } else { self.end(push, None) }
     }
 
+    /// Chooses the node to try next for a push, leaving out the nodes in `except`.
     fn next_target(
         &self,
         ctx: &mut Context,
@@ -250,6 +251,7 @@ impl Pusher {
         self.try_next_target(ctx, peers, store, push);
     }
 
+    /// Sends the pushes whose targets are unhealthy or slow to other nodes.
     pub fn review(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store) {
         let (mut stuck, mut slow) = (Vec::new(), Vec::new());
         for (&id, outgoing) in &self.outgoing {

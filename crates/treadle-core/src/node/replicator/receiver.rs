@@ -46,6 +46,7 @@ impl Receiver {
         Some(replica)
     }
 
+    /// Tells the node that pushed a replica whether the store has kept it, and records a kept replica in the table.
     pub fn answer(
         &mut self,
         ctx: &mut Context,

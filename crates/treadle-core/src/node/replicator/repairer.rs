@@ -40,6 +40,7 @@ impl Repairer {
         &self.planner
     }
 
+    /// Describes the cluster to the planner, which then works out which stripes need copying.
     pub fn assess(
         &mut self,
         ctx: &Context,
@@ -56,6 +57,8 @@ impl Repairer {
         self.planner.assess(ctx.now(), table, &view);
     }
 
+    /// Starts the copies that the planner chooses. A stripe in memory is pushed at once, and one on disk is loaded
+    /// first.
     pub fn start(
         &mut self,
         ctx: &mut Context,
@@ -147,6 +150,7 @@ impl Repairer {
     }
 }
 
+/// Collects what the planner needs to know: the health of the other holders, and some nodes that could take a replica.
 fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterView {
     let describe = |node: NodeId| {
         let (state, health) = (peers.membership().member_state(node)?, peers.health(ctx, node));

@@ -134,6 +134,7 @@ impl Router {
         self.route(ctx, peers, RoutedFrame::Packet(packet));
     }
 
+    /// Sends a frame on its next hop, which is a local process's link, a fallback path, a relay or a direct link.
     fn route(&mut self, ctx: &mut Context, peers: &mut Peers, routed_frame: RoutedFrame) {
         let node = match routed_frame.addressee() {
             Endpoint::Owner(owner) if peers.processes().is_attached(owner) => {
@@ -217,7 +218,7 @@ impl Router {
     }
 }
 
-/// Fallback paths round a partition.
+/// These methods find and use fallback paths, which go round a partial partition.
 impl Router {
     /// Call this for every frame that comes from another node, because the nodes that are heard are the best relays.
     pub fn note_heard(&mut self, ctx: &Context, link: NodeId) {
@@ -282,7 +283,8 @@ impl Router {
     }
 }
 
-/// The failure detector's probes. A lost probe is not sent again, because the detector sends a new one.
+/// These methods send the failure detector's probes. A lost probe is not sent again, because the detector sends a new
+/// one.
 impl Router {
     /// Tells the failure detector how each node that it watches is reached just now.
     pub fn update_relays_of_watched_nodes(&mut self, ctx: &mut Context, peers: &mut Peers) {

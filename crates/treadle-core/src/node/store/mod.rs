@@ -295,14 +295,17 @@ impl Store {
         self.io.start_granted_loads(ctx).into_iter().for_each(|failed| self.on_io_ended(ctx, failed));
     }
 
+    /// Returns whether any loaded data has been passed on, so that its byte credit may be ready to be taken back.
     pub fn has_credit_to_settle(&self) -> bool {
         self.io.has_credit_to_settle()
     }
 
+    /// Takes back the byte credit of the loaded data that its readers have acknowledged.
     pub fn settle_credit(&mut self, ctx: &mut Context) {
         self.io.settle_credit(ctx);
     }
 
+    /// Keeps the readers that have fallen silent from using up the other readers' byte credit.
     pub fn review_credit(&mut self, ctx: &Context, peers: &mut Peers) {
         self.io.review_credit(ctx, peers);
     }

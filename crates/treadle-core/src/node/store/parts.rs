@@ -264,6 +264,7 @@ impl PartTable {
         assert_eq!(self.in_memory.len(), in_memory, "the spill order does not list each part in memory once");
     }
 
+    /// Enters a part in the table and in its totals.
     fn put(&mut self, attempt_id: AttemptId, part: Part) {
         match part.place {
             Place::Memory(_) => {
@@ -276,6 +277,7 @@ impl PartTable {
         self.parts.entry(attempt_id).or_default().push(part);
     }
 
+    /// Removes a part from the table and from its totals. Its spill file, if it has one, is listed for deletion.
     fn take(&mut self, attempt_id: AttemptId, id: PartId) -> Option<Part> {
         let parts = self.parts.get_mut(&attempt_id)?;
         let part = parts.swap_remove(parts.iter().position(|part| part.id == id)?);

@@ -44,6 +44,7 @@ impl Actors {
         cx.send_to_owner(subscriber, OwnerToOwner::ActorState { actor: id, actor_state });
     }
 
+    /// Sets an actor's state, and tells its subscribers if that is a change.
     fn publish(&mut self, cx: &mut Context, id: RecordId, state: ActorState) {
         let actor = self.all.get_mut(&id).expect("only a registered actor changes its state");
         if actor.state != state {
@@ -220,6 +221,7 @@ impl Actors {
         self.leases.retry_deferred_requests(cx);
     }
 
+    /// Acts on the health of an actor's node. The actor may be reported as unreachable, restarted or ended.
     fn check_health(
         &mut self,
         cx: &mut Context,

@@ -23,6 +23,8 @@ impl Heir {
         self.announced.is_empty()
     }
 
+    /// Acts on each creator that is not healthy. A worker sends the driver its standby records of that creator, and the
+    /// driver inherits them if the creator is dead.
     pub fn check_creators(&mut self, cx: &mut Context, objects: &mut Objects, takeovers: &mut Takeovers) {
         // Without a node every creator seems silent, and the driver could not be told anyway.
         if cx.has_no_node() {
@@ -44,6 +46,7 @@ impl Heir {
         }
     }
 
+    /// Sends each creator the requests for standby records, and the acknowledgements of them, that have been queued.
     pub fn send(&mut self, cx: &mut Context, objects: &mut Objects, takeovers: &mut Takeovers) {
         if objects.standby().creators_with_unsent_messages().len() == 0 {
             return;

@@ -138,6 +138,7 @@ impl Printing {
         cx.job().is_some_and(|job| cx.has_credit(job.id.driver))
     }
 
+    /// Keeps the lines for Python to show if this process is the driver, and otherwise sends them to the driver.
     fn pass_on(&mut self, cx: &mut Context, printed: PrintedLines) {
         if cx.is_driver() {
             if cx.job().is_some_and(|job| job.origin.submission.is_none()) {

@@ -90,6 +90,7 @@ impl ClusterDemand {
         }
     }
 
+    /// Sends this process's demand to its node. A demand of no CPUs withdraws the earlier one.
     fn declare(&mut self, cx: &mut Context, cpu: u64, stored_bytes: u64) {
         // The sequence number in between is left for the node, which withdraws the demand of an owner that falls silent.
         self.sequence += 2;
@@ -146,6 +147,8 @@ impl ClusterDemand {
         (self.has_ever_had_a_row && self.knows_row.insert(node)).then(|| self.row.clone())
     }
 
+    /// Takes in a new node set. The stripe row follows the set at once, unless so many results are on the old row that
+    /// it is better kept until the ready tasks have been sent.
     pub fn adopt(&mut self, set: NodeSet, ready_tasks: usize, cluster_size: usize) {
         let size = if let NodeSet::Only(nodes) = &set { nodes.len() } else { cluster_size };
         self.set = set;

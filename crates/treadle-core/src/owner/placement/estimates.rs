@@ -29,6 +29,7 @@ impl Estimates {
         Some(self.0.get(&function)?.undisturbed).filter(|&time| time < SHORT)
     }
 
+    /// Updates a function's estimates with the run time of one more task.
     pub fn note(&mut self, function: FunctionId, took: Duration) {
         if self.0.len() >= MOST_ESTIMATES {
             self.0.clear();

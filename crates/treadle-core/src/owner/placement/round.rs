@@ -138,6 +138,7 @@ impl Placement {
         }
     }
 
+    /// Lists the nodes that have room in the round's current pass, in the order in which they will be filled.
     fn begin_pass(&self, cx: &Context, round: &mut Round) {
         let ((key, class), pass) = (self.classes.get_index(round.class).expect("the index is in range"), round.pass());
         round.with_room.clear();
@@ -195,6 +196,7 @@ impl Placement {
     }
 }
 
+/// Returns the pass's next task and the node for it, or `None` when the pass has run out of tasks or of room.
 fn continue_pass(key: &ClassKey, class: &mut SchedulingClass, round: &mut Round) -> Option<(u64, NodeId)> {
     let pass = round.pass();
     if let Some(position) = round.offered.take().filter(|&position| pass.has_room(&class.nodes[position])) {

@@ -111,6 +111,7 @@ fn lost_answer(object: ObjectId, cause: Loss) -> Answer {
     Answer::Failed(object, lost(object, cause))
 }
 
+/// Works out whether a `get` of these objects can be answered now, must wait, or must ask the node for pieces.
 fn next_step(cx: &Context, objects: &Objects, spans: &[Span]) -> NextStep {
     let mut unready = Vec::new();
     for &span in spans {
@@ -212,6 +213,7 @@ impl Gets {
         }
     }
 
+    /// Answers the `get`, makes it wait, or sends its `Read` to this process's node.
     fn take_step(&mut self, cx: &mut Context, objects: &mut Objects, operation: OperationId, step: NextStep) {
         let get = self.unanswered.get_mut(&operation).expect("the caller has just worked out its next step");
         match step {

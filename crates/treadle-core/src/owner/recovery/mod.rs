@@ -156,6 +156,7 @@ impl Recovery {
         objects.unavailable().has_records_to_examine() || self.scan.is_running()
     }
 
+    /// Examines one record that may have become unreadable or readable, if any is waiting to be examined.
     pub fn examine_one(
         &mut self,
         cx: &mut Context,
@@ -193,6 +194,7 @@ impl Recovery {
         }
     }
 
+    /// Applies the reports of replicas that arrived before their results, and advances the search for missing replicas.
     pub fn tick_holders(
         &mut self,
         cx: &mut Context,

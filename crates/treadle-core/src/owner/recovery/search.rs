@@ -70,6 +70,8 @@ impl ReplicaSearch {
         }
     }
 
+    /// Begins a round of questions to every node if one is wanted, and ends the round when it is answered or out of
+    /// time.
     pub fn tick(&mut self, cx: &mut Context, objects: &mut Objects) {
         let is_incomplete =
             |id: &RecordId| objects.get(*id).and_then(Record::search_result) == Some(SearchResult::Incomplete);
@@ -97,6 +99,7 @@ impl ReplicaSearch {
         }
     }
 
+    /// Records how the search ended for each of these records, and has each of them examined again.
     fn finish(&mut self, cx: &Context, objects: &mut Objects, records: Set<RecordId>, unanswered: Vec<NodeId>) {
         let result = if unanswered.is_empty() { SearchResult::Complete } else { SearchResult::Incomplete };
         self.unanswered.extend(unanswered);
@@ -120,6 +123,7 @@ impl ReplicaSearch {
 }
 
 impl SearchRound {
+    /// Asks those of these nodes that have not been asked yet whether they have replicas of the round's records.
     fn ask(&mut self, cx: &mut Context, objects: &Objects, nodes: Vec<NodeId>) {
         let own_attempt = |id: RecordId| Some(objects.get(id)?.locations()?.attempt_id(id));
         let sought = self.records.iter().filter_map(|&id| objects.attempt_as_heir(cx, id).or_else(|| own_attempt(id)));

@@ -255,6 +255,7 @@ impl Session {
         }
     }
 
+    /// Records the health of this process's own node. A driver whose node is not healthy looks for another.
     fn judge_link(&mut self, cx: &mut Context) {
         let health = self.link.health(cx.now);
         cx.cluster.set_own_node_health(cx.now, health, self.link.unanswered_since());

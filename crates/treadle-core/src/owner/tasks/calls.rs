@@ -70,6 +70,7 @@ impl Tasks {
         }
     }
 
+    /// Returns the transient loss that holds up the calls to an actor, if there is one.
     fn blocker(&self, cx: &Context, objects: &Objects, actor: RecordId, action: NextAction) -> Option<Blocker> {
         let queue = self.calls.with_unfinished_calls(actor)?;
         if let NextAction::Block(loss) = action {

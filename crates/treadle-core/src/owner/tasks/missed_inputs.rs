@@ -1,7 +1,7 @@
 //! Attempts whose nodes could not read an input, above all because of a partition that this process does not see.
 //!
-//! The nodes route round a partition wherever a path is left. This module sets the deadline for when none is, as under
-//! heavy packet loss: every task that needs the input is then blocked.
+//! The nodes route round a partition wherever a path is left. If no path works for `LOSS_DEADLINE`, as under heavy
+//! packet loss, this module blocks every task that needs the input.
 
 use std::sync::Arc;
 
@@ -70,8 +70,8 @@ impl Tasks {
         self.try_again(cx, objects, placement, id);
     }
 
-    /// An input that none of the nodes which could run the task has been able to reach by the deadline. A task that has
-    /// been parked is exempt, because only an attempt can show that a partition has healed.
+    /// An input that none of the nodes which could run the task has been able to reach within `LOSS_DEADLINE`. A task
+    /// that has been parked is exempt, because only an attempt can show that a partition has healed.
     pub(super) fn input_beyond_partition(
         &self,
         cx: &Context,

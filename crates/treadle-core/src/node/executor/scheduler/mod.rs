@@ -129,8 +129,8 @@ impl Scheduler {
         self.jobs.get(&job).map_or(0, JobQueues::count)
     }
 
-    /// Lists the job's queued tasks that need `demand`, starting with the task that would run last. It leaves out solo
-    /// retries, which on another node would start beside new competitors and be killed again.
+    /// Lists the job's queued tasks that need these resources, starting with the task that would run last. It leaves
+    /// out solo retries, which on another node would start beside new competitors and be killed again.
     pub fn queue_from_back(&self, job: JobId, demand: &Resources) -> impl Iterator<Item = AttemptId> {
         self.jobs
             .get(&job)

@@ -27,7 +27,7 @@ struct SoloRetry {
 }
 
 impl SoloRetries {
-    /// Returns false if the task has been retried too often.
+    /// Makes a task wait for its competitors. Returns false if the task has been retried too often.
     pub fn add(&mut self, tasks: &TaskTable, attempt_id: AttemptId, competitors: Vec<AttemptId>) -> bool {
         let retry = self.0.entry(attempt_id).or_default();
         let held = competitors.iter().filter(|_| retry.retries > 0).chain([&attempt_id]);

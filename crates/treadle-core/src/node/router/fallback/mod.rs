@@ -76,9 +76,11 @@ pub(crate) enum Arrival {
 pub(crate) struct FallbackPaths {
     me: NodeId,
     rng: fastrand::Rng,
-    /// By destination. No path here has more than `MOST_RELAYS` relays, or visits a node twice.
+    /// The fallback path in use, by destination. No path here has more than `MOST_RELAYS` relays, or visits a node
+    /// twice.
     in_use: Map<NodeId, Path>,
-    /// By destination. A search lasts while the path in use is failing, or while the destination is searching for this node.
+    /// The searches that are under way, by destination. A search lasts while the path in use is failing, or while the
+    /// destination is searching for this node.
     searches: Map<NodeId, Search>,
     /// For each destination, up to `MOST_HINTS` nodes that are believed to reach it, each with the time it was last named.
     hints: Map<NodeId, Map<NodeId, Time>>,
@@ -101,7 +103,7 @@ struct Path {
     check_preferred_at: Time,
 }
 
-/// Sending and receiving.
+/// These methods send frames over fallback paths, and receive or relay the frames of other nodes' paths.
 impl FallbackPaths {
     pub fn new(me: NodeId, seed: u64) -> Self {
         let (in_use, searches, hints, heard_at, credit, output, changes) = Default::default();
@@ -238,7 +240,7 @@ impl FallbackPaths {
     }
 }
 
-/// Finding a path, and giving it up.
+/// These methods search for a fallback path, and give the path up when it is no longer needed.
 impl FallbackPaths {
     /// Says that `relay` is believed to reach `node`. Repeat it at least every `KEEP_HINT_FOR` while that matters.
     pub fn hint(&mut self, now: Time, node: NodeId, relay: NodeId) {
@@ -252,7 +254,8 @@ impl FallbackPaths {
         }
     }
 
-    /// `failing` has the nodes for which the path in use, whether preferred or fallback, seems to be broken.
+    /// Starts, advances and ends the searches for fallback paths. `failing` has the nodes for which the path in use,
+    /// whether preferred or fallback, seems to be broken.
     pub fn tick(&mut self, now: Time, failing: &Set<NodeId>, view: &impl NetworkView) {
         self.heard_at.retain(|_, at| now - *at <= WATCH_FOR);
         self.hints.retain(|_, hints| {

@@ -53,7 +53,8 @@ impl Search {
         Self { began_at: now, rounds: 0, next_round_at: now, asked_until: now, is_round_moot: false, candidate: None }
     }
 
-    /// What is due. The caller may put a step off, and says that it has taken one by calling the method for that step.
+    /// A step of the search that is due. The caller may put a step off, and says that it has taken one by calling the
+    /// method for that step.
     pub fn next_step(&mut self, now: Time) -> Step {
         let has_timed_out = |stage| matches!(stage, Stage::Confirming { since } if now - since > PATH_ANSWERS_WITHIN);
         self.candidate.take_if(|candidate| has_timed_out(candidate.stage));
@@ -67,7 +68,8 @@ impl Search {
         }
     }
 
-    /// Returns whether this is the first round. A search that has lasted long is slowed down, unless a reader waits for it.
+    /// Notes that a round of checks has begun, and returns whether it is the first. A search that has lasted long is
+    /// slowed down, unless a reader waits for it.
     pub fn begin_round(&mut self, now: Time, is_urgent: bool) -> bool {
         let backoff = if is_urgent || now - self.began_at < IGNORE_IN_LOCAL_HEALTH_AFTER {
             HEARTBEAT_INTERVAL.saturating_mul(2_u32.saturating_pow(self.rounds)).min(LONGEST_SEARCH_BACKOFF)

@@ -41,7 +41,8 @@ impl Partitions {
         outage.was_good_at(now.earlier_by(silent_for));
     }
 
-    /// Whether the partition has outlasted the deadline, and has just caused a miss. Nobody announces that it has healed.
+    /// Whether the partition has outlasted `LOSS_DEADLINE`, and has just caused a miss. Nobody announces that it has
+    /// healed.
     pub fn is_overdue(&self, now: Time, reader: NodeId, holder: Endpoint) -> bool {
         self.pairs.get(&(reader, holder)).is_some_and(|partition| partition.outage.is_overdue(now))
     }
