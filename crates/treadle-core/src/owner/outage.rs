@@ -84,6 +84,13 @@ mod tests {
     }
 
     #[test]
+    fn a_read_that_stalled_for_long_continues_the_outage_that_came_before_it() {
+        let mut outage = Outage::default();
+        assert!(!is_overdue_after_miss(&mut outage, 7, 1, 7));
+        assert!(is_overdue_after_miss(&mut outage, 21, 1, 7));
+    }
+
+    #[test]
     fn one_miss_is_never_enough_and_a_miss_long_ago_does_not_count() {
         let mut outage = Outage::default();
         assert!(!is_overdue_after_miss(&mut outage, 0, 1, 900));

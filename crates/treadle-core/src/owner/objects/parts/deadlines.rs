@@ -89,6 +89,18 @@ mod tests {
     }
 
     #[test]
+    fn the_misses_of_an_outage_that_has_ended_do_not_shorten_the_deadline_of_the_next() {
+        let (mut deadlines, mut outage, id) = (LossDeadlines::default(), Outage::default(), sample_record(1));
+        for second in 0..=14 {
+            outage.add_miss(at_second(second), id, Duration::ZERO);
+            deadlines.on_miss(id, outage);
+        }
+        deadlines.tick(at_second(19));
+        deadlines.start(at_second(19), id, at_second(17));
+        assert_eq!(reported_at(&mut deadlines, 19), Some(17 + DEADLINE));
+    }
+
+    #[test]
     fn the_deadline_counts_from_when_the_source_was_good_however_late_that_is_noticed() {
         for noticed in [2, 8, 15] {
             let mut deadlines = LossDeadlines::default();
