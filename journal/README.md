@@ -39,6 +39,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [repair-by-holders](repair-by-holders.md) | Nodes replace lost replicas without the owner. | With the driver paused, two kills lost 185 of 500 objects before, and none after. |
 | [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. |
 | [draining](draining.md) | A draining node copies its own replicas away. | Two drains beside a paused driver take 1.1 s, and used to hang. |
+| [scrubbing](scrubbing.md) | Replicas are verified before a planned departure, and in the background. | A drain or a rolling restart could take the last intact replica. |
 | [borrow-barrier](borrow-barrier.md) | A dead process's references are released after a job-wide barrier. | 14 of 20,000 simulated runs failed before, and none after. |
 | [job-history](job-history.md) | Three nodes keep the history of jobs, and any node that has a record offers it to them. | No rival was built. It adds 0.2 cores to 400 idle nodes, and listing takes 0.1 s. |
 
@@ -53,6 +54,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [driver-failover](driver-failover.md) | A driver tries one node of each machine in turn. | With five nodes on a dead machine, a driver never moved. |
 | [slow-driver-links](slow-driver-links.md) | Bytes that are still arriving count as a sign of life. | A put of 4 MiB at 8 Mbit/s never finished, and now takes about 9 s. |
 | [one-deadline](one-deadline.md) | A waiter is told 20 s after its source was last good. | 8 s of detection and 22 s of rerun missed the promise of 30 s. |
+| [chained-silences](chained-silences.md) | A move, a pause or a hand-off does not restart a deadline. | Staged waiters were told after up to 34.5 s. |
 | [read-deadlines](read-deadlines.md) | A deadline belongs to the obstacle, not to each waiter. Replaced. | Queued tasks were told after 18.3 s, and not up to 58.1 s. |
 | [transient-losses](transient-losses.md) | A loss that may be temporary is never a task's result. | A job survives a driver's pause of 60 s. One of 20 s used to fail it. |
 | [final-losses](final-losses.md) | A loss is final only when every node has reported. | The alternative gave a false final error in the simulator. |
