@@ -59,7 +59,8 @@ pub(crate) struct Store {
     compactor: Compactor,
     io: IoScheduler<IoPurpose>,
     reporter: ReplicaReporter,
-    /// The owners that have just searched for a replica which this node has sent to another, and which has yet to arrive.
+    /// The owners that have just searched for a replica which this node no longer has, and which is still on its way to
+    /// another node.
     seekers_of_undelivered_replicas: Set<OwnerId>,
     /// Something has happened since the last `make_room` that may give it more to do.
     is_dirty: bool,
@@ -251,8 +252,12 @@ impl Store {
 
     /// Tells an owner that is searching for replicas which of them are here. Nothing is sent if none is.
     pub fn report_replicas_of(&mut self, ctx: &mut Context, owner: OwnerId, attempt_ids: &[AttemptId]) {
-        let is_sought = |message: &Message| matches!(message, Message::NodeToNode(NodeToNode::Push { attempt_id, .. }) if attempt_ids.contains(attempt_id));
-        if ctx.transport.undelivered_messages().any(is_sought) {
+        let is_only_in_transit = |message: &Message| {
+            let Message::NodeToNode(NodeToNode::Push { attempt_id, indices, .. }) = message else { return false };
+            let stripe = StripeId { attempt_id: *attempt_id, indices: indices.clone() };
+            self.parts.with_stripe(&stripe).is_none() && attempt_ids.contains(attempt_id)
+        };
+        if ctx.transport.undelivered_messages().any(is_only_in_transit) {
             self.seekers_of_undelivered_replicas.insert(owner);
         }
         let replicas_of = |&id: &AttemptId| self.parts.of(id).iter().map(move |part| (id, part.indices.clone()));
