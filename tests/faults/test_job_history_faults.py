@@ -1,7 +1,9 @@
 """The job history while nodes die, restart, are cut off or lose their disks."""
 
+import shutil
 import signal
 import sys
+import tempfile
 
 import pytest
 
@@ -42,6 +44,13 @@ def assert_remembers_jobs(node):
 def has_saved(node, words):
     folder = node.options.get("history_dir", node.folder / "job-history")
     return any(words.encode() in file.read_bytes() for file in folder.glob("*"))
+
+
+def committed_history(folder):
+    """What a node would read from a copy of this folder. A record's bytes reach the file before they are committed."""
+    with tempfile.TemporaryDirectory() as scratch, Fleet() as fleet:
+        [reader] = fleet.start(history_dir=shutil.copytree(folder, f"{scratch}/history"))
+        return history_at(reader)
 
 
 def test_the_history_is_on_few_nodes_and_outlives_each_of_them_in_turn():
@@ -152,5 +161,5 @@ def test_a_bad_disk_stops_no_job_and_catches_up_afterwards(fault):
         disk.resume()
         assert fault == "stall" or not has_saved(node, "x the result")
         (disk.path / "filler").unlink(missing_ok=True)
-        eventually(lambda: has_saved(node, "x the result"))
+        eventually(lambda: has_saved(node, "x the result") and committed_history(disk.path / "history") == expected)
         assert history_at(fleet.restart(node)) == expected
