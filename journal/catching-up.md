@@ -1,5 +1,7 @@
 # A joining node is not ready until repairs have finished
 
+> [scrubbing.md](scrubbing.md) later made a joining node wait for the remaining replicas to be verified too.
+
 ## The problem
 
 Nothing showed that replicas were missing, so a rolling restart went on to the next node while the last node's data was

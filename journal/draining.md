@@ -1,5 +1,7 @@
 # A draining node copies its own replicas away
 
+> [scrubbing.md](scrubbing.md) later made a draining node wait for the remaining replicas to be verified too.
+
 ## The problem
 
 At 2f282e7 only an object's owner could order a replica to be moved, so a drain waited for a paused driver for ever.

@@ -1,5 +1,7 @@
 # One deadline for waiters
 
+> [chained-silences.md](chained-silences.md) later kept a move, a pause or a hand-off from restarting this deadline.
+
 ## The problem
 
 Six clocks decided when a waiter was told of a loss. Each reader was allowed 18 s of failed reads (*misses*), of which

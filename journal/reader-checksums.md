@@ -1,6 +1,7 @@
 # The process that uses an object verifies its checksum
 
-> [checksum-covers-the-id.md](checksum-covers-the-id.md) later extended what the checksum covers.
+> [checksum-covers-the-id.md](checksum-covers-the-id.md) later extended what the checksum covers, and
+> [scrubbing.md](scrubbing.md) has holders verify their replicas too.
 
 ## The problem
 

@@ -73,7 +73,7 @@ long as they share a stripe, and not only while they push to each other.
 
 - The simulator lost an object in a rolling restart after a repaired copy was damaged as it arrived. The receiver now
   verifies a repair before it acknowledges it. A copy that goes bad later was then found only when it was read or
-  repaired. Holders now also scrub their replicas.
+  repaired. Holders now also [scrub](scrubbing.md) their replicas.
 - A holder that was paused when its co-holder died counted 15 s of silence afresh on waking, so its repair began 45 s
   after the death. It now repairs as soon as it suspects a co-holder that gossip reports as silent. Bytes whose other
   holder is suspect now count as having one copy.

@@ -44,7 +44,7 @@ class Trend:
     levels: list[float]
 
     @property
-    def verdict(self) -> str:
+    def problem(self) -> str:
         share, amount = _TOLERANCE[self.gauge]
         if len(self.levels) < 3:
             return "too few samples"
@@ -53,14 +53,14 @@ class Trend:
     def __str__(self) -> str:
         unit, scale = (" (MiB)", _MIB) if "bytes" in self.gauge else ("", 1)
         levels = "".join(f"{level / scale:>10.4g}" for level in self.levels)
-        return f"{self.subject:<30}{self.gauge + unit:<28}{levels}  {self.verdict}".rstrip()
+        return f"{self.subject:<30}{self.gauge + unit:<28}{levels}  {self.problem}".rstrip()
 
 
 def findings(history: History) -> Iterator[str]:
     yield from (event["message"] for event in history.events["surprise"])
     if not (history.events["sample"] and history.events["job"]):
         yield "Nothing was sampled, or no job ended"
-    yield from (str(trend) for trend in trends(history) if trend.verdict)
+    yield from (str(trend) for trend in trends(history) if trend.problem)
     overgrown = {
         each["subject"] for each in history.events["sample"] if each["gauges"].get("log bytes", 0) > _LOG_BYTES
     }

@@ -127,7 +127,7 @@ fn a_silent_peer_is_sent_only_empty_probes_with_backoff() {
 
     pair.ends[0].forget_probes();
     (0..3).for_each(|_| pair.run_well());
-    assert_eq!(pair.delivered[0], 1, "once the backoff is reset, the loss is repaired within a beat");
+    assert_eq!(pair.delivered[0], 1, "once the backoff is reset, the loss is repaired within a heartbeat interval");
 }
 
 #[test]
