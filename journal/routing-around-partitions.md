@@ -51,6 +51,14 @@ seconds. With no fault, the job took 0.9 to 2.0 s in both versions.
 | Between one node and all but the driver's | 8.6, 8.9 | 7.0, 7.3 |
 | Between two halves, with a bridge | 9.5, 9.8 | 6.8, 8.0 |
 
+**With no fault,** we timed the full main job on the same busy machine, at 5e0f660's parent and with the router (f9e03cd).
+Each cell gives the median and the range of six runs, in seconds. The difference is within the noise.
+
+| Nodes | Five mechanisms | Router |
+|---|---|---|
+| 32 | 3.5 (2.4 to 4.3) | 3.1 (2.3 to 3.8) |
+| 100 | 2.9 (2.4 to 3.8) | 2.8 (2.4 to 3.9) |
+
 **Eight machines** with one core and three nodes each. Both versions ran at once, and met the same partitions of 25 s:
 one between the reader's machine and the holder's, and one between the reader's and all but the driver's.
 
