@@ -200,6 +200,12 @@ impl NodeCapacity {
         self.keeps_until.get_or_insert(now + patience);
     }
 
+    pub fn stop_keeping_for_warm_worker(&mut self) {
+        if self.column.is_none() && self.affinity.take_if(|it| matches!(it, Affinity::WarmWorker)).is_some() {
+            self.keeps_until = None;
+        }
+    }
+
     fn time_to_start_worker(&self) -> Duration {
         (self.round_trip.unwrap_or_default() * ROUND_TRIPS_PER_WORKER_START).clamp(LEAST_WORKER_START, KEEP_FOR)
     }

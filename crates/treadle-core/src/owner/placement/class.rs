@@ -3,6 +3,7 @@
 //! Tasks are listed by their serials. A task that is no longer queued may still be listed, and is skipped in its turn.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
 
 use indexmap::IndexMap;
@@ -83,6 +84,8 @@ pub(super) struct SchedulingClass {
     used_at: Time,
     /// A leaky bucket of the short tasks that were lately queued. It will be empty at this time.
     sparse_bucket_drains_at: Time,
+    /// Whether the latest short task overflowed that bucket.
+    is_dense: bool,
 }
 
 /// These methods add tasks to the class's queues, and take tasks from them.
@@ -233,7 +236,8 @@ impl SchedulingClass {
     }
 
     /// Counts a short task. While short tasks are sparse, they wait for the workers that have already run their function,
-    /// because starting another worker would take longer than all of them together.
+    /// because starting another worker would take longer than all of them together. A dense stream begins like a sparse
+    /// one, so the nodes that were given its first tasks stop keeping their tasks as soon as the stream proves to be dense.
     pub fn warm_node_for_sparse_task(
         &mut self,
         now: Time,
@@ -243,7 +247,11 @@ impl SchedulingClass {
         let full_at = now + SPARSE_BURST * SPARSE_IDLENESS;
         let drains_at = self.sparse_bucket_drains_at.max(now) + run_time.max(LEAST_SPARSE_WORK) * SPARSE_IDLENESS;
         self.sparse_bucket_drains_at = drains_at.min(full_at);
-        if drains_at > full_at {
+        let was_dense = mem::replace(&mut self.is_dense, drains_at > full_at);
+        if self.is_dense {
+            if !was_dense {
+                self.nodes.values_mut().for_each(NodeCapacity::stop_keeping_for_warm_worker);
+            }
             return None;
         }
         let nodes = self.positions().filter_map(|position| self.nodes.get_index(position));
@@ -308,5 +316,21 @@ mod tests {
         assert_eq!(kept(1000, 20 * MILLISECOND), 1000);
         assert_eq!(kept(1000, Duration::ZERO), 16);
         assert!(kept(1000, MILLISECOND) < 20);
+    }
+
+    #[test]
+    fn a_node_that_was_given_the_first_tasks_of_a_dense_stream_does_not_keep_its_tasks() {
+        let keeps_tasks_after = |tasks: u64| {
+            let (mut class, function) = (SchedulingClass::default(), FunctionId([0; 16]));
+            class.nodes.entry(sample_node(0)).or_default().slots = 1;
+            class.nodes[0].occupy(Time(0), function, LEAST_SPARSE_WORK);
+            for serial in 0..tasks {
+                let preference = class.warm_node_for_sparse_task(Time(0), function, Duration::ZERO);
+                class.enqueue(Time(0), serial, function, preference, false);
+            }
+            class.nodes[0].note_progress(Time(0), Duration::ZERO);
+            !class.nodes[0].may_give_to_anyone()
+        };
+        assert_eq!([16, 17].map(keeps_tasks_after), [true, false]);
     }
 }
