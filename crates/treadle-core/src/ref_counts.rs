@@ -98,7 +98,18 @@ impl RefCounts {
         iter::from_fn(move || one.take().or_else(|| many.as_mut()?.next().map(|(_, run)| *run)))
     }
 
+    #[inline]
     fn change(&mut self, indices: Range<u32>, change: impl Fn(u32) -> u32) {
+        // Most records have one object, so their counts change without any run being split or merged.
+        let count = match self.0 {
+            Runs::None if !indices.is_empty() => change(0),
+            Runs::One(run) if indices == (run.start..run.end) => change(run.count),
+            _ => return self.rebuild_runs(indices, change),
+        };
+        self.0 = if count == 0 { Runs::None } else { Runs::One(Run { start: indices.start, end: indices.end, count }) };
+    }
+
+    fn rebuild_runs(&mut self, indices: Range<u32>, change: impl Fn(u32) -> u32) {
         // Runs that only touch the range are rebuilt too, so that they can merge with it.
         let old: SmallVec<[Run; 4]> =
             self.ending_from(indices.start).take_while(|run| run.start <= indices.end).collect();

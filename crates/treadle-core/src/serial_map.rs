@@ -20,24 +20,29 @@ pub(crate) struct SerialHasher {
 }
 
 impl Hasher for SerialHasher {
+    #[inline]
     fn write(&mut self, bytes: &[u8]) {
         self.neighbourhood.write(bytes);
     }
 
+    #[inline]
     fn write_u32(&mut self, number: u32) {
         self.neighbourhood.write_u32(number);
     }
 
+    #[inline]
     fn write_usize(&mut self, length: usize) {
         self.neighbourhood.write_usize(length);
     }
 
+    #[inline]
     fn write_u64(&mut self, serial: u64) {
         self.neighbourhood.write_u64(serial / NEIGHBOURS);
         self.place = serial % NEIGHBOURS;
     }
 
     /// The low bits choose the bucket, and the high bits tell apart the keys that are near it.
+    #[inline]
     fn finish(&self) -> u64 {
         self.neighbourhood.finish() ^ self.place ^ (self.place << 61)
     }

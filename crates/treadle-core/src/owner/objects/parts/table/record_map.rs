@@ -1,7 +1,9 @@
 //! A map from ids to records, which is fast for the order in which an owner visits them.
 //!
-//! Records are mostly visited in the order in which they were made, each several times over. So a lookup first tries the
-//! position of the last record found and the two after it, and only then the hash table, where every probe is a cache miss.
+//! Records that were made together lie side by side, in the order of their serials. So a lookup first tries the position
+//! that is as far from the last record found as the two serials are apart, which finds such records in any order. Where the
+//! serials have gaps, records are still mostly visited in the order in which they were made, so a lookup next tries the two
+//! positions after the last record found. Only then does it use the hash table, where every probe is a cache miss.
 
 use std::cell::Cell;
 
@@ -17,7 +19,8 @@ const LEAST_CAPACITY: usize = 1024;
 pub(super) struct RecordMap {
     /// The entries are dense, so that they can be scanned a few at a time while the map changes.
     all: IndexMap<RecordId, Record, FxBuildHasher>,
-    last_found: Cell<usize>,
+    /// The position and the serial of the last record found. They are only a hint, so a removal may leave them stale.
+    last_found: Cell<(usize, u64)>,
 }
 
 /// A scan over all records that can be spread over many polls. It runs from the last position down, and a removal moves
@@ -45,11 +48,20 @@ impl RecordMap {
 
     #[inline]
     fn position(&self, id: RecordId) -> Option<usize> {
-        let last = self.last_found.get();
-        let nearby = (last..last + 3).find(|&position| self.id_at(position) == Some(id));
-        nearby.or_else(|| self.all.get_index_of(&id)).inspect(|&position| self.last_found.set(position))
+        let position = self.guess_position(id).or_else(|| self.all.get_index_of(&id))?;
+        self.last_found.set((position, id.serial));
+        Some(position)
     }
 
+    #[inline]
+    fn guess_position(&self, id: RecordId) -> Option<usize> {
+        let (last, last_serial) = self.last_found.get();
+        let by_serial = last.wrapping_add(id.serial.wrapping_sub(last_serial) as usize);
+        let if_there = |position| (self.id_at(position) == Some(id)).then_some(position);
+        if_there(by_serial).or_else(|| if_there(last + 1)).or_else(|| if_there(last + 2))
+    }
+
+    #[inline]
     fn id_at(&self, position: usize) -> Option<RecordId> {
         self.all.get_index(position).map(|(id, _)| *id)
     }
@@ -64,16 +76,16 @@ impl RecordMap {
 
     pub fn insert(&mut self, id: RecordId, record: Record) -> &mut Record {
         let (position, _) = self.all.insert_full(id, record);
-        self.last_found.set(position);
+        self.last_found.set((position, id.serial));
         &mut self.all[position]
     }
 
     pub fn remove(&mut self, id: RecordId) -> Option<Record> {
-        let record = self.all.swap_remove(&id);
+        let (_, record) = self.all.swap_remove_index(self.position(id)?)?;
         if self.all.len() < self.all.capacity() / 8 {
             self.all.shrink_to((2 * self.all.len()).max(LEAST_CAPACITY));
         }
-        record
+        Some(record)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (RecordId, &Record)> {
@@ -96,6 +108,18 @@ mod tests {
     use super::*;
     use crate::Set;
     use crate::owner::samples::sample_record;
+
+    #[test]
+    fn records_that_were_made_together_are_found_in_any_order_without_the_hash_table() {
+        let mut map = RecordMap::default();
+        (500..600).for_each(|serial| _ = map.insert(sample_record(serial), Record::default()));
+        for serial in [599, 598, 500, 564, 532] {
+            assert_eq!(map.guess_position(sample_record(serial)), Some(serial as usize - 500));
+            assert!(map.get(sample_record(serial)).is_some());
+        }
+        assert!(map.remove(sample_record(532)).is_some() && map.get(sample_record(532)).is_none());
+        assert!(map.get(sample_record(599)).is_some() && map.get(sample_record(0)).is_none());
+    }
 
     #[test]
     fn a_scan_misses_no_record_although_others_are_removed_meanwhile() {
