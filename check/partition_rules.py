@@ -10,8 +10,8 @@ from check.reachability import RELAY_AFTER_S
 
 # A first read that is relayed around a partition takes 3 s longer, and 10 s more if only large packets are lost.
 _FIRST_READ_S = 18
-# If another holder is reachable, a read waits for a silent holder for 2 s, or for 8 s at most.
-_OTHER_COPY_S = 8
+# A partition is bypassed after this long, so a quicker read may not have met it.
+_BYPASS_S = 3
 
 
 def reads_bypass_partitions(history: History) -> Findings:
@@ -26,7 +26,7 @@ def reads_bypass_partitions(history: History) -> Findings:
             known = history.objects[name]["copies"] == 1 and all(history.node_counts[host] == 1 for host in route)
             later = known and opened.get(route, math.inf) < request.start
             # A quick read proves no relay, since it may have found a copy that an earlier read left on this side.
-            if known and took > _OTHER_COPY_S:
+            if known and took >= _BYPASS_S:
                 opened.setdefault(route, request.end)
             if "ObjectLostError" in request.error or took > (RELAY_AFTER_S if later else _FIRST_READ_S):
                 yield f"{'A later' if later else 'A first'} read did not bypass a partition in time: {request}"
@@ -45,6 +45,7 @@ def coverage(history: History) -> Counter[str]:
     """Counts the cases that these rules had to judge, for the report."""
     reads = [each for partition in history.faults for each in _reads_across(history, partition) if each.confirmed]
     twice = [each for each in reads if history.objects[each.ask["names"][0]]["copies"] > 1]
+    delayed = [each for each in twice if each.end - each.start >= _BYPASS_S]
     calls = _calls(history)
     told = {
         event["actor"]: request.end
@@ -55,7 +56,7 @@ def coverage(history: History) -> Counter[str]:
     return Counter(
         {
             "gets across a partition, of an only copy": len(reads) - len(twice),
-            "gets across a partition, of an object with two copies": len(twice),
+            "gets across a partition, that waited for a bypass though the object had two copies": len(delayed),
             "starting actors that were unavailable, and then answered": len(told),
             "starting actors that were unavailable before their constructor began, and then answered": sum(
                 history.births[name][0]["time"] > time for name, time in told.items()

@@ -49,6 +49,10 @@ READS: Cases = {
         get("job/one", 11, 11.1) + get("job/next", 24, 36),
         FIRST + get("job/next", 24, 36),
     ),
+    "a read of 3 s shows that the way is open": (
+        get("job/one", 11, 13.5) + get("job/next", 24, 36),
+        get("job/one", 11, 14) + get("job/next", 24, 36),
+    ),
     "only another node of the host may take as long": (
         [*FIRST, *get("job/next", 24, 36), event("cluster", 0, nodes=["n1"])],
         [*FIRST, *get("job/next", 24, 36), event("cluster", 0, nodes=["n0"])],

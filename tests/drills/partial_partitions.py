@@ -82,7 +82,7 @@ def get_with_a_loss_behind_a_partition(slowly: bool, fleet: Fleet) -> float:
 def get_with_a_partition_far_ahead(fleet: Fleet) -> float:
     """Runs a `get` whose first object takes 80 s to read, and whose last is beyond a partition.
 
-    Returns the seconds until the reader's node found a path around the partition.
+    Returns the seconds until the last object was fetched around the partition.
     """
     _, slow, partitioned = fleet.members
     refs = [*made_on(slow, [80 * MIB]), *map(treadle.put, range(LONG_GET)), *made_on(partitioned, [MIB])]
@@ -92,6 +92,6 @@ def get_with_a_partition_far_ahead(fleet: Fleet) -> float:
     fault_at = time.monotonic()
     fleet.network.cut([reader.host], [partitioned.host])
     getting = pinned(Keeper, reader).remote(refs).call.remote(lambda items: len(treadle.get(items[0])))
-    eventually(lambda: reader.metrics()["partitions_bypassed_total"], within_s=PROMISE_S)
+    eventually(lambda: fleet.total("relayed_bytes_total") >= MIB, within_s=PROMISE_S)
     assert not treadle.wait([getting], timeout=0)[0]
     return round(time.monotonic() - fault_at, 1)

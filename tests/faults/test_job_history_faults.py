@@ -41,9 +41,12 @@ def assert_remembers_jobs(node):
     assert past_job("bad", "--address", node.address)["exception"] == "ZeroDivisionError: division by zero"
 
 
+def history_folder(node):
+    return node.folder / "job-history"
+
+
 def has_saved(node, words):
-    folder = node.options.get("history_dir", node.folder / "job-history")
-    return any(words.encode() in file.read_bytes() for file in folder.glob("*"))
+    return any(words.encode() in file.read_bytes() for file in history_folder(node).glob("*"))
 
 
 def committed_history(folder):
@@ -146,8 +149,8 @@ def test_a_bad_disk_stops_no_job_and_catches_up_afterwards(fault):
     need(disk=True)
     with Fleet() as fleet:
         disk = fleet.add_disk(32 * MIB)
-        # The key stays on a good disk, because no command, driver or worker can start without reading it.
-        [node] = fleet.start(history_dir=disk.path / "history")
+        # The fleet's key file is on a good disk. No command, driver or worker can start without reading it.
+        [node] = fleet.start(dir=disk.path / "node")
         run("submit", "--address", node.address, "--name=earlier", "--", "true")
         getattr(disk, fault)()
         program = "import treadle; print(treadle.get(treadle.remote(lambda: 'x' * 60_000).remote()), 'the result')"
@@ -161,5 +164,5 @@ def test_a_bad_disk_stops_no_job_and_catches_up_afterwards(fault):
         disk.resume()
         assert fault == "stall" or not has_saved(node, "x the result")
         (disk.path / "filler").unlink(missing_ok=True)
-        eventually(lambda: has_saved(node, "x the result") and committed_history(disk.path / "history") == expected)
+        eventually(lambda: has_saved(node, "x the result") and committed_history(history_folder(node)) == expected)
         assert history_at(fleet.restart(node)) == expected

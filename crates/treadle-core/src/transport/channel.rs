@@ -230,6 +230,7 @@ impl Channel {
         assert_eq!(self.waiting_bytes, self.waiting.iter().map(|(_, weight)| weight).sum::<usize>());
         assert_eq!(self.in_flight_bytes, self.in_flight.iter().map(|packet| packet.weight).sum::<usize>());
         assert!((self.waiting_bytes + self.in_flight_bytes) as u64 <= self.sent_bytes);
+        assert!(self.in_flight.iter().all(|packet| packet.weight > 0));
         let last_packet = self.in_flight.back().map_or(0, |packet| packet.weight);
         assert!(self.in_flight_bytes - last_packet < WINDOW_BYTES, "a packet was sent without credit");
         assert!(self.gap_reported.is_none_or(|gap| gap <= self.received));

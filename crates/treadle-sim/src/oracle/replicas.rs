@@ -4,6 +4,7 @@
 //! The world inspects every store once a second, and just before and after a fault destroys anything. A replica that
 //! the runtime itself deleted was not destroyed by a fault, so a loss that follows from the deletion is never allowed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use treadle_core::Map;
@@ -44,6 +45,11 @@ pub(super) struct PieceHistory {
     damaged_on: Vec<NodeId>,
     /// This is set when a fault destroys the last replica. The inner value is the reason that allows the loss, if any.
     destroyed: Option<Option<AllowedError>>,
+    /// Whether the last intact replica was damaged, on a living node, before the record was saved.
+    first_was_damaged_during_commit: bool,
+    /// Whether a replica was corrupted as it was pushed, before the record was saved. That replica is in no store while
+    /// it awaits room, so the inventory may not show it.
+    second_was_damaged_during_commit: bool,
 }
 
 /// What an owner has recorded, as the world finds it in the owner's memory.
@@ -79,6 +85,15 @@ impl Oracle {
         }
     }
 
+    /// Records that a fault has corrupted a replica of these pieces as it arrived at a node.
+    pub fn pushed_replica_was_corrupted(&mut self, attempt_id: AttemptId, indices: Range<u32>) {
+        if !self.was_saved(attempt_id.record, self.now) {
+            for index in indices {
+                self.pieces.entry((attempt_id, index)).or_default().second_was_damaged_during_commit = true;
+            }
+        }
+    }
+
     /// Updates the history of every piece from the replicas that the world has just found in the stores.
     pub fn take_inventory(&mut self, mut inventory: Inventory) {
         for (&piece, _) in self.pieces.iter().filter(|(_, history)| !history.latest().is_empty()) {
@@ -99,9 +114,12 @@ impl Oracle {
         let destroyed: Vec<NodeId> = history.latest().iter().map(|replica| replica.node).filter(is_destroyed).collect();
         if !intact.is_empty() {
             history.destroyed = None;
+            history.first_was_damaged_during_commit = false;
         } else if !destroyed.is_empty() || !damaged.is_empty() && history.destroyed.is_none() {
             let earlier = history.destroyed.flatten();
             history.destroyed = Some(earlier.or_else(|| self.justify_destruction(history, object, &destroyed)));
+            history.first_was_damaged_during_commit |= !self.was_saved(object.record, self.now)
+                && destroyed.iter().all(|&holder| self.is_alive(holder.into()));
         }
         // A drain, and a restart that waited until the cluster said that it was safe, leave nothing to repair.
         let by_accident = |node: &NodeId| self.lives[&(*node).into()].ended.is_some_and(|(_, end)| end == End::Fault);
@@ -144,12 +162,8 @@ impl Oracle {
             damage.until >= lately.from
                 && !holders.iter().all(|&holder| self.departure_planned_at(holder) > Some(damage.from))
         };
-        // Until its commit has ended, a replica that was damaged on its way is in no store.
-        let is_second_on_its_way =
-            !self.was_saved(object.record, self.now) && holders.iter().all(|&holder| self.is_alive(holder.into()));
-        let was_weakened = history.weakened_at.is_some_and(|at| at >= lately.from)
-            || history.latent_damage.is_some_and(is_excuse)
-            || is_second_on_its_way;
+        let was_weakened =
+            history.weakened_at.is_some_and(|at| at >= lately.from) || history.latent_damage.is_some_and(is_excuse);
         if !self.wants_second_copy(object) {
             Some(AllowedError::OneCopyByChoice)
         } else if holders.is_empty() || was_weakened {
@@ -238,7 +252,9 @@ impl Oracle {
 
     /// Returns the reason that allowed a fault to destroy the last replica, if a fault did and there is such a reason.
     pub(super) fn allowed_destruction(&self, object: ObjectId, time: Time) -> Option<AllowedError> {
-        self.piece_history(object, time)?.destroyed?
+        let history = self.piece_history(object, time)?;
+        let were_both_damaged = history.first_was_damaged_during_commit && history.second_was_damaged_during_commit;
+        history.destroyed?.or(were_both_damaged.then_some(AllowedError::DestroyedBeforeRepairWasDue))
     }
 
     pub(super) fn was_ever_damaged(&self, object: ObjectId) -> bool {

@@ -179,7 +179,10 @@ impl World {
         let batch = Self::draw_batch(&mut self.rng, daemon.inbox.len());
         let to_corrupt_before = daemon.replicas_to_corrupt;
         for mut event in daemon.inbox.drain(..batch) {
-            if daemon.replicas_to_corrupt > 0 && corrupt_pushed_replica(&mut event, &mut self.rng) {
+            if daemon.replicas_to_corrupt > 0
+                && let Some((attempt_id, indices)) = corrupt_pushed_replica(&mut event, &mut self.rng)
+            {
+                self.oracle.pushed_replica_was_corrupted(attempt_id, indices);
                 daemon.replicas_to_corrupt -= 1;
             }
             self.trace.note(now, format_args!("{id:?} <- {event:?}"));

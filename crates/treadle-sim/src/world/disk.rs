@@ -1,11 +1,13 @@
 //! Simulates one node's spill folder, which can fill up, stall, return errors and corrupt its files.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use treadle_core::node::{Event, Extent, FileId, IoError, IoJob, IoResult};
 use treadle_core::protocol::frame::{Frame, Packet};
+use treadle_core::protocol::ids::AttemptId;
 use treadle_core::protocol::message::{Message, NodeToNode};
 use treadle_core::protocol::time::Time;
 
@@ -78,17 +80,17 @@ impl Disk {
     }
 }
 
-/// Corrupts the replica that an event pushes to a node, and returns whether there was one. The simulator cannot write
-/// to a node's memory, so this stands in for corruption there.
-pub fn corrupt_pushed_replica(event: &mut Event, rng: &mut Rng) -> bool {
+/// Corrupts the replica that an event pushes to a node, if there is one, and returns its attempt and its pieces.
+/// The simulator cannot write to a node's memory, so this stands in for corruption there.
+pub fn corrupt_pushed_replica(event: &mut Event, rng: &mut Rng) -> Option<(AttemptId, Range<u32>)> {
     let Event::Frame { frame: Frame::Packet(Packet { messages: Some(messages), .. }), .. } = event else {
-        return false;
+        return None;
     };
-    let copy = Arc::make_mut(messages).iter_mut().find_map(|message| match message {
-        Message::NodeToNode(NodeToNode::Push { segment, .. }) => Some(&mut segment.data.0),
-        _ => None,
-    });
-    copy.map(|data| flip_a_byte(data, rng)).is_some()
+    Arc::make_mut(messages).iter_mut().find_map(|message| {
+        let Message::NodeToNode(NodeToNode::Push { attempt_id, indices, segment, .. }) = message else { return None };
+        flip_a_byte(&mut segment.data.0, rng);
+        Some((*attempt_id, indices.clone()))
+    })
 }
 
 fn flip_a_byte(data: &mut Bytes, rng: &mut Rng) {

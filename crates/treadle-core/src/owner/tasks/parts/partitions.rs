@@ -71,3 +71,37 @@ impl Partitions {
         has_changed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::ids::OwnerId;
+    use crate::protocol::timing::LOSS_DEADLINE;
+
+    const DEADLINE: u64 = LOSS_DEADLINE.as_secs();
+
+    /// The clock starts late enough that any outage can be dated back.
+    fn at(second: u64) -> Time {
+        Time(0) + Duration::from_secs(1000 + second)
+    }
+
+    #[test]
+    fn a_partition_is_overdue_only_while_its_holder_stays_silent_and_readers_keep_missing() {
+        let (reader, holder) = (NodeId::from_bits(1), Endpoint::Node(NodeId::from_bits(2)));
+        let record = RecordId { owner: OwnerId::worker(reader, 1), serial: 1, item: 0 };
+        let mut partitions = Partitions::default();
+        for second in 0..100 {
+            partitions.add_miss(at(second), reader, holder, record, Duration::from_secs(second % 10));
+            assert!(!partitions.tick(at(second)));
+        }
+        for second in 100..=100 + DEADLINE {
+            partitions.add_miss(at(second), reader, holder, record, Duration::from_secs(second - 100));
+            assert_eq!(partitions.tick(at(second)), second == 100 + DEADLINE);
+        }
+        assert!(partitions.is_overdue(at(100 + DEADLINE), reader, holder));
+        assert!(partitions.tick(at(105 + DEADLINE)));
+        assert!(!partitions.is_overdue(at(105 + DEADLINE), reader, holder));
+        partitions.tick(at(200));
+        assert!(partitions.is_empty());
+    }
+}
