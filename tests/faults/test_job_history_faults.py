@@ -149,7 +149,6 @@ def test_a_bad_disk_stops_no_job_and_catches_up_afterwards(fault):
     need(disk=True)
     with Fleet() as fleet:
         disk = fleet.add_disk(32 * MIB)
-        # The fleet's key file is on a good disk. No command, driver or worker can start without reading it.
         [node] = fleet.start(dir=disk.path / "node")
         run("submit", "--address", node.address, "--name=earlier", "--", "true")
         getattr(disk, fault)()

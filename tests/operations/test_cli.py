@@ -159,7 +159,7 @@ def test_a_node_that_takes_a_killed_ones_folder_clears_its_entry_and_no_other(ho
         with foreground("--dir", home / folder) as node:
             assert node.stdout.readline()
             node.kill()
-    assert len(list(home.glob("*.json"))) == 2
+    assert len(list(home.glob("*.json"))) == len(list(home.glob("*/node.key"))) == 2
     run("down")
     (home / "other").rmdir()
     (home / "chosen").rmdir()

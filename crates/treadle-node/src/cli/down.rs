@@ -49,6 +49,7 @@ pub fn interrupt(pids: impl Iterator<Item = u32>) -> Result<(), Error> {
 pub fn sweep(home: &Home, chosen: impl Fn(&Entry) -> bool, mut folders: Vec<PathBuf>) -> Result<(), Error> {
     let stale: Vec<Entry> = home.stale()?.into_iter().filter(chosen).collect();
     folders.extend(stale.iter().map(|entry| entry.folder.clone()));
+    folders.extend(stale.iter().filter_map(|entry| entry.key_file.parent()).map(PathBuf::from));
     folders.sort();
     folders.dedup();
     clear(home, folders)?;

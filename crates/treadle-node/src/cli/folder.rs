@@ -1,4 +1,5 @@
-//! A node's folder, which holds its socket, its copy of the key, its logs and its spill files.
+//! A node's folder, which holds its socket, its copy of the key, its logs and its spill files. If the user chose
+//! that folder, the key is in a second one, inside the state folder.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -74,7 +75,7 @@ impl Folder {
 impl Drop for Folder {
     fn drop(&mut self) {
         let logs = Log::ALL.into_iter().flat_map(|log| log.files(&self.path));
-        let files: Vec<_> = logs.chain([SOCKET, KEY].map(|name| self.path.join(name))).map(fs::remove_file).collect();
+        let files: Vec<_> = logs.chain([self.path.join(SOCKET)]).map(fs::remove_file).collect();
         let rest = if self.made_by_us {
             vec![self.path.clone()]
         } else {

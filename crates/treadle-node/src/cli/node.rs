@@ -45,6 +45,7 @@ struct Started {
     _registration: Registration,
     _logging: Logging,
     _folder: Folder,
+    _key_folder: Option<Folder>,
 }
 
 impl Node {
@@ -78,7 +79,11 @@ impl Node {
         if self.launcher == Some(Launcher::Up) {
             logging::detach().map_err(Error::Launch)?;
         }
-        let config = self.config(&home, folder.path())?;
+        // Every command, driver and worker reads the key as it starts. The key is therefore kept in the state folder,
+        // which they read anyway, so that a stalled disk under `--dir` does not block them.
+        let key_folder = self.dir.as_ref().map(|_| Folder::create(&home, None)).transpose()?;
+        let key_file = key_folder.as_ref().unwrap_or(&folder).path().join(folder::KEY);
+        let config = self.config(&home, folder.path(), key_file)?;
         let daemon = Daemon::start(config.clone())?;
         let entry = Entry {
             node_id: daemon.member().id.to_string(),
@@ -92,12 +97,19 @@ impl Node {
             embedded: self.launcher == Some(Launcher::Driver),
             started: SystemTime::now(),
         };
-        Ok(Started { _registration: home.register(&entry)?, daemon, entry, _logging: logging, _folder: folder })
+        Ok(Started {
+            _registration: home.register(&entry)?,
+            daemon,
+            entry,
+            _logging: logging,
+            _folder: folder,
+            _key_folder: key_folder,
+        })
     }
 
-    fn config(&self, home: &Home, folder: &Path) -> Result<Config, Error> {
+    fn config(&self, home: &Home, folder: &Path, key_file: PathBuf) -> Result<Config, Error> {
         let options = &self.options;
-        let (socket, key_file) = (folder.join(folder::SOCKET), folder.join(folder::KEY));
+        let socket = folder.join(folder::SOCKET);
         SocketAddr::from_pathname(&socket).map_err(|_| Error::FolderTooLong(folder.to_owned()))?;
         let (join, seed_key) = match &options.join[..] {
             // If a key file was given, the state folder is not searched. A thousand nodes starting together would each
@@ -145,15 +157,20 @@ impl Node {
     }
 }
 
-/// Removes the discovery entries of dead nodes that used this folder. Other dead nodes' entries stay, for `treadle
+/// Removes the discovery entries and keys of dead nodes that used this folder. Other dead nodes' entries stay, for `treadle
 /// logs` and `treadle down`.
 fn forget_predecessors(home: &Home, folder: &Path) -> Result<(), Error> {
     let folder = folder.canonicalize().map_err(Error::file(folder))?;
     let had_it = |entry: &&Entry| entry.folder.canonicalize().is_ok_and(|theirs| theirs == folder);
-    Ok(home.stale()?.iter().filter(had_it).try_for_each(|entry| home.forget(entry))?)
+    for entry in home.stale()?.iter().filter(had_it) {
+        // Dropping a claimed folder removes it.
+        drop(entry.key_file.parent().map(|key_folder| Folder::claim(home, key_folder)));
+        home.forget(entry)?;
+    }
+    Ok(())
 }
 
-/// Copies the cluster key into the node's folder, or creates a new key there. Every node keeps its own copy, so the
+/// Copies the cluster key to `path`, or creates a new key there. Every node keeps its own copy, so the
 /// cluster stays joinable whichever nodes leave, and the original file is never touched.
 fn install_key(source: Option<&Path>, path: &Path) -> Result<(), Error> {
     let read = |source: &Path| {
@@ -161,9 +178,6 @@ fn install_key(source: Option<&Path>, path: &Path) -> Result<(), Error> {
         fs::read(source).map_err(Error::file(source))
     };
     let secret = source.map(read).transpose()?;
-    // A node that was killed may have left its key here. If that file cannot be removed, creating the new one reports
-    // the error.
-    let _ = fs::remove_file(path);
     let Some(secret) = secret else { return Ok(ClusterKey::create(path).map(drop)?) };
     let file = File::options().write(true).create_new(true).mode(0o600).open(path);
     file.and_then(|mut file| file.write_all(&secret)).map_err(Error::file(path))
