@@ -35,8 +35,9 @@ def capacity(
     resources: Mapping[str, float] | None = None,
     object_store_memory: float | None = None,
     memory: float | None = None,
+    labels: Mapping[str, str] | None = None,
 ) -> dict[str, object]:
-    """Checks a node's resources, and returns them as options of `treadle node`. `None` leaves a choice to the node."""
+    """Checks a node's resources, and returns them and its labels as options of `treadle node`. `None` is a default."""
     if not isinstance(resources, Mapping | None):
         raise TypeError(f"resources must be a dict of names and amounts, not {resources!r}")
     amounts = {"num_cpus": num_cpus, "num_gpus": num_gpus, "object_store_memory": object_store_memory, "memory": memory}
@@ -52,6 +53,7 @@ def capacity(
         "cpus": num_cpus,
         "gpus": num_gpus,
         "resources": json.dumps(dict(resources)) if resources else None,
+        "labels": json.dumps(dict(labels)) if labels else None,
         "object_store_memory": None if object_store_memory is None else int(object_store_memory),
         "memory": None if memory is None else int(memory),
     }

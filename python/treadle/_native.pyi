@@ -320,6 +320,8 @@ class Template:
         preload: bytes = ...,  # The request for the zygote from which the task's worker is forked.
         environment: bytes = ...,  # The worker gets this as `Task.environment`. A worker serves one environment.
         installs_packages: bool = False,  # Whether a node must have a worker install the environment's packages first.
+        # A node must meet every (key, values, is_negated) of one of these lists. The most preferred list comes first.
+        label_selector: Sequence[Sequence[tuple[str, Sequence[str], bool]]] = ...,
         check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,
     ) -> Template:
         """`check` must raise if a call's arguments do not fit the function.
@@ -499,6 +501,9 @@ class PrintedLinesReceiver:
 
 def membership() -> list[MemberState]:
     """Returns every node that this process's node has heard of."""
+
+def check_label(key: str, value: str) -> None:
+    """Raises `ValueError` unless a node could have this label."""
 
 def reports() -> list[NodeReport]:
     """Returns a report from each node that answers."""

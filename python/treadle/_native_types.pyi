@@ -18,6 +18,7 @@ class MemberState(TypedDict):
     address: str
     pid: int
     resources: dict[str, float]
+    labels: dict[str, str]
     store_bytes: int
     python: tuple[int, int] | None
     status: Literal["alive", "degraded", "draining", "silent", "dead"]
@@ -62,4 +63,5 @@ class ExplanationStep(TypedDict):
     ]
     name: NotRequired[str | None]
     seconds: NotRequired[float | None]
+    label_selector: NotRequired[str]  # The selector of an infeasible task, as text. Most tasks have an empty one.
     demand: NotRequired[dict[str, float] | None]

@@ -10,6 +10,7 @@ from typing import Any, Self
 import treadle
 from treadle import _daemon
 from treadle._daemon import Node
+from treadle._options.labels import check_node_labels
 
 __all__ = ["Cluster", "Node"]
 
@@ -78,6 +79,7 @@ class Cluster:
         num_cpus: float | None = 1,
         num_gpus: float | None = 0,
         resources: Mapping[str, float] | None = None,
+        labels: Mapping[str, str] | None = None,
         object_store_memory: float | None = None,
         memory: float | None = None,
         port: int | None = None,
@@ -87,7 +89,9 @@ class Cluster:
 
         Give the `port` and `folder` of a removed node to restart it at its old address, with its old files.
         """
-        options = _daemon.capacity(num_cpus, num_gpus, resources, object_store_memory, memory)
+        if labels is not None:
+            check_node_labels(labels)
+        options = _daemon.capacity(num_cpus, num_gpus, resources, object_store_memory, memory, labels)
         if object_store_memory is None:
             options["object_store_memory"] = _DEFAULT_STORE
         seed = self.head_node

@@ -29,6 +29,10 @@ class RuntimeContext:
     def get_node_id(self) -> str:
         return _identity()["node_id"]
 
+    def get_node_labels(self) -> dict[str, str]:
+        node_id = self.get_node_id()
+        return next(node["labels"] for node in _native.membership() if node["node_id"] == node_id)
+
     def get_worker_id(self) -> str:
         return _identity()["owner_id"]
 

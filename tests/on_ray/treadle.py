@@ -13,6 +13,7 @@ MODULES = (
     ".runtime_env",
     ".types",
     ".util",
+    ".util.accelerators",
     ".util.annotations",
     ".util.multiprocessing",
     ".util.queue",

@@ -10,6 +10,7 @@ from support import MIB, ON_RAY, command, leaks
 from support.signals import Gate, Log
 from treadle.cluster_utils import Cluster
 
+_LABELS = {"a": {"zone": "a", "disk": "ssd"}, "b": {"zone": "b"}}
 _shared_cluster_is_up = False
 
 
@@ -34,13 +35,16 @@ def home() -> Path:
 
 @pytest.fixture(scope="module")
 def shared_cluster() -> Iterator[Cluster]:
-    """Three nodes of two CPUs, for a whole module. Each has 100 of a resource of its own: "a", "b" and "c"."""
+    """Three nodes of two CPUs, for a whole module. Each has 100 of a resource of its own: "a", "b" and "c".
+
+    The nodes "a" and "b" also have labels.
+    """
     global _shared_cluster_is_up
     cluster = Cluster()
     _shared_cluster_is_up = True
     try:
         for name in "abc":
-            cluster.add_node(num_cpus=2, resources={name: 100}, object_store_memory=512 * MIB)
+            cluster.add_node(num_cpus=2, resources={name: 100}, labels=_LABELS.get(name), object_store_memory=512 * MIB)
         cluster.wait_for_nodes()
         yield cluster
     finally:

@@ -76,7 +76,17 @@ impl Server {
 
 async fn echo<T: Serialize + DeserializeOwned>(caller: AuthenticatedCaller) -> Result<()> {
     let (id, host, resources) = (NodeId::from_bits(1), "loom".to_owned(), Default::default());
-    let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: Some((3, 11)) };
+    let member = Member {
+        id,
+        host,
+        port: 1,
+        http_port: 2,
+        pid: 3,
+        resources,
+        labels: [].into(),
+        store_bytes: 4,
+        python: Some((3, 11)),
+    };
     let mut link = caller.welcome(&Welcome { member, owner: None }).await?;
     let mut frames = Vec::<T>::new();
     loop {

@@ -38,7 +38,7 @@ mod _native {
     #[pymodule_export]
     use crate::calls::{
         actors::{actor_names, find_actor, kill_actor, unfinished_calls},
-        cluster::{census, membership, reports},
+        cluster::{census, check_label, membership, reports},
         completion_queue::CompletionQueue,
         failure::Failure,
         get::get,

@@ -77,6 +77,9 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
             return f"has been running on {node}{lasted} and is waiting for"
         case "running":
             return f"has been running on {node}{lasted}"
+        case "infeasible" if selector := step.get("label_selector"):
+            needs = f"{_amounts(demand)} with " if demand else ""
+            return f"{waits} because no node has {needs}labels that match {selector}"
         case "infeasible":
             return f"{waits} because {_shortfall(demand, nodes)}"
         case "busy" if step["asked"] == "node":

@@ -8,10 +8,10 @@ from __future__ import annotations
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal, TypedDict
 
-from treadle._options import checks
+from treadle._options import checks, labels
 from treadle._options.checks import Check
 from treadle.exceptions import UnsupportedError
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
 
 
 class _Placement(TypedDict, total=False):
@@ -19,7 +19,12 @@ class _Placement(TypedDict, total=False):
     num_gpus: float | None
     memory: float | None
     resources: Mapping[str, float] | None
-    scheduling_strategy: Literal["DEFAULT", "SPREAD"] | NodeAffinitySchedulingStrategy | None
+    scheduling_strategy: (
+        Literal["DEFAULT", "SPREAD"] | NodeAffinitySchedulingStrategy | NodeLabelSchedulingStrategy | None
+    )
+    accelerator_type: str | None
+    label_selector: Mapping[str, str] | None
+    fallback_strategy: Sequence[Mapping[str, Mapping[str, str]]] | None
     runtime_env: Mapping[str, Any] | None
 
 
@@ -66,6 +71,9 @@ _PLACEMENT: dict[str, Check] = {
     "memory": checks.amount,
     "resources": checks.resources,
     "scheduling_strategy": checks.strategy,
+    "accelerator_type": checks.of_type(str),
+    "label_selector": labels.check_selector,
+    "fallback_strategy": labels.check_fallbacks,
     "runtime_env": checks.runtime_env,
 }
 # `enable_task_events` is accepted and ignored. A task's event takes only a few bytes on its own node.
@@ -99,9 +107,6 @@ _UNSUPPORTED = {
     "placement_group": "Use custom resources or NodeAffinitySchedulingStrategy.",
     "placement_group_bundle_index": "Use custom resources or NodeAffinitySchedulingStrategy.",
     "placement_group_capture_child_tasks": "Use custom resources or NodeAffinitySchedulingStrategy.",
-    "accelerator_type": "Use a custom resource.",
-    "label_selector": "Use a custom resource.",
-    "fallback_strategy": "Use NodeAffinitySchedulingStrategy with soft=True.",
     "object_store_memory": "A full store spills to disk.",
     "tensor_transport": "Tensors travel as other values do.",
 }
@@ -130,4 +135,4 @@ def _snapshot(value: object) -> object:
     """Copies a dict or a list, because its owner may change it before the first call reads the options."""
     if isinstance(value, Mapping):
         return {name: _snapshot(item) for name, item in value.items()}
-    return tuple(value) if isinstance(value, list) else value
+    return tuple(map(_snapshot, value)) if isinstance(value, list) else value

@@ -9,7 +9,7 @@ from types import ModuleType
 from typing import Any
 
 from treadle.exceptions import UnsupportedError
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
 
 _SMALLEST_AMOUNT = 0.0001
 _LARGEST_COUNT = 2**32 - 2
@@ -98,9 +98,9 @@ def retry_exceptions(name: str, value: Any) -> None:
 
 
 def strategy(name: str, value: Any) -> None:
-    _expect(name, value, str, NodeAffinitySchedulingStrategy)
+    _expect(name, value, str, NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy)
     if isinstance(value, str) and value not in ("DEFAULT", "SPREAD"):
-        raise ValueError(f"The option '{name}' must be 'DEFAULT', 'SPREAD' or a node affinity, not {value!r}.")
+        raise ValueError(f"The option '{name}' must be 'DEFAULT', 'SPREAD' or a strategy object, not {value!r}.")
 
 
 def lifetime(name: str, value: Any) -> None:

@@ -64,7 +64,7 @@ def _describe(node: MemberState) -> NodeInfo:
         NodeName=host,
         MetricsExportPort=node["http_port"],
         Resources=node["resources"] | {"object_store_memory": float(node["store_bytes"])} if alive else {},
-        Labels={},
+        Labels=node["labels"],
         Address=node["address"],
         MetricsUrl=f"http://{f'[{host}]' if ':' in host else host}:{node['http_port']}/metrics",
         Pid=node["pid"],

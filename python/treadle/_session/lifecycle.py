@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 from treadle import _native, _options
 from treadle._options import checks
+from treadle._options.labels import check_node_labels
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
 from treadle._session import job_ending
@@ -34,7 +35,6 @@ _UNSUPPORTED = {
     "dashboard_host",
     "dashboard_port",
     "include_dashboard",
-    "labels",
     "local_mode",
     "logging_config",
     "object_spilling_directory",
@@ -94,6 +94,7 @@ def init(
     num_cpus: float | None = None,
     num_gpus: float | None = None,
     resources: Mapping[str, float] | None = None,
+    labels: Mapping[str, str] | None = None,
     object_store_memory: float | None = None,
     namespace: str | None = None,
     runtime_env: Mapping[str, Any] | None = None,
@@ -109,7 +110,7 @@ def init(
     `address` is any node's, or "auto" for a cluster on this machine, or "local" for a new node that ends with this
     process. The default is `$TREADLE_ADDRESS`, then a cluster on this machine, then a new node. `num_cpus`,
     `num_gpus`, `resources`, `object_store_memory` and `_memory` size a new node. `_memory` is the number of bytes that
-    the node's workers may use together.
+    the node's workers may use together. `labels` are the new node's labels.
 
     `runtime_env` may have `working_dir` (a folder or a zip archive, which becomes each worker's current folder),
     `py_modules` (packages, modules, their paths, or wheels), `excludes` (gitignore patterns), `env_vars`, and `pip`
@@ -118,6 +119,9 @@ def init(
     """
     _check_ray_keywords(ray_keywords)
     size = _checked_size(num_cpus, num_gpus, resources, object_store_memory, _memory)
+    if labels is not None:
+        check_node_labels(labels)
+        size["labels"] = labels
     job_config = job_config or JobConfig()
     if not isinstance(job_config, JobConfig):
         raise TypeError(f"job_config must be a JobConfig, not {type(job_config).__name__}.")

@@ -10,11 +10,15 @@ from typing import Any, NamedTuple
 
 from treadle import _native
 from treadle._objects.generator import ObjectRefGenerator
-from treadle._options import Options
+from treadle._options import Options, labels
 from treadle._runtime_env import preloading, task_environment
 from treadle._serialization.pickling import DefinitionPickler, dumps
 from treadle._session import lifecycle
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
+
+# A node offers one unit of the resource that names its accelerator, and a task takes this share of it, as in Ray.
+_ACCELERATOR_SHARE = 0.001
+_LABEL_OPTIONS = frozenset({"label_selector", "fallback_strategy"})
 
 
 class Definition:
@@ -114,9 +118,13 @@ def placement_keywords(options: Options, default_cpus: float) -> dict[str, Any]:
     demand = {"CPU": options.get("num_cpus", default_cpus), "GPU": options.get("num_gpus", 0)}
     if "memory" in options:
         demand["memory"] = int(options["memory"])
+    if "accelerator_type" in options:
+        demand[f"accelerator_type:{options['accelerator_type']}"] = _ACCELERATOR_SHARE
     keywords = {"resources": {**options.get("resources", {}), **demand}, "spread": strategy == "SPREAD"}
     if isinstance(strategy, NodeAffinitySchedulingStrategy):
         keywords |= {"node_id": strategy.node_id, "soft": strategy.soft}
+    if isinstance(strategy, NodeLabelSchedulingStrategy) or not _LABEL_OPTIONS.isdisjoint(options):
+        keywords["label_selector"] = labels.alternatives(options)
     return keywords
 
 
@@ -165,4 +173,6 @@ def as_cache_key(value: Any) -> Hashable:
         return tuple([(name, as_cache_key(item)) for name, item in value.items()])
     if isinstance(value, NodeAffinitySchedulingStrategy):
         return value.node_id, value.soft
-    return tuple(value) if isinstance(value, list) else value
+    if isinstance(value, NodeLabelSchedulingStrategy):
+        return value.hard, value.soft
+    return tuple(map(as_cache_key, value)) if isinstance(value, list | tuple) else value

@@ -1,5 +1,8 @@
 """Values for the `scheduling_strategy` option, besides "DEFAULT" and "SPREAD"."""
 
+from collections.abc import Mapping
+from typing import NamedTuple
+
 from treadle.exceptions import UnsupportedError
 
 _NODE_ID_DIGITS = 16
@@ -22,6 +25,79 @@ class NodeAffinitySchedulingStrategy:
 
     def __repr__(self) -> str:
         return f"NodeAffinitySchedulingStrategy({self.node_id!r}, soft={self.soft})"
+
+
+class LabelRequirement(NamedTuple):
+    """A node must have the label `key` with one of `values`, or with any value if none is listed, unless negated."""
+
+    key: str
+    values: tuple[str, ...]
+    is_negated: bool
+
+
+class _LabelOperator:
+    values: tuple[str, ...] = ()
+
+
+class _ValueOperator(_LabelOperator):
+    def __init__(self, *values: str) -> None:
+        if not values or not all(isinstance(value, str) for value in values):
+            raise ValueError(
+                f"The {type(self).__name__} operator takes one or more values of type str, not {values!r}."
+            )
+        self.values = values
+
+
+class In(_ValueOperator):
+    """Matches a node that has the label with one of these values."""
+
+
+class NotIn(_ValueOperator):
+    """Matches a node that lacks the label, or has it with none of these values."""
+
+
+class Exists(_LabelOperator):
+    """Matches a node that has the label, with any value."""
+
+
+class DoesNotExist(_LabelOperator):
+    """Matches a node that lacks the label."""
+
+
+_LabelConditions = Mapping[str, In | NotIn | Exists | DoesNotExist]
+
+
+class NodeLabelSchedulingStrategy:
+    """Runs a task or an actor on a node whose labels meet every condition in `hard`.
+
+    A node that also meets every condition in `soft` is preferred while it has room. If no node meets `hard`, the work
+    waits, with a warning, until such a node joins.
+    """
+
+    def __init__(self, hard: _LabelConditions | None, *, soft: _LabelConditions | None = None) -> None:
+        self.hard, self.soft = _requirements("hard", hard), _requirements("soft", soft)
+        if not self.hard and not self.soft:
+            raise ValueError(
+                "NodeLabelSchedulingStrategy needs a condition, so `hard` and `soft` cannot both be empty."
+            )
+
+    def __repr__(self) -> str:
+        return f"NodeLabelSchedulingStrategy({self.hard}, soft={self.soft})"
+
+
+def _requirements(parameter: str, conditions: _LabelConditions | None) -> tuple[LabelRequirement, ...]:
+    if conditions is None:
+        return ()
+    if not isinstance(conditions, Mapping) or not all(
+        isinstance(key, str) and isinstance(operator, _LabelOperator) for key, operator in conditions.items()
+    ):
+        raise ValueError(
+            f"`{parameter}` must be a dict from labels' keys to In, NotIn, Exists or DoesNotExist, not {conditions!r}."
+        )
+    return tuple(
+        LabelRequirement(key, operator.values, is_negated=isinstance(operator, NotIn | DoesNotExist))
+        for key, operator in conditions.items()
+    )
 
 
 class PlacementGroupSchedulingStrategy:

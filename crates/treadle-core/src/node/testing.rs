@@ -116,6 +116,7 @@ pub fn template(name: &str) -> Template {
         returns: Returns::Fixed(1),
         demand: Resources::default(),
         strategy: Strategy::Default,
+        label_selector: Default::default(),
         retries: 0,
         max_calls: 0,
         timeout: None,

@@ -62,6 +62,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         returns: Returns::Fixed(1),
         demand: cpus_of(u64::from(kind != Kind::Method)),
         strategy: Strategy::Default,
+        label_selector: Default::default(),
         retries,
         max_calls: 0,
         timeout: None,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::NodeId;
+use crate::protocol::labels::{Labels, NODE_ID_LABEL};
 use crate::protocol::resources::Resources;
 use crate::protocol::timing::{GIVE_UP_AFTER, SUSPECT_AT_THE_LATEST};
 
@@ -21,6 +22,8 @@ pub struct Member {
     pub http_port: u16,
     pub pid: u32,
     pub resources: Resources,
+    /// The labels that the node was started with. [`Self::all_labels`] adds the label of its id.
+    pub labels: Labels,
     pub store_bytes: u64,
     /// The major and minor version of the Python that the node's workers run, or `None` if that could not be found out.
     pub python: Option<(u8, u8)>,
@@ -35,14 +38,18 @@ impl Member {
         self.at(self.http_port)
     }
 
+    pub fn all_labels(&self) -> Labels {
+        self.labels.clone().into_iter().chain([(NODE_ID_LABEL.to_owned(), self.id.to_string())]).collect()
+    }
+
     fn at(&self, port: u16) -> String {
         if self.host.contains(':') { format!("[{}]:{port}", self.host) } else { format!("{}:{port}", self.host) }
     }
 
     /// Returns a member with made-up details, for the tests of this crate and of the crates that use it.
     pub fn sample(id: NodeId) -> Arc<Self> {
-        let (host, resources) = Default::default();
-        Arc::new(Self { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None })
+        let (host, resources, labels) = Default::default();
+        Arc::new(Self { id, host, port: 1, http_port: 2, pid: 3, resources, labels, store_bytes: 4, python: None })
     }
 }
 

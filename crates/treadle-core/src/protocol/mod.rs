@@ -5,6 +5,7 @@ pub mod failure;
 pub mod frame;
 pub mod ids;
 pub mod job;
+pub mod labels;
 pub mod link_quality;
 pub mod member;
 pub mod message;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::{FunctionId, JobId, NodeId};
 use crate::protocol::job::JobOrigin;
+use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
 use crate::protocol::wire::Blob;
 
@@ -22,6 +23,8 @@ pub struct Template {
     /// The resources that are held while the task runs, or for an actor's whole life. A method needs none.
     pub demand: Resources,
     pub strategy: Strategy,
+    /// Every attempt runs on a node that the selector allows, whatever the strategy is.
+    pub label_selector: LabelSelector,
     /// The number of further attempts after a crash or a retryable exception, or the number of an actor's restarts.
     /// `u32::MAX` means no limit.
     pub retries: u32,

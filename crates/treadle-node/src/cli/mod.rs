@@ -7,6 +7,7 @@ mod error;
 mod folder;
 mod history;
 mod jobs;
+mod labels;
 mod launcher_socket;
 mod logging;
 mod logs;

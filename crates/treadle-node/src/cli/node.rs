@@ -131,6 +131,7 @@ impl Node {
             join,
             key_file,
             resources: options.resources(),
+            labels: options.labels(),
             store_bytes: options.store_bytes(),
             worker_memory_bytes: options.memory,
             socket,

@@ -6,11 +6,12 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use treadle_core::protocol::labels::{ACCELERATOR_TYPE_LABEL, Labels};
 use treadle_core::protocol::resources::{CPU, GPU, MEMORY, Resources};
 use treadle_net::{ClusterKey, discovery};
 use treadle_node::memory_limits;
 
-use super::machine;
+use super::{labels, machine};
 
 /// The store's default share leaves the larger part of the memory to the workers.
 const STORE_PERCENT: u64 = 40;
@@ -31,6 +32,12 @@ pub struct NodeOptions {
     /// Custom resources for each node, as '{"licence": 2}' or as licence=2,ssd=1
     #[arg(long, value_name = "AMOUNTS", value_parser = amounts)]
     pub resources: Option<Amounts>,
+    /// Labels for each node, by which tasks and actors select nodes, as in zone=a,disk=ssd
+    #[arg(long, value_name = "LABELS", value_parser = labels::from_text)]
+    pub labels: Option<Labels>,
+    /// A YAML file of labels for each node. --labels overrides it
+    #[arg(long, value_name = "FILE", value_parser = labels::from_file)]
+    pub labels_file: Option<Labels>,
     /// Memory for each node's objects, as in 4GiB or 10%; more spills to disk [default: 40%, shared out]
     #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
     pub object_store_memory: Option<u64>,
@@ -85,9 +92,24 @@ impl NodeOptions {
         let cpus = self.cpus.unwrap_or_else(|| machine::cpus().into());
         let gpus = self.gpus.unwrap_or_else(|| machine::gpus().into());
         let named = self.resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount));
+        let accelerator = self.gpu_model().map(|model| format!("accelerator_type:{model}"));
+        let named = accelerator.iter().map(|name| (name.as_str(), 1.0)).chain(named);
         let share_of_machine = memory_limits::tightest() / u64::from(self.nodes_on_machine);
         let memory = self.memory.unwrap_or_else(|| share_of_machine.saturating_sub(self.store_bytes()));
         Resources::from_amounts(named.chain([(CPU, cpus), (GPU, gpus), (MEMORY, memory as f64)]))
+    }
+
+    pub fn labels(&self) -> Labels {
+        let detected = self.gpu_model().map(|model| (ACCELERATOR_TYPE_LABEL.to_owned(), model));
+        detected
+            .into_iter()
+            .chain([&self.labels_file, &self.labels].into_iter().flatten().flat_map(Labels::clone))
+            .collect()
+    }
+
+    /// Returns the model of the machine's GPUs, unless the node offers none of them.
+    fn gpu_model(&self) -> Option<String> {
+        machine::gpu_model().filter(|_| self.gpus.unwrap_or_else(|| machine::gpus().into()) > 0.0)
     }
 
     pub fn store_bytes(&self) -> u64 {
@@ -126,6 +148,7 @@ impl NodeOptions {
             flag("cpus", self.cpus),
             flag("gpus", self.gpus),
             flag("resources", self.resources.as_ref().map(|amounts| serde_json::json!(amounts))),
+            flag("labels", Some(self.labels()).filter(|it| !it.is_empty()).map(|it| serde_json::json!(it))),
             flag("object-store-memory", self.object_store_memory),
             flag("memory", self.memory),
             flag("nodes-on-machine", Some(self.nodes_on_machine)),

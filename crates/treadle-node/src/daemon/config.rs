@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use treadle_core::protocol::labels::Labels;
 use treadle_core::protocol::resources::Resources;
 
 /// The caller that starts the daemon provides the folders for its files, and clears them afterwards.
@@ -21,6 +22,7 @@ pub struct Config {
     /// Workers read the key file too, so the file must exist for as long as the node runs.
     pub key_file: PathBuf,
     pub resources: Resources,
+    pub labels: Labels,
     pub store_bytes: u64,
     /// The most memory that the workers may use together. The limits of the machine and its control groups always apply.
     pub worker_memory_bytes: Option<u64>,

@@ -118,6 +118,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         http_port: sockets.http.local_addr()?.port(),
         pid: process::id(),
         resources: config.resources.clone(),
+        labels: config.labels.clone(),
         store_bytes: config.store_bytes,
         python: zygote::python_version(&config.python).await,
     };

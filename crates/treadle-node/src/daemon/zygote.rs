@@ -226,7 +226,7 @@ pub(super) mod tests {
     pub fn config_in(folder: &Path) -> Config {
         let python = folder.join("python");
         let (listen, http_port, store_bytes, logs) = (([127, 0, 0, 1], 0).into(), 0, 0, folder.into());
-        let (advertise, join, key_file, resources, socket, spill, environment) = Default::default();
+        let (advertise, join, key_file, resources, labels, socket, spill, environment) = Default::default();
         Config {
             listen,
             http_port,
@@ -235,6 +235,7 @@ pub(super) mod tests {
             join,
             key_file,
             resources,
+            labels,
             store_bytes,
             worker_memory_bytes: None,
             socket,

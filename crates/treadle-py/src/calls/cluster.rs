@@ -1,8 +1,10 @@
 //! Reports the cluster's membership, each node's usage and this owner's table sizes, as Python dicts.
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use treadle_core::owner::{Answer, Owner};
+use treadle_core::protocol::labels;
 use treadle_core::protocol::member::MemberState;
 use treadle_core::protocol::report::{Counters, NodeReport};
 
@@ -46,6 +48,11 @@ pub fn census(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
     Ok(dict)
 }
 
+#[pyfunction]
+pub fn check_label(key: &str, value: &str) -> PyResult<()> {
+    labels::check_label(key, value).map_err(|error| PyValueError::new_err(error.to_string()))
+}
+
 fn describe_member_state<'py>(
     py: Python<'py>,
     MemberState { member, status, .. }: &MemberState,
@@ -55,6 +62,7 @@ fn describe_member_state<'py>(
     dict.set_item("node_id", member.id.to_string())?;
     dict.set_item("address", member.address())?;
     dict.set_item("resources", amounts(&member.resources))?;
+    dict.set_item("labels", member.all_labels())?;
     dict.set_item("status", status.name())?;
     Ok(dict)
 }

@@ -78,7 +78,7 @@ fn describe_explanation<'py>(
         PendingReason::WaitingForInput => ("input", None),
         PendingReason::WaitingForActor => ("actor", None),
         PendingReason::WaitingForEarlierCall => ("earlier_call", None),
-        PendingReason::Infeasible(demand) => ("infeasible", Some(demand)),
+        PendingReason::Infeasible(demand, _) => ("infeasible", Some(demand)),
         PendingReason::WaitingForResources(demand) => ("busy", Some(demand)),
         PendingReason::SentOnward => ("handed_on", None),
         PendingReason::Fetching => ("fetching", None),
@@ -90,6 +90,9 @@ fn describe_explanation<'py>(
     let step = describe_step(py, target, cause)?;
     step.set_item("name", &explanation.name)?;
     step.set_item("seconds", explanation.lasted.map(|lasted| lasted.as_secs_f64()))?;
+    if let PendingReason::Infeasible(_, selector) = &explanation.cause {
+        step.set_item("label_selector", selector.to_string())?;
+    }
     step.set_item("demand", demand.map(amounts))?;
     Ok(step)
 }

@@ -15,6 +15,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use treadle_core::owner::{Submission, Target};
 use treadle_core::protocol::ids::FunctionId;
+use treadle_core::protocol::labels::{LabelRequirement, LabelSelector};
 use treadle_core::protocol::piece;
 use treadle_core::protocol::resources::Resources;
 use treadle_core::protocol::task::{self, Kind, Returns, Strategy};
@@ -81,7 +82,7 @@ impl Template {
         kind, function_id, name, *, function = None, num_returns = 1, resources = None, spread = false, node_id = None,
         soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
         concurrency_group = 0, details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(),
-        installs_packages = false, check = None,
+        installs_packages = false, label_selector = Vec::new(), check = None,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -104,6 +105,7 @@ impl Template {
         preload: &[u8],
         environment: &[u8],
         installs_packages: bool,
+        label_selector: Vec<Vec<(String, Vec<String>, bool)>>,
         check: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         let kind = match (kind, &function) {
@@ -117,6 +119,8 @@ impl Template {
             None if spread => Strategy::Spread,
             None => Strategy::Default,
         };
+        let requirement = |(key, values, is_negated)| LabelRequirement { key, values, is_negated };
+        let alternatives = label_selector.into_iter().map(|it| it.into_iter().map(requirement).collect()).collect();
         let template = Arc::new(task::Template {
             kind,
             function: FunctionId(function_id),
@@ -124,6 +128,7 @@ impl Template {
             returns: num_returns.map_or(Returns::Stream, |count| Returns::Fixed(count.max(1))),
             demand: Resources::from_amounts(resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount))),
             strategy,
+            label_selector: LabelSelector { alternatives },
             retries: retries.try_into().unwrap_or(u32::MAX),
             max_calls,
             timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),

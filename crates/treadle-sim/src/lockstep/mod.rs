@@ -100,6 +100,7 @@ impl LockstepCluster {
             http_port: 7401 + 2 * nth as u16,
             pid: number,
             resources: Resources::from_amounts([(CPU, 1.0)]),
+            labels: Default::default(),
             store_bytes: 1 << 30,
             python: Some((3, 11)),
         };

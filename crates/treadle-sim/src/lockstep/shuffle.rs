@@ -76,6 +76,7 @@ pub fn template(returns: u32) -> Template {
         returns: Returns::Fixed(returns),
         demand: Resources::from_amounts([(CPU, 1.0)]),
         strategy: Strategy::Default,
+        label_selector: Default::default(),
         retries: 3,
         max_calls: 0,
         timeout: None,

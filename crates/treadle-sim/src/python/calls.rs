@@ -173,6 +173,7 @@ pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Temp
         returns,
         demand: Resources::default(),
         strategy: Strategy::Default,
+        label_selector: Default::default(),
         retries: cx.rng.of([0, 1, 3]),
         max_calls: 0,
         timeout: None,

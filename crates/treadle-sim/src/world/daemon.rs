@@ -135,6 +135,7 @@ impl World {
             pid: 0,
             resources: Resources::from_amounts([(CPU, cpus.into()), (ACTOR_RESOURCE, 1000.0)]),
             store_bytes: self.plan.store_bytes,
+            labels: Default::default(),
             python: None,
         }
     }

@@ -100,6 +100,7 @@ impl Cluster {
             pid: 0,
             resources: Resources::from_amounts([(CPU, 2.0)]),
             store_bytes: self.store_bytes,
+            labels: Default::default(),
             python: None,
         });
         let mut node = Node::new(Member::clone(&member), 0, self.now);
@@ -319,6 +320,7 @@ impl Cluster {
             returns,
             demand: Resources::from_amounts([(CPU, 1.0)]),
             strategy: Strategy::OnNode { node: self.node_id(machine), soft: true },
+            label_selector: Default::default(),
             retries: 3,
             max_calls: 0,
             timeout: None,

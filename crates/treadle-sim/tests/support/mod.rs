@@ -18,6 +18,7 @@ pub fn member(number: u16) -> Arc<Member> {
         pid: 0,
         resources: Resources::from_amounts([(CPU, 1.0)]),
         store_bytes: 1 << 20,
+        labels: Default::default(),
         python: None,
     })
 }

@@ -87,7 +87,9 @@ fn explain_task(
     }
     let demand = task.template.demand.clone();
     match placement.infeasible_for(cx.now(), &task.template) {
-        Some(waited) => Explanation::of(PendingReason::Infeasible(demand)).lasting(waited),
+        Some(waited) => {
+            Explanation::of(PendingReason::Infeasible(demand, task.template.label_selector.clone())).lasting(waited)
+        }
         None => Explanation::of(PendingReason::WaitingForResources(demand)),
     }
 }

@@ -8,6 +8,7 @@ use super::class::{ClassKey, SchedulingClass};
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::NodeId;
+use crate::protocol::labels::LabelSelector;
 use crate::protocol::member::{Health, Member, MemberStatus};
 use crate::protocol::resources::Resources;
 use crate::protocol::task::Strategy;
@@ -19,21 +20,23 @@ const MEMBERSHIP_LAG: Duration = Duration::from_secs(2);
 const FORGET_CLASS_AFTER: Duration = Duration::from_secs(30);
 
 /// The nodes that could run such a task if they were healthy, each with how many it could run at once.
-fn feasible_nodes(cx: &Context, ClassKey { demand, strategy }: &ClassKey) -> Vec<(NodeId, u32)> {
+fn feasible_nodes(cx: &Context, ClassKey { demand, strategy, label_selector }: &ClassKey) -> Vec<(NodeId, u32)> {
     // A worker does not wait for the membership, and may send the tasks that it submits to its own node. They must
     // arrive there before the worker blocks in `get`. The node runs the most deeply nested task first, and would
     // otherwise give the freed slot to a less deeply nested one, which takes one more process.
-    let may_use_own_node = !cx.is_driver() && *strategy == Strategy::Default;
+    let may_use_own_node = !cx.is_driver() && *strategy == Strategy::Default && label_selector.is_empty();
     if !cx.cluster().has_membership() && !may_use_own_node {
         return Vec::new();
     }
     let is_feasible = |member: &&Arc<Member>| member.resources.fits(demand) > 0 && cx.health(member.id) != Health::Dead;
     let mut feasible: Vec<_> = cx.cluster().members().filter(is_feasible).collect();
+    feasible.retain(|member| label_selector.rank(|| member.all_labels()).is_some());
     match *strategy {
         Strategy::OnNode { node, soft } if !soft || (cx.is_usable(node) && feasible.iter().any(|it| it.id == node)) => {
             feasible.retain(|member| member.id == node);
         }
-        // A node with no CPUs was started that way in order to keep work off it.
+        _ if !label_selector.is_empty() => {}
+        // A node with no CPUs was started that way in order to keep off it the work that does not ask for that node.
         _ if *demand == Resources::default() && feasible.iter().any(|member| member.resources.cpu > 0) => {
             feasible.retain(|member| member.resources.cpu > 0);
         }
@@ -54,8 +57,22 @@ enum Stuck {
     Fail(String),
 }
 
+/// A node that joins has a new id, so it cannot match a selector that names only dead or unknown nodes.
+fn selects_only_absent_nodes(cx: &Context, selector: &LabelSelector) -> bool {
+    let is_absent = |id: &str| {
+        u64::from_str_radix(id, 16).ok().map(NodeId::from_bits).is_none_or(|node| {
+            matches!(cx.cluster().status(node), None | Some(MemberStatus::Dead)) || cx.health(node) == Health::Dead
+        })
+    };
+    cx.cluster().has_membership() && selector.named_nodes().is_some_and(|ids| ids.into_iter().all(is_absent))
+}
+
 fn judge_stuck_class(cx: &Context, key: &ClassKey, class: &SchedulingClass, waited: Duration) -> Stuck {
-    let demand = &key.demand;
+    let needs = || match &key.label_selector {
+        selector if selector.is_empty() => key.demand.to_string(),
+        selector if key.demand == Resources::default() => format!("labels that match {selector}"),
+        selector => format!("{} with labels that match {selector}", key.demand),
+    };
     match key.strategy {
         _ if cx.has_no_node() => Stuck::Wait,
         Strategy::OnNode { node, soft: false } => match cx.cluster().status(node) {
@@ -68,14 +85,18 @@ fn judge_stuck_class(cx: &Context, key: &ClassKey, class: &SchedulingClass, wait
                  work and submit it with soft=True."
             )),
             Some(_) if !class.is_feasible() && cx.cluster().has_membership() => {
-                Stuck::Fail(format!("node {node} lacks {demand}"))
+                Stuck::Fail(format!("node {node} lacks {}", needs()))
             }
             None if waited >= MEMBERSHIP_LAG => Stuck::Fail(format!("node {node} is not in this cluster")),
             _ => Stuck::Wait,
         },
+        _ if waited >= MEMBERSHIP_LAG && selects_only_absent_nodes(cx, &key.label_selector) => {
+            Stuck::Fail(format!("every node that {} names is dead, or is not in this cluster", key.label_selector))
+        }
         _ if class.has_warned || class.is_feasible() || waited < MEMBERSHIP_LAG / 2 => Stuck::Wait,
         _ => Stuck::Warn(format!(
-            "No node has {demand}, so work that needs it is waiting. Add such a node, or ask for less."
+            "No node has {}, so work that needs it is waiting. Add such a node, or ask for less.",
+            needs()
         )),
     }
 }
@@ -107,6 +128,13 @@ impl Placement {
             let capacity = class.nodes.entry(node).or_default();
             (capacity.slots, capacity.is_feasible) = (slots, true);
             capacity.is_outside_set = is_confined && (!self.demand.includes(node) || Some(node) == spared);
+        }
+        if key.label_selector.has_fallbacks() {
+            for member in cx.cluster().members() {
+                if let Some(capacity) = class.nodes.get_mut(&member.id) {
+                    capacity.label_rank = key.label_selector.rank(|| member.all_labels()).unwrap_or_default();
+                }
+            }
         }
         class.requeue_tasks_of_unusable_nodes(|node| !cx.is_usable(node) && cx.is_usable_or_suspect(node));
         if !had_nodes && !class.nodes.is_empty() {

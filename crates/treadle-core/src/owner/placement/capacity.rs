@@ -47,6 +47,9 @@ pub(super) struct NodeCapacity {
     pub slots: u32,
     /// Whether the node could run one of these tasks if it were healthy.
     pub is_feasible: bool,
+    /// The position of the first alternative of the class's label selector that the node meets. Nodes of a lower rank
+    /// are filled first.
+    pub label_rank: usize,
     /// The node is not in the job's node set, so it is given only tasks whose inputs it has.
     pub is_outside_set: bool,
     /// The serials of the queued tasks that prefer this node. The class counts them.

@@ -12,6 +12,7 @@ use rustc_hash::FxBuildHasher;
 use super::capacity::{Affinity, Column, NodeCapacity};
 use crate::Set;
 use crate::protocol::ids::{FunctionId, NodeId};
+use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
 use crate::protocol::task::{Kind, Strategy, Template};
 use crate::protocol::time::Time;
@@ -34,6 +35,7 @@ const LEAST_SPARSE_WORK: Duration = Duration::from_millis(1);
 pub(super) struct ClassKey {
     pub demand: Resources,
     pub strategy: Strategy,
+    pub label_selector: LabelSelector,
 }
 
 impl ClassKey {
@@ -41,12 +43,17 @@ impl ClassKey {
         // Actors and tasks that need nothing take up no slot, so filling one node before the next would put them all on one.
         let takes_no_slot = template.kind == Kind::Actor || template.demand == Resources::default();
         let spread = takes_no_slot && template.strategy == Strategy::Default;
-        Self { demand: template.demand.clone(), strategy: if spread { Strategy::Spread } else { template.strategy } }
+        let strategy = if spread { Strategy::Spread } else { template.strategy };
+        Self { demand: template.demand.clone(), strategy, label_selector: template.label_selector.clone() }
     }
 
-    /// Whether these tasks keep to the job's node set. Only tasks that need nothing but CPUs, and have no strategy, do.
+    /// Whether these tasks keep to the job's node set. Only tasks that need nothing but CPUs, and have neither a strategy
+    /// nor a label selector, do.
     pub fn is_confined(&self) -> bool {
-        self.strategy == Strategy::Default && self.demand.cpu > 0 && self.demand.named().next().is_none()
+        self.strategy == Strategy::Default
+            && self.label_selector.is_empty()
+            && self.demand.cpu > 0
+            && self.demand.named().next().is_none()
     }
 }
 

@@ -9,6 +9,9 @@
 //! all the work that it can use. A task that prefers no node goes to an idle slot before a busy one. A task that waits
 //! on one node while another node has an idle slot is recalled. Silence never makes a task unschedulable.
 //!
+//! A task is never offered to a node that its label selector rules out. If the selector has fallbacks, the task goes to an
+//! idle slot of the most preferred node that has one, wherever its inputs are.
+//!
 //! **Left to others.** This component knows a task only by its serial and its template. `tasks` sends the attempts, and
 //! skips an offered task that is no longer queued. Each node decides which of the tasks that it was sent runs next.
 //!
@@ -96,7 +99,7 @@ impl Placement {
         input_at: impl Fn(usize) -> ObjectId,
     ) {
         let (key, function) = (ClassKey::of(task.template), task.template.function);
-        let may_choose = key.strategy == Strategy::Default;
+        let may_choose = key.strategy == Strategy::Default && !key.label_selector.has_fallbacks();
         let index = self.classes.get_index_of(&key).unwrap_or_else(|| self.add_class(cx, key));
         let class = &mut self.classes[index];
         let preference = may_choose.then(|| {

@@ -145,9 +145,13 @@ impl Placement {
         if !pass.has_tasks(class) {
             return;
         }
-        let is_limited = pass.is_for_anywhere() && key.strategy != Strategy::Spread;
+        let is_limited =
+            pass.is_for_anywhere() && key.strategy != Strategy::Spread && !key.label_selector.has_fallbacks();
         let fan_out = class.fan_out(cx.now(), is_limited.then(|| self.slots_worth_using(class)).flatten());
         round.with_room.extend(class.positions().take(fan_out).filter(|&it| pass.has_room(&class.nodes[it])));
+        if key.label_selector.has_fallbacks() {
+            round.with_room.make_contiguous().sort_by_key(|&position| class.nodes[position].label_rank);
+        }
         if pass == Pass::IdleSteal && !round.with_room.is_empty() {
             let can_steal = class.can_steal();
             round.with_room.retain(|&position| can_steal(&class.nodes[position]));
@@ -202,7 +206,15 @@ fn continue_pass(key: &ClassKey, class: &mut SchedulingClass, round: &mut Round)
     if let Some(position) = round.offered.take().filter(|&position| pass.has_room(&class.nodes[position])) {
         // Filling one node before the next keeps a light job on few workers.
         let takes_turns = key.strategy == Strategy::Spread || matches!(pass, Pass::BusyAnywhere | Pass::IdleSteal);
-        if takes_turns { round.with_room.push_back(position) } else { round.with_room.push_front(position) }
+        if !takes_turns {
+            round.with_room.push_front(position);
+        } else if key.label_selector.has_fallbacks() {
+            // The node takes turns only with the nodes that the selector ranks equally.
+            let rank = class.nodes[position].label_rank;
+            round.with_room.insert(round.with_room.partition_point(|&it| class.nodes[it].label_rank <= rank), position);
+        } else {
+            round.with_room.push_back(position);
+        }
     }
     while pass.has_tasks(class) {
         let position = round.with_room.pop_front()?;

@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::capacity::WINDOW;
 use super::{Placement, ReadyTask};
@@ -7,7 +8,8 @@ use crate::owner::objects::{Objects, RecordState};
 use crate::owner::samples::{sample_node, sample_template, stored_on};
 use crate::owner::session::Context;
 use crate::protocol::ids::{NodeId, ObjectId};
-use crate::protocol::member::Health;
+use crate::protocol::labels::{LabelRequirement, NODE_ID_LABEL};
+use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::task::{Kind, Strategy, Template};
 
@@ -24,6 +26,16 @@ impl Scheduler {
         let (cx, mut template) = (Context::sample_driver(), sample_template(Kind::Function, 1));
         Arc::make_mut(&mut template).strategy = strategy;
         Self { objects: Objects::new(cx.id()), cx, placement: Placement::default(), template }
+    }
+
+    /// Gives the tasks a label selector, in which each alternative allows the nodes with these numbers.
+    fn selecting(mut self, alternatives: &[&[u32]]) -> Self {
+        let requirements = |numbers: &&[u32]| {
+            let values = numbers.iter().map(|&number| sample_node(number).to_string()).collect();
+            vec![LabelRequirement { key: NODE_ID_LABEL.to_owned(), values, is_negated: false }]
+        };
+        Arc::make_mut(&mut self.template).label_selector.alternatives = alternatives.iter().map(requirements).collect();
+        self
     }
 
     /// Queues this many more tasks, and returns the node of each task that is placed.
@@ -89,5 +101,55 @@ fn a_task_that_is_tied_to_a_node_is_unschedulable_after_its_death_but_not_during
         assert_eq!(scheduler.place(1, &[]), []);
         scheduler.placement.tick_classes(&mut scheduler.cx);
         assert_eq!(scheduler.placement.next_unschedulable().is_some(), health == Health::Dead);
+    }
+}
+
+#[test]
+fn a_label_selector_outweighs_locality_and_a_soft_affinity() {
+    for strategy in [Strategy::Default, Strategy::Spread, Strategy::OnNode { node: sample_node(2), soft: true }] {
+        let mut scheduler = Scheduler::new(strategy).selecting(&[&[1, 4]]);
+        let Scheduler { cx, objects, .. } = &mut scheduler;
+        let input = cx.own_record(1);
+        objects.create(input, 1);
+        objects.resolve(cx, input, RecordState::Stored(stored_on(0, [2, 3])));
+        let used: Set<NodeId> = scheduler.place(100, &[input.object(0)]).into_iter().collect();
+        assert_eq!(used, [1, 4].map(sample_node).into_iter().collect());
+    }
+}
+
+#[test]
+fn a_task_that_no_node_matches_is_infeasible_until_a_matching_node_joins() {
+    let mut scheduler = Scheduler::new(Strategy::Default).selecting(&[&[5]]);
+    assert_eq!(scheduler.place(1, &[]), []);
+    let Scheduler { cx, placement, template, .. } = &mut scheduler;
+    assert!(placement.infeasible_for(cx.now(), template).is_some());
+    cx.set_member(5, MemberStatus::Alive);
+    placement.update_candidates(cx);
+    assert_eq!(scheduler.place(0, &[]), [sample_node(5)]);
+}
+
+#[test]
+fn a_fallback_is_used_only_when_every_better_node_is_busy_or_unusable() {
+    for strategy in [Strategy::Default, Strategy::Spread] {
+        let mut scheduler = Scheduler::new(strategy).selecting(&[&[9], &[3], &[1], &[4]]);
+        assert_eq!(scheduler.place(6, &[]), [3, 1, 4, 3, 3, 3].map(sample_node));
+
+        let mut scheduler = Scheduler::new(strategy).selecting(&[&[3], &[1]]);
+        scheduler.cx.set_health(&[sample_node(3).into()], Health::Suspect);
+        assert_eq!(scheduler.place(2, &[]), [sample_node(1); 2]);
+    }
+}
+
+#[test]
+fn a_task_that_selects_nodes_by_id_is_unschedulable_once_all_are_dead_but_not_while_they_are_silent() {
+    for (health, selected, fails) in [(Health::Dead, 2, true), (Health::GivenUp, 2, false), (Health::Dead, 3, false)] {
+        let mut scheduler = Scheduler::new(Strategy::Default).selecting(&[&[9], &[2, selected]]);
+        scheduler.cx.set_health(&[sample_node(2).into()], health);
+        scheduler.place(100, &[]);
+        for _ in 0..2 {
+            scheduler.placement.tick_classes(&mut scheduler.cx);
+            scheduler.cx.pass_time(Duration::from_secs(10));
+        }
+        assert_eq!(scheduler.placement.next_unschedulable().is_some(), fails);
     }
 }

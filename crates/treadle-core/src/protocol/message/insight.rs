@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::{AttemptId, Endpoint, NodeId, OwnerId, RecordId};
+use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
 
 /// Names the task and the process that printed the lines.
@@ -47,8 +48,8 @@ pub enum PendingReason {
     WaitingForActor,
     /// The task is a call that must wait for an earlier call to the same actor.
     WaitingForEarlierCall,
-    /// No node in the cluster has these resources.
-    Infeasible(Resources),
+    /// No node in the cluster has these resources and is allowed by this selector.
+    Infeasible(Resources, LabelSelector),
     /// The task waits for these resources, in its owner's backlog or in its node's queue.
     WaitingForResources(Resources),
     /// The task has been sent on, and the `next` endpoint knows more.
