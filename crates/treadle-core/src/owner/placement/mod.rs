@@ -105,7 +105,8 @@ impl Placement {
         let preference = may_choose.then(|| {
             let samples = sample_inputs(objects, task.serial, input_count, input_at);
             preference_by_inputs(cx, &self.demand, class, &samples, task.spillbacks > 0).or_else(|| {
-                let run_time = self.estimates.if_short(function).filter(|_| !task.has_been_sent)?;
+                // A worker knows only where its own tasks have run, although its job may have warm workers on every node.
+                let run_time = self.estimates.if_short(function).filter(|_| cx.is_driver() && !task.has_been_sent)?;
                 class.warm_node_for_sparse_task(cx.now(), function, run_time)
             })
         });

@@ -153,3 +153,14 @@ fn a_task_that_selects_nodes_by_id_is_unschedulable_once_all_are_dead_but_not_wh
         assert_eq!(scheduler.placement.next_unschedulable().is_some(), fails);
     }
 }
+
+#[test]
+fn a_drivers_short_tasks_wait_for_their_warm_worker_but_a_workers_do_not() {
+    for (cx, expected_nodes) in [(Context::sample_driver(), 1), (Context::sample_worker(), 4)] {
+        let mut scheduler = Scheduler { cx, ..Scheduler::new(Strategy::Default) };
+        let (first, took) = (scheduler.place(1, &[])[0], WINDOW / 4);
+        scheduler.placement.vacate(&scheduler.cx, &scheduler.template, first, took, Some(took));
+        scheduler.placement.note_run_time(scheduler.template.function, took);
+        assert_eq!(scheduler.place(4, &[]).iter().collect::<Set<_>>().len(), expected_nodes);
+    }
+}
