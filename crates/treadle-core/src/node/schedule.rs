@@ -136,6 +136,7 @@ impl Node {
         Work::ALL.iter().filter_map(|&step| self.due_at(step)).fold(next_tick, Time::min)
     }
 
+    #[inline(always)]
     fn run_work(&mut self, step: Work) {
         let Self { ctx, cluster, router, subscriptions, sharing, store, reader, replicator, executor, drain, .. } =
             self;
@@ -167,6 +168,7 @@ impl Node {
     }
 
     /// Returns when a step next has something to do, if no event comes first.
+    #[inline(always)]
     fn due_at(&self, step: Work) -> Option<Time> {
         let now_if = |has_work: bool| has_work.then_some(self.ctx.now());
         match step {

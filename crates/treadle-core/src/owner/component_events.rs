@@ -14,13 +14,18 @@ impl Owner {
     /// Routes events until none is left. Call it after each call of a component that can raise one.
     #[inline]
     pub(super) fn route_component_events(&mut self) {
-        // The events of objects go first, so that `recovery` has examined a missed input before its task is queued again.
         while self.objects.has_events() || self.tasks.has_events() {
-            if let Some(event) = self.objects.next_event() {
-                self.on_object_event(event);
-            } else if let Some(event) = self.tasks.next_event() {
-                self.on_task_event(event);
-            }
+            self.route_one_event();
+        }
+    }
+
+    #[inline(never)]
+    fn route_one_event(&mut self) {
+        // The events of objects go first, so that `recovery` has examined a missed input before its task is queued again.
+        if let Some(event) = self.objects.next_event() {
+            self.on_object_event(event);
+        } else if let Some(event) = self.tasks.next_event() {
+            self.on_task_event(event);
         }
     }
 

@@ -221,6 +221,7 @@ impl Owner {
         }
     }
 
+    #[inline(always)]
     fn run_flush(&mut self, step: Flush) {
         let Self { cx, session, objects, reads, inheritance, placement, tasks, worker, printing, .. } = self;
         match step {
@@ -245,6 +246,7 @@ impl Owner {
     }
 
     /// Returns when a step next has something to do, if no frame or call comes first.
+    #[inline(always)]
     fn due_at(&self, step: Flush) -> Option<Time> {
         let Self { cx, objects, reads, inheritance, placement, tasks, worker, .. } = self;
         let now_if = |has_work: bool| has_work.then_some(cx.now());
