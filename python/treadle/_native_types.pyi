@@ -64,4 +64,4 @@ class ExplanationStep(TypedDict):
     name: NotRequired[str | None]
     seconds: NotRequired[float | None]
     label_selector: NotRequired[str]  # The selector of an infeasible task, as text. Most tasks have an empty one.
-    demand: NotRequired[dict[str, float] | None]
+    resources: NotRequired[dict[str, float] | None]

@@ -58,7 +58,7 @@ pub struct Run {
     /// The kinds of fault that had been injected when the run ended.
     pub faults: Vec<Fault>,
     /// The counts of what was checked if the run passed, or else the message of the first failure.
-    pub verdict: Result<RunStats, String>,
+    pub result: Result<RunStats, String>,
     /// One line for each event. The trace is empty unless the caller asked for it.
     pub trace: String,
 }
@@ -66,18 +66,18 @@ pub struct Run {
 /// Runs one seed to its end or to its first failure. Tracing does not change how the run goes.
 pub fn run(seed: u64, traced: bool) -> Run {
     let mut world = World::new(seed, Trace::new(traced));
-    let verdict = panic::catch_unwind(AssertUnwindSafe(|| world.run())).map_err(|panic| {
+    let result = panic::catch_unwind(AssertUnwindSafe(|| world.run())).map_err(|panic| {
         let formatted = panic.downcast_ref::<String>().map(String::as_str);
         formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic with no message").to_owned()
     });
-    if verdict.is_err() {
+    if result.is_err() {
         world.note_every_state();
     }
     Run {
         seed,
         fault_profile: FaultProfile::of(seed),
         faults: world.faults_so_far(),
-        verdict,
+        result,
         trace: world.into_trace(),
     }
 }

@@ -69,13 +69,13 @@ fn runs(seeds: Range<u64>, fault_profile: Option<FaultProfile>) -> impl IndexedP
 fn replay(seed: u64) -> bool {
     let run = treadle_sim::run(seed, true);
     // A pager may stop reading early.
-    let verdict = run.verdict.as_ref().map_or_else(String::clone, |stats| format!("passed, {stats:?}"));
-    let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", run.trace);
-    run.verdict.is_ok()
+    let result = run.result.as_ref().map_or_else(String::clone, |stats| format!("passed, {stats:?}"));
+    let _ = writeln!(std::io::stdout(), "{}seed {seed}: {result}", run.trace);
+    run.result.is_ok()
 }
 
 fn replay_first_failure(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
-    runs.by_exponential_blocks().find_first(|run| run.verdict.is_err()).is_none_or(|run| replay(run.seed))
+    runs.by_exponential_blocks().find_first(|run| run.result.is_err()).is_none_or(|run| replay(run.seed))
 }
 
 fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
@@ -87,9 +87,9 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
     for run in runs.collect::<Vec<_>>() {
         if let [only] = run.faults[..] {
             let (failed, all) = by_fault.entry(only).or_default();
-            (*failed, *all) = (*failed + usize::from(run.verdict.is_err()), *all + 1);
+            (*failed, *all) = (*failed + usize::from(run.result.is_err()), *all + 1);
         }
-        match run.verdict {
+        match run.result {
             Ok(stats) => total += stats,
             Err(why) => failures.entry(headline(&why).to_owned()).or_default().push((run.seed, run.faults, why)),
         }

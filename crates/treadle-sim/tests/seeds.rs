@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 fn assert_all_pass(seeds: impl IntoParallelIterator<Item = u64>) {
-    let failure = |seed| treadle_sim::run(seed, false).verdict.err().map(|why| format!("seed {seed}: {why}"));
+    let failure = |seed| treadle_sim::run(seed, false).result.err().map(|why| format!("seed {seed}: {why}"));
     let failures: Vec<String> = seeds.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
@@ -56,6 +56,6 @@ fn a_seed_replays_exactly() {
         let first = treadle_sim::run(seed, true);
         let second = std::thread::spawn(move || treadle_sim::run(seed, true)).join().expect("a run catches its panics");
         assert!(first == second, "seed {seed} went two different ways");
-        assert!(first.verdict == treadle_sim::run(seed, false).verdict, "tracing changed how seed {seed} went");
+        assert!(first.result == treadle_sim::run(seed, false).result, "tracing changed how seed {seed} went");
     });
 }

@@ -61,7 +61,7 @@ def _final_step_of_each_task(chain: list[ExplanationStep]) -> Iterator[tuple[str
 def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
     """Returns the words that follow a task's name. If the chain goes on, the next task's name completes them."""
     node = nodes[step["node_id"]]["address"] if step["node_id"] in nodes else step["node_id"]
-    seconds, demand = step.get("seconds"), step.get("demand") or {}
+    seconds, resources = step.get("seconds"), step.get("resources") or {}
     lasted = "" if seconds is None else f" for {_duration(seconds)}"
     waits = "waits" if seconds is None else f"has waited{lasted}"
     match step["cause"]:
@@ -78,14 +78,14 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
         case "running":
             return f"has been running on {node}{lasted}"
         case "infeasible" if selector := step.get("label_selector"):
-            needs = f"{_amounts(demand)} with " if demand else ""
+            needs = f"{_amounts(resources)} with " if resources else ""
             return f"{waits} because no node has {needs}labels that match {selector}"
         case "infeasible":
-            return f"{waits} because {_shortfall(demand, nodes)}"
+            return f"{waits} because {_shortfall(resources, nodes)}"
         case "busy" if step["asked"] == "node":
-            return f"{waits} on {node} for {_amounts(demand) or 'a worker'} to come free"
+            return f"{waits} on {node} for {_amounts(resources) or 'a worker'} to come free"
         case "busy":
-            return f"waits in line because every node that has {_amounts(demand) or 'room for it'} is busy"
+            return f"waits in line because every node that has {_amounts(resources) or 'room for it'} is busy"
         case "fetching":
             return f"{waits} on {node} while its inputs are fetched"
         case "worker_starting":
@@ -101,13 +101,13 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
             return "has just finished"
 
 
-def _shortfall(demand: Mapping[str, float], nodes: Mapping[str, MemberState]) -> str:
+def _shortfall(resources: Mapping[str, float], nodes: Mapping[str, MemberState]) -> str:
     offers = [node["resources"] for node in nodes.values() if node["status"] != "dead"]
-    most = {name: max((offer.get(name, 0.0) for offer in offers), default=0.0) for name in demand}
-    if lacking := {name: amount for name, amount in demand.items() if amount > most[name]}:
+    most = {name: max((offer.get(name, 0.0) for offer in offers), default=0.0) for name in resources}
+    if lacking := {name: amount for name, amount in resources.items() if amount > most[name]}:
         some = {name: most[name] for name in lacking if most[name]}
         return f"no node has {_amounts(lacking)}" + (f" (the most is {_amounts(some)})" if some else "")
-    return f"no node that it may run on has {_amounts(demand)} at once"
+    return f"no node that it may run on has {_amounts(resources)} at once"
 
 
 def _amounts(amounts: Mapping[str, float]) -> str:

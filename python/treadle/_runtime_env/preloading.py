@@ -44,7 +44,7 @@ def imports_libraries(modules: Iterable[str]) -> bool:
     return False
 
 
-def request(cpus: float) -> bytes:
+def encode_request(cpus: float) -> bytes:
     """Returns the preload request for a task that uses the libraries. It is empty if the worker must import them."""
     # A task with more CPUs needs more threads in OpenBLAS, and a zygote can have none.
     return _request_of(_native.identity()["job_id"]) if cpus < 2 else b""

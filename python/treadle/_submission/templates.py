@@ -61,7 +61,7 @@ class Definition:
             keywords = self._inherited_keywords = self._inherited_keywords or task_environment.template_keywords(None)
         # A zygote imports the node's own libraries, under the job's variables.
         if self._imports_libraries and not keywords["environment"] and not keywords["installs_packages"]:
-            return keywords | {"preload": preloading.request(options.get("num_cpus", 1))}
+            return keywords | {"preload": preloading.encode_request(options.get("num_cpus", 1))}
         return keywords
 
     def _id_in_recursion(self) -> bytes | None:
@@ -115,12 +115,12 @@ def _decode_details(encoded: bytes) -> Any:
 def placement_keywords(options: Options, default_cpus: float) -> dict[str, Any]:
     """Returns the keywords of a `Template` that say where its tasks may run."""
     strategy = options.get("scheduling_strategy")
-    demand = {"CPU": options.get("num_cpus", default_cpus), "GPU": options.get("num_gpus", 0)}
+    built_in = {"CPU": options.get("num_cpus", default_cpus), "GPU": options.get("num_gpus", 0)}
     if "memory" in options:
-        demand["memory"] = int(options["memory"])
+        built_in["memory"] = int(options["memory"])
     if "accelerator_type" in options:
-        demand[f"accelerator_type:{options['accelerator_type']}"] = _ACCELERATOR_SHARE
-    keywords = {"resources": {**options.get("resources", {}), **demand}, "spread": strategy == "SPREAD"}
+        built_in[f"accelerator_type:{options['accelerator_type']}"] = _ACCELERATOR_SHARE
+    keywords = {"resources": {**options.get("resources", {}), **built_in}, "spread": strategy == "SPREAD"}
     if isinstance(strategy, NodeAffinitySchedulingStrategy):
         keywords |= {"node_id": strategy.node_id, "soft": strategy.soft}
     if isinstance(strategy, NodeLabelSchedulingStrategy) or not _LABEL_OPTIONS.isdisjoint(options):

@@ -48,10 +48,10 @@ struct Draining {
     deadline: Time,
     /// The machine is shutting down, so the node does not wait if every other node is leaving too.
     is_shutdown: bool,
-    /// The siblings that have been sent `Leaving`, and whether each has answered. Without that exchange, two holders
+    /// The co-holders that have been sent `Leaving`, and whether each has answered. Without that exchange, two holders
     /// that began to drain at the same moment could each leave because the other has a replica.
-    siblings_told: Map<NodeId, bool>,
-    /// Since when the node has been waiting only for its siblings to verify their replicas.
+    co_holders_told: Map<NodeId, bool>,
+    /// Since when the node has been waiting only for its co-holders to verify their replicas.
     ready_since: Option<Time>,
 }
 
@@ -72,12 +72,12 @@ impl Drain {
         let (started_at, deadline) = (ctx.now(), ctx.now() + timeout);
         match &mut self.phase {
             Phase::Staying => {
-                let siblings_told = Map::default();
+                let co_holders_told = Map::default();
                 self.phase = Phase::Draining(Draining {
                     started_at,
                     deadline,
                     is_shutdown: false,
-                    siblings_told,
+                    co_holders_told,
                     ready_since: None,
                 });
                 cluster.publish_own_status(ctx, MemberStatus::Draining);
@@ -113,7 +113,7 @@ impl Drain {
     ) {
         let Phase::Draining(draining) = &mut self.phase else { return };
         executor.retire_idle_workers(ctx);
-        let siblings_know = draining.tell_siblings(ctx, cluster.peers(), replicator);
+        let co_holders_know = draining.tell_co_holders(ctx, cluster.peers(), replicator);
         let is_idle = !is_delivering_results(ctx, cluster.peers_mut())
             && executor.worker_count() == 0
             && self.submitted_jobs == 0
@@ -121,27 +121,39 @@ impl Drain {
         // However short the timeout, an idle worker is given a moment to hand over what it owns and to exit.
         let is_exiting = |idle_since: Time| ctx.now() - idle_since.max(draining.started_at) < SUSPECT_AFTER;
         let is_out_of_time = ctx.now() >= draining.deadline && !executor.idle_since_of_each_worker().any(is_exiting);
-        let is_safe = siblings_know && replicator.shortfall().to_move == 0;
+        let is_safe = co_holders_know && replicator.shortfall().to_move == 0;
         // A silent node counts as a possible target for replicas, because it may be behind a partition that heals.
         let has_no_target = cluster.peers().membership().others().next().is_none();
         let is_ready = is_safe && (is_idle || is_out_of_time);
         draining.ready_since = is_ready.then(|| draining.ready_since.unwrap_or(ctx.now()));
         let is_verified =
-            draining.ready_since.is_some_and(|since| replicator.have_siblings_verified(ctx, cluster.peers(), since));
+            draining.ready_since.is_some_and(|since| replicator.have_co_holders_verified(ctx, cluster.peers(), since));
         if is_verified || (draining.is_shutdown && has_no_target) {
             self.leave(ctx, cluster, executor);
         }
     }
 
-    pub fn on_sibling_leaving(&self, ctx: &mut Context, cluster: &mut Cluster, sibling: NodeId, state: MemberState) {
-        cluster.merge(ctx, GossipUpdate::Node(state), Some(sibling));
-        ctx.send_to_node(sibling, NodeToNode::LeavingNoted(cluster.peers().membership().own().clone()));
+    pub fn on_co_holder_leaving(
+        &self,
+        ctx: &mut Context,
+        cluster: &mut Cluster,
+        co_holder: NodeId,
+        state: MemberState,
+    ) {
+        cluster.merge(ctx, GossipUpdate::Node(state), Some(co_holder));
+        ctx.send_to_node(co_holder, NodeToNode::LeavingNoted(cluster.peers().membership().own().clone()));
     }
 
-    pub fn on_leaving_noted(&mut self, ctx: &mut Context, cluster: &mut Cluster, sibling: NodeId, state: MemberState) {
-        cluster.merge(ctx, GossipUpdate::Node(state), Some(sibling));
+    pub fn on_leaving_noted(
+        &mut self,
+        ctx: &mut Context,
+        cluster: &mut Cluster,
+        co_holder: NodeId,
+        state: MemberState,
+    ) {
+        cluster.merge(ctx, GossipUpdate::Node(state), Some(co_holder));
         if let Phase::Draining(draining) = &mut self.phase {
-            draining.siblings_told.insert(sibling, true);
+            draining.co_holders_told.insert(co_holder, true);
         }
     }
 
@@ -202,12 +214,12 @@ impl Drain {
 }
 
 impl Draining {
-    /// Sends `Leaving` once to each healthy sibling, and returns whether all of those siblings have answered.
-    fn tell_siblings(&mut self, ctx: &mut Context, peers: &Peers, replicator: &Replicator) -> bool {
+    /// Sends `Leaving` once to each healthy co-holder, and returns whether all of those co-holders have answered.
+    fn tell_co_holders(&mut self, ctx: &mut Context, peers: &Peers, replicator: &Replicator) -> bool {
         let mut all_have_answered = true;
-        for node in replicator.siblings() {
+        for node in replicator.co_holders() {
             if peers.is_healthy(ctx, node) && peers.member(node).is_some() {
-                all_have_answered &= *self.siblings_told.entry(node).or_insert_with(|| {
+                all_have_answered &= *self.co_holders_told.entry(node).or_insert_with(|| {
                     ctx.send_to_node(node, NodeToNode::Leaving(peers.membership().own().clone()));
                     false
                 });
@@ -273,18 +285,18 @@ mod tests {
             effects(&mut self.ctx).iter().any(|effect| matches!(effect, Effect::Left))
         }
 
-        fn sibling_answers(&mut self, incarnation: u32, status: MemberStatus) {
+        fn co_holder_answers(&mut self, incarnation: u32, status: MemberStatus) {
             let state = MemberState::new(member(node(1)), incarnation, status);
             self.drain.on_leaving_noted(&mut self.ctx, &mut self.cluster, node(1), state);
         }
     }
 
     #[test]
-    fn a_node_leaves_only_after_its_sibling_has_answered_and_has_verified_its_replica() {
+    fn a_node_leaves_only_after_its_co_holder_has_answered_and_has_verified_its_replica() {
         let mut fixture = Fixture::new();
         assert!(!fixture.leaves_at_next_tick() && !fixture.leaves_at_next_tick());
         assert!(matches!(sent_to_nodes(&mut fixture.ctx)[..], [(_, NodeToNode::Leaving(_))]));
-        fixture.sibling_answers(0, MemberStatus::Alive);
+        fixture.co_holder_answers(0, MemberStatus::Alive);
         for is_complete in [false, true] {
             assert!(!fixture.leaves_at_next_tick());
             assert!(matches!(
@@ -300,9 +312,9 @@ mod tests {
     }
 
     #[test]
-    fn a_node_stays_if_its_sibling_is_draining_too_unless_the_machine_is_shutting_down() {
+    fn a_node_stays_if_its_co_holder_is_draining_too_unless_the_machine_is_shutting_down() {
         let mut fixture = Fixture::new();
-        fixture.sibling_answers(MemberState::FIRST_DRAINING_INCARNATION, MemberStatus::Draining);
+        fixture.co_holder_answers(MemberState::FIRST_DRAINING_INCARNATION, MemberStatus::Draining);
         assert!(!fixture.leaves_at_next_tick());
         let Fixture { ctx, cluster, replicator, executor, drain } = &mut fixture;
         drain.begin_for_shutdown(ctx, cluster, replicator, executor);

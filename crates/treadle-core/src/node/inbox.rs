@@ -139,7 +139,9 @@ impl Node {
             OwnerToNode::ForgetInputList(id) => executor.client(owner).forget_input_list(id),
             OwnerToNode::RunTasks { batch, specs } => executor.accept_tasks(ctx, owner, batch, specs),
             OwnerToNode::RecallAttempt(attempt_id) => executor.recall_attempt(ctx, attempt_id),
-            OwnerToNode::RecallQueuedTasks { demand, most } => executor.recall_queued_tasks(ctx, owner, demand, most),
+            OwnerToNode::RecallQueuedTasks { resources, most } => {
+                executor.recall_queued_tasks(ctx, owner, resources, most)
+            }
             OwnerToNode::Cancel { attempt_id, force, children } => executor.cancel(ctx, attempt_id, force, children),
             OwnerToNode::StopActor { actor, epoch, force } => executor.stop_actor(ctx, actor, epoch, force),
             OwnerToNode::CrashActor { actor, epoch } => executor.crash_actor(ctx, actor, epoch),
@@ -169,7 +171,9 @@ impl Node {
             OwnerToNode::CompactReplicas { attempt_id, live, must_delete } => {
                 store.compact(attempt_id, LivePieces { indices: live, must_delete });
             }
-            OwnerToNode::DeleteOrphans { stamp, attempt_ids } => store.remove_orphans(PartId(stamp), &attempt_ids),
+            OwnerToNode::DeleteOrphans { reported_up_to, attempt_ids } => {
+                store.remove_orphans(PartId(reported_up_to), &attempt_ids)
+            }
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),
             OwnerToNode::SetStripeRow(row) => {
@@ -243,7 +247,7 @@ impl Node {
                 replicator.on_await_repairs(ctx, node);
             }
             NodeToNode::RepairsDone => replicator.on_repairs_done(node),
-            NodeToNode::Leaving(state) => drain.on_sibling_leaving(ctx, cluster, node, state),
+            NodeToNode::Leaving(state) => drain.on_co_holder_leaving(ctx, cluster, node, state),
             NodeToNode::LeavingNoted(state) => drain.on_leaving_noted(ctx, cluster, node, state),
 
             NodeToNode::Fetch { id, pieces, options } => {

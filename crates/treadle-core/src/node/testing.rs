@@ -114,7 +114,7 @@ pub fn template(name: &str) -> Template {
         function: FunctionId([0; 16]),
         name: name.to_owned(),
         returns: Returns::Fixed(1),
-        demand: Resources::default(),
+        resources: Resources::default(),
         strategy: Strategy::Default,
         label_selector: Default::default(),
         retries: 0,

@@ -29,24 +29,24 @@ use crate::protocol::wire::Blob;
 impl Owner {
     /// Counts one more ref to each object. Use it for refs that were just unpickled, with the hints that came with them.
     pub fn acquire(&mut self, spans: &[Span], hints: Hints) {
-        self.objects.acquire(&self.cx, spans, hints);
+        self.objects.acquire(&self.ctx, spans, hints);
     }
 
     pub fn release(&mut self, span: Span) {
-        self.objects.release(&self.cx, span);
+        self.objects.release(&self.ctx, span);
         self.route_component_events();
     }
 
     /// Returns the known outcomes to send along with these refs, so that the receiver need not ask for them. Such hints
     /// differ between attempts, so they must be kept out of tasks' results.
     pub fn hints(&mut self, spans: &[Span]) -> Hints {
-        self.objects.hints(&self.cx, spans)
+        self.objects.hints(&self.ctx, spans)
     }
 
     /// The id that `put` would give to a piece of this length now. The caller binds the piece to that id, and then puts it
     /// with no other call in between.
     pub fn next_put_id(&self, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
-        self.objects.next_put_id(&self.cx, piece_bytes, has_refs_inside)
+        self.objects.next_put_id(&self.ctx, piece_bytes, has_refs_inside)
     }
 
     /// Memory in which to write the small piece whose id `next_put_id` has just returned.
@@ -57,7 +57,7 @@ impl Owner {
     /// A small value is saved when this returns. A large value is pending until it is stored, and fails if there is no room.
     /// The caller gets one ref to the object.
     pub fn put(&mut self, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId {
-        self.objects.put(&mut self.cx, piece, nested, second_copy)
+        self.objects.put(&mut self.ctx, piece, nested, second_copy)
     }
 }
 
@@ -66,7 +66,7 @@ impl Owner {
 impl Owner {
     /// The status of the record as a whole. A record of which only some pieces are lost is `Saved`.
     pub fn status(&self, record: RecordId) -> Status {
-        self.objects.status(&self.cx, record)
+        self.objects.status(&self.ctx, record)
     }
 
     pub fn status_of(&self, object: ObjectId) -> Status {
@@ -84,7 +84,7 @@ impl Owner {
     /// Answers with `Pieces` once every object is saved and here, or with `Failed` as soon as one fails. If a checksum is
     /// wrong, call this again with the answer's `Outage`. The nodes then verify their replicas, and use a good one.
     pub fn get(&mut self, spans: &[Span], retry: Option<Outage>) -> Step {
-        let step = self.reads.get(&mut self.cx, &mut self.objects, spans, retry);
+        let step = self.reads.get(&mut self.ctx, &mut self.objects, spans, retry);
         self.route_component_events();
         step
     }
@@ -92,18 +92,18 @@ impl Owner {
     /// Begins a `get` that is read one chunk at a time. The caller waits on the completion queue until no object is pending,
     /// and then calls `get_chunk` for each chunk in turn.
     pub fn begin_long_get(&mut self, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
-        self.reads.begin_long_get(&mut self.cx, chunks, queue)
+        self.reads.begin_long_get(&mut self.ctx, chunks, queue)
     }
 
     /// This is like `get`, except that the answer may be the failure of an object in a later chunk.
     pub fn get_chunk(&mut self, long_get: OperationId, chunk: usize, retry: Option<Outage>) -> Step {
-        let step = self.reads.get_chunk(&mut self.cx, &mut self.objects, long_get, chunk, retry);
+        let step = self.reads.get_chunk(&mut self.ctx, &mut self.objects, long_get, chunk, retry);
         self.route_component_events();
         step
     }
 
     pub fn wait(&mut self, spans: &[Span], needed: usize) -> Waited {
-        let waited = self.reads.wait(&mut self.cx, &mut self.objects, spans, needed);
+        let waited = self.reads.wait(&mut self.ctx, &mut self.objects, spans, needed);
         self.route_component_events();
         waited
     }
@@ -111,12 +111,12 @@ impl Owner {
     /// A completion queue reports records as they stop being pending, at a cost that does not grow with their number. Its
     /// operation is woken whenever the queue stops being empty.
     pub fn open_completion_queue(&mut self) -> OperationId {
-        self.reads.open_completion_queue(&mut self.cx)
+        self.reads.open_completion_queue(&mut self.ctx)
     }
 
     /// Has the token put in the completion queue once the record is not pending.
     pub fn follow(&mut self, queue: OperationId, record: RecordId, token: u64) {
-        self.reads.follow(&mut self.cx, &mut self.objects, queue, record, token);
+        self.reads.follow(&mut self.ctx, &mut self.objects, queue, record, token);
         self.route_component_events();
     }
 
@@ -126,18 +126,18 @@ impl Owner {
 
     /// Ends the operation if it has been answered.
     pub fn take_answer(&mut self, operation: OperationId) -> Option<Answer> {
-        self.cx.take_answer(operation).inspect(|_| self.actors.on_answer_taken(operation))
+        self.ctx.take_answer(operation).inspect(|_| self.actors.on_answer_taken(operation))
     }
 
     /// Ends an operation of any kind. It is harmless to forget an operation that has ended.
     pub fn forget(&mut self, operation: OperationId) {
-        let Self { cx, objects, reads, placement, tasks, actors, queries, .. } = self;
-        if cx.is_open(operation) {
-            reads.forget(cx, operation);
+        let Self { ctx, objects, reads, placement, tasks, actors, queries, .. } = self;
+        if ctx.is_open(operation) {
+            reads.forget(ctx, operation);
             tasks.forget_operation(operation);
-            actors.forget_operation(cx, objects, placement, tasks, operation);
+            actors.forget_operation(ctx, objects, placement, tasks, operation);
             queries.forget(operation);
-            cx.close_operation(operation);
+            ctx.close_operation(operation);
             self.route_component_events();
         }
     }
@@ -147,7 +147,7 @@ impl Owner {
 impl Owner {
     /// Makes the permit admit at least one more task, if the backlog has room.
     pub fn renew(&mut self, permit: &mut Permit) -> Result<(), Backpressure> {
-        self.tasks.renew(&mut self.cx, permit)
+        self.tasks.renew(&mut self.ctx, permit)
     }
 
     /// Takes a task that a permit has admitted as `id`. The caller gets one ref to each object that the task returns.
@@ -157,18 +157,18 @@ impl Owner {
     }
 
     fn start_task(&mut self, id: RecordId, submission: Submission) {
-        let Self { cx, objects, placement, tasks, worker, .. } = self;
+        let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let depth = submission.parent.map_or(0, |parent| {
             worker.add_child(objects, parent, id);
             worker.depth_of_child(parent)
         });
-        tasks.submit(cx, objects, placement, id, submission, depth);
+        tasks.submit(ctx, objects, placement, id, submission, depth);
         self.route_component_events();
     }
 
     pub fn cancel(&mut self, record: RecordId, force: bool, recursive: bool) -> Result<(), CannotForce> {
         let children = if recursive { ChildPolicy::Cancelled } else { ChildPolicy::Spared };
-        let result = self.tasks.cancel(&mut self.cx, &mut self.objects, &mut self.placement, record, force, children);
+        let result = self.tasks.cancel(&mut self.ctx, &mut self.objects, &mut self.placement, record, force, children);
         self.route_component_events();
         result
     }
@@ -176,7 +176,7 @@ impl Owner {
     /// Returns the next item of a stream to whose record the caller has a ref, with one ref to that item. The item fails with
     /// `EndOfStream` if there is no such item. If the task fails, the first item that it did not yield carries the failure.
     pub fn next_item(&mut self, task: RecordId) -> ObjectId {
-        self.tasks.next_item(&mut self.cx, &mut self.objects, task)
+        self.tasks.next_item(&mut self.ctx, &mut self.objects, task)
     }
 
     /// Whether an item that was taken from a stream is known to exist, or known not to. Only then may its ref be handed out,
@@ -187,12 +187,12 @@ impl Owner {
 
     /// The program has read one more item of an open stream. Returns whether a generator with backpressure is told of that.
     pub fn mark_item_read(&mut self, task: RecordId) -> bool {
-        self.tasks.mark_item_read(&mut self.cx, task)
+        self.tasks.mark_item_read(&mut self.ctx, task)
     }
 
     /// Releases the items that have not been taken. Call this before releasing the task's own record.
     pub fn close_stream(&mut self, task: RecordId) {
-        self.tasks.close_stream(&mut self.cx, &mut self.objects, task);
+        self.tasks.close_stream(&mut self.ctx, &mut self.objects, task);
     }
 }
 
@@ -200,8 +200,8 @@ impl Owner {
 impl Owner {
     /// Reserves the id of the next actor, so that a name can be claimed before any constructor runs.
     pub fn reserve_actor(&mut self) -> RecordId {
-        let serial = self.cx.reserve_serials(1).start;
-        self.cx.own_record(serial)
+        let serial = self.ctx.reserve_serials(1).start;
+        self.ctx.own_record(serial)
     }
 
     /// The caller gets one ref to object zero of `actor`. The actor ends when that object has no refs, and no call is
@@ -223,22 +223,22 @@ impl Owner {
 
     /// Asks the job's driver for the actors' names. The answer is `Names`, or `Failed` if the driver is lost.
     pub fn list_actor_names(&mut self) -> Step {
-        let Self { cx, objects, placement, tasks, actors, .. } = self;
-        let operation = actors.list_names(cx);
-        actors.fail_name_requests_if_driver_is_lost(cx, objects, placement, tasks);
+        let Self { ctx, objects, placement, tasks, actors, .. } = self;
+        let operation = actors.list_names(ctx);
+        actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         Step::Pending(operation)
     }
 
     pub fn kill_actor(&mut self, actor: RecordId, restart: bool) {
-        Actors::request_kill(&mut self.cx, &mut self.objects, &mut self.tasks, actor, restart);
+        Actors::request_kill(&mut self.ctx, &mut self.objects, &mut self.tasks, actor, restart);
     }
 
     /// Looks a name up at the job's driver. If the name is free, it is given to `claim`. The answer is a `Name`, or `Failed`
     /// if the driver is lost.
     pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
-        let Self { cx, objects, placement, tasks, actors, .. } = self;
-        let operation = actors.resolve_name(cx, objects, name, claim);
-        actors.fail_name_requests_if_driver_is_lost(cx, objects, placement, tasks);
+        let Self { ctx, objects, placement, tasks, actors, .. } = self;
+        let operation = actors.resolve_name(ctx, objects, name, claim);
+        actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         Step::Pending(operation)
     }
 }
@@ -252,13 +252,13 @@ impl Owner {
     /// Returns the next task that this worker should run, passing over those for which `has_room` says that their
     /// concurrency group is full.
     pub fn next_task_where(&mut self, now: Time, has_room: impl Fn(&Template) -> bool) -> Option<Assignment> {
-        self.session.advance_clock(&mut self.cx, now);
-        self.worker.next_task(&self.cx, now, has_room)
+        self.session.advance_clock(&mut self.ctx, now);
+        self.worker.next_task(&self.ctx, now, has_room)
     }
 
     /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.
     pub fn packages_installed(&mut self, result: Result<(), Blob>) {
-        self.cx.send_to_own_node(OwnerToNode::PackagesInstalled(result));
+        self.ctx.send_to_own_node(OwnerToNode::PackagesInstalled(result));
     }
 
     /// Whether the next task is known to be so brief that the last result may wait for it, and share a packet with its result.
@@ -268,7 +268,7 @@ impl Owner {
 
     /// Whether any report to this process's node waits for a poll or for credit.
     pub fn has_unsent_reports(&self) -> bool {
-        self.cx.has_unsent(self.node().id)
+        self.ctx.has_unsent(self.node().id)
     }
 
     /// The record that the next item of this running stream will have. The item's piece must be bound to that record.
@@ -279,19 +279,19 @@ impl Owner {
     /// Reserves room for a running stream's next item. If there is none, call this again when the operation is woken. That
     /// also happens when the task is cancelled.
     pub fn reserve_item(&mut self, task: RecordId, limits: UnreadLimits) -> Result<(), Backpressure> {
-        self.worker.reserve_item(&mut self.cx, task, limits)
+        self.worker.reserve_item(&mut self.ctx, task, limits)
     }
 
     pub fn yield_item(&mut self, task: RecordId, output: Output) {
-        self.worker.yield_item(&mut self.cx, &mut self.objects, &mut self.inheritance, task, output);
+        self.worker.yield_item(&mut self.ctx, &mut self.objects, &mut self.inheritance, task, output);
         self.route_component_events();
     }
 
     /// Reports to this worker's node how a running task has ended. Release the task's arguments first, so that the refs
     /// which it did not keep need not be registered with their owners.
     pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
-        let Self { cx, objects, inheritance, worker, .. } = self;
-        let children = worker.finish(cx, objects, inheritance, task, ending, (now, took));
+        let Self { ctx, objects, inheritance, worker, .. } = self;
+        let children = worker.finish(ctx, objects, inheritance, task, ending, (now, took));
         self.cancel_children(children);
         self.route_component_events();
     }
@@ -299,7 +299,7 @@ impl Owner {
     /// Reads a task's inputs again, because one of them failed its checksum. The answer is the `Pieces` to verify again, or
     /// `Failed`, after which the task must finish with [`Ending::Unreadable`].
     pub fn reread_inputs(&mut self, task: RecordId) -> Step {
-        Step::Pending(self.reads.reread_inputs(&mut self.cx, self.worker.running_attempt(task)))
+        Step::Pending(self.reads.reread_inputs(&mut self.ctx, self.worker.running_attempt(task)))
     }
 
     /// A function's main thread is blocked in `get` or `wait`, or no longer is. An actor does not call this.
@@ -310,12 +310,12 @@ impl Owner {
             // one.
             self.launch_ready_tasks();
         }
-        self.worker.set_blocked(&mut self.cx, is_blocked);
+        self.worker.set_blocked(&mut self.ctx, is_blocked);
     }
 
     /// Ends the actor that this worker hosts, for good. No more calls start, and the calls that are running may finish.
     pub fn exit_actor(&mut self) {
-        self.worker.exit_actor(&mut self.cx);
+        self.worker.exit_actor(&mut self.ctx);
     }
 }
 
@@ -323,29 +323,29 @@ impl Owner {
 impl Owner {
     /// Replaces the job's setup, for a driver that has had to store things that the setup names.
     pub fn amend_setup(&mut self, setup: Blob) {
-        assert!(self.cx.is_driver(), "only a driver sets up a job");
-        self.session.amend_setup(&mut self.cx, setup);
+        assert!(self.ctx.is_driver(), "only a driver sets up a job");
+        self.session.amend_setup(&mut self.ctx, setup);
     }
 
     /// Whether all that is wrong with this process's node is that it loses packets on the way to other machines.
     pub fn node_is_only_degraded(&self) -> bool {
-        self.session.node_is_only_degraded(&self.cx)
+        self.session.node_is_only_degraded(&self.ctx)
     }
 
     /// Tells the job history how this driver's program has ended. Call [`Self::leave`] next.
     pub fn report_ending(&mut self, ending: JobEnding) {
         self.print_last_unread_errors();
-        self.progress_reporter.report_ending(&mut self.cx, self.tasks.counter(), self.printing.tail(), ending);
+        self.progress_reporter.report_ending(&mut self.ctx, self.tasks.counter(), self.printing.tail(), ending);
     }
 
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.
     pub fn leave(&mut self) {
         self.print_last_unread_errors();
-        let Self { cx, session, objects, tasks, .. } = self;
-        if cx.is_driver() {
-            session.say_goodbye(cx);
+        let Self { ctx, session, objects, tasks, .. } = self;
+        if ctx.is_driver() {
+            session.say_goodbye(ctx);
         } else if tasks.unfinished_count() == 0 && objects.in_transit().is_empty() && objects.borrowers().is_empty() {
-            objects.release_all_borrows(cx);
+            objects.release_all_borrows(ctx);
         }
     }
 }
@@ -354,11 +354,11 @@ impl Owner {
 impl Owner {
     /// Answers with every node, and with this process's own view of its health where that is worse than the gossip.
     pub fn membership(&mut self) -> Step {
-        self.queries.membership(&mut self.cx)
+        self.queries.membership(&mut self.ctx)
     }
 
     pub fn reports(&mut self) -> Step {
-        self.queries.reports(&mut self.cx)
+        self.queries.reports(&mut self.ctx)
     }
 
     /// Answers with one link in the chain of reasons why a future is pending, which names whom to ask for the next link.
@@ -366,28 +366,28 @@ impl Owner {
         if target.endpoint() == self.id().into() {
             return Step::Done(Answer::Explanation(self.explanation(target)));
         }
-        ask_for_explanation(&mut self.cx, target)
+        ask_for_explanation(&mut self.ctx, target)
     }
 
     pub(super) fn explanation(&self, target: ExplainTarget) -> Explanation {
-        let Self { cx, objects, placement, tasks, worker, .. } = self;
+        let Self { ctx, objects, placement, tasks, worker, .. } = self;
         match target {
-            ExplainTarget::Owner(record) => explain_as_owner(cx, objects, placement, tasks, record),
+            ExplainTarget::Owner(record) => explain_as_owner(ctx, objects, placement, tasks, record),
             ExplainTarget::Node(_, attempt_id) | ExplainTarget::Worker(_, attempt_id) => {
-                explain_as_worker(cx, objects, worker, attempt_id)
+                explain_as_worker(ctx, objects, worker, attempt_id)
             }
         }
     }
 
     /// Answers with the latest of this job's first `before` attempts that ended on the node.
     pub fn history(&mut self, node: NodeId, before: u64) -> Step {
-        ask_for_history(&mut self.cx, node, before)
+        ask_for_history(&mut self.ctx, node, before)
     }
 
     /// A worker sends the lines to the driver. The driver keeps them for `take_printed`.
     pub fn print(&mut self, now: Time, printed: PrintedLines) {
-        self.session.advance_clock(&mut self.cx, now);
-        self.printing.print(&mut self.cx, printed);
+        self.session.advance_clock(&mut self.ctx, now);
+        self.printing.print(&mut self.ctx, printed);
     }
 
     /// From now on, a task's error is printed at the driver if its last ref is dropped before anyone has read it.
@@ -410,6 +410,6 @@ impl Owner {
 
     /// Reports now how many printed lines have been left out. This is heeded at most once a second.
     pub fn report_omissions(&mut self) {
-        self.printing.report_omissions(&mut self.cx);
+        self.printing.report_omissions(&mut self.ctx);
     }
 }

@@ -30,64 +30,64 @@ impl Owner {
     }
 
     fn on_object_event(&mut self, event: ObjectEvent) {
-        let Self { cx, objects, inheritance, placement, tasks, recovery, .. } = self;
+        let Self { ctx, objects, inheritance, placement, tasks, recovery, .. } = self;
         match event {
             ObjectEvent::WatchersAtCapacity(id) => objects.retain_watchers(id, |watcher| match watcher {
                 Watcher::InputList(list) => tasks.input_lists().is_in_use(list),
-                Watcher::Task(serial) => tasks.has_inline_inputs(cx.own_record(serial)),
-                Watcher::Operation(operation, _) => cx.is_open(operation),
-                Watcher::CompletionQueue { queue, .. } => cx.is_open(OperationId(queue.into())),
+                Watcher::Task(serial) => tasks.has_inline_inputs(ctx.own_record(serial)),
+                Watcher::Operation(operation, _) => ctx.is_open(operation),
+                Watcher::CompletionQueue { queue, .. } => ctx.is_open(OperationId(queue.into())),
                 Watcher::Subscriber(_) | Watcher::Heirs => true,
             }),
-            ObjectEvent::ReadMissed(id) => recovery.on_read_missed(cx, objects, placement, tasks, id),
-            ObjectEvent::InputListReleased(list) => tasks.on_input_list_released(cx, objects, list),
-            ObjectEvent::StandbyRecordAdded(id) => inheritance.on_standby_record_added(cx, id),
-            ObjectEvent::SavedRecordChanged(id) => inheritance.on_saved_record_changed(cx, objects, id),
+            ObjectEvent::ReadMissed(id) => recovery.on_read_missed(ctx, objects, placement, tasks, id),
+            ObjectEvent::InputListReleased(list) => tasks.on_input_list_released(ctx, objects, list),
+            ObjectEvent::StandbyRecordAdded(id) => inheritance.on_standby_record_added(ctx, id),
+            ObjectEvent::SavedRecordChanged(id) => inheritance.on_saved_record_changed(ctx, objects, id),
             ObjectEvent::ActorHandleRemoved(actor) => tasks.on_actor_handle_removed(objects, actor),
         }
     }
 
     fn on_task_event(&mut self, event: TaskEvent) {
-        let Self { cx, objects, placement, tasks, actors, .. } = self;
+        let Self { ctx, objects, placement, tasks, actors, .. } = self;
         match event {
-            TaskEvent::ActorConstructed(node, attempt_id) => actors.on_constructed(cx, node, attempt_id),
+            TaskEvent::ActorConstructed(node, attempt_id) => actors.on_constructed(ctx, node, attempt_id),
             TaskEvent::ConstructorFailed(id, failure) => {
-                actors.on_constructor_failed(cx, objects, placement, tasks, id, &failure)
+                actors.on_constructor_failed(ctx, objects, placement, tasks, id, &failure)
             }
             TaskEvent::ConstructorExited(id) => {
-                actors.end(cx, objects, placement, tasks, id, actor_died(id, "it called exit_actor"))
+                actors.end(ctx, objects, placement, tasks, id, actor_died(id, "it called exit_actor"))
             }
-            TaskEvent::InputMissed(missed) => tasks.retry_after_miss(cx, objects, placement, missed),
+            TaskEvent::InputMissed(missed) => tasks.retry_after_miss(ctx, objects, placement, missed),
         }
     }
 
     /// A record that something waited for has changed.
     pub(super) fn on_watcher_fired(&mut self, id: RecordId, watcher: Watcher) {
-        let Self { cx, objects, reads, inheritance, placement, tasks, .. } = self;
+        let Self { ctx, objects, reads, inheritance, placement, tasks, .. } = self;
         match watcher {
-            Watcher::InputList(list) => tasks.on_listed_input_changed(cx, objects, list, id),
-            Watcher::Task(serial) => tasks.on_inline_input_changed(cx, objects, placement, cx.own_record(serial), id),
-            Watcher::Operation(operation, count) => reads.on_awaited_record_changed(cx, objects, operation, id, count),
-            Watcher::CompletionQueue { queue, token } => reads.on_followed_record_changed(cx, queue, token),
+            Watcher::InputList(list) => tasks.on_listed_input_changed(ctx, objects, list, id),
+            Watcher::Task(serial) => tasks.on_inline_input_changed(ctx, objects, placement, ctx.own_record(serial), id),
+            Watcher::Operation(operation, count) => reads.on_awaited_record_changed(ctx, objects, operation, id, count),
+            Watcher::CompletionQueue { queue, token } => reads.on_followed_record_changed(ctx, queue, token),
             Watcher::Subscriber(node) => objects.notify_subscriber(node, id),
-            Watcher::Heirs => inheritance.on_requested_record_changed(cx, objects, id),
+            Watcher::Heirs => inheritance.on_requested_record_changed(ctx, objects, id),
         }
     }
 
     /// An owned record has no refs and no pins. It is freed once it has no living actor and no unfinished task.
     pub(super) fn on_record_unreferenced(&mut self, id: RecordId) {
-        let Self { cx, objects, inheritance, placement, tasks, actors, .. } = self;
+        let Self { ctx, objects, inheritance, placement, tasks, actors, .. } = self;
         let has_task = objects[id].has_task();
         if actors.is_alive(id) {
-            actors.on_last_handle_dropped(cx, objects, placement, tasks, id);
+            actors.on_last_handle_dropped(ctx, objects, placement, tasks, id);
         } else if has_task && tasks.is_unfinished(id) {
-            tasks.on_result_unreferenced(cx, objects, placement, id);
+            tasks.on_result_unreferenced(ctx, objects, placement, id);
         } else {
             inheritance.on_freed(id);
-            if objects.free(cx, id) {
+            if objects.free(ctx, id) {
                 actors.forget(id);
                 if has_task {
-                    tasks.forget(cx, objects, id);
+                    tasks.forget(ctx, objects, id);
                 }
             }
         }
@@ -96,47 +96,47 @@ impl Owner {
     /// The session has recorded that some nodes or processes have become healthy, silent or dead.
     pub(super) fn on_health_changes(&mut self, changes: HealthChanges) {
         if changes.nodes {
-            self.placement.update_candidates(&mut self.cx);
-            self.tasks.on_node_health_changed(&mut self.cx, &mut self.objects, &mut self.placement);
+            self.placement.update_candidates(&mut self.ctx);
+            self.tasks.on_node_health_changed(&mut self.ctx, &mut self.objects, &mut self.placement);
             // An actor whose constructor has just failed must end before the state of any actor is published.
             self.route_component_events();
         }
-        let Self { cx, objects, reads, inheritance, placement, tasks, recovery, actors, queries, .. } = self;
+        let Self { ctx, objects, reads, inheritance, placement, tasks, recovery, actors, queries, .. } = self;
         if changes.nodes {
-            actors.check_all(cx, objects, placement, tasks);
+            actors.check_all(ctx, objects, placement, tasks);
         }
         if changes.owners {
-            inheritance.on_owner_health_changed(cx, objects);
+            inheritance.on_owner_health_changed(ctx, objects);
         }
         let affects_replicas = changes.nodes && (objects.has_stored_records() || objects.relies_on_driver());
-        let affects_waiters = changes.owners && (objects.borrowed_record_count() > 0 || cx.has_no_node());
+        let affects_waiters = changes.owners && (objects.borrowed_record_count() > 0 || ctx.has_no_node());
         if affects_replicas || affects_waiters {
             recovery.on_health_changed(objects, changes);
         }
         tasks.recheck_calls();
-        queries.advance(cx);
-        actors.fail_name_requests_if_driver_is_lost(cx, objects, placement, tasks);
-        if cx.has_no_node() {
-            reads.fail_reads(cx);
-            objects.keep_unstored_puts(cx);
+        queries.advance(ctx);
+        actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
+        if ctx.has_no_node() {
+            reads.fail_reads(ctx);
+            objects.keep_unstored_puts(ctx);
         }
     }
 
     pub(super) fn cancel_children(&mut self, children: ChildrenToCancel) {
-        let Self { cx, objects, placement, tasks, .. } = self;
+        let Self { ctx, objects, placement, tasks, .. } = self;
         match children {
             ChildrenToCancel::None => {}
             ChildrenToCancel::All(children) => {
                 children
                     .into_iter()
-                    .for_each(|id| _ = tasks.cancel(cx, objects, placement, id, false, ChildPolicy::Cancelled));
+                    .for_each(|id| _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Cancelled));
             }
             ChildrenToCancel::Unreferenced(children) => {
                 for id in children.into_iter().rev() {
                     if tasks.get(id).is_some_and(|task| task.template.returns != Returns::Stream)
                         && !objects[id].has_refs()
                     {
-                        _ = tasks.cancel(cx, objects, placement, id, false, ChildPolicy::Unwanted);
+                        _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Unwanted);
                     }
                 }
             }

@@ -17,23 +17,23 @@ use crate::protocol::time::Time;
 impl Owner {
     /// Takes in a frame from this process's node.
     pub fn handle(&mut self, now: Time, frame: Frame) {
-        let Self { cx, session, .. } = self;
-        session.advance_clock(cx, now);
-        session.acknowledge_bytes(cx, matches!(frame, Frame::Ping));
+        let Self { ctx, session, .. } = self;
+        session.advance_clock(ctx, now);
+        session.acknowledge_bytes(ctx, matches!(frame, Frame::Ping));
         let is_answer = matches!(frame, Frame::HealthReport(_) | Frame::KeepAlive);
         match frame {
             Frame::Packet(packet) => {
                 let from = packet.from;
-                for message in session.receive(cx, packet) {
+                for message in session.receive(ctx, packet) {
                     self.accept(Inbound::Message(from, message));
                 }
             }
             Frame::KeepAlive | Frame::Ping => {}
-            Frame::OwnerDied { owner, .. } if owner == cx.id() => session.on_declared_dead(cx),
+            Frame::OwnerDied { owner, .. } if owner == ctx.id() => session.on_declared_dead(ctx),
             Frame::OwnerDied { owner, .. } => self.accept(Inbound::OwnerDied(owner)),
             Frame::HealthReport(report) | Frame::HealthChanged(report) => self.accept(Inbound::HealthReport(report)),
-            Frame::NodeIsolated { is_degraded } => session.on_node_isolated(cx, is_degraded),
-            Frame::Goodbye => cx.emit(Effect::Stopped),
+            Frame::NodeIsolated { is_degraded } => session.on_node_isolated(ctx, is_degraded),
+            Frame::Goodbye => ctx.emit(Effect::Stopped),
             Frame::WatchRequest { .. }
             | Frame::Relay { .. }
             | Frame::RelayStatus { .. }
@@ -42,32 +42,32 @@ impl Owner {
             | Frame::FinalReport(_)
             | Frame::TestTransfer { .. } => debug_assert!(false, "a node sent an owner {frame:?}"),
         }
-        self.session.on_sign_of_life(&mut self.cx, is_answer);
+        self.session.on_sign_of_life(&mut self.ctx, is_answer);
     }
 
     /// Bytes have come from the node that do not yet make a frame. A stream moves only while both ends hear each other, so
     /// those bytes show that the node hears this process too.
     pub fn mid_frame(&mut self, now: Time) {
-        let Self { cx, session, .. } = self;
-        session.advance_clock(cx, now);
-        session.on_sign_of_life(cx, true);
-        session.acknowledge_bytes(cx, false);
+        let Self { ctx, session, .. } = self;
+        session.advance_clock(ctx, now);
+        session.on_sign_of_life(ctx, true);
+        session.acknowledge_bytes(ctx, false);
     }
 
     /// A driver's link has broken, so the driver asks at once to be attached to a node again.
     pub fn link_broke(&mut self) {
-        self.session.on_link_broken(&mut self.cx);
+        self.session.on_link_broken(&mut self.ctx);
     }
 
     /// A driver has attached to this node. It repeats every request that its old node may never answer.
     pub fn reattached(&mut self, now: Time, node: Arc<Member>) {
-        let Self { cx, session, objects, reads, placement, progress_reporter, .. } = self;
-        session.advance_clock(cx, now);
-        session.on_reattached(cx, node);
+        let Self { ctx, session, objects, reads, placement, progress_reporter, .. } = self;
+        session.advance_clock(ctx, now);
+        session.on_reattached(ctx, node);
         progress_reporter.on_reattached();
-        placement.on_reattached(cx, objects);
-        reads.on_reattached(cx, objects);
-        objects.on_reattached(cx);
+        placement.on_reattached(ctx, objects);
+        reads.on_reattached(ctx, objects);
+        objects.on_reattached(ctx);
         self.route_component_events();
         self.send_watch_request();
     }
@@ -88,7 +88,7 @@ impl Owner {
 
     pub(super) fn on_inbound(&mut self, inbound: Inbound) {
         match inbound {
-            Inbound::Message(from, _) if self.cx.is_dead(from) => {}
+            Inbound::Message(from, _) if self.ctx.is_dead(from) => {}
             Inbound::Message(Endpoint::Node(node), Message::NodeToOwner(message)) => {
                 self.on_node_message(node, message)
             }
@@ -105,158 +105,161 @@ impl Owner {
     fn on_node_message(&mut self, node: NodeId, message: NodeToOwner) {
         use NodeToOwner::*;
         let Self {
-            cx, session, objects, reads, inheritance, placement, tasks, worker, recovery, actors, queries, ..
+            ctx, session, objects, reads, inheritance, placement, tasks, worker, recovery, actors, queries, ..
         } = self;
         match message {
             AttemptEnded(report) => self.on_attempt_ended(node, report),
-            TaskBlocked(attempt_id) => tasks.on_slot_released(cx, placement, attempt_id),
+            TaskBlocked(attempt_id) => tasks.on_slot_released(ctx, placement, attempt_id),
             WorkerFrozen { attempt_id, is_given_up } => {
-                tasks.on_worker_frozen(cx, objects, placement, attempt_id, is_given_up)
+                tasks.on_worker_frozen(ctx, objects, placement, attempt_id, is_given_up)
             }
-            ResourcesBusy(demand) => placement.on_backpressure(node, &demand, true),
-            ResourcesAvailable(demand) => placement.on_backpressure(node, &demand, false),
-            QueuedTasksRecalled { demand, more } => placement.on_tasks_recalled(node, &demand, more),
+            ResourcesBusy(resources) => placement.on_backpressure(node, &resources, true),
+            ResourcesAvailable(resources) => placement.on_backpressure(node, &resources, false),
+            QueuedTasksRecalled { resources, more } => placement.on_tasks_recalled(node, &resources, more),
             PreferLocalNode => placement.prefer_own_node(),
             // Only the node that a driver is attached to now speaks for the cluster.
-            NodeSet(_) | PartitionedNodes(_) if node != cx.node().id => {}
-            NodeSet(set) => placement.on_node_set(cx, set),
-            PartitionedNodes(nodes) => session.set_partitioned(cx, nodes),
+            NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}
+            NodeSet(set) => placement.on_node_set(ctx, set),
+            PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
             Membership(states) => self.on_membership(states),
 
             ActorEnded { actor, epoch, .. } if !actors.is_running(actor, epoch) => {}
             ActorEnded { actor, reason, may_restart: true, .. } => {
-                _ = actors.restart_or_end(cx, objects, placement, tasks, actor, &reason)
+                _ = actors.restart_or_end(ctx, objects, placement, tasks, actor, &reason)
             }
             ActorEnded { actor, reason, .. } => {
-                actors.end(cx, objects, placement, tasks, actor, actor_died(actor, &reason))
+                actors.end(ctx, objects, placement, tasks, actor, actor_died(actor, &reason))
             }
             ActorFrozen { actor, epoch, is_frozen } => {
-                actors.on_frozen(cx, objects, placement, tasks, (actor, epoch), is_frozen)
+                actors.on_frozen(ctx, objects, placement, tasks, (actor, epoch), is_frozen)
             }
-            RenewLease { asked } => actors.on_renew_lease(cx, node, asked),
+            RenewLease { asked } => actors.on_renew_lease(ctx, node, asked),
 
-            Subscribe(records) => objects.on_subscribe(cx, node, records.unfold()),
+            Subscribe(records) => objects.on_subscribe(ctx, node, records.unfold()),
             Outcomes(outcomes) => {
-                outcomes.0.into_iter().for_each(|(id, outcome)| objects.learn_outcome(cx, id, outcome))
+                outcomes.0.into_iter().for_each(|(id, outcome)| objects.learn_outcome(ctx, id, outcome))
             }
-            Fetch { id, objects: wanted } => objects.on_fetch(cx, node, id, &wanted),
-            BarrierParticipants { id, endpoints } => objects.on_barrier_participants(cx, node, id, endpoints),
-            ResultDiscarded(attempt_id) => objects.unpin_result_refs(cx, attempt_id),
+            Fetch { id, objects: wanted } => objects.on_fetch(ctx, node, id, &wanted),
+            BarrierParticipants { id, endpoints } => objects.on_barrier_participants(ctx, node, id, endpoints),
+            ResultDiscarded(attempt_id) => objects.unpin_result_refs(ctx, attempt_id),
 
-            ReplicaReport { stamp, replicas } => {
-                recovery.on_replica_report(cx, objects, (tasks, inheritance), (node, stamp), replicas);
+            ReplicaReport { reported_up_to, replicas } => {
+                recovery.on_replica_report(ctx, objects, (tasks, inheritance), (node, reported_up_to), replicas);
             }
-            CopyLost { attempt_id, indices } => recovery.on_replica_lost(objects, node, attempt_id, indices),
-            DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(cx, node, stalled_for, copies),
-            CollectGarbage => objects.request_cycle_collection_of_borrowers_too(cx),
+            ReplicaLost { attempt_id, indices } => recovery.on_replica_lost(objects, node, attempt_id, indices),
+            DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(ctx, node, stalled_for, copies),
+            CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
             DiskRecovered => recovery.on_disk_stall_ended(objects, node),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
 
             ReadResult { id, result } => {
-                if let Some(reread) = reads.on_read_result(cx, objects, id, result) {
+                if let Some(reread) = reads.on_read_result(ctx, objects, id, result) {
                     worker.on_reread_result(reread);
                 }
             }
-            Streamed { stream, positions, pieces } => reads.on_streamed(cx, stream, positions, pieces),
+            Streamed { stream, positions, pieces } => reads.on_streamed(ctx, stream, positions, pieces),
             DropInputs(attempt_id) => reads.drop_inputs(attempt_id),
 
-            DefineJob(job) => session.set_job(cx, job),
+            DefineJob(job) => session.set_job(ctx, job),
             DefineFunction(function) => worker.define_function(function),
-            InstallPackages(settings) => cx.emit(Effect::InstallPackages(settings)),
+            InstallPackages(settings) => ctx.emit(Effect::InstallPackages(settings)),
             ForgetFunctions => worker.forget_functions(),
             Execute { batch, mut executions } => {
                 reads.complete_inputs(&mut executions);
-                worker.on_execute(cx, batch, executions);
+                worker.on_execute(ctx, batch, executions);
             }
             Interrupt { attempt_id, children } => {
-                let children = worker.on_interrupt(cx, attempt_id, children);
+                let children = worker.on_interrupt(ctx, attempt_id, children);
                 self.cancel_children(children);
             }
-            LeaseUntil(until) => worker.on_lease(cx, until),
+            LeaseUntil(until) => worker.on_lease(ctx, until),
             ResumeCalls(caller) => worker.resume_calls(caller),
             Retire(when) => {
-                worker.on_retire(cx, when);
+                worker.on_retire(ctx, when);
                 self.exit_if_ready();
             }
 
-            Report(operation, report) => queries.on_report(cx, operation, *report),
-            Explained(operation, explanation) => cx.answer(operation, Answer::Explanation(*explanation)),
-            History(operation, page) => cx.answer(operation, Answer::History(page)),
+            Report(operation, report) => queries.on_report(ctx, operation, *report),
+            Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),
+            History(operation, page) => ctx.answer(operation, Answer::History(page)),
         }
     }
 
     /// A node reports in the same way on a task, on a put, and on a value that was stored for an heir.
     fn on_attempt_ended(&mut self, node: NodeId, report: AttemptReport) {
-        let Self { cx, objects, inheritance, placement, tasks, .. } = self;
+        let Self { ctx, objects, inheritance, placement, tasks, .. } = self;
         if inheritance.is_storing(report.attempt_id) {
-            return inheritance.on_stored(cx, objects, report.attempt_id, report.result);
+            return inheritance.on_stored(ctx, objects, report.attempt_id, report.result);
         }
         if matches!(report.result, AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(_), .. })) {
             placement.note_stored_result();
         }
         if objects.is_storing_put(report.attempt_id) {
-            objects.on_put_ended(cx, report.attempt_id, report.result);
+            objects.on_put_ended(ctx, report.attempt_id, report.result);
         } else {
-            tasks.on_attempt_ended(cx, objects, placement, node, report);
+            tasks.on_attempt_ended(ctx, objects, placement, node, report);
         }
     }
 
     pub(super) fn on_owner_message(&mut self, from: OwnerId, message: OwnerToOwner) {
         use OwnerToOwner::*;
-        let Self { cx, objects, inheritance, placement, tasks, worker, recovery, actors, printing, .. } = self;
+        let Self { ctx, objects, inheritance, placement, tasks, worker, recovery, actors, printing, .. } = self;
         match message {
             AddBorrows { id, spans } => {
                 let spans = spans.unfold();
-                objects.add_borrows(cx, from, &spans);
+                objects.add_borrows(ctx, from, &spans);
                 if !inheritance.has_handover_begun() {
-                    objects.confirm_borrows(cx, from, id, &spans);
+                    objects.confirm_borrows(ctx, from, id, &spans);
                 }
             }
             BorrowsAdded(id) => objects.confirm_request(id),
-            RemoveBorrows(spans) => objects.remove_borrows(cx, from, &spans.unfold()),
+            RemoveBorrows(spans) => objects.remove_borrows(ctx, from, &spans.unfold()),
             FlushBorrows(attempt_id) => objects.send_once_registered(from, BorrowsFlushed(attempt_id)),
-            BorrowsFlushed(attempt_id) => objects.unpin_arguments(cx, attempt_id),
-            UnpinResultRefs(attempt_id) => objects.unpin_result_refs(cx, attempt_id),
+            BorrowsFlushed(attempt_id) => objects.unpin_arguments(ctx, attempt_id),
+            UnpinResultRefs(attempt_id) => objects.unpin_result_refs(ctx, attempt_id),
             BorrowBarrier(id) => objects.send_once_registered(from, BorrowBarrierReached(id)),
             BorrowBarrierReached(id) => objects.on_barrier_reached(from, id),
             Inheritance(message) => {
-                inheritance.on_message(cx, objects, from, message);
+                inheritance.on_message(ctx, objects, from, message);
                 if inheritance.has_handover_begun() {
                     self.exit_if_ready();
                 }
             }
 
-            Locate(object) => recovery.on_locate(cx, objects, placement, tasks, from, object),
+            Locate(object) => recovery.on_locate(ctx, objects, placement, tasks, from, object),
             PieceFreed(object) => objects.on_piece_freed(object),
-            Located { record, outcome } => objects.on_located(cx, record, outcome),
-            Lost { record, cause } => objects.on_lost(cx, record, cause),
-            PartlyLost { record, outcome, pieces } => objects.on_partly_lost(cx, record, outcome, pieces),
-            RecordBlocked { record, loss } => objects.on_borrowed_record_blocked(cx, record, loss),
-            Cancel { record, force, children } => _ = tasks.cancel(cx, objects, placement, record, force, children),
+            Located { record, outcome } => objects.on_located(ctx, record, outcome),
+            Lost { record, cause } => objects.on_lost(ctx, record, cause),
+            PartlyLost { record, outcome, pieces } => objects.on_partly_lost(ctx, record, outcome, pieces),
+            RecordBlocked { record, loss } => objects.on_borrowed_record_blocked(ctx, record, loss),
+            Cancel { record, force, children } => _ = tasks.cancel(ctx, objects, placement, record, force, children),
 
-            SubscribeToActor(actor) => actors.on_subscribe(cx, from, actor),
+            SubscribeToActor(actor) => actors.on_subscribe(ctx, from, actor),
             ActorState { actor, actor_state } => tasks.on_actor_state(actor, actor_state),
-            KillActor { actor, restart } => actors.on_kill(cx, objects, placement, tasks, actor, restart),
+            KillActor { actor, restart } => actors.on_kill(ctx, objects, placement, tasks, actor, restart),
             ResolveActorName { operation, name, claim } => {
-                cx.send_to_owner(from, ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim) });
+                ctx.send_to_owner(
+                    from,
+                    ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim) },
+                );
             }
             ActorNameResolved { operation, existing } => {
-                actors.on_name_resolved(cx, objects, placement, tasks, operation, existing)
+                actors.on_name_resolved(ctx, objects, placement, tasks, operation, existing)
             }
             RemoveActorName(actor) => actors.remove_name(actor),
-            ListActorNames(operation) => cx.send_to_owner(from, ActorNames(operation, actors.names())),
-            ActorNames(operation, names) => actors.on_names_listed(cx, operation, names),
+            ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
+            ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),
 
-            SubscribeToReads(task) => tasks.on_subscribe_to_reads(cx, from, task),
-            ItemsRead { task, count } => worker.on_items_read(cx, task, count),
-            CollectGarbage => _ = objects.request_cycle_collection(cx),
+            SubscribeToReads(task) => tasks.on_subscribe_to_reads(ctx, from, task),
+            ItemsRead { task, count } => worker.on_items_read(ctx, task, count),
+            CollectGarbage => _ = objects.request_cycle_collection(ctx),
 
             Explain(operation, target) => {
                 let explanation = self.explanation(target).into();
-                self.cx.send_to_owner(from, Explained(operation, explanation));
+                self.ctx.send_to_owner(from, Explained(operation, explanation));
             }
-            Explained(operation, explanation) => cx.answer(operation, Answer::Explanation(*explanation)),
-            Printed(printed) => printing.print(cx, printed),
+            Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),
+            Printed(printed) => printing.print(ctx, printed),
         }
     }
 }
@@ -267,17 +270,17 @@ impl Owner {
     fn on_membership(&mut self, states: Vec<MemberState>) {
         for state in states {
             let node = state.member.id;
-            if self.session.update_member(&mut self.cx, state) {
+            if self.session.update_member(&mut self.ctx, state) {
                 self.on_death(node.into());
             }
         }
-        self.session.finish_membership_update(&mut self.cx);
-        self.queries.advance(&mut self.cx);
+        self.session.finish_membership_update(&mut self.ctx);
+        self.queries.advance(&mut self.ctx);
     }
 
     fn on_health_report(&mut self, report: HealthReport) {
         report.iter().filter(|peer| peer.health == Health::Dead).for_each(|peer| self.on_death(peer.endpoint));
-        for endpoint in self.session.set_unhealthy(&mut self.cx, report) {
+        for endpoint in self.session.set_unhealthy(&mut self.ctx, report) {
             self.note_health_change(endpoint);
         }
     }
@@ -287,13 +290,13 @@ impl Owner {
         if endpoint == self.node().id.into() {
             return self.link_broke();
         }
-        let Self { cx, session, objects, tasks, worker, recovery, actors, .. } = self;
+        let Self { ctx, session, objects, tasks, worker, recovery, actors, .. } = self;
         if let Endpoint::Node(node) = endpoint {
-            tasks.mark_unacknowledged_attempts(cx, node);
+            tasks.mark_unacknowledged_attempts(ctx, node);
         }
-        if session.mark_dead(cx, endpoint) {
-            actors.remove_names_of_dead_owners(cx);
-            worker.forget_dead_stream_readers(cx);
+        if session.mark_dead(ctx, endpoint) {
+            actors.remove_names_of_dead_owners(ctx);
+            worker.forget_dead_stream_readers(ctx);
             if let Endpoint::Node(node) = endpoint {
                 objects.forget_subscriber(node);
                 recovery.on_disk_stall_ended(objects, node);
@@ -309,6 +312,6 @@ impl Owner {
             Endpoint::Owner(owner) if is_driver(owner) || self.objects.borrows_from(owner) => HealthChanges::OWNERS,
             Endpoint::Owner(_) => return,
         };
-        self.session.note_health_changes(&mut self.cx, changes);
+        self.session.note_health_changes(&mut self.ctx, changes);
     }
 }

@@ -68,7 +68,7 @@ use crate::protocol::time::Time;
 
 #[derive(Debug)]
 pub struct Owner {
-    cx: Context,
+    ctx: Context,
     next_tick: Time,
     session: Session,
     objects: Objects,
@@ -87,14 +87,14 @@ pub struct Owner {
 impl Owner {
     pub fn driver(job: Job, node: Arc<Member>, seed: u64, now: Time) -> Self {
         let mut owner = Self::worker(job.id.driver, node, seed, now);
-        owner.session.set_job(&mut owner.cx, Arc::new(job));
-        owner.cx.subscribe_to_membership();
+        owner.session.set_job(&mut owner.ctx, Arc::new(job));
+        owner.ctx.subscribe_to_membership();
         owner
     }
 
     pub fn worker(id: OwnerId, node: Arc<Member>, seed: u64, now: Time) -> Self {
         Self {
-            cx: Context::new(id, node.clone(), seed, now),
+            ctx: Context::new(id, node.clone(), seed, now),
             next_tick: now,
             session: Session::new(node),
             objects: Objects::new(id),
@@ -112,17 +112,17 @@ impl Owner {
     }
 
     pub fn id(&self) -> OwnerId {
-        self.cx.id()
+        self.ctx.id()
     }
 
     /// Returns this process's job. A worker has none until just before its first task.
     pub fn job(&self) -> Option<&Arc<Job>> {
-        self.cx.job()
+        self.ctx.job()
     }
 
     /// The node that this process is attached to.
     pub fn node(&self) -> &Arc<Member> {
-        self.cx.node()
+        self.ctx.node()
     }
 
     pub fn census(&self) -> Census {
@@ -133,10 +133,10 @@ impl Owner {
             standby_records: self.objects.standby().len(),
             input_lists: self.tasks.input_lists().len(),
             in_transit_pins: self.objects.in_transit().len(),
-            operations: self.cx.open_operations(),
+            operations: self.ctx.open_operations(),
             backlog_bytes: self.tasks.backlog_bytes(),
-            messages_sent: self.cx.messages_sent(),
-            packets_sent: self.cx.packets_sent(),
+            messages_sent: self.ctx.messages_sent(),
+            packets_sent: self.ctx.packets_sent(),
             reruns: self.recovery.reruns(),
             speculative_attempts: self.tasks.in_flight().speculative_attempts(),
         }
@@ -150,17 +150,17 @@ impl Owner {
     /// Panics if a component's state is inconsistent, either in itself or with the components below it. It may be called
     /// after any poll, and takes time in proportion to the state.
     pub fn check_invariants(&self) {
-        let Self { cx, objects, placement, tasks, .. } = self;
-        self.session.check_invariants(cx);
+        let Self { ctx, objects, placement, tasks, .. } = self;
+        self.session.check_invariants(ctx);
         objects.check_invariants();
-        self.reads.check_invariants(cx);
-        self.inheritance.check_invariants(cx, objects);
+        self.reads.check_invariants(ctx);
+        self.inheritance.check_invariants(ctx, objects);
         placement.check_invariants();
-        tasks.check_invariants(cx, objects, placement);
+        tasks.check_invariants(ctx, objects, placement);
         self.worker.check_invariants();
-        self.recovery.check_invariants(cx);
-        self.actors.check_invariants(cx, objects, tasks);
-        self.queries.check_invariants(cx);
+        self.recovery.check_invariants(ctx);
+        self.actors.check_invariants(ctx, objects, tasks);
+        self.queries.check_invariants(ctx);
         self.printing.check_invariants();
     }
 }

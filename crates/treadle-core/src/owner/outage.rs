@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::protocol::ids::RecordId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    GIVE_UP_AFTER, LONGEST_GAP_BETWEEN_MISSES, LONGEST_STALLED_READ, LOSS_DEADLINE, PARTITION_BELIEVED_FOR,
+    GIVE_UP_AFTER, LONGEST_GAP_BETWEEN_READ_MISSES, LONGEST_STALLED_READ, LOSS_DEADLINE, PARTITION_BELIEVED_FOR,
 };
 
 /// An unbroken series of reads that missed.
@@ -51,7 +51,7 @@ impl Outage {
 
     /// Whether a miss that happened now would continue this outage.
     pub(super) fn is_current(&self, now: Time) -> bool {
-        self.has_missed_within(now, LONGEST_GAP_BETWEEN_MISSES)
+        self.has_missed_within(now, LONGEST_GAP_BETWEEN_READ_MISSES)
     }
 
     /// Whether the source has not been good for `LOSS_DEADLINE`, and a read has missed very recently.

@@ -60,7 +60,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         function: FunctionId([1; 16]),
         name: "sample".to_owned(),
         returns: Returns::Fixed(1),
-        demand: cpus_of(u64::from(kind != Kind::Method)),
+        resources: cpus_of(u64::from(kind != Kind::Method)),
         strategy: Strategy::Default,
         label_selector: Default::default(),
         retries,

@@ -98,14 +98,14 @@ impl Owner {
     /// Does a bounded amount of work, and returns when to poll again. That is `now` or earlier if work is left, and `None` if
     /// only a frame or a call can bring more work.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Option<Time> {
-        self.session.advance_clock(&mut self.cx, now);
+        self.session.advance_clock(&mut self.ctx, now);
         self.route_component_events();
         self.handle_queued_inbound();
         self.session.renew_inbound_allowance();
         // What a tick decides must not rest on news of health that has arrived and has not been acted on.
         self.apply_health_changes();
-        if self.cx.now() >= self.next_tick {
-            self.next_tick = self.cx.now() + TICK;
+        if self.ctx.now() >= self.next_tick {
+            self.next_tick = self.ctx.now() + TICK;
             for &step in Periodic::ALL {
                 self.run_periodic(step);
                 self.route_component_events();
@@ -117,14 +117,14 @@ impl Owner {
             self.run_flush(step);
             self.route_component_events();
         }
-        self.session.flush(&mut self.cx, effects);
-        self.next_poll().map(|at| self.cx.to_real(at))
+        self.session.flush(&mut self.ctx, effects);
+        self.next_poll().map(|at| self.ctx.to_real(at))
     }
 
     /// Returns when to poll again, on the running clock.
     fn next_poll(&self) -> Option<Time> {
         if self.session.has_inbound() || self.first_nonempty_worklist().is_some() {
-            return Some(self.cx.now());
+            return Some(self.ctx.now());
         }
         // An idle worker sleeps until a frame arrives.
         let next_tick = Periodic::ALL.iter().any(|&step| self.needs_ticks(step)).then_some(self.next_tick);
@@ -147,7 +147,7 @@ impl Owner {
     }
 
     fn apply_health_changes(&mut self) {
-        let changes = self.session.take_health_changes(&mut self.cx);
+        let changes = self.session.take_health_changes(&mut self.ctx);
         if changes.nodes || changes.owners {
             self.on_health_changes(changes);
             self.route_component_events();
@@ -168,9 +168,9 @@ impl Owner {
 
     #[inline(always)]
     fn has_items(&self, worklist: Worklist) -> bool {
-        let Self { cx, session, objects, inheritance, placement, tasks, recovery, .. } = self;
+        let Self { ctx, session, objects, inheritance, placement, tasks, recovery, .. } = self;
         match worklist {
-            Worklist::MessagesToSelf => session.has_messages_to_self(cx),
+            Worklist::MessagesToSelf => session.has_messages_to_self(ctx),
             Worklist::FiredWatchers => objects.has_fired_watchers(),
             Worklist::RecordsToInherit => inheritance.has_records_to_inherit(),
             Worklist::CreatorScan => objects.is_scanning_creators(),
@@ -189,10 +189,10 @@ impl Owner {
     }
 
     fn take_one_item(&mut self, worklist: Worklist) {
-        let Self { cx, session, objects, inheritance, placement, tasks, recovery, .. } = self;
+        let Self { ctx, session, objects, inheritance, placement, tasks, recovery, .. } = self;
         match worklist {
             Worklist::MessagesToSelf => {
-                if let Some(message) = session.next_message_to_self(cx) {
+                if let Some(message) = session.next_message_to_self(ctx) {
                     self.on_owner_message(self.id(), message);
                 }
             }
@@ -201,55 +201,55 @@ impl Owner {
                     self.on_watcher_fired(id, watcher);
                 }
             }
-            Worklist::RecordsToInherit => inheritance.inherit_one(cx, objects),
-            Worklist::CreatorScan => objects.scan_one_creator(cx),
-            Worklist::InputLists => tasks.examine_one_input_list(cx, objects),
-            Worklist::TasksToAdvance => tasks.advance_one(cx, objects, placement),
-            Worklist::UnschedulableTasks => tasks.fail_one_unschedulable_task(cx, objects, placement),
-            Worklist::RefsToRelease => objects.release_one(cx),
-            Worklist::ExpiredBorrows => objects.release_one_expired_borrow(cx),
+            Worklist::RecordsToInherit => inheritance.inherit_one(ctx, objects),
+            Worklist::CreatorScan => objects.scan_one_creator(ctx),
+            Worklist::InputLists => tasks.examine_one_input_list(ctx, objects),
+            Worklist::TasksToAdvance => tasks.advance_one(ctx, objects, placement),
+            Worklist::UnschedulableTasks => tasks.fail_one_unschedulable_task(ctx, objects, placement),
+            Worklist::RefsToRelease => objects.release_one(ctx),
+            Worklist::ExpiredBorrows => objects.release_one_expired_borrow(ctx),
             Worklist::RecordsToUnpin => objects.unpin_one(),
             Worklist::GarbageCollection => {
-                if let Some(id) = objects.next_unreferenced(cx) {
+                if let Some(id) = objects.next_unreferenced(ctx) {
                     self.on_record_unreferenced(id);
                 }
             }
-            Worklist::ReplicaDeletions => objects.send_one_deletion(cx),
-            Worklist::RecordsToExamine => recovery.examine_one(cx, objects, placement, tasks),
-            Worklist::InlineInputScan => tasks.scan_one_record_for_inline_inputs(cx, objects, placement),
-            Worklist::ParkedTasks => tasks.check_one_parked_task(cx, objects, placement),
+            Worklist::ReplicaDeletions => objects.send_one_deletion(ctx),
+            Worklist::RecordsToExamine => recovery.examine_one(ctx, objects, placement, tasks),
+            Worklist::InlineInputScan => tasks.scan_one_record_for_inline_inputs(ctx, objects, placement),
+            Worklist::ParkedTasks => tasks.check_one_parked_task(ctx, objects, placement),
         }
     }
 
     #[inline(always)]
     fn run_flush(&mut self, step: Flush) {
-        let Self { cx, session, objects, reads, inheritance, placement, tasks, worker, printing, .. } = self;
+        let Self { ctx, session, objects, reads, inheritance, placement, tasks, worker, printing, .. } = self;
         match step {
-            Flush::LookAhead => reads.scan_one_chunk(cx, objects),
-            Flush::Placement => tasks.launch_queued_tasks(cx, objects, placement),
-            Flush::Calls => tasks.send_calls(cx, objects, placement),
-            Flush::NestedRefs => objects.count_more_nested_refs(cx),
-            Flush::Borrows => objects.register_borrows(cx),
-            Flush::Subscriptions => objects.send_subscriptions(cx),
+            Flush::LookAhead => reads.scan_one_chunk(ctx, objects),
+            Flush::Placement => tasks.launch_queued_tasks(ctx, objects, placement),
+            Flush::Calls => tasks.send_calls(ctx, objects, placement),
+            Flush::NestedRefs => objects.count_more_nested_refs(ctx),
+            Flush::Borrows => objects.register_borrows(ctx),
+            Flush::Subscriptions => objects.send_subscriptions(ctx),
             Flush::Exit if worker.is_retiring_at_once() => self.exit_if_ready(),
             Flush::Exit => {}
-            Flush::Inheritance => inheritance.send(cx, objects),
-            Flush::DriverLookups => objects.send_lookups(cx),
-            Flush::HandBack => worker.hand_back_if_overdue(cx),
+            Flush::Inheritance => inheritance.send(ctx, objects),
+            Flush::DriverLookups => objects.send_lookups(ctx),
+            Flush::HandBack => worker.hand_back_if_overdue(ctx),
             Flush::Warnings => {
-                while let Some(warning) = session.next_warning(cx) {
-                    printing.print_warning(cx, warning);
+                while let Some(warning) = session.next_warning(ctx) {
+                    printing.print_warning(ctx, warning);
                 }
             }
-            Flush::Notifications => objects.send_notifications(cx),
+            Flush::Notifications => objects.send_notifications(ctx),
         }
     }
 
     /// Returns when a step next has something to do, if no frame or call comes first.
     #[inline(always)]
     fn due_at(&self, step: Flush) -> Option<Time> {
-        let Self { cx, objects, reads, inheritance, placement, tasks, worker, .. } = self;
-        let now_if = |has_work: bool| has_work.then_some(cx.now());
+        let Self { ctx, objects, reads, inheritance, placement, tasks, worker, .. } = self;
+        let now_if = |has_work: bool| has_work.then_some(ctx.now());
         match step {
             Flush::LookAhead => now_if(reads.has_chunks_to_scan()),
             Flush::Placement => now_if(placement.has_tasks_to_place()),
@@ -259,65 +259,65 @@ impl Owner {
             Flush::Subscriptions => now_if(objects.has_unsent_subscriptions()),
             Flush::Inheritance => now_if(inheritance.has_unsent(objects)),
             Flush::DriverLookups => now_if(objects.has_unsent_lookups()),
-            Flush::HandBack => worker.hand_back_at(cx),
-            Flush::Notifications => now_if(objects.can_send_notifications(cx)),
+            Flush::HandBack => worker.hand_back_at(ctx),
+            Flush::Notifications => now_if(objects.can_send_notifications(ctx)),
             // No later step of a poll gives these steps more to do.
             Flush::Exit | Flush::Warnings => None,
         }
     }
 
     fn run_periodic(&mut self, step: Periodic) {
-        let Self { cx, session, objects, reads, inheritance, placement, tasks, worker, recovery, actors, .. } = self;
+        let Self { ctx, session, objects, reads, inheritance, placement, tasks, worker, recovery, actors, .. } = self;
         match step {
-            Periodic::Retransmission => session.tick_transport(cx),
-            Periodic::RegistrationDeferral => objects.tick_registration_deferral(cx, || reads.oldest_read()),
+            Periodic::Retransmission => session.tick_transport(ctx),
+            Periodic::RegistrationDeferral => objects.tick_registration_deferral(ctx, || reads.oldest_read()),
             Periodic::Link => {
-                if session.tick(cx) {
+                if session.tick(ctx) {
                     self.send_watch_request();
                 }
             }
-            Periodic::Progress => self.progress_reporter.tick(cx, tasks.counter(), self.printing.tail()),
-            Periodic::BorrowBarrier => objects.tick_barrier(cx, inheritance.grace_period_starts()),
-            Periodic::Inheritance => inheritance.tick(cx, objects),
-            Periodic::CachedLookups => objects.expire_cached_lookups(cx.now()),
-            Periodic::Borrows => objects.tick_borrows(cx),
-            Periodic::InTransitPins => objects.expire_in_transit_pins(cx),
-            Periodic::LongGets => reads.tick_long_gets(cx),
-            Periodic::Partitions => tasks.tick_partitions(cx, objects),
-            Periodic::LossDeadlines => recovery.tick_deadlines(cx, objects),
+            Periodic::Progress => self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail()),
+            Periodic::BorrowBarrier => objects.tick_barrier(ctx, inheritance.grace_period_starts()),
+            Periodic::Inheritance => inheritance.tick(ctx, objects),
+            Periodic::CachedLookups => objects.expire_cached_lookups(ctx.now()),
+            Periodic::Borrows => objects.tick_borrows(ctx),
+            Periodic::InTransitPins => objects.expire_in_transit_pins(ctx),
+            Periodic::LongGets => reads.tick_long_gets(ctx),
+            Periodic::Partitions => tasks.tick_partitions(ctx, objects),
+            Periodic::LossDeadlines => recovery.tick_deadlines(ctx, objects),
             Periodic::Recheck => {
                 if let Some(recheck) = objects.take_recheck() {
                     tasks.recheck_inputs(recheck);
-                    reads.recheck(cx, objects);
+                    reads.recheck(ctx, objects);
                 }
             }
-            Periodic::Holders => recovery.tick_holders(cx, objects, tasks, inheritance),
-            Periodic::MissedReads => reads.retry_missed_reads(cx, objects),
+            Periodic::Holders => recovery.tick_holders(ctx, objects, tasks, inheritance),
+            Periodic::MissedReads => reads.retry_missed_reads(ctx, objects),
             Periodic::BlockedRecords => {
-                objects.tick_blocked_records(cx);
-                objects.tick_lookup_deadlines(cx);
+                objects.tick_blocked_records(ctx);
+                objects.tick_lookup_deadlines(ctx);
             }
             Periodic::ParkedTasks => tasks.start_checking_parked_tasks(),
-            Periodic::Trimming => objects.trim_records(cx),
+            Periodic::Trimming => objects.trim_records(ctx),
             Periodic::ReplicaDeletions => objects.make_deletions_due(),
-            Periodic::SchedulingClasses => placement.tick_classes(cx),
-            Periodic::Demand => placement.tick_demand(cx, objects, tasks.unfinished_count()),
-            Periodic::Functions => tasks.forget_unused_functions(cx),
-            Periodic::Actors => actors.check_all(cx, objects, placement, tasks),
+            Periodic::SchedulingClasses => placement.tick_classes(ctx),
+            Periodic::Demand => placement.tick_demand(ctx, objects, tasks.unfinished_count()),
+            Periodic::Functions => tasks.forget_unused_functions(ctx),
+            Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Calls => tasks.recheck_calls(),
-            Periodic::UnreadErrors => self.printing.print_errors(cx, &objects.unread_errors_mut().take_dropped()),
-            Periodic::Printing => self.printing.tick(cx),
-            Periodic::Interrupts => worker.repeat_interrupts(cx),
+            Periodic::UnreadErrors => self.printing.print_errors(ctx, &objects.unread_errors_mut().take_dropped()),
+            Periodic::Printing => self.printing.tick(ctx),
+            Periodic::Interrupts => worker.repeat_interrupts(ctx),
             Periodic::Retirement => self.exit_if_ready(),
         }
     }
 
     /// Returns whether a step is timing something, so that this process must not sleep past the next tick.
     fn needs_ticks(&self, step: Periodic) -> bool {
-        let Self { cx, session, objects, inheritance, placement, tasks, worker, .. } = self;
+        let Self { ctx, session, objects, inheritance, placement, tasks, worker, .. } = self;
         match step {
-            Periodic::Retransmission => session.transport_needs_ticks(cx),
-            Periodic::Link => session.needs_ticks(cx) || cx.open_operations() > 0 || !objects.is_empty(),
+            Periodic::Retransmission => session.transport_needs_ticks(ctx),
+            Periodic::Link => session.needs_ticks(ctx) || ctx.open_operations() > 0 || !objects.is_empty(),
             Periodic::Progress => self.progress_reporter.has_news(tasks.counter()),
             Periodic::Inheritance => inheritance.needs_ticks(objects),
             Periodic::CachedLookups => objects.has_cached_lookups(),
@@ -349,21 +349,21 @@ impl Owner {
     }
 
     pub(super) fn exit_if_ready(&mut self) {
-        let Self { cx, objects, inheritance, tasks, worker, .. } = self;
-        worker.exit_if_ready(cx, objects, inheritance, tasks.unfinished_count() > 0);
+        let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
+        worker.exit_if_ready(ctx, objects, inheritance, tasks.unfinished_count() > 0);
     }
 
     /// Asks this process's node about the health of every node and process that some component depends on.
     pub(super) fn send_watch_request(&mut self) {
-        let Self { cx, session, objects, reads, inheritance, tasks, worker, actors, queries, .. } = self;
+        let Self { ctx, session, objects, reads, inheritance, tasks, worker, actors, queries, .. } = self;
         let mut watching: Set<Endpoint> = objects.in_transit().receivers().collect();
         watching
             .extend(objects.holders().chain(reads.watched_nodes()).chain(queries.watched_nodes()).map(Endpoint::Node));
         watching
             .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
         watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));
-        watching.extend(inheritance.watched_processes(cx, objects).map(Endpoint::Owner));
-        watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(cx.driver_id())));
-        session.send_watch_request(cx, watching, objects.borrowers().iter());
+        watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
+        watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));
+        session.send_watch_request(ctx, watching, objects.borrowers().iter());
     }
 }

@@ -69,7 +69,7 @@ impl LargePut {
     }
 
     fn receive_report(&mut self) {
-        self.receive(NEW, NodeToOwner::ReplicaReport { stamp: 7, replicas: vec![(self.attempt_id, 0..1)] });
+        self.receive(NEW, NodeToOwner::ReplicaReport { reported_up_to: 7, replicas: vec![(self.attempt_id, 0..1)] });
     }
 
     fn lose_both_holders(&mut self) {
@@ -130,7 +130,9 @@ fn a_replica_that_was_made_while_its_object_was_being_freed_is_dropped() {
     put.owner.release(put.attempt_id.record.span(0..1));
     put.run_for(2);
     put.receive_report();
-    assert!(put.run_for(1).iter().any(|request| matches!(request, OwnerToNode::DeleteOrphans { stamp: 7, .. })));
+    assert!(
+        put.run_for(1).iter().any(|request| matches!(request, OwnerToNode::DeleteOrphans { reported_up_to: 7, .. }))
+    );
 }
 
 #[test]

@@ -61,9 +61,9 @@ impl Resources {
         self.named.iter().map(|(name, &amount)| (name.as_str(), amount))
     }
 
-    /// Returns how many tasks that each need `demand` fit at once, which is `u64::MAX` if the demand is empty.
-    pub fn fits(&self, demand: &Resources) -> u64 {
-        demand.iter().map(|(name, amount)| self.get(name) / amount).min().unwrap_or(u64::MAX)
+    /// Returns how many tasks that each need these resources fit at once, which is `u64::MAX` if they need nothing.
+    pub fn fits(&self, needed: &Resources) -> u64 {
+        needed.iter().map(|(name, amount)| self.get(name) / amount).min().unwrap_or(u64::MAX)
     }
 
     pub fn add(&mut self, other: &Resources) {

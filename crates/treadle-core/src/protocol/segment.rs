@@ -123,7 +123,7 @@ impl Contents {
     }
 
     /// Returns the layout of the pieces in a range of indices, and the part of the buffer that they fill.
-    pub fn cut(&self, indices: Range<u32>) -> (Contents, Range<u64>) {
+    pub fn slice(&self, indices: Range<u32>) -> (Contents, Range<u64>) {
         let start = self.within(indices.clone()).next().map_or(0, |(_, place)| place.start);
         let contents = Self::packed(self.within(indices).map(|(index, place)| (index, place.end - place.start)));
         let end = start + contents.bytes();
@@ -176,8 +176,8 @@ impl Segment {
     }
 
     /// Returns the pieces in a range of indices, without copying them.
-    pub fn cut(&self, indices: Range<u32>) -> Segment {
-        let (contents, place) = self.contents.cut(indices);
+    pub fn slice(&self, indices: Range<u32>) -> Segment {
+        let (contents, place) = self.contents.slice(indices);
         Segment { contents, data: Blob(slice(&self.data, place)) }
     }
 

@@ -21,7 +21,7 @@ pub struct Template {
     pub name: String,
     pub returns: Returns,
     /// The resources that are held while the task runs, or for an actor's whole life. A method needs none.
-    pub demand: Resources,
+    pub resources: Resources,
     pub strategy: Strategy,
     /// Every attempt runs on a node that the selector allows, whatever the strategy is.
     pub label_selector: LabelSelector,

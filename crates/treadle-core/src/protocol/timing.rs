@@ -84,7 +84,7 @@ pub const LONGEST_SEARCH_BACKOFF: Duration = Duration::from_secs(2);
 /// The gap between two rounds of a search that has long found nothing, and that no reader is waiting for.
 pub const SEARCH_FOR_LOST_NODES_EVERY: Duration = Duration::from_secs(10);
 /// How long a node is tried as a relay after a read last named it. A reader that keeps missing keeps its hint alive.
-pub const KEEP_HINT_FOR: Duration = LONGEST_GAP_BETWEEN_MISSES;
+pub const KEEP_SUGGESTION_FOR: Duration = LONGEST_GAP_BETWEEN_READ_MISSES;
 /// How long after a search has begun both ends use the path that a hint leads to: two rounds, then each end's wait for
 /// its preferred path, and the next probe.
 const SEARCH_TAKES: Duration = HEARTBEAT_INTERVAL.saturating_mul(4).saturating_add(TICK.saturating_mul(2));
@@ -199,7 +199,7 @@ pub const LONGEST_STALLED_READ: Duration = SUSPECT_AT_THE_LATEST;
 /// The least time that an owner has to say where an object is, or to make it again, however old the outage is.
 pub const TIME_TO_LOCATE: Duration = SUSPECT_AFTER;
 /// A reader's misses belong to one outage if no two are further apart than this.
-pub const LONGEST_GAP_BETWEEN_MISSES: Duration = Duration::from_secs(10);
+pub const LONGEST_GAP_BETWEEN_READ_MISSES: Duration = Duration::from_secs(10);
 /// A partition between a reader and a holder is assumed to last for this long after a read has met it.
 pub const PARTITION_BELIEVED_FOR: Duration = Duration::from_secs(2);
 // A waiter that is not reading is told by the owner's timers: one tick finds that `LOSS_DEADLINE` has passed, and the
@@ -210,7 +210,7 @@ const _: () = assert!(fit_within(&[LOSS_DEADLINE, LONGEST_STALLED_READ, TICK, TI
 const _: () = assert!(fit_within(&[Duration::from_secs(29)], PROMISED_LIMIT));
 // A reader that keeps retrying stays within one outage, and a parked task that keeps retrying keeps a known partition
 // from expiring.
-const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, LONGEST_STALLED_READ, TICK], LONGEST_GAP_BETWEEN_MISSES));
+const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, LONGEST_STALLED_READ, TICK], LONGEST_GAP_BETWEEN_READ_MISSES));
 const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, TICK], PARTITION_BELIEVED_FOR));
 // A source that is only suspect, as in a harmless pause, is never overdue.
 const _: () = assert!(fit_within(&[GIVE_UP_AFTER, PARTITION_BELIEVED_FOR], LOSS_DEADLINE));
@@ -235,7 +235,7 @@ pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
 
 /// How long a holder waits to try again after a replica could not be read, or no node had room for it.
 pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
-/// How long a draining sibling, or the disk, may make no progress with a repair before it is no longer counted on.
+/// How long a draining co-holder, or the disk, may make no progress with a repair before it is no longer counted on.
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.
 pub const FLUSH_REPORTS_WITHIN: Duration = SUSPECT_AFTER;

@@ -109,7 +109,7 @@ fn segments() {
         // The indices that a reader asks for come from a peer too.
         let [start, end] = [(); 2].map(|()| boundary_number(rng) as u32);
         let _ = segment.piece(start);
-        let part = segment.cut(start..end);
+        let part = segment.slice(start..end);
         assert_eq!(part.data.len() as u64, segment.contents.bytes_within(start..end));
         assert_survives_a_round_trip(&part);
     });

@@ -73,13 +73,13 @@ fn describe_explanation<'py>(
     target: ExplainTarget,
     explanation: &Explanation,
 ) -> PyResult<Bound<'py, PyDict>> {
-    let (cause, demand) = match &explanation.cause {
+    let (cause, resources) = match &explanation.cause {
         PendingReason::Ready => ("ready", None),
         PendingReason::WaitingForInput => ("input", None),
         PendingReason::WaitingForActor => ("actor", None),
         PendingReason::WaitingForEarlierCall => ("earlier_call", None),
-        PendingReason::Infeasible(demand, _) => ("infeasible", Some(demand)),
-        PendingReason::WaitingForResources(demand) => ("busy", Some(demand)),
+        PendingReason::Infeasible(resources, _) => ("infeasible", Some(resources)),
+        PendingReason::WaitingForResources(resources) => ("busy", Some(resources)),
         PendingReason::SentOnward => ("handed_on", None),
         PendingReason::Fetching => ("fetching", None),
         PendingReason::WorkerStarting => ("worker_starting", None),
@@ -93,7 +93,7 @@ fn describe_explanation<'py>(
     if let PendingReason::Infeasible(_, selector) = &explanation.cause {
         step.set_item("label_selector", selector.to_string())?;
     }
-    step.set_item("demand", demand.map(amounts))?;
+    step.set_item("resources", resources.map(amounts))?;
     Ok(step)
 }
 

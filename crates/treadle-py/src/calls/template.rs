@@ -126,7 +126,9 @@ impl Template {
             function: FunctionId(function_id),
             name,
             returns: num_returns.map_or(Returns::Stream, |count| Returns::Fixed(count.max(1))),
-            demand: Resources::from_amounts(resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount))),
+            resources: Resources::from_amounts(
+                resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount)),
+            ),
             strategy,
             label_selector: LabelSelector { alternatives },
             retries: retries.try_into().unwrap_or(u32::MAX),

@@ -11,7 +11,7 @@ use treadle_net::memory;
 
 use super::format::{Envelope, RELEASE_GIL_FROM_BYTES, Tag, malformed};
 use super::view::View;
-use super::{array, frame, table};
+use super::{array, dataframe, table};
 use crate::interpreter;
 use crate::refs::ObjectRef;
 use crate::session::Session;
@@ -75,7 +75,7 @@ impl VerifiedPiece {
             Tag::Array => array::decode(py, &self.body)?,
             Tag::Table => table::decode(py, &self.body)?,
             Tag::Frame => {
-                frame::decode(py, &self.body, |tag, body| Self::inside_another(py, tag, body).decode(py, session))?
+                dataframe::decode(py, &self.body, |tag, body| Self::inside_another(py, tag, body).decode(py, session))?
             }
             Tag::Refs => {
                 let (Envelope { refs, hints, .. }, _) = self.envelope()?;

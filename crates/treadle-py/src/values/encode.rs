@@ -14,7 +14,7 @@ use treadle_core::protocol::wire;
 
 use super::format::{Envelope, Part, Parts, Tag};
 use super::table::{self, LastSchema};
-use super::{array, frame};
+use super::{array, dataframe};
 use crate::refs::{self, ObjectRef};
 use crate::session::Session;
 use crate::{hooks, interpreter};
@@ -201,8 +201,8 @@ impl Encoded {
 
 /// Returns `None` if the value is not exactly a pandas frame or series, or if it must be pickled.
 fn encode_pandas(value: &Bound<'_, PyAny>, cache: &mut EncodingCache) -> PyResult<Option<Parts>> {
-    let Some(items) = frame::split(value, &mut cache.split_pandas)? else { return Ok(None) };
-    let mut body = frame::Body::new(items.len());
+    let Some(items) = dataframe::split(value, &mut cache.split_pandas)? else { return Ok(None) };
+    let mut body = dataframe::Body::new(items.len());
     for item in &items {
         let encoded = Encoded::deterministic_with_cache(item, cache)?;
         if !encoded.nested.refs.is_empty() {

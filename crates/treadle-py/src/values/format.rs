@@ -43,7 +43,7 @@ pub enum Tag {
     Keyword,
     /// A table or a column of pyarrow or Polars, as [`super::table`] describes.
     Table,
-    /// A pandas frame or series, as [`super::frame`] describes.
+    /// A pandas frame or series, as [`super::dataframe`] describes.
     Frame,
 }
 

@@ -6,10 +6,10 @@
 
 pub mod arguments;
 mod array;
+mod dataframe;
 pub mod decode;
 pub mod encode;
 mod format;
-mod frame;
 pub mod pack;
 pub mod table;
 mod view;

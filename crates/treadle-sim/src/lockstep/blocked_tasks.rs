@@ -181,8 +181,8 @@ fn a_long_get_that_is_held_up_hears_of_a_loss_in_a_later_chunk() {
         cluster.hosts.iter_mut().for_each(|host| host.task_takes = TIME_LIMIT);
         let driver = cluster.hosts[DRIVER].driver(cluster.now);
         let slow = submit_as(driver, template(1), &Default::default(), iter::once(Vec::new()))[0];
-        let feed = driver.open_completion_queue();
-        let long_get = driver.begin_long_get([slow, doomed].map(|it| [it.span(0..1)].into()).into(), feed);
+        let queue = driver.open_completion_queue();
+        let long_get = driver.begin_long_get([slow, doomed].map(|it| [it.span(0..1)].into()).into(), queue);
         let first = is_reading.then(|| driver.get_chunk(long_get, 0, None));
 
         cluster.partition = Some(|one, _| one == 1);
@@ -191,11 +191,11 @@ fn a_long_get_that_is_held_up_hears_of_a_loss_in_a_later_chunk() {
         let answer = if let Some(Step::Pending(operation)) = first {
             driver.take_answer(operation)
         } else {
-            assert_eq!(driver.take_tokens(feed, 2), [LONG_GET_FAILED]);
+            assert_eq!(driver.take_tokens(queue, 2), [LONG_GET_FAILED]);
             driver.take_answer(long_get)
         };
         assert!(matches!(answer, Some(Answer::Failed(object, _)) if object.record == doomed), "{answer:?}");
-        driver.forget(feed);
+        driver.forget(queue);
         assert_eq!(driver.census().operations, 0);
     }
 }

@@ -214,8 +214,8 @@ fn calls_and_a_long_get_are_told_in_time_if_no_path_can_be_found() {
     let calls: Vec<RecordId> = span.objects().map(call_with).collect();
     // The get never comes to its first chunk, so only reading ahead can show that the chunk is out of reach.
     let reader = cluster.hosts[READER].driver(cluster.now);
-    let feed = reader.open_completion_queue();
-    let long_get = reader.begin_long_get(vec![[span].into()], feed);
+    let queue = reader.open_completion_queue();
+    let long_get = reader.begin_long_get(vec![[span].into()], queue);
     cluster.run_for(PROMISED_LIMIT);
 
     let answer = cluster.hosts[READER].driver(cluster.now).take_answer(long_get);

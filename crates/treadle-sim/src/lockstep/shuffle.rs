@@ -74,7 +74,7 @@ pub fn template(returns: u32) -> Template {
         function: FunctionId(u128::from(returns).to_le_bytes()),
         name: String::new(),
         returns: Returns::Fixed(returns),
-        demand: Resources::from_amounts([(CPU, 1.0)]),
+        resources: Resources::from_amounts([(CPU, 1.0)]),
         strategy: Strategy::Default,
         label_selector: Default::default(),
         retries: 3,

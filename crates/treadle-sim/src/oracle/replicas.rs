@@ -158,12 +158,12 @@ impl Oracle {
             self.was_alive(holder.into(), time) && (has_nowhere || !self.could_read_its_disk(holder, time))
         };
         // A departure that was planned after the damage was done should have found it.
-        let is_excuse = |damage: Period| {
+        let explains_loss = |damage: Period| {
             damage.until >= lately.from
                 && !holders.iter().all(|&holder| self.departure_planned_at(holder) > Some(damage.from))
         };
         let was_weakened =
-            history.weakened_at.is_some_and(|at| at >= lately.from) || history.latent_damage.is_some_and(is_excuse);
+            history.weakened_at.is_some_and(|at| at >= lately.from) || history.latent_damage.is_some_and(explains_loss);
         if !self.wants_second_copy(object) {
             Some(AllowedError::OneCopyByChoice)
         } else if holders.is_empty() || was_weakened {

@@ -19,12 +19,12 @@ use super::value::Ref;
 pub const ACTOR_RESOURCE: &str = "actor";
 
 impl Script {
-    pub(super) fn create_actor(&mut self, cx: &mut Context) {
-        let actor = cx.owner.reserve_actor();
-        if cx.rng.one_in(3) {
-            self.ask(cx, Request::Name { claim: Some(actor) }, Vec::new(), None);
+    pub(super) fn create_actor(&mut self, ctx: &mut Context) {
+        let actor = ctx.owner.reserve_actor();
+        if ctx.rng.one_in(3) {
+            self.ask(ctx, Request::Name { claim: Some(actor) }, Vec::new(), None);
         } else {
-            self.construct(cx, actor, false);
+            self.construct(ctx, actor, false);
         }
     }
 
@@ -33,57 +33,57 @@ impl Script {
     }
 
     /// Continues after the job's driver has said which actor has a name.
-    pub(super) fn name_resolved(&mut self, cx: &mut Context, claim: Option<RecordId>, holder: Option<NamedActor>) {
+    pub(super) fn name_resolved(&mut self, ctx: &mut Context, claim: Option<RecordId>, holder: Option<NamedActor>) {
         match (holder, claim) {
             (Some(holder), _) => {
-                self.refs.unpickle(cx, &[Ref::Actor(holder.actor)], Default::default());
+                self.refs.unpickle(ctx, &[Ref::Actor(holder.actor)], Default::default());
             }
-            (None, Some(actor)) => self.construct(cx, actor, true),
+            (None, Some(actor)) => self.construct(ctx, actor, true),
             _ => {}
         }
     }
 
-    fn construct(&mut self, cx: &mut Context, actor: RecordId, named: bool) {
-        let mut template = Arc::unwrap_or_clone(draw_template(cx, Kind::Actor, Returns::Fixed(1)));
-        template.demand = Resources::from_amounts([(ACTOR_RESOURCE, 1.0)]);
-        template.strategy = cx.rng.of([Strategy::Default, Strategy::Spread]);
+    fn construct(&mut self, ctx: &mut Context, actor: RecordId, named: bool) {
+        let mut template = Arc::unwrap_or_clone(draw_template(ctx, Kind::Actor, Returns::Fixed(1)));
+        template.resources = Resources::from_amounts([(ACTOR_RESOURCE, 1.0)]);
+        template.strategy = ctx.rng.of([Strategy::Default, Strategy::Spread]);
         let template = Arc::new(template);
         // Any task can find a named actor, including a task that the constructor waits for. A named actor is therefore
         // given only settled objects, so that the program cannot deadlock itself.
-        let mut inputs = cx.rng.some(self.objects(cx), 1);
-        inputs.retain(|&input| !named || cx.oracle.is_settled(input));
-        let mut refs = self.draw_refs(cx);
-        refs.retain(|held| !named || cx.oracle.is_settled(held.object()));
-        let submission = self.draw_submission(cx, &template, function_for(&template), inputs.clone(), refs);
-        cx.note(format_args!("creates actor {actor:?} on {inputs:?}, named {named}: {template:?}"));
-        cx.owner.create_actor(actor, submission, named);
-        cx.oracle.submitted(actor, template, inputs, None, self.task());
+        let mut inputs = ctx.rng.some(self.objects(ctx), 1);
+        inputs.retain(|&input| !named || ctx.oracle.is_settled(input));
+        let mut refs = self.draw_refs(ctx);
+        refs.retain(|held| !named || ctx.oracle.is_settled(held.object()));
+        let submission = self.draw_submission(ctx, &template, function_for(&template), inputs.clone(), refs);
+        ctx.note(format_args!("creates actor {actor:?} on {inputs:?}, named {named}: {template:?}"));
+        ctx.owner.create_actor(actor, submission, named);
+        ctx.oracle.submitted(actor, template, inputs, None, self.task());
         if named { self.refs.adopt_named(actor) } else { self.refs.adopt(Ref::Actor(actor)) }
     }
 
-    pub(super) fn call_methods(&mut self, cx: &mut Context) {
-        let Some(actor) = cx.rng.pick(&self.actors()) else { return };
-        for _ in 0..cx.rng.of([1, 1, 2, 4]) {
-            let streams = cx.features.streams && cx.rng.one_in(6);
-            let returns = if streams { Returns::Stream } else { Returns::Fixed(cx.rng.of([1, 1, 2])) };
-            let template = draw_template(cx, Kind::Method, returns);
+    pub(super) fn call_methods(&mut self, ctx: &mut Context) {
+        let Some(actor) = ctx.rng.pick(&self.actors()) else { return };
+        for _ in 0..ctx.rng.of([1, 1, 2, 4]) {
+            let streams = ctx.features.streams && ctx.rng.one_in(6);
+            let returns = if streams { Returns::Stream } else { Returns::Fixed(ctx.rng.of([1, 1, 2])) };
+            let template = draw_template(ctx, Kind::Method, returns);
             // A worker's next task queues its calls behind these, and may be the task that makes their inputs. A worker
             // therefore passes only settled inputs, so that the program cannot deadlock itself.
-            let mut inputs = cx.rng.some(self.objects(cx), 1);
-            inputs.retain(|&input| cx.owner.id().is_driver() || cx.oracle.is_settled(input));
-            self.call(cx, &template, Target::Actor(actor), inputs);
+            let mut inputs = ctx.rng.some(self.objects(ctx), 1);
+            inputs.retain(|&input| ctx.owner.id().is_driver() || ctx.oracle.is_settled(input));
+            self.call(ctx, &template, Target::Actor(actor), inputs);
         }
     }
 
-    pub(super) fn kill_or_look_up_actor(&mut self, cx: &mut Context) {
-        match cx.rng.pick(&self.actors()) {
-            Some(actor) if cx.features.cancels && cx.rng.one_in(2) => {
-                let restart = cx.rng.one_in(2);
-                cx.note(format_args!("kills {actor:?}, restart {restart}"));
-                cx.oracle.killed_by_program(actor);
-                cx.owner.kill_actor(actor, restart);
+    pub(super) fn kill_or_look_up_actor(&mut self, ctx: &mut Context) {
+        match ctx.rng.pick(&self.actors()) {
+            Some(actor) if ctx.features.cancels && ctx.rng.one_in(2) => {
+                let restart = ctx.rng.one_in(2);
+                ctx.note(format_args!("kills {actor:?}, restart {restart}"));
+                ctx.oracle.killed_by_program(actor);
+                ctx.owner.kill_actor(actor, restart);
             }
-            _ => self.ask(cx, Request::Name { claim: None }, Vec::new(), None),
+            _ => self.ask(ctx, Request::Name { claim: None }, Vec::new(), None),
         }
     }
 }

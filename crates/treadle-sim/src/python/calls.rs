@@ -16,67 +16,67 @@ use super::value::{Call, CallEnd, Ref, Value, padded, spans_of};
 const BRIEF: FunctionId = FunctionId([0xff; 16]);
 
 impl Script {
-    pub(super) fn call_function(&mut self, cx: &mut Context) {
-        let returns = cx.rng.of([1, 1, 1, 2, 5]);
-        let template = draw_template(cx, Kind::Function, Returns::Fixed(returns));
-        let mut inputs = cx.rng.some(self.objects(cx), 3);
+    pub(super) fn call_function(&mut self, ctx: &mut Context) {
+        let returns = ctx.rng.of([1, 1, 1, 2, 5]);
+        let template = draw_template(ctx, Kind::Function, Returns::Fixed(returns));
+        let mut inputs = ctx.rng.some(self.objects(ctx), 3);
         // This sometimes submits a chain of tasks, and may drop the refs to the middle of the chain.
-        for _ in 0..cx.rng.of([1, 1, 1, 3]) {
+        for _ in 0..ctx.rng.of([1, 1, 1, 3]) {
             let previous = std::mem::take(&mut inputs);
             let is_link = |held: Ref| previous.contains(&held.object());
-            let task = self.call(cx, &template, function_for(&template), previous.clone());
-            if cx.rng.one_in(3) {
-                self.refs.release_if(cx, |_, held| is_link(held));
+            let task = self.call(ctx, &template, function_for(&template), previous.clone());
+            if ctx.rng.one_in(3) {
+                self.refs.release_if(ctx, |_, held| is_link(held));
             }
             inputs.push(task.object(0));
         }
     }
 
-    pub(super) fn shuffle(&mut self, cx: &mut Context) {
-        let (maps, reduces) = (cx.rng.within(1..5), cx.rng.of([2, 3, 4, 9]));
-        let mapper = draw_template(cx, Kind::Function, Returns::Fixed(reduces));
-        let reducer = draw_template(cx, Kind::Function, Returns::Fixed(1));
+    pub(super) fn shuffle(&mut self, ctx: &mut Context) {
+        let (maps, reduces) = (ctx.rng.within(1..5), ctx.rng.of([2, 3, 4, 9]));
+        let mapper = draw_template(ctx, Kind::Function, Returns::Fixed(reduces));
+        let reducer = draw_template(ctx, Kind::Function, Returns::Fixed(1));
         let (map, reduce) = (function_for(&mapper), function_for(&reducer));
-        let maps: Vec<RecordId> = (0..maps).map(|_| self.call(cx, &mapper, map.clone(), Vec::new())).collect();
+        let maps: Vec<RecordId> = (0..maps).map(|_| self.call(ctx, &mapper, map.clone(), Vec::new())).collect();
         for index in 0..reduces {
-            self.call(cx, &reducer, reduce.clone(), maps.iter().map(|map| map.object(index)).collect());
+            self.call(ctx, &reducer, reduce.clone(), maps.iter().map(|map| map.object(index)).collect());
         }
-        self.refs.release_if(cx, |cx, held| maps.contains(&held.object().record) && !cx.rng.one_in(8));
+        self.refs.release_if(ctx, |ctx, held| maps.contains(&held.object().record) && !ctx.rng.one_in(8));
     }
 
     /// Submits enough brief tasks for them to be dispatched in batches. Often they all read one object.
-    pub(super) fn fan_out(&mut self, cx: &mut Context) {
-        let mut template = Arc::unwrap_or_clone(draw_template(cx, Kind::Function, Returns::Fixed(1)));
+    pub(super) fn fan_out(&mut self, ctx: &mut Context) {
+        let mut template = Arc::unwrap_or_clone(draw_template(ctx, Kind::Function, Returns::Fixed(1)));
         template.function = BRIEF;
         let (function, template) = (function_for(&template), Arc::new(template));
-        let inputs = cx.rng.some(self.objects(cx), 1);
+        let inputs = ctx.rng.some(self.objects(ctx), 1);
         let tasks: Vec<RecordId> =
-            (0..cx.rng.within(8..40)).map(|_| self.call(cx, &template, function.clone(), inputs.clone())).collect();
-        self.refs.release_if(cx, |cx, held| tasks.contains(&held.object().record) && !cx.rng.one_in(4));
+            (0..ctx.rng.within(8..40)).map(|_| self.call(ctx, &template, function.clone(), inputs.clone())).collect();
+        self.refs.release_if(ctx, |ctx, held| tasks.contains(&held.object().record) && !ctx.rng.one_in(4));
     }
 
-    pub(super) fn start_stream(&mut self, cx: &mut Context) {
-        let template = draw_template(cx, Kind::Function, Returns::Stream);
-        let inputs = cx.rng.some(self.objects(cx), 1);
-        self.call(cx, &template, function_for(&template), inputs);
+    pub(super) fn start_stream(&mut self, ctx: &mut Context) {
+        let template = draw_template(ctx, Kind::Function, Returns::Stream);
+        let inputs = ctx.rng.some(self.objects(ctx), 1);
+        self.call(ctx, &template, function_for(&template), inputs);
     }
 
     /// Submits a function or a method call, and keeps the refs that it returns.
     pub(super) fn call(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         template: &Arc<Template>,
         target: Target,
         inputs: Vec<ObjectId>,
     ) -> RecordId {
         let actor = target.actor();
-        let refs = self.draw_refs(cx);
-        let submission = self.draw_submission(cx, template, target, inputs.clone(), refs.clone());
-        cx.owner.renew(cx.permit).expect("no program here can fill a backlog");
-        let task = cx.permit.admit(&submission).expect("it was just renewed");
-        cx.owner.submit(task, submission);
-        cx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
-        cx.oracle.submitted(task, template.clone(), inputs, actor, self.task());
+        let refs = self.draw_refs(ctx);
+        let submission = self.draw_submission(ctx, template, target, inputs.clone(), refs.clone());
+        ctx.owner.renew(ctx.permit).expect("no program here can fill a backlog");
+        let task = ctx.permit.admit(&submission).expect("it was just renewed");
+        ctx.owner.submit(task, submission);
+        ctx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
+        ctx.oracle.submitted(task, template.clone(), inputs, actor, self.task());
         self.record_creation(task);
         self.passed_on.extend(refs);
         match template.returns {
@@ -88,72 +88,72 @@ impl Script {
 
     pub(super) fn draw_submission(
         &self,
-        cx: &mut Context,
+        ctx: &mut Context,
         template: &Arc<Template>,
         target: Target,
         inputs: Vec<ObjectId>,
         refs: Vec<Ref>,
     ) -> Submission {
-        let features = cx.features;
+        let features = ctx.features;
         let nested = spans_of(&refs);
-        let brief = template.function == BRIEF && !cx.rng.one_in(20);
+        let brief = template.function == BRIEF && !ctx.rng.one_in(20);
         let busy = !brief && (features.nested_tasks || features.nested_refs);
-        let longest_micros = match cx.rng.one_in(4) {
+        let longest_micros = match ctx.rng.one_in(4) {
             _ if brief => 50,
             true if features.long_tasks => 20_000_000,
             _ => 100_000,
         };
         let call = Call {
-            hints: cx.owner.hints(&nested),
+            hints: ctx.owner.hints(&nested),
             refs,
             depth: self.depth() + 1,
             under_actor: self.is_in_actor() || template.kind != Kind::Function,
-            steps: if busy && (features.forwards_refs || cx.rng.one_in(2)) {
-                cx.rng.within(1..if features.forwards_refs { 3 } else { 7 - self.depth() })
+            steps: if busy && (features.forwards_refs || ctx.rng.one_in(2)) {
+                ctx.rng.within(1..if features.forwards_refs { 3 } else { 7 - self.depth() })
             } else {
                 0
             },
-            sleep: cx.rng.micros(10..longest_micros),
-            result_bytes: if brief { 0 } else { cx.draw_size() },
-            items: cx.rng.within(0..5),
-            deterministic: !features.forwards_refs && !cx.rng.one_in(3),
-            end: match cx.rng.within(0..20) {
+            sleep: ctx.rng.micros(10..longest_micros),
+            result_bytes: if brief { 0 } else { ctx.draw_size() },
+            items: ctx.rng.within(0..5),
+            deterministic: !features.forwards_refs && !ctx.rng.one_in(3),
+            end: match ctx.rng.within(0..20) {
                 0 if features.exceptions => CallEnd::Raise,
                 1 | 2 if features.exceptions && template.kind != Kind::Actor => CallEnd::Flake,
                 3 if features.cancels && template.kind == Kind::Method => CallEnd::ExitActor,
                 _ => CallEnd::Return,
             },
         };
-        let padding = if cx.rng.one_in(20) { cx.draw_size() } else { 0 };
+        let padding = if ctx.rng.one_in(20) { ctx.draw_size() } else { 0 };
         let arguments = padded(&call, padding).into();
         Submission { template: template.clone(), target, arguments, inputs, put_bytes: 0, nested, parent: self.task() }
     }
 
-    pub(super) fn put(&mut self, cx: &mut Context) {
-        let refs = self.draw_refs(cx);
+    pub(super) fn put(&mut self, ctx: &mut Context) {
+        let refs = self.draw_refs(ctx);
         let nested = spans_of(&refs);
-        let value = Value { stamp: cx.rng.bits(), index: 0, hints: cx.owner.hints(&nested), refs };
-        let piece = value.to_piece(cx.draw_size(), |bytes| cx.owner.next_put_id(bytes, !nested.is_empty()));
-        let second_copy = !(cx.features.options && cx.rng.one_in(4));
+        let value = Value { stamp: ctx.rng.bits(), index: 0, hints: ctx.owner.hints(&nested), refs };
+        let piece = value.to_piece(ctx.draw_size(), |bytes| ctx.owner.next_put_id(bytes, !nested.is_empty()));
+        let second_copy = !(ctx.features.options && ctx.rng.one_in(4));
         let bytes = piece.len();
-        let object = cx.owner.put(piece, nested, second_copy);
-        cx.note(format_args!("puts {object:?}, {bytes} bytes, second copy {second_copy}, with {:?}", value.refs));
-        cx.oracle.put(object, &value, second_copy);
+        let object = ctx.owner.put(piece, nested, second_copy);
+        ctx.note(format_args!("puts {object:?}, {bytes} bytes, second copy {second_copy}, with {:?}", value.refs));
+        ctx.oracle.put(object, &value, second_copy);
         self.record_creation(object.record);
         self.passed_on.extend(value.refs);
         self.refs.adopt(Ref::Object(object));
     }
 
     /// Draws some refs to pickle inside a value or a task's arguments.
-    pub(super) fn draw_refs(&self, cx: &mut Context) -> Vec<Ref> {
-        if cx.features.nested_refs { cx.rng.some(self.usable(cx), 3) } else { Vec::new() }
+    pub(super) fn draw_refs(&self, ctx: &mut Context) -> Vec<Ref> {
+        if ctx.features.nested_refs { ctx.rng.some(self.usable(ctx), 3) } else { Vec::new() }
     }
 
     /// Half of the time, drops the refs that this step has passed on, so that the receiver has the only ones left.
-    pub(super) fn hand_over(&mut self, cx: &mut Context) {
+    pub(super) fn hand_over(&mut self, ctx: &mut Context) {
         let passed_on = std::mem::take(&mut self.passed_on);
-        if cx.rng.one_in(2) {
-            self.refs.release_if(cx, |_, held| passed_on.contains(&held));
+        if ctx.rng.one_in(2) {
+            self.refs.release_if(ctx, |_, held| passed_on.contains(&held));
         }
     }
 
@@ -164,20 +164,20 @@ impl Script {
     }
 }
 
-pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Template> {
-    let function = u128::from(cx.rng.within(0..4));
+pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Template> {
+    let function = u128::from(ctx.rng.within(0..4));
     let mut template = Template {
         kind,
         function: FunctionId(function.to_le_bytes()),
         name: String::new(),
         returns,
-        demand: Resources::default(),
+        resources: Resources::default(),
         strategy: Strategy::Default,
         label_selector: Default::default(),
-        retries: cx.rng.of([0, 1, 3]),
+        retries: ctx.rng.of([0, 1, 3]),
         max_calls: 0,
         timeout: None,
-        second_copy: !(cx.features.options && cx.rng.one_in(4)),
+        second_copy: !(ctx.features.options && ctx.rng.one_in(4)),
         may_be_passed: kind == Kind::Method && function == 0,
         concurrency_group: 0,
         details: Default::default(),
@@ -185,27 +185,27 @@ pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Temp
         environment: Default::default(),
     };
     if kind == Kind::Function {
-        template.demand = Resources::from_amounts([(CPU, cx.rng.of([1.0, 1.0, 1.0, 0.5, 0.0]))]);
-        template.strategy = cx.rng.of([Strategy::Default, Strategy::Default, Strategy::Spread]);
+        template.resources = Resources::from_amounts([(CPU, ctx.rng.of([1.0, 1.0, 1.0, 0.5, 0.0]))]);
+        template.strategy = ctx.rng.of([Strategy::Default, Strategy::Default, Strategy::Spread]);
         template.retries = 3;
-        if cx.features.options {
-            draw_options(cx, &mut template);
+        if ctx.features.options {
+            draw_options(ctx, &mut template);
         }
     }
-    if cx.features.environments && kind != Kind::Method {
-        let settings = cx.rng.of(["", "variables", "packages", "other packages"]);
+    if ctx.features.environments && kind != Kind::Method {
+        let settings = ctx.rng.of(["", "variables", "packages", "other packages"]);
         template.environment =
             Environment { settings: settings.into(), installs_packages: settings.contains("packages") };
     }
     Arc::new(template)
 }
 
-fn draw_options(cx: &mut Context, template: &mut Template) {
-    match cx.rng.within(0..8) {
+fn draw_options(ctx: &mut Context, template: &mut Template) {
+    match ctx.rng.within(0..8) {
         0 | 1 => template.retries = 0,
-        2 => template.max_calls = cx.rng.within(1..3),
-        3 => template.timeout = Some(Duration::from_millis(cx.rng.of([20, 3_000]))),
-        4 => template.strategy = Strategy::OnNode { node: cx.owner.node().id, soft: cx.rng.one_in(2) },
+        2 => template.max_calls = ctx.rng.within(1..3),
+        3 => template.timeout = Some(Duration::from_millis(ctx.rng.of([20, 3_000]))),
+        4 => template.strategy = Strategy::OnNode { node: ctx.owner.node().id, soft: ctx.rng.one_in(2) },
         _ => {}
     }
 }

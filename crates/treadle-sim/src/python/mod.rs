@@ -76,36 +76,36 @@ impl Interpreter {
         }
     }
 
-    pub fn run(&mut self, cx: &mut Context) {
+    pub fn run(&mut self, ctx: &mut Context) {
         if self.told_to_exit {
-            return self.leave(cx);
+            return self.leave(ctx);
         }
-        if self.installing_until.take_if(|until| *until <= cx.now).is_some() {
-            cx.owner.packages_installed(Ok(()));
+        if self.installing_until.take_if(|until| *until <= ctx.now).is_some() {
+            ctx.owner.packages_installed(Ok(()));
         }
-        self.take_tasks(cx);
+        self.take_tasks(ctx);
         for mut thread in std::mem::take(&mut self.threads) {
-            thread.resume(cx, &mut self.woken);
+            thread.resume(ctx, &mut self.woken);
             match thread.role {
                 Role::Task(_) if thread.is_idle() => {
-                    thread.finish_task(cx, &mut self.instance);
+                    thread.finish_task(ctx, &mut self.instance);
                     self.may_have_task = true;
                 }
-                Role::Driver if cx.oracle.is_releasing_refs => thread.release_everything(cx),
+                Role::Driver if ctx.oracle.is_releasing_refs => thread.release_everything(ctx),
                 _ => self.threads.push(thread),
             }
         }
-        if let Some(instance) = self.instance.as_mut().filter(|_| cx.oracle.is_releasing_refs) {
-            instance.kept.release_all(cx);
+        if let Some(instance) = self.instance.as_mut().filter(|_| ctx.oracle.is_releasing_refs) {
+            instance.kept.release_all(ctx);
         }
     }
 
-    fn take_tasks(&mut self, cx: &mut Context) {
+    fn take_tasks(&mut self, ctx: &mut Context) {
         while self.wants_task() {
-            match cx.owner.next_task(cx.local) {
+            match ctx.owner.next_task(ctx.local) {
                 Some(assignment) => {
                     self.check_environment(&assignment.template);
-                    self.threads.push(Script::for_task(cx, assignment));
+                    self.threads.push(Script::for_task(ctx, assignment));
                 }
                 None => self.may_have_task = false,
             }
@@ -128,12 +128,12 @@ impl Interpreter {
         self.may_have_task && self.threads.len() < self.instance.as_ref().map_or(1, |instance| instance.concurrency)
     }
 
-    fn leave(&mut self, cx: &mut Context) {
+    fn leave(&mut self, ctx: &mut Context) {
         if let Some(mut instance) = self.instance.take() {
-            instance.kept.release_all(cx);
+            instance.kept.release_all(ctx);
         }
         if !std::mem::replace(&mut self.left, true) {
-            cx.owner.leave();
+            ctx.owner.leave();
         }
     }
 

@@ -29,7 +29,7 @@ pub enum Request {
         stream: RecordId,
     },
     /// Waits for each object in the order of completion, as `as_completed` does.
-    Feed,
+    AsCompleted,
     Name {
         claim: Option<RecordId>,
     },
@@ -48,138 +48,143 @@ pub struct Blocked {
 }
 
 impl Script {
-    pub(super) fn get_some(&mut self, cx: &mut Context) {
-        let most = cx.rng.of([2, 2, 12]);
-        let objects = cx.rng.some(self.objects(cx), most);
-        let timeout = draw_timeout(cx);
-        self.ask(cx, Request::Get { retry: None }, objects, timeout);
+    pub(super) fn get_some(&mut self, ctx: &mut Context) {
+        let most = ctx.rng.of([2, 2, 12]);
+        let objects = ctx.rng.some(self.objects(ctx), most);
+        let timeout = draw_timeout(ctx);
+        self.ask(ctx, Request::Get { retry: None }, objects, timeout);
     }
 
-    pub(super) fn follow_a_borrowed_ref(&mut self, cx: &mut Context) {
-        let objects = self.objects(cx);
-        let borrowed = objects.iter().rfind(|object| object.record.owner != cx.owner.id());
-        self.ask(cx, Request::Get { retry: None }, borrowed.or(objects.last()).into_iter().copied().collect(), None);
+    pub(super) fn follow_a_borrowed_ref(&mut self, ctx: &mut Context) {
+        let objects = self.objects(ctx);
+        let borrowed = objects.iter().rfind(|object| object.record.owner != ctx.owner.id());
+        self.ask(ctx, Request::Get { retry: None }, borrowed.or(objects.last()).into_iter().copied().collect(), None);
     }
 
-    pub(super) fn wait_for_some(&mut self, cx: &mut Context) {
-        let mut objects = cx.rng.some(self.objects(cx), 6);
+    pub(super) fn wait_for_some(&mut self, ctx: &mut Context) {
+        let mut objects = ctx.rng.some(self.objects(ctx), 6);
         objects.sort_unstable();
         objects.dedup();
-        let Some(index) = cx.rng.index(objects.len()) else { return };
-        let request = if cx.rng.one_in(3) { Request::Feed } else { Request::Wait { needed: index + 1 } };
-        let timeout = draw_timeout(cx);
-        self.ask(cx, request, objects, timeout);
+        let Some(index) = ctx.rng.index(objects.len()) else { return };
+        let request = if ctx.rng.one_in(3) { Request::AsCompleted } else { Request::Wait { needed: index + 1 } };
+        let timeout = draw_timeout(ctx);
+        self.ask(ctx, request, objects, timeout);
     }
 
-    pub(super) fn read_stream(&mut self, cx: &mut Context) {
-        let Some(stream) = cx.rng.pick(&self.streams) else { return };
+    pub(super) fn read_stream(&mut self, ctx: &mut Context) {
+        let Some(stream) = ctx.rng.pick(&self.streams) else { return };
         let again = self.upcoming.iter().position(|item| item.record.task() == stream);
-        let item = again.map_or_else(|| cx.owner.next_item(stream), |place| self.upcoming.remove(place));
+        let item = again.map_or_else(|| ctx.owner.next_item(stream), |place| self.upcoming.remove(place));
         self.refs.adopt(Ref::Object(item));
-        self.ask(cx, Request::Item { stream }, vec![item], None);
+        self.ask(ctx, Request::Item { stream }, vec![item], None);
     }
 
-    pub(super) fn ask(&mut self, cx: &mut Context, request: Request, objects: Vec<ObjectId>, timeout: Option<Time>) {
+    pub(super) fn ask(&mut self, ctx: &mut Context, request: Request, objects: Vec<ObjectId>, timeout: Option<Time>) {
         // A wait that cannot return enough objects raises the loss of any one, however few it needs.
         let needs_all = request != Request::Inputs;
-        self.ask_since(cx, request, Waiter { since: cx.now, objects, needs_all }, timeout);
+        self.ask_since(ctx, request, Waiter { since: ctx.now, objects, needs_all }, timeout);
     }
 
     /// Makes a blocking call on the owner, for a waiter that may already have been waiting for some time.
-    fn ask_since(&mut self, cx: &mut Context, request: Request, waiter: Waiter, timeout: Option<Time>) {
-        cx.note(format_args!("asks {request:?} of {:?}", waiter.objects));
+    fn ask_since(&mut self, ctx: &mut Context, request: Request, waiter: Waiter, timeout: Option<Time>) {
+        ctx.note(format_args!("asks {request:?} of {:?}", waiter.objects));
         let spans = spans(waiter.objects.iter().copied());
         let step = match request {
-            Request::Get { retry } => cx.owner.get(&spans, retry),
-            Request::Inputs => cx.owner.reread_inputs(self.task().expect("only a task has inputs")),
+            Request::Get { retry } => ctx.owner.get(&spans, retry),
+            Request::Inputs => ctx.owner.reread_inputs(self.task().expect("only a task has inputs")),
             Request::Name { claim } => {
-                cx.owner.resolve_name(cx.rng.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
+                ctx.owner.resolve_name(ctx.rng.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
             }
-            Request::Membership => cx.owner.membership(),
-            Request::Reports => cx.owner.reports(),
-            Request::Feed => {
-                let feed = cx.owner.open_completion_queue();
-                waiter.objects.iter().for_each(|object| cx.owner.follow(feed, object.record, token(*object)));
-                Step::Pending(feed)
+            Request::Membership => ctx.owner.membership(),
+            Request::Reports => ctx.owner.reports(),
+            Request::AsCompleted => {
+                let queue = ctx.owner.open_completion_queue();
+                waiter.objects.iter().for_each(|object| ctx.owner.follow(queue, object.record, token(*object)));
+                Step::Pending(queue)
             }
-            Request::Wait { .. } | Request::Item { .. } => match self.wait(cx, request, &waiter) {
+            Request::Wait { .. } | Request::Item { .. } => match self.wait(ctx, request, &waiter) {
                 Some(operation) => Step::Pending(operation),
                 None => return,
             },
         };
         match step {
-            Step::Done(answer) => self.take(cx, request, waiter, answer),
+            Step::Done(answer) => self.take(ctx, request, waiter, answer),
             Step::Pending(operation) => {
                 self.blocked = Some(Blocked { request, operation, waiter, timeout });
-                self.set_blocked(cx, request, true);
+                self.set_blocked(ctx, request, true);
             }
         }
     }
 
     /// Continues the call in which the thread is blocked, if that call has been woken or has timed out.
-    pub(super) fn look_again(&mut self, cx: &mut Context, woken: &mut Set<OperationId>) {
+    pub(super) fn look_again(&mut self, ctx: &mut Context, woken: &mut Set<OperationId>) {
         let Some(blocked) = &mut self.blocked else { return };
         if !woken.remove(&blocked.operation) {
-            if blocked.timeout.is_some_and(|timeout| timeout <= cx.now) {
-                self.stop_waiting(cx);
+            if blocked.timeout.is_some_and(|timeout| timeout <= ctx.now) {
+                self.stop_waiting(ctx);
             }
             return;
         }
         let answer = match blocked.request {
-            Request::Feed => return self.read_feed(cx),
+            Request::AsCompleted => return self.read_completion_queue(ctx),
             Request::Wait { .. } | Request::Item { .. } => None,
-            _ => Some(cx.owner.take_answer(blocked.operation).expect("an operation is woken when it has its answer")),
+            _ => Some(ctx.owner.take_answer(blocked.operation).expect("an operation is woken when it has its answer")),
         };
-        let Blocked { request, waiter, timeout, .. } = self.stop_waiting(cx).expect("the thread was blocked");
-        cx.oracle.active_until(cx.now);
+        let Blocked { request, waiter, timeout, .. } = self.stop_waiting(ctx).expect("the thread was blocked");
+        ctx.oracle.active_until(ctx.now);
         match answer {
-            Some(answer) => self.take(cx, request, waiter, answer),
-            None => self.ask_since(cx, request, waiter, timeout),
+            Some(answer) => self.take(ctx, request, waiter, answer),
+            None => self.ask_since(ctx, request, waiter, timeout),
         }
     }
 
-    pub(super) fn stop_waiting(&mut self, cx: &mut Context) -> Option<Blocked> {
+    pub(super) fn stop_waiting(&mut self, ctx: &mut Context) -> Option<Blocked> {
         let blocked = self.blocked.take()?;
-        cx.owner.forget(blocked.operation);
-        self.set_blocked(cx, blocked.request, false);
+        ctx.owner.forget(blocked.operation);
+        self.set_blocked(ctx, blocked.request, false);
         Some(blocked)
     }
 
-    fn set_blocked(&self, cx: &mut Context, request: Request, blocked: bool) {
+    fn set_blocked(&self, ctx: &mut Context, request: Request, blocked: bool) {
         if request != Request::Inputs && self.running().is_some_and(|running| running.template.kind == Kind::Function) {
-            cx.owner.set_blocked(blocked);
+            ctx.owner.set_blocked(blocked);
         }
     }
 
     /// Acts on the answer to a blocking call, and reports the answer to the oracle.
-    fn take(&mut self, cx: &mut Context, request: Request, waiter: Waiter, answer: Answer) {
+    fn take(&mut self, ctx: &mut Context, request: Request, waiter: Waiter, answer: Answer) {
         match &answer {
-            Answer::Pieces(pieces, _) => cx.note(format_args!("is given {} pieces", pieces.len())),
-            other => cx.note(format_args!("is answered {other:?}")),
+            Answer::Pieces(pieces, _) => ctx.note(format_args!("is given {} pieces", pieces.len())),
+            other => ctx.note(format_args!("is answered {other:?}")),
         }
         match (request, answer) {
-            (Request::Inputs, Answer::Pieces(pieces, _)) => self.open_inputs(cx, &pieces),
-            (Request::Inputs, Answer::Failed(..)) => self.unwind(cx),
-            (Request::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
+            (Request::Inputs, Answer::Pieces(pieces, _)) => self.open_inputs(ctx, &pieces),
+            (Request::Inputs, Answer::Failed(..)) => self.unwind(ctx),
+            (Request::Name { claim }, Answer::Name(holder)) => self.name_resolved(ctx, claim, holder),
             (Request::Name { claim }, Answer::Failed(..)) => {
-                claim.into_iter().for_each(|it| cx.oracle.named_handle_dropped(it))
+                claim.into_iter().for_each(|it| ctx.oracle.named_handle_dropped(it))
             }
             (Request::Membership, Answer::Membership(_)) | (Request::Reports, Answer::Reports(_)) => {}
-            (Request::Get { .. }, Answer::Pieces(pieces, outage)) => match self.open(cx, &waiter.objects, &pieces) {
+            (Request::Get { .. }, Answer::Pieces(pieces, outage)) => match self.open(ctx, &waiter.objects, &pieces) {
                 Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
-                None => self.ask_since(cx, Request::Get { retry: Some(outage) }, waiter, None),
+                None => self.ask_since(ctx, Request::Get { retry: Some(outage) }, waiter, None),
             },
             (Request::Get { .. }, Answer::Failed(object, failure)) => {
                 assert!(waiter.objects.contains(&object), "get blamed an object that was not asked for: {object:?}");
-                cx.saw_failure(&waiter, object, &failure);
-                self.may_raise(cx, waiter.since, object, &failure);
+                ctx.saw_failure(&waiter, object, &failure);
+                self.may_raise(ctx, waiter.since, object, &failure);
             }
             (request, answer) => panic!("an answer does not fit its request: {request:?} {answer:?}"),
         }
     }
 
     /// Unpickles the pieces of these objects, and returns their stamps, unless a checksum fails.
-    pub(super) fn open(&mut self, cx: &mut Context, objects: &[ObjectId], pieces: &[bytes::Bytes]) -> Option<Vec<u64>> {
+    pub(super) fn open(
+        &mut self,
+        ctx: &mut Context,
+        objects: &[ObjectId],
+        pieces: &[bytes::Bytes],
+    ) -> Option<Vec<u64>> {
         assert!(objects.len() == pieces.len(), "a reader got the wrong number of pieces: {objects:?}");
         let values: Vec<Value> = pieces
             .iter()
@@ -187,80 +192,80 @@ impl Script {
             .map(|(piece, &object)| Value::from_piece(piece, object))
             .collect::<Option<_>>()?;
         let unpickle = |(&object, value): (&ObjectId, Value)| {
-            cx.oracle.saw_value(object, &value);
-            if cx.oracle.may_hold_dangling_refs(object) {
-                cx.oracle.possibly_dangling(value.refs.iter().map(|held| held.object()));
+            ctx.oracle.saw_value(object, &value);
+            if ctx.oracle.may_hold_dangling_refs(object) {
+                ctx.oracle.possibly_dangling(value.refs.iter().map(|held| held.object()));
             }
-            self.refs.unpickle(cx, &value.refs, value.hints);
+            self.refs.unpickle(ctx, &value.refs, value.hints);
             value.stamp
         };
         Some(objects.iter().zip(values).map(unpickle).collect())
     }
 
     /// Calls `wait`, and returns the pending operation unless the wait is already over.
-    fn wait(&mut self, cx: &mut Context, request: Request, waiter: &Waiter) -> Option<OperationId> {
+    fn wait(&mut self, ctx: &mut Context, request: Request, waiter: &Waiter) -> Option<OperationId> {
         let needed = if let Request::Wait { needed } = request { needed } else { 1 };
-        match cx.owner.wait(&spans(waiter.objects.iter().copied()), needed) {
+        match ctx.owner.wait(&spans(waiter.objects.iter().copied()), needed) {
             Waited::Pending(operation) => return Some(operation),
             Waited::Enough => {
-                let ready = waiter.objects.iter().filter(|&&object| self.observe(cx, waiter, object)).count();
+                let ready = waiter.objects.iter().filter(|&&object| self.observe(ctx, waiter, object)).count();
                 assert!(ready >= needed, "wait returned with too few ready: {ready} of {waiter:?}");
             }
             Waited::Lost(lost) => {
                 assert!(!lost.is_empty(), "wait reported a loss and named nothing: {waiter:?}");
                 for (span, failure) in lost {
                     assert!(failure.is_loss(), "wait raised what is not a loss: {failure:?}");
-                    cx.saw_failure(waiter, span.first(), &failure);
+                    ctx.saw_failure(waiter, span.first(), &failure);
                 }
             }
         }
         if let Request::Item { stream } = request {
-            self.close_if_ended(cx, stream, waiter.objects[0]);
+            self.close_if_ended(ctx, stream, waiter.objects[0]);
         }
         None
     }
 
-    fn close_if_ended(&mut self, cx: &mut Context, stream: RecordId, item: ObjectId) {
-        if !cx.owner.is_item_decided(item.record) {
+    fn close_if_ended(&mut self, ctx: &mut Context, stream: RecordId, item: ObjectId) {
+        if !ctx.owner.is_item_decided(item.record) {
             self.refs.give_away(Ref::Object(item));
             return self.upcoming.push(item);
         }
-        let status = cx.owner.status(item.record);
+        let status = ctx.owner.status(item.record);
         if matches!(&status, Status::Failed(failure) if **failure == Failure::EndOfStream) {
-            self.refs.release_if(cx, |_, held| held == Ref::Object(item));
+            self.refs.release_if(ctx, |_, held| held == Ref::Object(item));
         } else if let Some(running) = self.running_mut() {
             running.created.push(item.record);
         }
         if status != Status::Saved {
             self.streams.retain(|&open| open != stream);
-            cx.owner.close_stream(stream);
-            cx.owner.release(stream.span(0..1));
+            ctx.owner.close_stream(stream);
+            ctx.owner.release(stream.span(0..1));
         }
     }
 
-    fn read_feed(&mut self, cx: &mut Context) {
-        let mut blocked = self.blocked.take().expect("it is reading a feed");
-        for reported in cx.owner.take_tokens(blocked.operation, usize::MAX) {
+    fn read_completion_queue(&mut self, ctx: &mut Context) {
+        let mut blocked = self.blocked.take().expect("it is reading a completion queue");
+        for reported in ctx.owner.take_tokens(blocked.operation, usize::MAX) {
             let place = blocked.waiter.objects.iter().position(|&object| token(object) == reported);
-            let object = blocked.waiter.objects.remove(place.expect("a feed reports each token once"));
-            self.observe(cx, &blocked.waiter, object);
+            let object = blocked.waiter.objects.remove(place.expect("a completion queue reports each token once"));
+            self.observe(ctx, &blocked.waiter, object);
         }
 
         let finished = blocked.waiter.objects.is_empty();
         self.blocked = Some(blocked);
         if finished {
-            self.stop_waiting(cx);
+            self.stop_waiting(ctx);
         }
     }
 
     /// Whether the owner says that this object is ready.
-    fn observe(&mut self, cx: &mut Context, waiter: &Waiter, object: ObjectId) -> bool {
-        let status = cx.owner.status_of(object);
-        cx.note(format_args!("sees {object:?} {status:?}"));
+    fn observe(&mut self, ctx: &mut Context, waiter: &Waiter, object: ObjectId) -> bool {
+        let status = ctx.owner.status_of(object);
+        ctx.note(format_args!("sees {object:?} {status:?}"));
         match &status {
             Status::Pending => return false,
-            Status::Saved => cx.oracle.saw_saved(object),
-            Status::Failed(failure) => cx.saw_failure(waiter, object, failure),
+            Status::Saved => ctx.oracle.saw_saved(object),
+            Status::Failed(failure) => ctx.saw_failure(waiter, object, failure),
         }
         let ready = !matches!(status, Status::Failed(failure) if failure.is_loss());
         if ready {
@@ -281,8 +286,8 @@ impl Context<'_> {
     }
 }
 
-fn draw_timeout(cx: &mut Context) -> Option<Time> {
-    cx.rng.one_in(5).then(|| cx.now + cx.rng.micros(10..3_000_000))
+fn draw_timeout(ctx: &mut Context) -> Option<Time> {
+    ctx.rng.one_in(5).then(|| ctx.now + ctx.rng.micros(10..3_000_000))
 }
 
 fn token(object: ObjectId) -> u64 {

@@ -27,12 +27,12 @@ impl Refs {
         self.0.push(Variable { held: Ref::Actor(actor), seen_ready: false, sustains_name: true });
     }
 
-    pub fn unpickle(&mut self, cx: &mut Context, refs: &[Ref], hints: Hints) {
+    pub fn unpickle(&mut self, ctx: &mut Context, refs: &[Ref], hints: Hints) {
         if !refs.is_empty() {
-            cx.note(format_args!("acquires {refs:?}"));
-            cx.owner.acquire(&spans_of(refs), hints);
+            ctx.note(format_args!("acquires {refs:?}"));
+            ctx.owner.acquire(&spans_of(refs), hints);
             for &held in refs {
-                cx.oracle.borrowed(cx.owner.id(), held.object());
+                ctx.oracle.borrowed(ctx.owner.id(), held.object());
                 self.adopt(held);
             }
         }
@@ -48,24 +48,24 @@ impl Refs {
         self.0.iter().map(|variable| variable.held).collect()
     }
 
-    pub fn release_if(&mut self, cx: &mut Context, mut unwanted: impl FnMut(&mut Context, Ref) -> bool) {
+    pub fn release_if(&mut self, ctx: &mut Context, mut unwanted: impl FnMut(&mut Context, Ref) -> bool) {
         self.0.retain(|variable| {
-            if !unwanted(cx, variable.held) {
+            if !unwanted(ctx, variable.held) {
                 return true;
             }
             let object = variable.held.object();
-            cx.note(format_args!("releases {object:?}"));
+            ctx.note(format_args!("releases {object:?}"));
             if variable.sustains_name {
-                cx.oracle.named_handle_dropped(object.record);
+                ctx.oracle.named_handle_dropped(object.record);
             }
-            cx.oracle.just_released.push(object);
-            cx.owner.release(object.span());
+            ctx.oracle.just_released.push(object);
+            ctx.owner.release(object.span());
             false
         });
     }
 
-    pub fn release_all(&mut self, cx: &mut Context) {
-        self.release_if(cx, |_, _| true);
+    pub fn release_all(&mut self, ctx: &mut Context) {
+        self.release_if(ctx, |_, _| true);
     }
 
     pub fn mark_ready(&mut self, object: ObjectId) {
@@ -73,10 +73,10 @@ impl Refs {
         same.for_each(|variable| variable.seen_ready = true);
     }
 
-    pub fn check_still_ready(&self, cx: &Context) {
+    pub fn check_still_ready(&self, ctx: &Context) {
         for Variable { held, .. } in self.0.iter().filter(|variable| variable.seen_ready) {
-            let pending = cx.owner.status(held.object().record) == Status::Pending;
-            assert!(!pending, "ready went back to pending: {held:?} in {:?}", cx.owner.id());
+            let pending = ctx.owner.status(held.object().record) == Status::Pending;
+            assert!(!pending, "ready went back to pending: {held:?} in {:?}", ctx.owner.id());
         }
     }
 }

@@ -50,90 +50,90 @@ impl Script {
     }
 
     /// Lets the thread run until it blocks, sleeps or has taken a few steps.
-    pub fn resume(&mut self, cx: &mut Context, woken: &mut Set<OperationId>) {
-        self.refs.check_still_ready(cx);
+    pub fn resume(&mut self, ctx: &mut Context, woken: &mut Set<OperationId>) {
+        self.refs.check_still_ready(ctx);
         if self.running().is_some_and(|running| running.interrupted) {
-            return self.unwind(cx);
+            return self.unwind(ctx);
         }
-        self.asleep_until.take_if(|until| *until <= cx.now);
-        self.look_again(cx, woken);
-        for _ in 0..cx.rng.of([1, 1, 3, 20]) {
-            if self.blocked.is_some() || self.asleep_until.is_some() || !self.advance(cx) {
+        self.asleep_until.take_if(|until| *until <= ctx.now);
+        self.look_again(ctx, woken);
+        for _ in 0..ctx.rng.of([1, 1, 3, 20]) {
+            if self.blocked.is_some() || self.asleep_until.is_some() || !self.advance(ctx) {
                 break;
             }
-            cx.oracle.active_until(self.asleep_until.unwrap_or(cx.now));
-            cx.oracle.stats.steps += 1;
+            ctx.oracle.active_until(self.asleep_until.unwrap_or(ctx.now));
+            ctx.oracle.stats.steps += 1;
         }
     }
 
     /// Takes the thread's next action, and returns false if it has none left.
-    fn advance(&mut self, cx: &mut Context) -> bool {
+    fn advance(&mut self, ctx: &mut Context) -> bool {
         if self.steps_left > 0 {
             self.steps_left -= 1;
-            self.step(cx);
-            self.hand_over(cx);
+            self.step(ctx);
+            self.hand_over(ctx);
         } else if let Some(object) = self.to_reread.pop() {
-            self.ask(cx, Request::Get { retry: None }, vec![object], None);
+            self.ask(ctx, Request::Get { retry: None }, vec![object], None);
         } else {
-            return self.yield_next_item(cx);
+            return self.yield_next_item(ctx);
         }
         true
     }
 
-    fn step(&mut self, cx: &mut Context) {
-        let (features, driver) = (cx.features, matches!(self.role, Role::Driver));
+    fn step(&mut self, ctx: &mut Context) {
+        let (features, driver) = (ctx.features, matches!(self.role, Role::Driver));
         let may_submit = driver || features.nested_tasks && self.depth() < 3;
         let forwards_refs = features.forwards_refs && may_submit && !driver && self.steps_left == 0;
-        match cx.rng.within(0..24) {
-            _ if forwards_refs => self.call_function(cx),
-            5..=11 if features.forwards_refs && driver && cx.rng.one_in(2) => self.follow_a_borrowed_ref(cx),
-            0..=3 if may_submit => self.call_function(cx),
-            4 if may_submit && self.depth() < 2 => self.shuffle(cx),
-            5 if may_submit && features.streams => self.start_stream(cx),
-            6 if may_submit && features.actors && !self.is_in_actor() => self.create_actor(cx),
-            7..=9 if !self.actors().is_empty() => self.call_methods(cx),
-            10 if features.actors && !self.is_in_actor() => self.kill_or_look_up_actor(cx),
-            11 if features.cancels => self.cancel(cx),
-            12 | 13 => self.put(cx),
-            14 | 15 if !self.streams.is_empty() => self.read_stream(cx),
-            16 => self.refs.release_if(cx, |cx, _| cx.rng.one_in(3)),
+        match ctx.rng.within(0..24) {
+            _ if forwards_refs => self.call_function(ctx),
+            5..=11 if features.forwards_refs && driver && ctx.rng.one_in(2) => self.follow_a_borrowed_ref(ctx),
+            0..=3 if may_submit => self.call_function(ctx),
+            4 if may_submit && self.depth() < 2 => self.shuffle(ctx),
+            5 if may_submit && features.streams => self.start_stream(ctx),
+            6 if may_submit && features.actors && !self.is_in_actor() => self.create_actor(ctx),
+            7..=9 if !self.actors().is_empty() => self.call_methods(ctx),
+            10 if features.actors && !self.is_in_actor() => self.kill_or_look_up_actor(ctx),
+            11 if features.cancels => self.cancel(ctx),
+            12 | 13 => self.put(ctx),
+            14 | 15 if !self.streams.is_empty() => self.read_stream(ctx),
+            16 => self.refs.release_if(ctx, |ctx, _| ctx.rng.one_in(3)),
             17 if driver => {
-                let nap = cx.rng.millis(1..if features.long_tasks { 40_000 } else { 3_000 });
-                self.asleep_until = Some(cx.now + nap);
+                let nap = ctx.rng.millis(1..if features.long_tasks { 40_000 } else { 3_000 });
+                self.asleep_until = Some(ctx.now + nap);
             }
-            20 if may_submit && features.fan_outs && self.depth() < 2 => self.fan_out(cx),
-            21 if cx.rng.one_in(4) => {
-                let request = cx.rng.of([Request::Membership, Request::Reports]);
-                self.ask(cx, request, Vec::new(), None);
+            20 if may_submit && features.fan_outs && self.depth() < 2 => self.fan_out(ctx),
+            21 if ctx.rng.one_in(4) => {
+                let request = ctx.rng.of([Request::Membership, Request::Reports]);
+                self.ask(ctx, request, Vec::new(), None);
             }
-            18 | 19 => self.wait_for_some(cx),
-            _ if self.objects(cx).is_empty() && may_submit => self.call_function(cx),
-            _ => self.get_some(cx),
+            18 | 19 => self.wait_for_some(ctx),
+            _ if self.objects(ctx).is_empty() && may_submit => self.call_function(ctx),
+            _ => self.get_some(ctx),
         }
     }
 
-    fn cancel(&mut self, cx: &mut Context) {
-        let Some(object) = cx.rng.pick(&self.objects(cx)) else { return };
-        let how = Cancel { force: cx.rng.one_in(3), recursive: cx.rng.one_in(2) };
-        if cx.oracle.is_task(object.record) && cx.owner.cancel(object.record, how.force, how.recursive).is_ok() {
-            cx.note(format_args!("cancels {:?} {how:?}", object.record));
-            cx.oracle.cancelled(object.record, how);
+    fn cancel(&mut self, ctx: &mut Context) {
+        let Some(object) = ctx.rng.pick(&self.objects(ctx)) else { return };
+        let how = Cancel { force: ctx.rng.one_in(3), recursive: ctx.rng.one_in(2) };
+        if ctx.oracle.is_task(object.record) && ctx.owner.cancel(object.record, how.force, how.recursive).is_ok() {
+            ctx.note(format_args!("cancels {:?} {how:?}", object.record));
+            ctx.oracle.cancelled(object.record, how);
         }
     }
 
     /// Returns the refs that the thread may wait on or pass on. Code under an actor uses only the refs that cannot
     /// themselves be waiting for the actor, so that no program deadlocks by its own fault.
-    pub(super) fn usable(&self, cx: &Context) -> Vec<Ref> {
+    pub(super) fn usable(&self, ctx: &Context) -> Vec<Ref> {
         let mut refs = self.refs.all();
         if self.is_in_actor() {
             let own = |object: ObjectId| self.running().is_some_and(|running| running.created.contains(&object.record));
-            refs.retain(|held| matches!(*held, Ref::Object(object) if own(object) || cx.oracle.is_settled(object)));
+            refs.retain(|held| matches!(*held, Ref::Object(object) if own(object) || ctx.oracle.is_settled(object)));
         }
         refs
     }
 
-    pub(super) fn objects(&self, cx: &Context) -> Vec<ObjectId> {
-        self.usable(cx).into_iter().filter_map(Ref::unless_actor).collect()
+    pub(super) fn objects(&self, ctx: &Context) -> Vec<ObjectId> {
+        self.usable(ctx).into_iter().filter_map(Ref::unless_actor).collect()
     }
 
     pub(super) fn actors(&self) -> Vec<RecordId> {
@@ -142,19 +142,19 @@ impl Script {
     }
 
     /// Stops the thread where it is, as an exception would.
-    pub(super) fn unwind(&mut self, cx: &mut Context) {
-        if let Some(Blocked { request: Request::Name { claim: Some(actor) }, .. }) = self.stop_waiting(cx) {
-            cx.oracle.named_handle_dropped(actor);
+    pub(super) fn unwind(&mut self, ctx: &mut Context) {
+        if let Some(Blocked { request: Request::Name { claim: Some(actor) }, .. }) = self.stop_waiting(ctx) {
+            ctx.oracle.named_handle_dropped(actor);
         }
         (self.steps_left, self.asleep_until) = (0, None);
     }
 
-    pub fn release_everything(&mut self, cx: &mut Context) {
-        self.refs.release_all(cx);
-        self.upcoming.drain(..).for_each(|item| cx.owner.release(item.span()));
+    pub fn release_everything(&mut self, ctx: &mut Context) {
+        self.refs.release_all(ctx);
+        self.upcoming.drain(..).for_each(|item| ctx.owner.release(item.span()));
         for stream in self.streams.drain(..) {
-            cx.owner.close_stream(stream);
-            cx.owner.release(stream.span(0..1));
+            ctx.owner.close_stream(stream);
+            ctx.owner.release(stream.span(0..1));
         }
     }
 

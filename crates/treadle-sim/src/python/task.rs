@@ -54,10 +54,10 @@ pub struct Instance {
 }
 
 impl Script {
-    pub fn for_task(cx: &mut Context, assignment: Assignment) -> Self {
+    pub fn for_task(ctx: &mut Context, assignment: Assignment) -> Self {
         let Assignment { task: id, attempt, template, target, arguments, inputs: pieces, input_ids, .. } = assignment;
         let call: Call = wire::from_bytes(&arguments).expect("arguments arrive as they were sent");
-        cx.note(format_args!("starts {id:?} {attempt:?} {call:?}"));
+        ctx.note(format_args!("starts {id:?} {attempt:?} {call:?}"));
         let actor = match target {
             Target::Actor(actor) => Some(actor),
             Target::Function(function) => {
@@ -65,13 +65,13 @@ impl Script {
                 None
             }
         };
-        let job = cx.owner.job().expect("a worker knows its job before its first task").id;
-        cx.oracle.works_for(cx.owner.id(), job.driver);
-        let inputs = cx.oracle.attempt_received(id, attempt, cx.owner.id(), &call);
+        let job = ctx.owner.job().expect("a worker knows its job before its first task").id;
+        ctx.oracle.works_for(ctx.owner.id(), job.driver);
+        let inputs = ctx.oracle.attempt_received(id, attempt, ctx.owner.id(), &call);
         let expected_ids = piece::IdHash::of_spans(&super::value::spans(inputs.iter().copied()));
         assert!(input_ids == expected_ids, "a task was told to expect other inputs than it was given: {id:?}");
         let (steps, refs, hints) = (call.steps, call.refs.clone(), call.hints.clone());
-        let (created, began) = (Vec::new(), cx.now);
+        let (created, began) = (Vec::new(), ctx.now);
         let running = Running {
             id,
             template,
@@ -86,11 +86,11 @@ impl Script {
             yielded: 0,
         };
         let mut script = Self::new(Role::Task(Box::new(running)), steps, None);
-        if cx.oracle.is_rerun(id) {
-            cx.oracle.possibly_dangling(refs.iter().map(|held| held.object()).chain(script.inputs()));
+        if ctx.oracle.is_rerun(id) {
+            ctx.oracle.possibly_dangling(refs.iter().map(|held| held.object()).chain(script.inputs()));
         }
-        script.refs.unpickle(cx, &refs, hints);
-        script.open_inputs(cx, &pieces);
+        script.refs.unpickle(ctx, &refs, hints);
+        script.open_inputs(ctx, &pieces);
         script
     }
 
@@ -98,27 +98,27 @@ impl Script {
         self.running().expect("only a task has inputs").inputs.clone()
     }
 
-    pub(super) fn open_inputs(&mut self, cx: &mut Context, pieces: &[Bytes]) {
+    pub(super) fn open_inputs(&mut self, ctx: &mut Context, pieces: &[Bytes]) {
         let inputs = self.inputs();
-        let Some(stamps) = self.open(cx, &inputs, pieces) else {
-            return self.ask(cx, Request::Inputs, inputs, None);
+        let Some(stamps) = self.open(ctx, &inputs, pieces) else {
+            return self.ask(ctx, Request::Inputs, inputs, None);
         };
         let running = self.running_mut().expect("only a task has inputs");
-        cx.oracle.started(running.id);
-        let noise = if running.call.deterministic { 0 } else { cx.rng.bits() };
+        ctx.oracle.started(running.id);
+        let noise = if running.call.deterministic { 0 } else { ctx.rng.bits() };
         running.stamp = Some(piece::block_sum(&wire::to_bytes(&(running.id, stamps, noise))));
-        let until = cx.now + running.call.sleep;
-        cx.oracle.active_until(until);
+        let until = ctx.now + running.call.sleep;
+        ctx.oracle.active_until(until);
         self.asleep_until = Some(until);
     }
 
     /// Lets a transient error end the task. Half of all tasks do not catch such an error, as most users' code does not.
-    pub(super) fn may_raise(&mut self, cx: &mut Context, asked: Time, asked_for: ObjectId, failure: &Failure) {
+    pub(super) fn may_raise(&mut self, ctx: &mut Context, asked: Time, asked_for: ObjectId, failure: &Failure) {
         let Failure::Lost { object, cause } = *failure else { return };
         if let Some(running) = self.running_mut().filter(|it| failure.is_transient() && it.id.serial % 2 == 0) {
-            cx.oracle.interrupted(running.id, cx.owner.id(), asked, asked_for);
-            running.uncaught = Some(Interruption { object, cause, occurrence: cx.rng.bits() });
-            self.unwind(cx);
+            ctx.oracle.interrupted(running.id, ctx.owner.id(), asked, asked_for);
+            running.uncaught = Some(Interruption { object, cause, occurrence: ctx.rng.bits() });
+            self.unwind(ctx);
         }
     }
 
@@ -128,22 +128,22 @@ impl Script {
         }
     }
 
-    pub(super) fn yield_next_item(&mut self, cx: &mut Context) -> bool {
+    pub(super) fn yield_next_item(&mut self, ctx: &mut Context) -> bool {
         let Some(running) = self.running_mut().filter(|running| running.has_items_left()) else { return false };
         running.yielded += 1;
         let (task, item) = (running.id, RecordId { item: running.yielded, ..running.id });
-        self.asleep_until = Some(cx.now + running.call.sleep / 4);
-        let output = self.make_output(cx, item, 1, Vec::new());
-        cx.owner.yield_item(task, output);
+        self.asleep_until = Some(ctx.now + running.call.sleep / 4);
+        let output = self.make_output(ctx, item, 1, Vec::new());
+        ctx.owner.yield_item(task, output);
         true
     }
 
-    pub fn finish_task(mut self, cx: &mut Context, instance: &mut Option<Instance>) {
-        let ending = self.draw_ending(cx, instance);
+    pub fn finish_task(mut self, ctx: &mut Context, instance: &mut Option<Instance>) {
+        let ending = self.draw_ending(ctx, instance);
         let running = self.running().expect("only a task finishes");
-        let (id, took) = (running.id, cx.now - running.began);
+        let (id, took) = (running.id, ctx.now - running.began);
         if running.template.kind == Kind::Actor && matches!(ending, Ending::Returned(_)) {
-            *instance = Some(Instance { concurrency: cx.rng.of([1, 1, 3]), kept: Refs::default() });
+            *instance = Some(Instance { concurrency: ctx.rng.of([1, 1, 3]), kept: Refs::default() });
         }
         let returned: Vec<RecordId> = match &ending {
             Ending::Returned(output) => {
@@ -151,20 +151,20 @@ impl Script {
             }
             _ => Vec::new(),
         };
-        if let Some(instance) = instance.as_mut().filter(|_| !cx.oracle.is_releasing_refs) {
-            instance.kept.release_if(cx, |cx, _| cx.rng.one_in(6));
-            let kept = cx.rng.some(self.refs.all(), 2);
-            instance.kept.unpickle(cx, &kept, Default::default());
+        if let Some(instance) = instance.as_mut().filter(|_| !ctx.oracle.is_releasing_refs) {
+            instance.kept.release_if(ctx, |ctx, _| ctx.rng.one_in(6));
+            let kept = ctx.rng.some(self.refs.all(), 2);
+            instance.kept.unpickle(ctx, &kept, Default::default());
         }
-        self.refs.release_if(cx, |_, held| !returned.contains(&held.object().record));
-        cx.note(format_args!("finishes {id:?}: {ending:?}"));
-        cx.oracle.active_until(cx.now);
-        cx.oracle.finished(id, cx.owner.id());
-        cx.owner.finish(cx.local, id, ending, took);
-        self.release_everything(cx);
+        self.refs.release_if(ctx, |_, held| !returned.contains(&held.object().record));
+        ctx.note(format_args!("finishes {id:?}: {ending:?}"));
+        ctx.oracle.active_until(ctx.now);
+        ctx.oracle.finished(id, ctx.owner.id());
+        ctx.owner.finish(ctx.local, id, ending, took);
+        self.release_everything(ctx);
     }
 
-    fn draw_ending(&mut self, cx: &mut Context, instance: &Option<Instance>) -> Ending {
+    fn draw_ending(&mut self, ctx: &mut Context, instance: &Option<Instance>) -> Ending {
         let running = self.running().expect("only a task finishes");
         let (id, pieces) = (running.id, running.template.returns.pieces());
         if running.interrupted {
@@ -172,28 +172,28 @@ impl Script {
         } else if running.stamp.is_none() {
             return Ending::Unreadable;
         }
-        cx.oracle.stream_ended(id, running.yielded);
+        ctx.oracle.stream_ended(id, running.yielded);
         if let Some(by) = running.uncaught {
             return Ending::Blocked { error: wire::to_bytes(&id).into(), retryable: false, by };
         }
         match (running.call.end, running.actor) {
             (CallEnd::ExitActor, Some(actor)) => {
-                cx.oracle.killed_by_program(actor);
+                ctx.oracle.killed_by_program(actor);
                 Ending::ActorExited
             }
-            (end, _) if end == CallEnd::Raise || end == CallEnd::Flake && cx.rng.one_in(2) => {
-                cx.oracle.raised(id);
+            (end, _) if end == CallEnd::Raise || end == CallEnd::Flake && ctx.rng.one_in(2) => {
+                ctx.oracle.raised(id);
                 Ending::Raised { error: wire::to_bytes(&id).into(), retryable: end == CallEnd::Flake }
             }
             _ => {
-                let kept = instance.as_ref().map_or(Vec::new(), |instance| safe_to_return(cx, id, instance));
-                self.refs.unpickle(cx, &kept, Default::default());
-                Ending::Returned(self.make_output(cx, id, pieces, kept))
+                let kept = instance.as_ref().map_or(Vec::new(), |instance| safe_to_return(ctx, id, instance));
+                self.refs.unpickle(ctx, &kept, Default::default());
+                Ending::Returned(self.make_output(ctx, id, pieces, kept))
             }
         }
     }
 
-    fn make_output(&self, cx: &mut Context, record: RecordId, count: u32, kept: Vec<Ref>) -> Output {
+    fn make_output(&self, ctx: &mut Context, record: RecordId, count: u32, kept: Vec<Ref>) -> Output {
         let running = self.running().expect("only a task has results");
         let stamp = running.stamp.expect("it has read its inputs").wrapping_add(record.item.into());
         let marker =
@@ -201,18 +201,18 @@ impl Script {
         let (mut data, mut ends, mut nested) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..count {
             let refs = match running.call.deterministic {
-                _ if marker || !cx.features.nested_refs => Vec::new(),
+                _ if marker || !ctx.features.nested_refs => Vec::new(),
                 true => running.call.refs.iter().copied().filter(|held| self.refs.all().contains(held)).collect(),
-                false => [self.draw_refs(cx), kept.clone()].concat(),
+                false => [self.draw_refs(ctx), kept.clone()].concat(),
             };
             if !refs.is_empty() {
                 nested.push((index, spans_of(&refs)));
             }
             let value = Value { stamp, index, refs, hints: Default::default() };
-            cx.oracle.made(record.object(index), &value);
+            ctx.oracle.made(record.object(index), &value);
             for object in value.refs.iter().filter_map(|held| held.unless_actor()) {
-                let was_saved = cx.owner.status(object.record) == Status::Saved;
-                cx.oracle.returned(cx.owner.id(), record.object(index), stamp, object, was_saved);
+                let was_saved = ctx.owner.status(object.record) == Status::Saved;
+                ctx.oracle.returned(ctx.owner.id(), record.object(index), stamp, object, was_saved);
             }
             let padding = if marker { 0 } else { running.call.result_bytes / count as usize };
             data.extend_from_slice(&value.to_piece(padding, |_| record.object(index)));
@@ -223,11 +223,11 @@ impl Script {
 }
 
 /// Draws some of the refs that an actor keeps, leaving out any whose object could be waiting for the caller.
-fn safe_to_return(cx: &mut Context, call: RecordId, instance: &Instance) -> Vec<Ref> {
-    let mut kept = cx.rng.some(instance.kept.all(), 2);
+fn safe_to_return(ctx: &mut Context, call: RecordId, instance: &Instance) -> Vec<Ref> {
+    let mut kept = ctx.rng.some(instance.kept.all(), 2);
     kept.retain(|held| {
-        let older = call.owner.is_driver() && cx.oracle.came_before(held.object().record, call);
-        older || matches!(*held, Ref::Object(object) if cx.oracle.is_settled(object))
+        let older = call.owner.is_driver() && ctx.oracle.came_before(held.object().record, call);
+        older || matches!(*held, Ref::Object(object) if ctx.oracle.is_settled(object))
     });
     kept
 }

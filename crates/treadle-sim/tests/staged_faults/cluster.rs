@@ -318,7 +318,7 @@ impl Cluster {
             function: FunctionId([0; 16]),
             name: String::new(),
             returns,
-            demand: Resources::from_amounts([(CPU, 1.0)]),
+            resources: Resources::from_amounts([(CPU, 1.0)]),
             strategy: Strategy::OnNode { node: self.node_id(machine), soft: true },
             label_selector: Default::default(),
             retries: 3,

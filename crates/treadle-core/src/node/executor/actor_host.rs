@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use super::tasks::{Inputs, Stage, Task, TaskTable};
+use super::tasks::{Inputs, Task, TaskState, TaskTable};
 use super::worker_pool::WorkerPool;
 use crate::node::context::Context;
 use crate::protocol::ids::{Attempt, AttemptId, OwnerId, RecordId};
@@ -173,7 +173,8 @@ impl ActorHost {
                 queued += calls.count();
             }
         }
-        let is_queued_call = |(_, task): &(AttemptId, &Task)| task.batch.call.is_some() && task.stage == Stage::Queued;
+        let is_queued_call =
+            |(_, task): &(AttemptId, &Task)| task.batch.call.is_some() && task.state == TaskState::Queued;
         assert_eq!(tasks.iter().filter(is_queued_call).count(), queued, "a call is in no actor's queue");
     }
 }

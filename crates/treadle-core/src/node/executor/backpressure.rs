@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::tasks::{Stage, Task, TaskTable};
+use super::tasks::{Task, TaskState, TaskTable};
 use crate::Map;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, OwnerId};
@@ -43,7 +43,7 @@ impl Backpressure {
     pub fn next_overdue<'t>(&mut self, now: Time, tasks: &'t TaskTable) -> Option<(AttemptId, &'t Task)> {
         loop {
             let &(at, attempt_id) = self.waits.front()?;
-            let queued = tasks.get(attempt_id).filter(|task| task.stage == Stage::Queued);
+            let queued = tasks.get(attempt_id).filter(|task| task.state == TaskState::Queued);
             if queued.is_some() && at > now {
                 return None;
             }
@@ -58,24 +58,26 @@ impl Backpressure {
         &mut self,
         ctx: &mut Context,
         owner: OwnerId,
-        demand: &Resources,
+        resources: &Resources,
         unless_signalled_within: Duration,
     ) {
-        let key = (owner, demand.clone());
+        let key = (owner, resources.clone());
         if self.signalled_busy.get(&key).is_none_or(|&at| ctx.now() - at >= unless_signalled_within) {
             self.signalled_busy.insert(key, ctx.now());
-            ctx.send_to_owner(owner, NodeToOwner::ResourcesBusy(demand.clone()));
+            ctx.send_to_owner(owner, NodeToOwner::ResourcesBusy(resources.clone()));
         }
     }
 
     /// Lets the owner be signalled again at once, because it has recalled all the tasks that the last signal was about.
-    pub fn allow_next_signal(&mut self, owner: OwnerId, demand: &Resources) {
-        self.signalled_busy.get_mut(&(owner, demand.clone())).into_iter().for_each(|at| *at = Time(0));
+    pub fn allow_next_signal(&mut self, owner: OwnerId, resources: &Resources) {
+        self.signalled_busy.get_mut(&(owner, resources.clone())).into_iter().for_each(|at| *at = Time(0));
     }
 
     pub fn signal_available(&mut self, ctx: &mut Context, has_room: impl Fn(OwnerId, &Resources) -> bool) {
-        for ((owner, demand), _) in self.signalled_busy.extract_if(|(owner, demand), _| has_room(*owner, demand)) {
-            ctx.send_to_owner(owner, NodeToOwner::ResourcesAvailable(demand));
+        for ((owner, resources), _) in
+            self.signalled_busy.extract_if(|(owner, resources), _| has_room(*owner, resources))
+        {
+            ctx.send_to_owner(owner, NodeToOwner::ResourcesAvailable(resources));
         }
     }
 }

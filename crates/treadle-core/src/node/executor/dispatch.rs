@@ -27,8 +27,8 @@ impl Executor {
         let mut budget = BUDGET;
         while let Some(attempt_id) = self.scheduler.choose_next(ctx, &self.tasks, &self.workers) {
             let task = &self.tasks[attempt_id];
-            if task.may_spill_back && !self.scheduler.has_regular_slot_for(task.demand()) {
-                self.backpressure.signal_busy(ctx, attempt_id.record.owner, task.demand(), Duration::ZERO);
+            if task.may_spill_back && !self.scheduler.has_regular_slot_for(task.resources()) {
+                self.backpressure.signal_busy(ctx, attempt_id.record.owner, task.resources(), Duration::ZERO);
                 self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
             } else if self.installations.is_needed_by(task) {
                 self.wait_for_packages(ctx, attempt_id);
@@ -42,8 +42,8 @@ impl Executor {
             }
         }
         let job_of = |owner| self.clients.get(&owner).and_then(Client::job);
-        self.backpressure.signal_available(ctx, |owner, demand| {
-            job_of(owner).is_none_or(|job| self.scheduler.could_start_at_once(job, demand))
+        self.backpressure.signal_available(ctx, |owner, resources| {
+            job_of(owner).is_none_or(|job| self.scheduler.could_start_at_once(job, resources))
         });
     }
 
@@ -70,7 +70,7 @@ impl Executor {
     /// Grants a slot for the task, assigns it to an idle worker or a new one, and asks for its inputs.
     fn start_task(&mut self, ctx: &mut Context, first: AttemptId) {
         let Task { job, ref batch, .. } = self.tasks[first];
-        let gpus = self.scheduler.gpus_for(&batch.template.demand);
+        let gpus = self.scheduler.gpus_for(&batch.template.resources);
         let idle = if self.scheduler.needs_new_worker(first) {
             None
         } else {
@@ -186,7 +186,7 @@ impl Executor {
             if self.scheduler.is_about_to_get_extra_slot(ctx, task, &self.workers) {
                 self.backpressure.look_again_at(now + EXTRA_SLOT_DELAY, attempt_id);
             } else {
-                self.backpressure.signal_busy(ctx, attempt_id.record.owner, task.demand(), TICK);
+                self.backpressure.signal_busy(ctx, attempt_id.record.owner, task.resources(), TICK);
             }
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::tasks::{Stage, Task, TaskTable};
+use super::tasks::{Task, TaskState, TaskTable};
 use crate::Map;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::wire::Blob;
@@ -82,8 +82,8 @@ impl Installations {
 
     pub fn check_invariants(&self, tasks: &TaskTable, is_living: impl Fn(JobId) -> bool) {
         let listed = self.workers().flat_map(|worker| self.waiting_for(worker).map(move |it| (it, worker)));
-        let waiting = tasks.iter().filter_map(|(attempt_id, task)| match task.stage {
-            Stage::AwaitingPackages(worker) => Some((attempt_id, worker)),
+        let waiting = tasks.iter().filter_map(|(attempt_id, task)| match task.state {
+            TaskState::AwaitingPackages(worker) => Some((attempt_id, worker)),
             _ => None,
         });
         assert_eq!(Map::from_iter(listed), Map::from_iter(waiting), "a task waits for no installation");

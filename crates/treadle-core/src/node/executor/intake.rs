@@ -6,7 +6,7 @@ use super::Executor;
 use super::actor_host::CallRefused;
 use super::clients::Client;
 use super::result_reporter::Storage;
-use super::tasks::{Stage, Task};
+use super::tasks::{Task, TaskState};
 use crate::Set;
 use crate::node::context::Context;
 use crate::protocol::failure::Failure;
@@ -121,9 +121,9 @@ impl Executor {
     pub fn cancel(&mut self, ctx: &mut Context, attempt_id: AttemptId, force: bool, children: ChildPolicy) {
         let cancelled = Failure::Cancelled { task: attempt_id.record };
         match self.tasks.mark_cancelled(attempt_id) {
-            Some(Stage::Sent(worker)) if force => self.kill_worker_to_stop(ctx, worker, attempt_id, cancelled),
-            Some(Stage::Sent(worker)) => ctx.send_to_owner(worker, NodeToOwner::Interrupt { attempt_id, children }),
-            Some(Stage::Queued | Stage::AwaitingPackages(_) | Stage::Assigned(_)) => {
+            Some(TaskState::Sent(worker)) if force => self.kill_worker_to_stop(ctx, worker, attempt_id, cancelled),
+            Some(TaskState::Sent(worker)) => ctx.send_to_owner(worker, NodeToOwner::Interrupt { attempt_id, children }),
+            Some(TaskState::Queued | TaskState::AwaitingPackages(_) | TaskState::Assigned(_)) => {
                 self.end_task(ctx, attempt_id, AttemptResult::failed(cancelled))
             }
             None => {}
@@ -132,24 +132,28 @@ impl Executor {
 
     /// Hands an attempt back to its owner if the attempt is still waiting for its inputs.
     pub fn recall_attempt(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
-        if self.tasks.get(attempt_id).is_some_and(|task| !task.has_inputs() && !matches!(task.stage, Stage::Sent(_))) {
+        if self
+            .tasks
+            .get(attempt_id)
+            .is_some_and(|task| !task.has_inputs() && !matches!(task.state, TaskState::Sent(_)))
+        {
             self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
         }
     }
 
     /// Hands back up to `most` of the owner's queued tasks that need these resources, starting with those that would
     /// run last.
-    pub fn recall_queued_tasks(&mut self, ctx: &mut Context, owner: OwnerId, demand: Resources, most: u32) {
-        let queued = self.job_of(owner).into_iter().flat_map(|job| self.scheduler.queue_from_back(job, &demand));
+    pub fn recall_queued_tasks(&mut self, ctx: &mut Context, owner: OwnerId, resources: Resources, most: u32) {
+        let queued = self.job_of(owner).into_iter().flat_map(|job| self.scheduler.queue_from_back(job, &resources));
         let mut recalled: Vec<AttemptId> =
             queued.filter(|id| id.record.owner == owner).take(most as usize + 1).collect();
         let more = recalled.len() > most as usize;
         recalled.truncate(most as usize);
         recalled.into_iter().for_each(|attempt_id| self.end_task(ctx, attempt_id, AttemptResult::NotStarted));
         if !more {
-            self.backpressure.allow_next_signal(owner, &demand);
+            self.backpressure.allow_next_signal(owner, &resources);
         }
-        ctx.send_to_owner(owner, NodeToOwner::QueuedTasksRecalled { demand, more });
+        ctx.send_to_owner(owner, NodeToOwner::QueuedTasksRecalled { resources, more });
         self.scheduler.mark_dirty();
     }
 

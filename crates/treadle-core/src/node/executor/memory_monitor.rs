@@ -86,14 +86,15 @@ impl MemoryKill {
 }
 
 impl MemoryMonitor {
-    /// Returns what must end, if the workers are over their limit. `demand_of` gives the resources that a worker holds.
+    /// Returns what must end, if the workers are over their limit. `resources_of` gives the resources that a worker
+    /// holds.
     pub fn on_sample<'d>(
         &mut self,
         now: Time,
         sample: &MemorySample,
         workers: &WorkerPool,
         tasks: &TaskTable,
-        demand_of: impl Fn(OwnerId) -> Option<&'d Resources>,
+        resources_of: impl Fn(OwnerId) -> Option<&'d Resources>,
     ) -> Option<Relief> {
         let previous = std::mem::replace(&mut self.used, sample.workers.iter().copied().collect());
         self.leaving.retain(|id, it| self.used.contains_key(id) && it.expected_by.is_none_or(|at| now < at));
@@ -117,7 +118,7 @@ impl MemoryMonitor {
             } else if worker.actor.is_some() || !worker.sent.is_empty() {
                 let first = tasks.in_order_sent(&worker.sent).first().copied();
                 let task = first.filter(|&it| tasks[it].batch.template.kind == Kind::Function);
-                let reserved = demand_of(id).map_or(0, |demand| demand.get(MEMORY) / UNIT);
+                let reserved = resources_of(id).map_or(0, |resources| resources.get(MEMORY) / UNIT);
                 candidates.push(Candidate {
                     id,
                     worker,

@@ -55,7 +55,7 @@ use self::memory_monitor::MemoryMonitor;
 use self::result_batcher::ResultBatcher;
 use self::result_reporter::{ResultReporter, Storage};
 use self::scheduler::Scheduler;
-use self::tasks::{Inputs, Stage, Task, TaskTable};
+use self::tasks::{Inputs, Task, TaskState, TaskTable};
 use self::worker_pool::{Release, WorkerPool};
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
@@ -185,7 +185,7 @@ impl Executor {
             ctx.send_to_owner(worker, NodeToOwner::DropInputs(attempt_id));
         }
         self.scheduler.on_task_removed(attempt_id, &task);
-        if let Stage::AwaitingPackages(installer) = task.stage {
+        if let TaskState::AwaitingPackages(installer) = task.state {
             self.installations.remove_waiting(installer, attempt_id);
         }
         match (task.worker(), task.batch.call) {
@@ -406,15 +406,17 @@ impl Executor {
     /// Says what an attempt is waiting for.
     pub fn explain(&self, ctx: &Context, attempt_id: AttemptId) -> Explanation {
         let Some(task) = self.tasks.get(attempt_id) else { return Explanation::of(PendingReason::InTransit) };
-        let reason = match task.stage {
-            Stage::Sent(worker) => {
+        let reason = match task.state {
+            TaskState::Sent(worker) => {
                 return Explanation::of(PendingReason::SentOnward).see(Some(ExplainTarget::Worker(worker, attempt_id)));
             }
-            Stage::Queued if task.batch.call.is_none() => PendingReason::WaitingForResources(task.demand().clone()),
-            Stage::AwaitingPackages(_) => PendingReason::InstallingPackages,
+            TaskState::Queued if task.batch.call.is_none() => {
+                PendingReason::WaitingForResources(task.resources().clone())
+            }
+            TaskState::AwaitingPackages(_) => PendingReason::InstallingPackages,
             _ if !task.has_inputs() => PendingReason::Fetching,
-            Stage::Queued => PendingReason::WaitingForEarlierCall,
-            Stage::Assigned(_) => PendingReason::WorkerStarting,
+            TaskState::Queued => PendingReason::WaitingForEarlierCall,
+            TaskState::Assigned(_) => PendingReason::WorkerStarting,
         };
         Explanation::of(reason).lasting(Some(ctx.now() - task.arrived_at))
     }

@@ -46,7 +46,7 @@ pub(super) struct Task {
     pub is_cancelled: bool,
     /// The task returns a stream, and its worker has reported an item.
     pub has_yielded: bool,
-    pub stage: Stage,
+    pub state: TaskState,
     pub input_list: Option<(Arc<InputList>, InputIndices)>,
     pub inputs: Inputs,
     /// The worker that has been sent some of the task's inputs ahead of the task itself.
@@ -70,7 +70,7 @@ pub(super) struct Rank {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Stage {
+pub(super) enum TaskState {
     /// The task is in the scheduler's queue, or in its caller's queue if it is an actor call.
     Queued,
     /// The task has no slot, and waits for this worker to install its packages. It is then queued again.
@@ -108,7 +108,7 @@ impl Task {
             may_spill_back: spec.may_spill_back,
             is_cancelled: false,
             has_yielded: false,
-            stage: Stage::Queued,
+            state: TaskState::Queued,
             input_list,
             inputs: Inputs::NotRequested,
             streamed_to: None,
@@ -119,14 +119,14 @@ impl Task {
         }
     }
 
-    pub fn demand(&self) -> &Resources {
-        &self.batch.template.demand
+    pub fn resources(&self) -> &Resources {
+        &self.batch.template.resources
     }
 
     pub fn worker(&self) -> Option<OwnerId> {
-        match self.stage {
-            Stage::Queued | Stage::AwaitingPackages(_) => None,
-            Stage::Assigned(worker) | Stage::Sent(worker) => Some(worker),
+        match self.state {
+            TaskState::Queued | TaskState::AwaitingPackages(_) => None,
+            TaskState::Assigned(worker) | TaskState::Sent(worker) => Some(worker),
         }
     }
 
@@ -246,11 +246,11 @@ impl TaskTable {
     }
 
     pub fn await_packages(&mut self, attempt_id: AttemptId, installer: OwnerId) {
-        self.known(attempt_id).stage = Stage::AwaitingPackages(installer);
+        self.known(attempt_id).state = TaskState::AwaitingPackages(installer);
     }
 
     pub fn assign(&mut self, attempt_id: AttemptId, worker: OwnerId) {
-        self.known(attempt_id).stage = Stage::Assigned(worker);
+        self.known(attempt_id).state = TaskState::Assigned(worker);
     }
 
     /// Marks the task as sent, and moves its inputs into the message for the worker.
@@ -262,7 +262,7 @@ impl TaskTable {
         gpus: &[u32],
     ) -> (&Arc<Batch>, Execution) {
         let task = self.known(attempt_id);
-        (task.stage, task.sent_order) = (Stage::Sent(worker), order);
+        (task.state, task.sent_order) = (TaskState::Sent(worker), order);
         assert!(
             task.streamed_to.take().is_none_or(|to| to == worker),
             "a task's inputs were streamed to another worker"
@@ -280,15 +280,15 @@ impl TaskTable {
     /// that worker.
     pub fn return_to_queue(&mut self, attempt_id: AttemptId) -> Option<OwnerId> {
         let task = self.known(attempt_id);
-        task.stage = Stage::Queued;
+        task.state = TaskState::Queued;
         task.streamed_to.take().inspect(|_| task.inputs = Inputs::NotRequested)
     }
 
     /// Marks the task as cancelled, and returns its state, unless the task has ended.
-    pub fn mark_cancelled(&mut self, attempt_id: AttemptId) -> Option<Stage> {
+    pub fn mark_cancelled(&mut self, attempt_id: AttemptId) -> Option<TaskState> {
         let task = self.tasks.get_mut(&attempt_id)?;
         task.is_cancelled = true;
-        Some(task.stage)
+        Some(task.state)
     }
 
     pub fn note_yielded(&mut self, attempt_id: AttemptId) {
@@ -308,7 +308,7 @@ impl TaskTable {
         let reserved: u64 = self.tasks.values().map(|task| task.prefetch_bytes).sum();
         assert_eq!(self.prefetch_bytes, reserved, "the prefetch budget has leaked");
         for (attempt_id, task) in self.iter() {
-            let will_get_inputs = !matches!(task.stage, Stage::Assigned(_)) || !task.needs_inputs();
+            let will_get_inputs = !matches!(task.state, TaskState::Assigned(_)) || !task.needs_inputs();
             assert!(will_get_inputs, "a task holds a slot but has not asked for its inputs: {attempt_id:?}");
         }
     }

@@ -38,7 +38,7 @@ fn batch(template: Template) -> Batch {
 }
 
 fn needing_cpus(cpus: u64) -> Batch {
-    batch(Template { demand: Resources::cpus(cpus), retries: 1, ..template("task") })
+    batch(Template { resources: Resources::cpus(cpus), retries: 1, ..template("task") })
 }
 
 fn in_environment(settings: &'static str, installs_packages: bool) -> Batch {
@@ -373,8 +373,8 @@ fn a_worker_is_reused_only_with_the_gpus_that_it_has_seen() {
     fixture.executor.scheduler = Scheduler::new(&Resources::from_amounts([("CPU", 2.0), ("GPU", 2.0)]));
     fixture.executor.scheduler.add_job(JobId { driver: driver() });
     for (serial, gpus) in (0..).zip([0.0, 1.0, 2.0, 0.0, 1.0, 2.0]) {
-        let demand = Resources::from_amounts([("GPU", gpus)]);
-        fixture.submit(batch(Template { demand, ..template("task") }), serial..serial + 1);
+        let resources = Resources::from_amounts([("GPU", gpus)]);
+        fixture.submit(batch(Template { resources, ..template("task") }), serial..serial + 1);
         fixture.poll();
         fixture.report(serial, succeeded(1));
     }

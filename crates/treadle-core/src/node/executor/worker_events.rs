@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::memory_monitor::MemoryKill;
 use super::result_batcher::ResultBatcher;
 use super::result_reporter::Storage;
-use super::tasks::{Inputs, Stage};
+use super::tasks::{Inputs, TaskState};
 use super::worker_pool::{Release, Worker};
 use super::{Executor, ExecutorEvent};
 use crate::Set;
@@ -68,7 +68,9 @@ impl Executor {
     /// Takes a worker's report on a task, or on one item of a task that returns a stream.
     pub fn on_worker_report(&mut self, ctx: &mut Context, peers: &Peers, worker: OwnerId, mut report: AttemptReport) {
         let attempt_id = report.attempt_id.task();
-        let Some(task) = self.tasks.get(attempt_id).filter(|task| task.stage == Stage::Sent(worker)) else { return };
+        let Some(task) = self.tasks.get(attempt_id).filter(|task| task.state == TaskState::Sent(worker)) else {
+            return;
+        };
         let (job, kind, second_copy) = (task.job, task.batch.template.kind, task.batch.template.second_copy);
         let storage = Storage {
             inline_bytes: task.batch.inline_bytes,
@@ -277,8 +279,8 @@ impl Executor {
 
     /// Retires the idle workers and kills at most one other worker, if the workers use more memory than they may.
     pub fn on_memory_sampled(&mut self, ctx: &mut Context, sample: &MemorySample) {
-        let demand_of = |worker| self.scheduler.demand_of(worker);
-        let Some(relief) = self.memory.on_sample(ctx.now(), sample, &self.workers, &self.tasks, demand_of) else {
+        let resources_of = |worker| self.scheduler.resources_of(worker);
+        let Some(relief) = self.memory.on_sample(ctx.now(), sample, &self.workers, &self.tasks, resources_of) else {
             return;
         };
         relief.idle_workers.into_iter().for_each(|id| self.workers.retire(ctx, id, RetirePolicy::WhenUnneeded));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::idle_workers::IdleWorkers;
-use super::tasks::{Stage, TaskTable};
+use super::tasks::{TaskState, TaskTable};
 use crate::node::context::Context;
 use crate::node::event::Effect;
 use crate::protocol::failure::Failure;
@@ -158,7 +158,7 @@ impl WorkerPool {
     /// GPUs have not been chosen yet.
     pub fn has_idle(&self, job: JobId, template: &Template) -> bool {
         template.kind == Kind::Function
-            && template.demand.get(GPU) == 0
+            && template.resources.get(GPU) == 0
             && self.idle.has_any(job, |id| self.workers[&id].suits(template, &[]))
     }
 
@@ -434,12 +434,13 @@ impl WorkerPool {
     pub fn check_invariants(&self, tasks: &TaskTable) {
         let (mut held, mut starting, mut deadlines) = (0, 0, BTreeSet::new());
         for (id, worker) in self.iter() {
-            let unsent = worker.unsent.iter().map(|attempt_id| (attempt_id, Stage::Assigned(id)));
-            for (&attempt_id, stage) in unsent.chain(worker.sent.iter().map(|attempt_id| (attempt_id, Stage::Sent(id))))
+            let unsent = worker.unsent.iter().map(|attempt_id| (attempt_id, TaskState::Assigned(id)));
+            for (&attempt_id, state) in
+                unsent.chain(worker.sent.iter().map(|attempt_id| (attempt_id, TaskState::Sent(id))))
             {
                 assert_eq!(
-                    tasks.get(attempt_id).map(|task| task.stage),
-                    Some(stage),
+                    tasks.get(attempt_id).map(|task| task.state),
+                    Some(state),
                     "a worker holds a task that is elsewhere"
                 );
                 held += 1;

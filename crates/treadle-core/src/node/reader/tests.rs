@@ -144,5 +144,5 @@ fn a_holder_that_lacks_a_piece_tells_the_owner() {
         &[(attempt(0), 0)],
         FetchOptions::default(),
     );
-    assert!(matches!(sent_to_owners(&mut ctx)[..], [(_, NodeToOwner::CopyLost { .. })]));
+    assert!(matches!(sent_to_owners(&mut ctx)[..], [(_, NodeToOwner::ReplicaLost { .. })]));
 }

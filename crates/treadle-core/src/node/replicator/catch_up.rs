@@ -5,7 +5,7 @@
 //! Meanwhile the joining node takes work and replicas like any other node. Only its report says that it is catching up,
 //! and `treadle up` and the readiness probe wait on that report.
 //!
-//! A holder first has its siblings verify their replicas, so that a damaged replica is replaced too.
+//! A holder first has its co-holders verify their replicas, so that a damaged replica is replaced too.
 //!
 //! The wait always ends. A holder does not wait for replicas that cannot be read or replaced, and the joining node does
 //! not wait for a holder that it has given up on.

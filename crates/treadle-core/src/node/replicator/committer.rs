@@ -99,7 +99,7 @@ impl Committer {
         store.insert(ctx, whole.clone(), segment.clone(), role, ReplyTo::Commit(attempt_id));
         let unstriped = stripes.is_empty().then(|| (whole, ReplicaSet::new([], second_copy)));
         for (stripe, indices, target) in stripes {
-            let replica = Replica::cut(attempt_id, &segment, indices);
+            let replica = Replica::slice(attempt_id, &segment, indices);
             pusher.push_second_replica(ctx, peers, store, replica, (stripe, target), is_already_saved);
         }
         unstriped
@@ -176,7 +176,7 @@ impl Committer {
                 commit.answers_awaited = locations.stripes();
                 for stripe in 0..locations.stripes() {
                     let second = locations.holders(stripe).into_iter().find(|&node| node != locations.home);
-                    let replica = Replica::cut(attempt_id, &segment, locations.indices_of(stripe));
+                    let replica = Replica::slice(attempt_id, &segment, locations.indices_of(stripe));
                     pusher.push_first_replica(
                         ctx,
                         peers,

@@ -17,11 +17,13 @@
 //! - `pusher` sends one replica until some node keeps it, and `receiver` takes in the replicas that other nodes send.
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
-//! - `scrub_planner` decides which replicas to verify, in the background or because a sibling has asked, and `scrubber`
-//!   carries that plan out. `sibling_verification` keeps track of what this node has asked its siblings to verify.
+//! - `scrub_planner` decides which replicas to verify, in the background or because a co-holder has asked, and
+//!   `scrubber` carries that plan out. `co_holder_verification` keeps track of what this node has asked its co-holders
+//!   to verify.
 //! - `catch_up` lets a restarted node wait until the replicas that it lost have been replaced.
 
 mod catch_up;
+mod co_holder_verification;
 mod committer;
 mod pusher;
 mod receiver;
@@ -30,7 +32,6 @@ mod repairer;
 mod replica_table;
 mod scrub_planner;
 mod scrubber;
-mod sibling_verification;
 mod targets;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ mod tests;
 use std::ops::Range;
 
 use self::catch_up::CatchUp;
+use self::co_holder_verification::CoHolderVerification;
 use self::committer::Committer;
 pub(super) use self::committer::{CommitRequest, NoRoom};
 pub(super) use self::pusher::Replica;
@@ -47,7 +49,6 @@ use self::repair_planner::Shortfall;
 use self::repairer::Repairer;
 use self::replica_table::{ReplicaSet, ReplicaTable};
 use self::scrubber::Scrubber;
-use self::sibling_verification::SiblingVerification;
 use crate::Map;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
@@ -67,7 +68,7 @@ pub(crate) struct Replicator {
     committer: Committer,
     repairer: Repairer,
     scrubber: Scrubber,
-    sibling_verification: SiblingVerification,
+    co_holder_verification: CoHolderVerification,
     catch_up: CatchUp,
     /// The joining nodes that wait for this node's repairs.
     repair_waiters: Map<NodeId, RepairWaiter>,
@@ -76,7 +77,8 @@ pub(crate) struct Replicator {
 #[derive(Debug)]
 struct RepairWaiter {
     asked_at: Time,
-    /// Since when this node's repairs have been done, so that it waits only for its siblings to verify their replicas.
+    /// Since when this node's repairs have been done, so that it waits only for its co-holders to verify their
+    /// replicas.
     repaired_since: Option<Time>,
 }
 
@@ -218,7 +220,7 @@ impl Replicator {
         let is_lost = |stripe: &StripeId| lost.start <= stripe.indices.start && stripe.indices.end <= lost.end;
         for stripe in self.table.stripes_of(attempt_id).into_iter().filter(is_lost) {
             let (_, set) = self.table.remove(&stripe).expect("the table has just listed the stripe");
-            for &node in set.siblings() {
+            for &node in set.co_holders() {
                 ctx.send_to_node(node, NodeToNode::ReplicaLost { attempt_id, indices: stripe.indices.clone() });
             }
         }
@@ -238,16 +240,16 @@ impl Replicator {
             return ctx.send_to_node(holder, NodeToNode::ReplicaLost { attempt_id, indices });
         }
         let is_still_a_holder = |node: NodeId| Some(node) != replaces && peers.status(node) != MemberStatus::Dead;
-        self.table.update_siblings(&stripe, Some(holder), is_still_a_holder);
+        self.table.update_co_holders(&stripe, Some(holder), is_still_a_holder);
     }
 
     pub fn on_replica_lost(&mut self, holder: NodeId, stripe: &StripeId) {
-        self.table.update_siblings(stripe, None, |node| node != holder);
+        self.table.update_co_holders(stripe, None, |node| node != holder);
     }
 
     /// Watches the other holders, and works out afresh which stripes need copying.
     pub fn assess(&mut self, ctx: &Context, peers: &mut Peers) {
-        self.repairer.assess(ctx, peers, &self.table, &self.sibling_verification);
+        self.repairer.assess(ctx, peers, &self.table, &self.co_holder_verification);
     }
 
     pub fn has_repairs_to_start(&self) -> bool {
@@ -279,15 +281,15 @@ impl Replicator {
     }
 
     /// Lists every node that shares a stripe with this node. A node may be listed more than once.
-    pub fn siblings(&self) -> impl Iterator<Item = NodeId> {
-        self.table.siblings()
+    pub fn co_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.table.co_holders()
     }
 }
 
 /// These methods find damaged replicas, by having this node and the other holders verify theirs.
 impl Replicator {
-    pub fn on_verify_replicas(&mut self, ctx: &Context, store: &Store, sibling: NodeId, must_read_all: bool) {
-        self.scrubber.on_request(ctx, store, &self.table, sibling, must_read_all);
+    pub fn on_verify_replicas(&mut self, ctx: &Context, store: &Store, co_holder: NodeId, must_read_all: bool) {
+        self.scrubber.on_request(ctx, store, &self.table, co_holder, must_read_all);
     }
 
     pub fn plan_background_scrub(&mut self, ctx: &Context, store: &Store) {
@@ -306,28 +308,31 @@ impl Replicator {
         self.scrubber.on_verified(ctx, store, results);
     }
 
-    /// Returns whether every sibling that a drain counts on has verified its replicas, in answer to a question that was
-    /// asked at `since` or later. The siblings that have not are asked to.
-    pub fn have_siblings_verified(&mut self, ctx: &mut Context, peers: &Peers, since: Time) -> bool {
+    /// Returns whether every co-holder that a drain counts on has verified its replicas, in answer to a question that
+    /// was asked at `since` or later. The co-holders that have not are asked to.
+    pub fn have_co_holders_verified(&mut self, ctx: &mut Context, peers: &Peers, since: Time) -> bool {
         let now = ctx.now();
-        self.ask_siblings_unless(ctx, peers, |verification, node| {
+        self.ask_co_holders_unless(ctx, peers, |verification, node| {
             verification.has_verified(node, since) || verification.has_failed(now, node)
         })
     }
 
-    /// Asks each healthy sibling that is not done to verify its replicas, and returns whether there is no such sibling.
-    fn ask_siblings_unless(
+    /// Asks each healthy co-holder that is not done to verify its replicas, and returns whether there is no such
+    /// co-holder.
+    fn ask_co_holders_unless(
         &mut self,
         ctx: &mut Context,
         peers: &Peers,
-        is_done: impl Fn(&SiblingVerification, NodeId) -> bool,
+        is_done: impl Fn(&CoHolderVerification, NodeId) -> bool,
     ) -> bool {
         let mut are_all_done = true;
-        for node in self.table.siblings() {
-            if peers.is_healthy(ctx, node) && peers.member(node).is_some() && !is_done(&self.sibling_verification, node)
+        for node in self.table.co_holders() {
+            if peers.is_healthy(ctx, node)
+                && peers.member(node).is_some()
+                && !is_done(&self.co_holder_verification, node)
             {
                 are_all_done = false;
-                if self.sibling_verification.ask(ctx.now(), node) {
+                if self.co_holder_verification.ask(ctx.now(), node) {
                     ctx.send_to_node(node, NodeToNode::VerifyReplicas { must_read_all: peers.is_leaving() });
                 }
             }
@@ -335,14 +340,14 @@ impl Replicator {
         are_all_done
     }
 
-    pub fn on_replicas_verified(&mut self, ctx: &Context, sibling: NodeId, is_complete: bool) {
-        self.sibling_verification.on_answer(ctx.now(), sibling, is_complete);
+    pub fn on_replicas_verified(&mut self, ctx: &Context, co_holder: NodeId, is_complete: bool) {
+        self.co_holder_verification.on_answer(ctx.now(), co_holder, is_complete);
     }
 
     /// Stops waiting for a dead node to verify its replicas. This starts no repair. Repairs start from [`Self::tick`],
     /// which finds every stripe that is short of a replica, whatever the cause.
     pub fn on_node_died(&mut self, node: NodeId) {
-        self.sibling_verification.on_node_died(node);
+        self.co_holder_verification.on_node_died(node);
     }
 }
 
@@ -356,7 +361,9 @@ impl Replicator {
             let are_done = self.are_repairs_done_since(ctx, peers, asked_at);
             let repaired_since = are_done.then(|| repaired_since.unwrap_or(ctx.now()));
             if repaired_since.is_some_and(|since| {
-                self.ask_siblings_unless(ctx, peers, |verification, sibling| verification.has_answered(sibling, since))
+                self.ask_co_holders_unless(ctx, peers, |verification, co_holder| {
+                    verification.has_answered(co_holder, since)
+                })
             }) {
                 ctx.send_to_node(node, NodeToNode::RepairsDone);
             } else {
@@ -365,7 +372,7 @@ impl Replicator {
         }
     }
 
-    /// The joining node may be replacing a node whose death this node has not noticed yet. So every sibling must have
+    /// The joining node may be replacing a node whose death this node has not noticed yet. So every co-holder must have
     /// been heard from since the question came, or must have been given up on.
     fn are_repairs_done_since(&self, ctx: &Context, peers: &Peers, asked_at: Time) -> bool {
         let is_judged = |node: NodeId| match peers.health(ctx, node) {
@@ -374,7 +381,7 @@ impl Replicator {
             Health::Suspect => false,
             Health::GivenUp | Health::Dead => true,
         };
-        self.table.siblings().all(is_judged) && self.repairer.planner().is_settled_since(ctx.now(), asked_at)
+        self.table.co_holders().all(is_judged) && self.repairer.planner().is_settled_since(ctx.now(), asked_at)
     }
 
     /// A node catches up whenever it joins a cluster that has stored a replica, because the machine that it replaces

@@ -39,8 +39,8 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn cut(attempt_id: AttemptId, whole: &Segment, indices: Range<u32>) -> Self {
-        Self { segment: whole.cut(indices.clone()), stripe: StripeId { attempt_id, indices } }
+    pub fn slice(attempt_id: AttemptId, whole: &Segment, indices: Range<u32>) -> Self {
+        Self { segment: whole.slice(indices.clone()), stripe: StripeId { attempt_id, indices } }
     }
 }
 
@@ -142,7 +142,7 @@ impl Pusher {
         stripe: u32,
         set: &ReplicaSet,
     ) {
-        let push = Push::joining(ctx, replica, PushReason::FirstReplica { stripe }, set.siblings().into(), set);
+        let push = Push::joining(ctx, replica, PushReason::FirstReplica { stripe }, set.co_holders().into(), set);
         self.try_next_target(ctx, peers, store, push);
     }
 
@@ -155,9 +155,9 @@ impl Pusher {
         goal: Goal,
         set: &ReplicaSet,
     ) {
-        // The new holder is not told of siblings that have been given up on. It would count on them until it had given
-        // up on them too.
-        let reachable = set.siblings().iter().copied().filter(|&node| peers.health(ctx, node) < Health::GivenUp);
+        // The new holder is not told of co-holders that have been given up on. It would count on them until it had
+        // given up on them too.
+        let reachable = set.co_holders().iter().copied().filter(|&node| peers.health(ctx, node) < Health::GivenUp);
         let push = Push::joining(ctx, replica, PushReason::Repair(goal), reachable.chain([ctx.me()]).collect(), set);
         self.targets.refresh_row(ctx, peers);
         self.try_next_target(ctx, peers, store, push);
@@ -184,7 +184,7 @@ impl Pusher {
             // A repair does not wait for a target, because the planner tries it again later.
             PushReason::Repair(goal) => to.is_some_and(|node| goal.accepts(ctx.me(), node)),
             PushReason::SecondReplica { is_optional: true, .. } => to.is_some(),
-            _ => to.is_some() || may_any_target_recover(ctx, peers, &push.except),
+            _ => to.is_some() || has_possible_target(ctx, peers, &push.except),
         };
         if goes_on { self.send(ctx, peers, store, push, to) } else { self.end(push, None) }
     }
@@ -287,7 +287,7 @@ impl Push {
     fn joining(ctx: &Context, replica: Replica, reason: PushReason, holders: Holders, set: &ReplicaSet) -> Self {
         let was_intact = replica.segment.is_intact(replica.stripe.attempt_id.record);
         let origin = PushOrigin::Repair(RepairOrigin { holders, second_copy: set.second_copy(), was_intact }.into());
-        let except = set.siblings().iter().copied().chain([ctx.me()]).collect();
+        let except = set.co_holders().iter().copied().chain([ctx.me()]).collect();
         Self { replica, reason, origin, except, refusals: 0, is_hedged: false }
     }
 
@@ -302,7 +302,7 @@ impl Push {
 
 /// Returns whether any node outside `except` is healthy or only suspect. A result makes do with one replica only when
 /// every other node has been given up on. A suspect node may be back in a moment.
-fn may_any_target_recover(ctx: &Context, peers: &Peers, except: &[NodeId]) -> bool {
+fn has_possible_target(ctx: &Context, peers: &Peers, except: &[NodeId]) -> bool {
     let is_isolated = peers.local_health() == LocalHealth::LongIsolated;
     let mut within_reach = peers.membership().others().filter(|&node| !is_isolated || ctx.is_on_this_machine(node));
     within_reach.any(|node| !except.contains(&node) && peers.health(ctx, node) < Health::GivenUp)

@@ -69,7 +69,7 @@ impl Receiver {
                 PushOrigin::Commit => (&[from][..], true),
                 PushOrigin::Repair(repair) => (&repair.holders[..], repair.second_copy),
             };
-            let known = table.get(&stripe).map_or(&[][..], |(_, set)| set.siblings());
+            let known = table.get(&stripe).map_or(&[][..], |(_, set)| set.co_holders());
             let set = ReplicaSet::new(holders.iter().chain(known).copied(), second_copy);
             table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set);
             peers.publish_that_replicas_exist(ctx);

@@ -35,25 +35,25 @@ const LEAST_CHARGE_BYTES: u64 = 64 << 10;
 pub(super) struct ClusterView {
     pub me: NodeId,
     pub is_draining: bool,
-    /// A sibling that is not listed here is dead.
-    pub siblings: Map<NodeId, Sibling>,
+    /// A co-holder that is not listed here is dead.
+    pub co_holders: Map<NodeId, CoHolder>,
     /// A sample of the nodes that could take a replica now, with some from other machines if there are any.
     pub targets: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Sibling {
+pub(super) struct CoHolder {
     pub health: Health,
     pub is_draining: bool,
 }
 
 impl ClusterView {
-    fn siblings_where(&self, set: &ReplicaSet, test: impl Fn(Sibling) -> bool) -> impl Iterator<Item = NodeId> {
-        set.siblings().iter().copied().filter(move |node| self.siblings.get(node).is_some_and(|&it| test(it)))
+    fn co_holders_where(&self, set: &ReplicaSet, test: impl Fn(CoHolder) -> bool) -> impl Iterator<Item = NodeId> {
+        set.co_holders().iter().copied().filter(move |node| self.co_holders.get(node).is_some_and(|&it| test(it)))
     }
 
     fn has_target(&self, set: &ReplicaSet, goal: Goal) -> bool {
-        self.targets.iter().any(|&node| !set.siblings().contains(&node) && goal.accepts(self.me, node))
+        self.targets.iter().any(|&node| !set.co_holders().contains(&node) && goal.accepts(self.me, node))
     }
 }
 
@@ -101,9 +101,9 @@ struct Shortage {
     goal: Goal,
     /// The position in the group of the next stripe to consider.
     cursor: usize,
-    /// While a draining sibling is expected to make the copies itself, this holds the group's size and when that size
+    /// While a draining co-holder is expected to make the copies itself, this holds the group's size and when that size
     /// last changed.
-    left_to_sibling: Option<(u64, Time)>,
+    left_to_co_holder: Option<(u64, Time)>,
     /// When a copy last failed. It is `None` if a copy has succeeded since.
     failed_at: Option<Time>,
     retry_at: Time,
@@ -120,8 +120,8 @@ struct Running {
 impl Shortage {
     /// Returns whether this node should make the copies. It should unless a draining holder of the same stripes is
     /// making them, and has made progress within `REPAIR_STALLED_AFTER`.
-    fn is_ours(&self, now: Time) -> bool {
-        self.left_to_sibling.is_none_or(|(_, changed_at)| now - changed_at >= REPAIR_STALLED_AFTER)
+    fn should_this_node_copy(&self, now: Time) -> bool {
+        self.left_to_co_holder.is_none_or(|(_, changed_at)| now - changed_at >= REPAIR_STALLED_AFTER)
     }
 }
 
@@ -130,8 +130,8 @@ impl Shortage {
 enum Need {
     Nothing,
     Copy(Goal),
-    /// A draining sibling makes the copy. This node steps in only if that makes no progress.
-    CopyBySibling,
+    /// A draining co-holder makes the copy. This node steps in only if that makes no progress.
+    CopyByCoHolder,
 }
 
 impl RepairPlanner {
@@ -145,11 +145,11 @@ impl RepairPlanner {
             if need == Need::Nothing || !view.has_target(set, goal) {
                 continue;
             }
-            let fresh = Shortage { goal, cursor: 0, left_to_sibling: None, failed_at: None, retry_at: now };
+            let fresh = Shortage { goal, cursor: 0, left_to_co_holder: None, failed_at: None, retry_at: now };
             let mut shortage = Shortage { goal, ..known.swap_remove(set).unwrap_or(fresh) };
-            shortage.left_to_sibling = match shortage.left_to_sibling {
-                _ if need != Need::CopyBySibling => None,
-                Some(seen) if seen.0 == group.bytes || shortage.is_ours(now) => Some(seen),
+            shortage.left_to_co_holder = match shortage.left_to_co_holder {
+                _ if need != Need::CopyByCoHolder => None,
+                Some(seen) if seen.0 == group.bytes || shortage.should_this_node_copy(now) => Some(seen),
                 _ => Some((group.bytes, now)),
             };
             self.shortages.insert(set.clone(), shortage);
@@ -160,26 +160,26 @@ impl RepairPlanner {
     /// Decides what one group needs, and adds the group's bytes to the shortfall.
     fn judge(&mut self, set: &ReplicaSet, bytes: u64, view: &ClusterView) -> Need {
         let wanted = set.copies_wanted();
-        let is_reachable = |sibling: Sibling| sibling.health < Health::GivenUp;
-        let is_short = 1 + view.siblings_where(set, is_reachable).count() < wanted;
+        let is_reachable = |co_holder: CoHolder| co_holder.health < Health::GivenUp;
+        let is_short = 1 + view.co_holders_where(set, is_reachable).count() < wanted;
         // A suspect's replica is not replaced yet. But an operator who asks whether it is safe to go on must not count
         // on that replica.
-        let is_at_risk = 1 + view.siblings_where(set, |it| it.health == Health::Healthy).count() < wanted;
+        let is_at_risk = 1 + view.co_holders_where(set, |it| it.health == Health::Healthy).count() < wanted;
         self.shortfall.under_replicated += if is_at_risk { bytes } else { 0 };
 
         if view.is_draining {
-            // Leaving cannot be undone, so a sibling that is merely suspect does not count.
-            let safe = view.siblings_where(set, |it| it.health == Health::Healthy && !it.is_draining).count();
+            // Leaving cannot be undone, so a co-holder that is merely suspect does not count.
+            let safe = view.co_holders_where(set, |it| it.health == Health::Healthy && !it.is_draining).count();
             let must_copy = safe == 0 || (safe < wanted && view.has_target(set, Goal::AnotherReplica));
             self.shortfall.to_move += if must_copy { bytes } else { 0 };
             self.shortfall.last_copies += if safe == 0 { bytes } else { 0 };
             return if must_copy { Need::Copy(Goal::AnotherReplica) } else { Need::Nothing };
         }
-        let staying = || view.siblings_where(set, |it| is_reachable(it) && !it.is_draining);
+        let staying = || view.co_holders_where(set, |it| is_reachable(it) && !it.is_draining);
         if is_short {
             Need::Copy(Goal::AnotherReplica)
         } else if 1 + staying().count() < wanted {
-            Need::CopyBySibling
+            Need::CopyByCoHolder
         } else if set.second_copy() && staying().all(|node| node.machine() == view.me.machine() && view.me < node) {
             // Every holder sees the same problem, so the one with the lowest id solves it.
             Need::Copy(Goal::AnotherMachine)
@@ -206,7 +206,9 @@ impl RepairPlanner {
         for step in 0..steps.min(BUDGET) {
             let turn = (first + step) % self.shortages.len();
             let (set, shortage) = self.shortages.get_index_mut(turn).expect("the turn is within the list");
-            let Some(group) = table.group(set).filter(|_| shortage.is_ours(now) && now >= shortage.retry_at) else {
+            let Some(group) =
+                table.group(set).filter(|_| shortage.should_this_node_copy(now) && now >= shortage.retry_at)
+            else {
                 continue;
             };
             let (stripe, goal) = (&group.stripes[shortage.cursor % group.stripes.len()], shortage.goal);
@@ -267,7 +269,8 @@ impl RepairPlanner {
         let loads = || self.running.values().map(|running| running.loading_since);
         let is_sending = loads().any(|since| since.is_none());
         let disk_has_stalled = loads().flatten().any(|since| now - since >= REPAIR_STALLED_AFTER);
-        let cannot_be_repaired = |shortage: &Shortage| !shortage.is_ours(now) || shortage.failed_at > Some(then);
+        let cannot_be_repaired =
+            |shortage: &Shortage| !shortage.should_this_node_copy(now) || shortage.failed_at > Some(then);
         !is_sending && (disk_has_stalled || self.shortages.values().all(cannot_be_repaired))
     }
 

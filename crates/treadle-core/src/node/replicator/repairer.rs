@@ -1,10 +1,10 @@
 //! Carries out the plans of the `repair_planner`. It describes the cluster to the planner, reads the stripes that the
 //! planner chooses, and hands those stripes to the `pusher`.
 
+use super::co_holder_verification::CoHolderVerification;
 use super::pusher::{EndedPush, PushReason, Pusher, Replica};
-use super::repair_planner::{ClusterView, Goal, RepairPlanner, Sibling};
+use super::repair_planner::{ClusterView, CoHolder, Goal, RepairPlanner};
 use super::replica_table::ReplicaTable;
-use super::sibling_verification::SiblingVerification;
 use super::targets::{last_resort_targets, may_push_to};
 use crate::Map;
 use crate::node::cluster::Peers;
@@ -17,7 +17,7 @@ use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::segment::{Contents, Segment};
 
 /// How many possible targets the planner is shown from this machine, and how many from other machines. The number only
-/// has to exceed the number of a stripe's living siblings, for the sample to show whether the stripe has anywhere to
+/// has to exceed the number of a stripe's living co-holders, for the sample to show whether the stripe has anywhere to
 /// go.
 const TARGET_SAMPLE: usize = 8;
 
@@ -46,14 +46,15 @@ impl Repairer {
         ctx: &Context,
         peers: &mut Peers,
         table: &ReplicaTable,
-        verification: &SiblingVerification,
+        verification: &CoHolderVerification,
     ) {
         let mut view = cluster_view(ctx, peers, table);
         // A replica that its holder cannot read is no safer than one whose holder does not answer.
-        for (_, sibling) in view.siblings.iter_mut().filter(|(node, _)| verification.has_failed(ctx.now(), **node)) {
-            sibling.health = sibling.health.max(Health::Suspect);
+        for (_, co_holder) in view.co_holders.iter_mut().filter(|(node, _)| verification.has_failed(ctx.now(), **node))
+        {
+            co_holder.health = co_holder.health.max(Health::Suspect);
         }
-        view.siblings.keys().for_each(|&node| peers.watch(ctx, node));
+        view.co_holders.keys().for_each(|&node| peers.watch(ctx, node));
         self.planner.assess(ctx.now(), table, &view);
     }
 
@@ -75,15 +76,15 @@ impl Repairer {
                 self.planner.finished(ctx.now(), &stripe, false);
                 continue;
             };
-            let (contents, range) = part.contents.cut(stripe.indices.clone());
+            let (contents, range) = part.contents.slice(stripe.indices.clone());
             match part.extent(range) {
                 Extent::Memory(data) => {
                     let replica = Replica { stripe, segment: Segment { contents, data: data.into() } };
-                    // A damaged replica is passed on only if it is the last. Otherwise a sibling copies its own.
+                    // A damaged replica is passed on only if it is the last. Otherwise a co-holder copies its own.
                     let (attempt_id, part_id) = (replica.stripe.attempt_id, part.id);
-                    let siblings = table.get(&replica.stripe).map_or(&[][..], |(_, set)| set.siblings());
-                    let has_sibling = siblings.iter().any(|&node| peers.health(ctx, node) < Health::GivenUp);
-                    if has_sibling && !replica.segment.is_intact(attempt_id.record) {
+                    let co_holders = table.get(&replica.stripe).map_or(&[][..], |(_, set)| set.co_holders());
+                    let has_co_holder = co_holders.iter().any(|&node| peers.health(ctx, node) < Health::GivenUp);
+                    if has_co_holder && !replica.segment.is_intact(attempt_id.record) {
                         store.remove_corrupt_part(ctx, attempt_id, |part| part.id == part_id);
                         self.planner.finished(ctx.now(), &replica.stripe, false);
                     } else {
@@ -159,7 +160,7 @@ fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterVi
         // silence. If the holder does come back, the surplus replica does no harm.
         let others_have_given_up = health == Health::Suspect && state.status == MemberStatus::Silent;
         let health = if others_have_given_up { Health::GivenUp } else { health };
-        (health != Health::Dead).then_some((node, Sibling { health, is_draining: state.has_begun_to_drain() }))
+        (health != Health::Dead).then_some((node, CoHolder { health, is_draining: state.has_begun_to_drain() }))
     };
     let sample = |is_here: bool| {
         let nodes = peers.membership().others().filter(move |&node| ctx.is_on_this_machine(node) == is_here);
@@ -170,7 +171,7 @@ fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterVi
     ClusterView {
         me: ctx.me(),
         is_draining: peers.is_leaving(),
-        siblings: table.siblings().filter_map(describe).collect(),
+        co_holders: table.co_holders().filter_map(describe).collect(),
         targets: if has_replicas { targets().collect() } else { Vec::new() },
     }
 }

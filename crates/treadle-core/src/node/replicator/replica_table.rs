@@ -1,10 +1,10 @@
-//! Lists, for each stripe that this node holds, the other nodes that hold it too (its siblings), and how many replicas
-//! it should have.
+//! Lists, for each stripe that this node holds, the other nodes that hold it too (its co-holders), and how many
+//! replicas it should have.
 //!
-//! Stripes with the same siblings are indexed together. A node has few peers, so there are few such groups however many
-//! stripes the node holds, and the `repair_planner` can judge all the groups at every tick.
+//! Stripes with the same co-holders are indexed together. A node has few peers, so there are few such groups however
+//! many stripes the node holds, and the `repair_planner` can judge all the groups at every tick.
 //!
-//! The table only records what it is told. It does not know which siblings are alive, and it holds no bytes.
+//! The table only records what it is told. It does not know which co-holders are alive, and it holds no bytes.
 
 use std::ops::Range;
 
@@ -20,22 +20,22 @@ use crate::protocol::replica_locations::Holders;
 /// Where a stripe's other replicas are, and how many replicas it should have in all.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct ReplicaSet {
-    /// The siblings are sorted, so that equal sets compare equal. Some of these nodes may have died since they were
+    /// The co-holders are sorted, so that equal sets compare equal. Some of these nodes may have died since they were
     /// listed.
-    siblings: Holders,
+    co_holders: Holders,
     second_copy: bool,
 }
 
 impl ReplicaSet {
-    pub fn new(siblings: impl IntoIterator<Item = NodeId>, second_copy: bool) -> Self {
-        let mut siblings: Holders = siblings.into_iter().collect();
-        siblings.sort_unstable();
-        siblings.dedup();
-        Self { siblings, second_copy }
+    pub fn new(co_holders: impl IntoIterator<Item = NodeId>, second_copy: bool) -> Self {
+        let mut co_holders: Holders = co_holders.into_iter().collect();
+        co_holders.sort_unstable();
+        co_holders.dedup();
+        Self { co_holders, second_copy }
     }
 
-    pub fn siblings(&self) -> &[NodeId] {
-        &self.siblings
+    pub fn co_holders(&self) -> &[NodeId] {
+        &self.co_holders
     }
 
     pub fn second_copy(&self) -> bool {
@@ -104,10 +104,10 @@ impl ReplicaTable {
         Some((stripe.bytes, &stripe.set))
     }
 
-    /// Adds the sibling `added`, if there is one, and keeps those of the others that pass `keep`.
-    pub fn update_siblings(&mut self, id: &StripeId, added: Option<NodeId>, keep: impl Fn(NodeId) -> bool) {
+    /// Adds the co-holder `added`, if there is one, and keeps those of the others that pass `keep`.
+    pub fn update_co_holders(&mut self, id: &StripeId, added: Option<NodeId>, keep: impl Fn(NodeId) -> bool) {
         if let Some((bytes, set)) = self.remove(id) {
-            let kept = set.siblings.iter().copied().filter(|&node| keep(node));
+            let kept = set.co_holders.iter().copied().filter(|&node| keep(node));
             self.insert(id.clone(), bytes, ReplicaSet::new(kept.chain(added), set.second_copy));
         }
     }
@@ -138,8 +138,8 @@ impl ReplicaTable {
     }
 
     /// Lists every node that shares a stripe with this node. A node may be listed more than once.
-    pub fn siblings(&self) -> impl Iterator<Item = NodeId> {
-        self.groups.keys().flat_map(|set| set.siblings.iter().copied())
+    pub fn co_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.groups.keys().flat_map(|set| set.co_holders.iter().copied())
     }
 
     pub fn check_invariants(&self, stored_bytes: impl Fn(&StripeId) -> u64) {
@@ -172,22 +172,22 @@ pub(super) mod tests {
         StripeId { attempt_id: AttemptId { record, attempt: Attempt(0) }, indices }
     }
 
-    fn set(siblings: &[u64]) -> ReplicaSet {
-        ReplicaSet::new(siblings.iter().copied().map(NodeId::from_bits), true)
+    fn set(co_holders: &[u64]) -> ReplicaSet {
+        ReplicaSet::new(co_holders.iter().copied().map(NodeId::from_bits), true)
     }
 
     fn sizes(table: &ReplicaTable, sets: &[&[u64]]) -> Vec<Option<u64>> {
-        sets.iter().map(|siblings| table.group(&set(siblings)).map(|group| group.bytes)).collect()
+        sets.iter().map(|co_holders| table.group(&set(co_holders)).map(|group| group.bytes)).collect()
     }
 
     #[test]
-    fn a_stripe_moves_between_groups_as_its_siblings_change() {
+    fn a_stripe_moves_between_groups_as_its_co_holders_change() {
         let mut table = ReplicaTable::default();
         table.insert(stripe(1, 0..2), 10, set(&[2]));
         table.insert(stripe(2, 0..2), 5, set(&[2]));
-        table.update_siblings(&stripe(1, 0..2), Some(NodeId::from_bits(1)), |_| true);
+        table.update_co_holders(&stripe(1, 0..2), Some(NodeId::from_bits(1)), |_| true);
         assert_eq!(sizes(&table, &[&[2], &[2, 1], &[]]), [Some(5), Some(10), None]);
-        table.update_siblings(&stripe(2, 0..2), None, |_| false);
+        table.update_co_holders(&stripe(2, 0..2), None, |_| false);
         assert_eq!(sizes(&table, &[&[2], &[2, 1], &[]]), [None, Some(10), Some(5)]);
     }
 

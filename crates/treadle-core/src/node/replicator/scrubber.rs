@@ -1,5 +1,5 @@
 //! Carries out the plans of the `scrub_planner`. It lists replicas for the planner, has the store verify the ones that
-//! the planner chooses, removes those that are damaged, and answers the siblings that asked.
+//! the planner chooses, removes those that are damaged, and answers the co-holders that asked.
 
 use super::replica_table::{ReplicaSet, ReplicaTable};
 use super::scrub_planner::{ScrubPlanner, Verification};
@@ -28,18 +28,18 @@ struct ScrubRead {
 }
 
 impl Scrubber {
-    /// A sibling wants the replicas that it shares with this node verified.
+    /// A co-holder wants the replicas that it shares with this node verified.
     pub fn on_request(
         &mut self,
         ctx: &Context,
         store: &Store,
         table: &ReplicaTable,
-        sibling: NodeId,
+        co_holder: NodeId,
         must_read_all: bool,
     ) {
-        let shared = stripes_where(table, |set| set.siblings().contains(&sibling)).cloned().collect();
+        let shared = stripes_where(table, |set| set.co_holders().contains(&co_holder)).cloned().collect();
         let stored_bytes = store.parts().memory_bytes() + store.parts().spilled_bytes();
-        self.planner.request(ctx.now(), sibling, shared, if must_read_all { 0 } else { stored_bytes });
+        self.planner.request(ctx.now(), co_holder, shared, if must_read_all { 0 } else { stored_bytes });
     }
 
     pub fn note_repair(&mut self, ctx: &Context, stripe: StripeId, was_intact: bool) {
@@ -50,7 +50,7 @@ impl Scrubber {
     pub fn tick(&mut self, ctx: &Context, store: &Store, table: &ReplicaTable) {
         if self.planner.is_background_pass_due(ctx.now()) {
             let is_old = |part: &Part| ctx.now() - part.stored_at >= SCRUB_FROM_AGE;
-            let replicated = stripes_where(table, |set| !set.siblings().is_empty());
+            let replicated = stripes_where(table, |set| !set.co_holders().is_empty());
             let old = replicated.filter(|stripe| store.parts().with_stripe(stripe).is_some_and(is_old));
             self.planner.begin_background_pass(ctx.now(), old.cloned().collect(), |stripe| table.get(stripe).is_some());
         }
@@ -62,14 +62,14 @@ impl Scrubber {
 
     /// Answers the requests that have been carried out, and starts the next batch if one is due.
     pub fn run(&mut self, ctx: &mut Context, store: &mut Store) {
-        while let Some((sibling, is_complete)) = self.planner.take_answer() {
-            ctx.send_to_node(sibling, NodeToNode::ReplicasVerified { is_complete });
+        while let Some((co_holder, is_complete)) = self.planner.take_answer() {
+            ctx.send_to_node(co_holder, NodeToNode::ReplicasVerified { is_complete });
         }
         let size_of = |stripe: &StripeId| Some(store.parts().bytes_of(stripe)).filter(|&bytes| bytes > 0);
         let mut replicas = Vec::new();
         for stripe in self.planner.start_batch(ctx.now(), size_of) {
             let part = store.parts().with_stripe(&stripe).expect("the stripe has just been measured");
-            let (contents, range) = part.contents.cut(stripe.indices.clone());
+            let (contents, range) = part.contents.slice(stripe.indices.clone());
             replicas.push(StoredPieces { record: stripe.attempt_id.record, contents, extent: part.extent(range) });
             self.reading.push(ScrubRead { stripe, part: part.id, file: part.file() });
         }

@@ -94,20 +94,20 @@ impl TargetSelector {
         self.rows_of_jobs.get(&job?)
     }
 
-    /// Chooses a node of the job's own row that can take a replica. The node is on another machine than `sibling`,
+    /// Chooses a node of the job's own row that can take a replica. The node is on another machine than `co_holder`,
     /// unless the whole row is on that machine.
     pub fn choose_in_row_of_job(
         &self,
         ctx: &mut Context,
         peers: &Peers,
         job: Option<JobId>,
-        sibling: NodeId,
+        co_holder: NodeId,
         except: &[NodeId],
     ) -> Option<NodeId> {
         let row = self.row_of_job(job)?;
-        let is_one_machine = row.iter().all(|node| node.machine() == sibling.machine());
+        let is_one_machine = row.iter().all(|node| node.machine() == co_holder.machine());
         let is_eligible = |node: &NodeId| {
-            (is_one_machine || node.machine() != sibling.machine())
+            (is_one_machine || node.machine() != co_holder.machine())
                 && !except.contains(node)
                 && may_push_to(ctx, peers, *node)
         };
@@ -129,11 +129,11 @@ impl TargetSelector {
             .filter(|&node| !except.contains(&node) && may_push_to(ctx, peers, node))
     }
 
-    /// Chooses any node that seems able to take a replica. It prefers a node on another machine than `sibling`, which
+    /// Chooses any node that seems able to take a replica. It prefers a node on another machine than `co_holder`, which
     /// has the other replica. Among those it prefers a node to which this node already has a link.
-    pub fn choose(&self, ctx: &mut Context, peers: &Peers, sibling: NodeId, except: &[NodeId]) -> Option<NodeId> {
+    pub fn choose(&self, ctx: &mut Context, peers: &Peers, co_holder: NodeId, except: &[NodeId]) -> Option<NodeId> {
         let is_eligible = |node: &NodeId| !except.contains(node) && may_push_to(ctx, peers, *node);
-        let is_apart = |node: &NodeId| node.machine() != sibling.machine();
+        let is_apart = |node: &NodeId| node.machine() != co_holder.machine();
         let is_ideal = |node: &NodeId| is_apart(node) && is_eligible(node);
         let mut candidates: Vec<NodeId> = self.row.iter().copied().filter(is_ideal).collect();
         // A node that is not watched only seems healthy, which counts for little while many watched nodes are silent.

@@ -136,7 +136,7 @@ fn the_other_holder_is_told_of_a_corrupt_replica() {
     fixture.answer_only_push(PushResult::Stored);
     fixture.replicator.on_pieces_lost(&mut fixture.ctx, attempt(0), 0..1);
     assert!(matches!(sent_to_nodes(&mut fixture.ctx)[..], [(_, NodeToNode::ReplicaLost { .. })]));
-    assert_eq!(fixture.replicator.siblings().count(), 0);
+    assert_eq!(fixture.replicator.co_holders().count(), 0);
 }
 
 #[test]

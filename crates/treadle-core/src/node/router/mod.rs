@@ -227,7 +227,7 @@ impl Router {
 
     /// Says that `relay` is believed to reach `node`, which this node cannot reach.
     pub fn suggest_relay(&mut self, ctx: &Context, node: NodeId, relay: NodeId) {
-        self.fallback.hint(ctx.now(), node, relay);
+        self.fallback.suggest_relay(ctx.now(), node, relay);
     }
 
     /// Passes the frame on or answers it, or returns what it carries for this node.

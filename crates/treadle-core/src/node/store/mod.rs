@@ -263,7 +263,7 @@ impl Store {
         let replicas_of = |&id: &AttemptId| self.parts.of(id).iter().map(move |part| (id, part.indices.clone()));
         let replicas: Vec<_> = attempt_ids.iter().flat_map(replicas_of).collect();
         if !replicas.is_empty() {
-            ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { stamp: self.parts.last_id().0, replicas });
+            ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { reported_up_to: self.parts.last_id().0, replicas });
         }
     }
 
@@ -277,14 +277,16 @@ impl Store {
 
     /// Tells the responsible process that this node now holds a stripe.
     pub fn report_added(&self, ctx: &mut Context, StripeId { attempt_id, indices }: StripeId) {
-        let report =
-            NodeToOwner::ReplicaReport { stamp: self.parts.last_id().0, replicas: vec![(attempt_id, indices)] };
+        let report = NodeToOwner::ReplicaReport {
+            reported_up_to: self.parts.last_id().0,
+            replicas: vec![(attempt_id, indices)],
+        };
         ctx.send_to_owner(self.responsible_for(ctx, attempt_id), report);
     }
 
     /// Tells the responsible process that this node has no good replica of these pieces.
     pub fn report_lost(&self, ctx: &mut Context, attempt_id: AttemptId, indices: Range<u32>) {
-        ctx.send_to_owner(self.responsible_for(ctx, attempt_id), NodeToOwner::CopyLost { attempt_id, indices });
+        ctx.send_to_owner(self.responsible_for(ctx, attempt_id), NodeToOwner::ReplicaLost { attempt_id, indices });
     }
 }
 

@@ -58,7 +58,7 @@ impl ReplicaReporter {
         due.retain(|&owner, _| ctx.transport.has_credit(owner.into()));
         for (owner, replicas) in due {
             for replicas in replicas.chunks(LIST_LIMIT).map(<[_]>::to_vec) {
-                ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { stamp: parts.last_id().0, replicas });
+                ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { reported_up_to: parts.last_id().0, replicas });
             }
         }
     }

@@ -139,7 +139,7 @@ fn only_a_damaged_read_of_the_current_file_removes_a_part() {
     assert_eq!(check(Some(FileId(u64::MAX)), IoError::Damaged), Err(IoError::Transient));
     assert_eq!(check(file, IoError::Damaged), Err(IoError::Damaged));
     assert!(matches!(fixture.events()[..], [StoreEvent::FoundCorrupt { .. }, StoreEvent::Changed(_)]));
-    assert!(matches!(sent_to_owners(&mut fixture.ctx)[..], [(_, NodeToOwner::CopyLost { .. })]));
+    assert!(matches!(sent_to_owners(&mut fixture.ctx)[..], [(_, NodeToOwner::ReplicaLost { .. })]));
 }
 
 #[test]

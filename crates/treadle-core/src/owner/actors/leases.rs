@@ -22,22 +22,22 @@ pub(super) struct Leases {
 impl Leases {
     /// Answers a node's request for a lease. A suspect node is granted nothing, so that its lease has run out by the
     /// time that this process gives up on the node.
-    pub fn on_request(&mut self, cx: &mut Context, node: NodeId, asked: Time) {
-        match cx.health(node) {
+    pub fn on_request(&mut self, ctx: &mut Context, node: NodeId, asked: Time) {
+        match ctx.health(node) {
             Health::Healthy => {
-                self.granted_at.insert(node, cx.real_now());
-                cx.send_to_node(node, OwnerToNode::GrantLease { asked });
+                self.granted_at.insert(node, ctx.real_now());
+                ctx.send_to_node(node, OwnerToNode::GrantLease { asked });
             }
             Health::Suspect | Health::GivenUp => _ = self.deferred.insert(node, asked),
             Health::Dead => _ = self.granted_at.remove(&node),
         }
     }
 
-    pub fn retry_deferred_requests(&mut self, cx: &mut Context) {
-        mem::take(&mut self.deferred).into_iter().for_each(|(node, asked)| self.on_request(cx, node, asked));
+    pub fn retry_deferred_requests(&mut self, ctx: &mut Context) {
+        mem::take(&mut self.deferred).into_iter().for_each(|(node, asked)| self.on_request(ctx, node, asked));
     }
 
-    pub fn has_run_out(&self, cx: &Context, node: NodeId) -> bool {
-        self.granted_at.get(&node).is_none_or(|&at| cx.real_now() - at > LEASE + LEASE_SLACK)
+    pub fn has_run_out(&self, ctx: &Context, node: NodeId) -> bool {
+        self.granted_at.get(&node).is_none_or(|&at| ctx.real_now() - at > LEASE + LEASE_SLACK)
     }
 }

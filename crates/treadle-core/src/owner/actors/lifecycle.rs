@@ -33,7 +33,7 @@ impl Actors {
         self.all.insert(id, Actor { state, instance: None, frozen: None, subscribers, is_named });
     }
 
-    pub fn on_subscribe(&mut self, cx: &mut Context, subscriber: OwnerId, id: RecordId) {
+    pub fn on_subscribe(&mut self, ctx: &mut Context, subscriber: OwnerId, id: RecordId) {
         let actor_state = match self.all.get_mut(&id) {
             Some(actor) => {
                 actor.subscribers.insert(subscriber);
@@ -41,48 +41,48 @@ impl Actors {
             }
             None => ActorState::Dead(actor_died(id, "every handle to it was dropped")),
         };
-        cx.send_to_owner(subscriber, OwnerToOwner::ActorState { actor: id, actor_state });
+        ctx.send_to_owner(subscriber, OwnerToOwner::ActorState { actor: id, actor_state });
     }
 
     /// Sets an actor's state, and tells its subscribers if that is a change.
-    fn publish(&mut self, cx: &mut Context, id: RecordId, state: ActorState) {
+    fn publish(&mut self, ctx: &mut Context, id: RecordId, state: ActorState) {
         let actor = self.all.get_mut(&id).expect("only a registered actor changes its state");
         if actor.state != state {
-            actor.subscribers.retain(|&subscriber| !cx.is_dead(subscriber));
+            actor.subscribers.retain(|&subscriber| !ctx.is_dead(subscriber));
             for &subscriber in &actor.subscribers {
-                cx.send_to_owner(subscriber, OwnerToOwner::ActorState { actor: id, actor_state: state.clone() });
+                ctx.send_to_owner(subscriber, OwnerToOwner::ActorState { actor: id, actor_state: state.clone() });
             }
             actor.state = state;
         }
     }
 
-    fn publish_instance(&mut self, cx: &mut Context, id: RecordId, node: NodeId, epoch: Attempt) {
+    fn publish_instance(&mut self, ctx: &mut Context, id: RecordId, node: NodeId, epoch: Attempt) {
         let is_frozen = self.all[&id].frozen == Some(epoch);
-        self.publish(cx, id, if is_frozen { silent(id) } else { ActorState::At { node, epoch } });
+        self.publish(ctx, id, if is_frozen { silent(id) } else { ActorState::At { node, epoch } });
     }
 
-    pub fn on_constructed(&mut self, cx: &mut Context, node: NodeId, AttemptId { record: id, attempt }: AttemptId) {
+    pub fn on_constructed(&mut self, ctx: &mut Context, node: NodeId, AttemptId { record: id, attempt }: AttemptId) {
         self.all.get_mut(&id).expect("a constructor runs only while its actor lives").instance = Some((node, attempt));
-        self.publish_instance(cx, id, node, attempt);
+        self.publish_instance(ctx, id, node, attempt);
     }
 }
 
 /// These methods end an actor, because it was killed, has lost its last handle or has failed for good.
 impl Actors {
     /// Asks an actor's owner, which may be this process, to kill it.
-    pub fn request_kill(cx: &mut Context, objects: &mut Objects, tasks: &mut Tasks, actor: RecordId, restart: bool) {
-        tasks.expect_actor_death(cx, objects, actor, restart);
+    pub fn request_kill(ctx: &mut Context, objects: &mut Objects, tasks: &mut Tasks, actor: RecordId, restart: bool) {
+        tasks.expect_actor_death(ctx, objects, actor, restart);
         if !restart {
             // The actor's owner removes the actor's name too, but this message reaches the driver before this process's
             // next claim.
-            cx.send_to_owner(cx.driver_id(), OwnerToOwner::RemoveActorName(actor));
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::RemoveActorName(actor));
         }
-        cx.send_to_owner(actor.owner, OwnerToOwner::KillActor { actor, restart });
+        ctx.send_to_owner(actor.owner, OwnerToOwner::KillActor { actor, restart });
     }
 
     pub fn on_kill(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
@@ -90,18 +90,18 @@ impl Actors {
         restart: bool,
     ) {
         if !restart || tasks.get(id).is_none_or(|task| task.retries_left == 0) {
-            return self.end(cx, objects, placement, tasks, id, actor_died(id, "it was killed by `kill`"));
+            return self.end(ctx, objects, placement, tasks, id, actor_died(id, "it was killed by `kill`"));
         }
         // The next instance starts only once this one is known to have stopped.
         let constructing = tasks.in_flight().of(id.serial).iter().map(|it| (it.node, it.attempt));
         for (node, epoch) in self.all.get(&id).and_then(|actor| actor.instance).into_iter().chain(constructing) {
-            cx.send_to_node(node, OwnerToNode::CrashActor { actor: id, epoch });
+            ctx.send_to_node(node, OwnerToNode::CrashActor { actor: id, epoch });
         }
     }
 
     pub fn on_constructor_failed(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
@@ -117,26 +117,26 @@ impl Actors {
             Failure::Lost { object, .. } => died(format!("its constructor's argument {object} was lost"), None),
             _ => died("its constructor, or a task that made one of its arguments, did not finish".to_owned(), None),
         };
-        self.end(cx, objects, placement, tasks, id, Arc::new(failure));
+        self.end(ctx, objects, placement, tasks, id, Arc::new(failure));
     }
 
     /// An actor with no handles and no unfinished calls is asked to exit, and is not killed by force.
     pub fn on_last_handle_dropped(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
         id: RecordId,
     ) {
-        self.stop_instance(cx, id, false);
-        self.end(cx, objects, placement, tasks, id, actor_died(id, "every handle to it was dropped"));
+        self.stop_instance(ctx, id, false);
+        self.end(ctx, objects, placement, tasks, id, actor_died(id, "every handle to it was dropped"));
     }
 
     /// Ends an actor for good, unless it is dead already. Its calls fail with `failure`.
     pub fn end(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
@@ -146,19 +146,19 @@ impl Actors {
         if !self.is_alive(id) {
             return;
         }
-        self.stop_instance(cx, id, true);
-        self.publish(cx, id, ActorState::Dead(failure.clone()));
+        self.stop_instance(ctx, id, true);
+        self.publish(ctx, id, ActorState::Dead(failure.clone()));
         objects.set_living_actor(id, false);
         if self.all[&id].is_named {
-            cx.send_to_owner(cx.driver_id(), OwnerToOwner::RemoveActorName(id));
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::RemoveActorName(id));
         }
-        tasks.end_constructor(cx, objects, placement, id, failure);
+        tasks.end_constructor(ctx, objects, placement, id, failure);
         objects.mark_for_gc(id);
     }
 
-    fn stop_instance(&mut self, cx: &mut Context, id: RecordId, force: bool) {
+    fn stop_instance(&mut self, ctx: &mut Context, id: RecordId, force: bool) {
         if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.instance.take()) {
-            cx.send_to_node(node, OwnerToNode::StopActor { actor: id, epoch, force });
+            ctx.send_to_node(node, OwnerToNode::StopActor { actor: id, epoch, force });
         }
     }
 }
@@ -173,7 +173,7 @@ impl Actors {
     /// The running instance has ended for this reason. Returns whether the actor had a restart left.
     pub fn restart_or_end(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
@@ -182,11 +182,11 @@ impl Actors {
     ) -> bool {
         let may_restart = tasks.take_retry(id);
         if may_restart {
-            self.stop_instance(cx, id, true);
-            self.publish(cx, id, ActorState::Starting);
-            tasks.restart_constructor(cx, objects, placement, id);
+            self.stop_instance(ctx, id, true);
+            self.publish(ctx, id, ActorState::Starting);
+            tasks.restart_constructor(ctx, objects, placement, id);
         } else {
-            self.end(cx, objects, placement, tasks, id, actor_died(id, reason));
+            self.end(ctx, objects, placement, tasks, id, actor_died(id, reason));
         }
         may_restart
     }
@@ -195,7 +195,7 @@ impl Actors {
     /// and its resources, and may continue at any moment.
     pub fn on_frozen(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
@@ -204,58 +204,66 @@ impl Actors {
     ) {
         if let Some(actor) = self.all.get_mut(&id).filter(|actor| actor.is_alive() && actor.frozen <= Some(epoch)) {
             actor.frozen = is_frozen.then_some(epoch);
-            self.check_health(cx, objects, placement, tasks, id);
+            self.check_health(ctx, objects, placement, tasks, id);
         }
     }
 
     /// Looks at every actor that is not running on a node which answers, and at the deferred requests for leases.
-    pub fn check_all(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement, tasks: &mut Tasks) {
+    pub fn check_all(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+    ) {
         let needs_check = |actor: &Actor| match actor.state {
-            ActorState::At { node, .. } => cx.health(node) >= Health::GivenUp,
+            ActorState::At { node, .. } => ctx.health(node) >= Health::GivenUp,
             ActorState::Starting | ActorState::Unavailable(_) => true,
             ActorState::Dead(_) => false,
         };
         for id in self.all.iter().filter(|(_, actor)| needs_check(actor)).map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.check_health(cx, objects, placement, tasks, id);
+            self.check_health(ctx, objects, placement, tasks, id);
         }
-        self.leases.retry_deferred_requests(cx);
+        self.leases.retry_deferred_requests(ctx);
     }
 
     /// Acts on the health of an actor's node. The actor may be reported as unreachable, restarted or ended.
     fn check_health(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
         id: RecordId,
     ) {
         let Some((node, epoch)) = self.all[&id].instance else {
-            return self.publish(cx, id, self.state_of_constructor(cx, objects, tasks, id));
+            return self.publish(ctx, id, self.state_of_constructor(ctx, objects, tasks, id));
         };
         // No other node could take an actor that is tied to this node, or while this process has no node to send through.
         let may_move = tasks.get(id).is_some_and(|task| task.retries_left > 0)
             && required_node(tasks, id).is_none()
-            && !cx.has_no_node();
-        let what_happened = match cx.health(node) {
-            Health::Healthy | Health::Suspect => return self.publish_instance(cx, id, node, epoch),
-            Health::GivenUp if !may_move => return self.publish(cx, id, silent(id)),
+            && !ctx.has_no_node();
+        let what_happened = match ctx.health(node) {
+            Health::Healthy | Health::Suspect => return self.publish_instance(ctx, id, node, epoch),
+            Health::GivenUp if !may_move => return self.publish(ctx, id, silent(id)),
             // Callers that heard nothing would give up on the actor before it could be restarted.
-            Health::GivenUp if !self.leases.has_run_out(cx, node) => return self.publish(cx, id, ActorState::Starting),
+            Health::GivenUp if !self.leases.has_run_out(ctx, node) => {
+                return self.publish(ctx, id, ActorState::Starting);
+            }
             Health::GivenUp => "does not answer",
             Health::Dead => "died",
         };
-        if self.restart_or_end(cx, objects, placement, tasks, id, &format!("node {node} {what_happened}")) {
-            warn_of_restart(cx, tasks, id, node, what_happened);
+        if self.restart_or_end(ctx, objects, placement, tasks, id, &format!("node {node} {what_happened}")) {
+            warn_of_restart(ctx, tasks, id, node, what_happened);
         }
     }
 
     /// Returns the state to publish for an actor that is still being constructed. A constructor with no restart left
     /// stays in flight while its node is silent, as a running instance would stay.
-    fn state_of_constructor(&self, cx: &Context, objects: &Objects, tasks: &Tasks, id: RecordId) -> ActorState {
+    fn state_of_constructor(&self, ctx: &Context, objects: &Objects, tasks: &Tasks, id: RecordId) -> ActorState {
         let attempts = tasks.in_flight().of(id.serial);
         let mut nodes = attempts.iter().map(|attempt| attempt.node).chain(required_node(tasks, id));
-        let is_unreachable = !cx.has_no_node() && nodes.any(|node| cx.is_given_up(node));
+        let is_unreachable = !ctx.has_no_node() && nodes.any(|node| ctx.is_given_up(node));
         let is_frozen = attempts.iter().any(|it| Some(it.attempt) == self.all[&id].frozen);
         match objects.blocked_by(id) {
             Some(loss) => ActorState::Unavailable(loss.clone()),
@@ -266,11 +274,11 @@ impl Actors {
 }
 
 /// Nothing else would show the user that the loss of a node has reset an actor's state.
-fn warn_of_restart(cx: &mut Context, tasks: &Tasks, id: RecordId, node: NodeId, what_happened: &str) {
+fn warn_of_restart(ctx: &mut Context, tasks: &Tasks, id: RecordId, node: NodeId, what_happened: &str) {
     let Some(task) = tasks.get(id) else { return };
     let class = task.template.name.trim_end_matches(".__init__");
-    let address = cx.cluster().member_state(node).map(|it| format!(" at {}", it.member.address())).unwrap_or_default();
-    cx.warn(format!(
+    let address = ctx.cluster().member_state(node).map(|it| format!(" at {}", it.member.address())).unwrap_or_default();
+    ctx.warn(format!(
         "Actor {class} ({id}) is being restarted, because node {node}{address} {what_happened}. Its state is reset: the \
          constructor runs again. To have an actor wait for a paused or cut-off node instead, leave max_restarts at 0."
     ));

@@ -23,7 +23,7 @@ use self::leases::Leases;
 use self::names::{NameRegistry, NameRequests};
 use super::objects::Objects;
 use super::session::Context;
-use super::tasks::{Stage, Task, Tasks};
+use super::tasks::{Task, TaskState, Tasks};
 use crate::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
 use crate::protocol::message::ActorState;
 use crate::protocol::time::Time;
@@ -74,25 +74,29 @@ impl Actors {
         }
     }
 
-    pub fn on_renew_lease(&mut self, cx: &mut Context, node: NodeId, asked: Time) {
-        self.leases.on_request(cx, node, asked);
+    pub fn on_renew_lease(&mut self, ctx: &mut Context, node: NodeId, asked: Time) {
+        self.leases.on_request(ctx, node, asked);
     }
 
-    pub fn check_invariants(&self, cx: &Context, objects: &Objects, tasks: &Tasks) {
+    pub fn check_invariants(&self, ctx: &Context, objects: &Objects, tasks: &Tasks) {
         for (&id, actor) in &self.all {
             assert_eq!(
                 objects[id].is_living_actor(),
                 actor.is_alive(),
                 "the record of {id:?} disagrees with its state"
             );
-            let stage = tasks.get(id).map(Task::stage);
-            assert!(actor.is_alive() || stage.is_none(), "a dead actor has a constructor: {id:?}");
-            assert_eq!(actor.instance.is_some(), stage == Some(Stage::ActorRunning), "{id:?} has no running instance");
+            let state = tasks.get(id).map(Task::state);
+            assert!(actor.is_alive() || state.is_none(), "a dead actor has a constructor: {id:?}");
+            assert_eq!(
+                actor.instance.is_some(),
+                state == Some(TaskState::ActorRunning),
+                "{id:?} has no running instance"
+            );
             if let ActorState::At { node, epoch } = actor.state {
                 assert_eq!(actor.instance, Some((node, epoch)), "callers are sent to an instance that has ended");
             }
         }
         self.registry.check_invariants();
-        self.name_requests.check_invariants(cx);
+        self.name_requests.check_invariants(ctx);
     }
 }

@@ -38,9 +38,9 @@ impl NameRegistry {
 }
 
 impl NameRequests {
-    pub fn check_invariants(&self, cx: &Context) {
-        assert!(self.unanswered.keys().all(|&it| cx.is_unanswered(it)), "a request for a name has no caller");
-        assert!(self.granted.keys().all(|&it| cx.is_open(it)), "a claim would never be withdrawn");
+    pub fn check_invariants(&self, ctx: &Context) {
+        assert!(self.unanswered.keys().all(|&it| ctx.is_unanswered(it)), "a request for a name has no caller");
+        assert!(self.granted.keys().all(|&it| ctx.is_open(it)), "a claim would never be withdrawn");
     }
 }
 
@@ -64,9 +64,9 @@ impl Actors {
         self.registry.names.remove(&actor).and_then(|name| self.registry.actors.remove(&name));
     }
 
-    pub fn remove_names_of_dead_owners(&mut self, cx: &Context) {
-        self.registry.names.retain(|actor, _| !cx.is_dead(actor.owner));
-        self.registry.actors.retain(|_, named| !cx.is_dead(named.actor.owner));
+    pub fn remove_names_of_dead_owners(&mut self, ctx: &Context) {
+        self.registry.names.retain(|actor, _| !ctx.is_dead(actor.owner));
+        self.registry.actors.retain(|_, named| !ctx.is_dead(named.actor.owner));
     }
 }
 
@@ -74,30 +74,30 @@ impl Actors {
 impl Actors {
     pub fn resolve_name(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         name: String,
         claim: Option<NamedActor>,
     ) -> OperationId {
-        let (operation, claimant) = (cx.open_operation(), claim.as_ref().map(|claim| claim.actor));
+        let (operation, claimant) = (ctx.open_operation(), claim.as_ref().map(|claim| claim.actor));
         if let Some(actor) = claimant {
             self.register(objects, actor, true);
         }
         self.name_requests.unanswered.insert(operation, claimant);
-        cx.send_to_owner(cx.driver_id(), OwnerToOwner::ResolveActorName { operation, name, claim });
+        ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ResolveActorName { operation, name, claim });
         operation
     }
 
-    pub fn list_names(&mut self, cx: &mut Context) -> OperationId {
-        let operation = cx.open_operation();
+    pub fn list_names(&mut self, ctx: &mut Context) -> OperationId {
+        let operation = ctx.open_operation();
         self.name_requests.unanswered.insert(operation, None);
-        cx.send_to_owner(cx.driver_id(), OwnerToOwner::ListActorNames(operation));
+        ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ListActorNames(operation));
         operation
     }
 
-    pub fn on_names_listed(&mut self, cx: &mut Context, operation: OperationId, names: Vec<String>) {
+    pub fn on_names_listed(&mut self, ctx: &mut Context, operation: OperationId, names: Vec<String>) {
         if self.name_requests.unanswered.remove(&operation).is_some() {
-            cx.answer(operation, Answer::Names(names));
+            ctx.answer(operation, Answer::Names(names));
         }
     }
 
@@ -107,7 +107,7 @@ impl Actors {
 
     pub fn on_name_resolved(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
@@ -116,11 +116,11 @@ impl Actors {
     ) {
         match self.name_requests.unanswered.remove(&operation) {
             None => return,
-            Some(Some(actor)) if existing.is_some() => self.withdraw_claim(cx, objects, placement, tasks, actor),
+            Some(Some(actor)) if existing.is_some() => self.withdraw_claim(ctx, objects, placement, tasks, actor),
             Some(Some(actor)) => _ = self.name_requests.granted.insert(operation, actor),
             Some(None) => {}
         }
-        cx.answer(operation, Answer::Name(existing));
+        ctx.answer(operation, Answer::Name(existing));
     }
 
     pub fn on_answer_taken(&mut self, operation: OperationId) {
@@ -129,7 +129,7 @@ impl Actors {
 
     pub fn forget_operation(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
@@ -137,7 +137,7 @@ impl Actors {
     ) {
         let NameRequests { unanswered, granted } = &mut self.name_requests;
         if let Some(actor) = unanswered.remove(&operation).flatten().or_else(|| granted.remove(&operation)) {
-            self.withdraw_claim(cx, objects, placement, tasks, actor);
+            self.withdraw_claim(ctx, objects, placement, tasks, actor);
         }
     }
 
@@ -145,34 +145,34 @@ impl Actors {
     /// found the actor by its name already, and must not wait for a constructor that never comes.
     fn withdraw_claim(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
         actor: RecordId,
     ) {
-        self.end(cx, objects, placement, tasks, actor, actor_died(actor, "its creation was interrupted"));
-        objects.release(cx, actor.span(0..1));
+        self.end(ctx, objects, placement, tasks, actor, actor_died(actor, "its creation was interrupted"));
+        objects.release(ctx, actor.span(0..1));
     }
 
     pub fn fail_name_requests_if_driver_is_lost(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
     ) {
-        let cause = match self.awaits_driver().then(|| cx.health(cx.driver_id())) {
+        let cause = match self.awaits_driver().then(|| ctx.health(ctx.driver_id())) {
             None | Some(Health::Healthy | Health::Suspect) => return,
             Some(Health::GivenUp) => Loss::OwnerSilent,
             Some(Health::Dead) => Loss::OwnerDied,
         };
-        let registry = RecordId { owner: cx.driver_id(), serial: 0, item: 0 }.object(0);
+        let registry = RecordId { owner: ctx.driver_id(), serial: 0, item: 0 }.object(0);
         for (operation, claimant) in mem::take(&mut self.name_requests.unanswered) {
             if let Some(actor) = claimant {
-                self.withdraw_claim(cx, objects, placement, tasks, actor);
+                self.withdraw_claim(ctx, objects, placement, tasks, actor);
             }
-            cx.answer(operation, Answer::Failed(registry, lost(registry, cause)));
+            ctx.answer(operation, Answer::Failed(registry, lost(registry, cause)));
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::protocol::wire::Blob;
 
 /// A driver with one actor, whose constructor has succeeded on a node other than the driver's.
 struct Creator {
-    cx: Context,
+    ctx: Context,
     objects: Objects,
     placement: Placement,
     tasks: Tasks,
@@ -27,30 +27,30 @@ struct Creator {
 
 impl Creator {
     fn new(restarts: u32) -> Self {
-        let mut cx = Context::sample_driver();
-        cx.set_member(1, MemberStatus::Draining);
-        let (mut objects, mut tasks, actor) = (Objects::new(cx.id()), Tasks::new(cx.id()), cx.own_record(1));
+        let mut ctx = Context::sample_driver();
+        ctx.set_member(1, MemberStatus::Draining);
+        let (mut objects, mut tasks, actor) = (Objects::new(ctx.id()), Tasks::new(ctx.id()), ctx.own_record(1));
         let (mut placement, mut actors) = (Placement::default(), Actors::default());
         actors.register(&mut objects, actor, false);
         let constructor = sample_submission(sample_template(Kind::Actor, restarts), Vec::new());
-        tasks.submit(&mut cx, &mut objects, &mut placement, actor, constructor, 0);
-        tasks.launch_queued_tasks(&mut cx, &mut objects, &mut placement);
+        tasks.submit(&mut ctx, &mut objects, &mut placement, actor, constructor, 0);
+        tasks.launch_queued_tasks(&mut ctx, &mut objects, &mut placement);
         let attempt = tasks.in_flight().of(actor.serial)[0];
         let report = AttemptReport::new(attempt.attempt_id(actor), inline_result("constructed"));
-        tasks.on_attempt_ended(&mut cx, &mut objects, &mut placement, attempt.node, report);
+        tasks.on_attempt_ended(&mut ctx, &mut objects, &mut placement, attempt.node, report);
         let Some(TaskEvent::ActorConstructed(node, attempt_id)) = tasks.next_event() else { panic!("it succeeded") };
-        actors.on_constructed(&mut cx, node, attempt_id);
-        actors.on_renew_lease(&mut cx, node, Time(0));
-        Self { cx, objects, placement, tasks, actors, actor, node }
+        actors.on_constructed(&mut ctx, node, attempt_id);
+        actors.on_renew_lease(&mut ctx, node, Time(0));
+        Self { ctx, objects, placement, tasks, actors, actor, node }
     }
 
     /// Returns the actor's state, and whether its first instance still counts as running.
     fn after(&mut self, time: Duration, health: Health) -> (ActorState, bool) {
-        let Self { cx, objects, placement, tasks, actors, actor, node } = self;
-        cx.pass_time(time);
-        cx.set_health(&[(*node).into()], health);
-        actors.check_all(cx, objects, placement, tasks);
-        actors.check_invariants(cx, objects, tasks);
+        let Self { ctx, objects, placement, tasks, actors, actor, node } = self;
+        ctx.pass_time(time);
+        ctx.set_health(&[(*node).into()], health);
+        actors.check_all(ctx, objects, placement, tasks);
+        actors.check_invariants(ctx, objects, tasks);
         (actors.all[actor].state.clone(), actors.is_running(*actor, Attempt(0)))
     }
 }
@@ -59,7 +59,7 @@ impl Creator {
 fn an_actor_on_a_silent_node_is_restarted_only_after_that_nodes_lease_has_run_out() {
     let mut creator = Creator::new(1);
     assert_eq!(creator.after(LEASE, Health::GivenUp), (ActorState::Starting, true));
-    creator.actors.on_renew_lease(&mut creator.cx, creator.node, Time(1));
+    creator.actors.on_renew_lease(&mut creator.ctx, creator.node, Time(1));
     assert_eq!(creator.after(2 * LEASE_SLACK, Health::GivenUp), (ActorState::Starting, false));
 }
 
@@ -75,16 +75,16 @@ fn an_actor_with_no_restart_left_waits_out_its_nodes_silence_and_ends_with_its_d
 #[test]
 fn a_claim_whose_answer_is_never_taken_ends_its_actor() {
     for is_taken in [false, true] {
-        let Creator { cx, objects, placement, tasks, actors, .. } = &mut Creator::new(0);
-        let claim = NamedActor { actor: cx.own_record(2), description: Blob::default() };
-        let operation = actors.resolve_name(cx, objects, "name".to_owned(), Some(claim.clone()));
+        let Creator { ctx, objects, placement, tasks, actors, .. } = &mut Creator::new(0);
+        let claim = NamedActor { actor: ctx.own_record(2), description: Blob::default() };
+        let operation = actors.resolve_name(ctx, objects, "name".to_owned(), Some(claim.clone()));
         let existing = actors.look_up_or_claim("name".to_owned(), Some(claim.clone()));
-        actors.on_name_resolved(cx, objects, placement, tasks, operation, existing);
+        actors.on_name_resolved(ctx, objects, placement, tasks, operation, existing);
         assert_eq!(actors.look_up_or_claim("name".to_owned(), None).map(|named| named.actor), Some(claim.actor));
         if is_taken {
             actors.on_answer_taken(operation);
         }
-        actors.forget_operation(cx, objects, placement, tasks, operation);
+        actors.forget_operation(ctx, objects, placement, tasks, operation);
         assert_eq!(actors.is_alive(claim.actor), is_taken);
     }
 }

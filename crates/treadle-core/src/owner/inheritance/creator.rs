@@ -28,7 +28,7 @@ const INLINE_TOTAL_BYTES: usize = 1 << 20;
 const TINY_BYTES: usize = 256;
 /// A small value that is moved to the store for an heir is stored under an attempt number of at least this. No task has
 /// so many attempts, so the value's replicas are never mistaken for those of an attempt at the task that made it.
-const FIRST_STORE_ATTEMPT: u32 = 1 << 31;
+const LOWEST_ATTEMPT_FOR_HEIRS: u32 = 1 << 31;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Recipient {
@@ -89,26 +89,26 @@ impl Creator {
     /// be stored first.
     pub fn collect_for_result(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         attempt_id: AttemptId,
         records: Vec<RecordId>,
         inline_bytes: u32,
     ) -> Option<Vec<SavedRecord>> {
-        Some(self.collect(cx, objects, Recipient::Result(attempt_id), records, inline_bytes)?.saved)
+        Some(self.collect(ctx, objects, Recipient::Result(attempt_id), records, inline_bytes)?.saved)
     }
 
     /// Collects the standby records that an exiting worker leaves to the driver. Returns the records if none of their
     /// values must be stored first. Otherwise [`Self::on_stored`] returns them later.
-    pub fn collect_for_handover(&mut self, cx: &mut Context, objects: &mut Objects) -> Option<Vec<SavedRecord>> {
+    pub fn collect_for_handover(&mut self, ctx: &mut Context, objects: &mut Objects) -> Option<Vec<SavedRecord>> {
         let records = objects.borrowers().records().collect();
-        Some(self.collect(cx, objects, Recipient::Handover, records, inline_limit(0))?.saved)
+        Some(self.collect(ctx, objects, Recipient::Handover, records, inline_limit(0))?.saved)
     }
 
     /// Collects these records and the records inside them. Returns the batch if it is complete already.
     fn collect(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         recipient: Recipient,
         mut records: Vec<RecordId>,
@@ -117,7 +117,7 @@ impl Creator {
         let heir = match recipient {
             Recipient::Result(attempt_id) => attempt_id.record.owner,
             Recipient::Heir(heir) => heir,
-            Recipient::Handover => cx.driver_id(),
+            Recipient::Handover => ctx.driver_id(),
         };
         let (mut batch, mut to_store) = (StandbyBatch::new(recipient), Vec::new());
         let (mut seen, mut room) = (Set::default(), INLINE_TOTAL_BYTES);
@@ -126,7 +126,7 @@ impl Creator {
             if id.owner.is_driver() || id.owner == heir || !seen.insert(id) {
                 continue;
             }
-            if id.owner != cx.id() {
+            if id.owner != ctx.id() {
                 // If this process has no standby record to pass on, the heir asks the record's creator.
                 if let Some(saved) = objects.standby().get(id) {
                     records.extend(saved.records_inside());
@@ -159,7 +159,7 @@ impl Creator {
             let segment = pack(objects[attempt_id.record].state());
             // A result is not saved until the values inside it have two replicas. An heir that has asked is waiting for a
             // value that is saved already, and that would be lost with this process for as long as the store took.
-            cx.send_to_own_node(match recipient {
+            ctx.send_to_own_node(match recipient {
                 Recipient::Heir(_) => OwnerToNode::PutForHeir { attempt_id, segment },
                 Recipient::Result(_) | Recipient::Handover => {
                     OwnerToNode::Put { attempt_id, segment, second_copy: true }
@@ -178,7 +178,7 @@ impl Creator {
         for &record in records {
             let (_, waiting) = self.storing.entry(record).or_insert_with(|| {
                 self.stores_begun = self.stores_begun.wrapping_add(1);
-                let attempt = Attempt(FIRST_STORE_ATTEMPT | self.stores_begun);
+                let attempt = Attempt(LOWEST_ATTEMPT_FOR_HEIRS | self.stores_begun);
                 to_store.push(AttemptId { record, attempt });
                 (attempt, SmallVec::new())
             });
@@ -199,7 +199,7 @@ impl Creator {
     /// Sends the batches that this value completes. If the handover's batch is among them, its records are returned.
     pub fn on_stored(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         attempt_id: AttemptId,
         result: AttemptResult,
@@ -209,12 +209,12 @@ impl Creator {
             AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. })
                 if inheritable(objects, id).is_some() =>
             {
-                objects.replace_value_with_replicas(cx, id, locations);
+                objects.replace_value_with_replicas(ctx, id, locations);
                 objects.to_saved_record(id).ok_or(None)
             }
             AttemptResult::Failed { failure, .. } => Err(Some(failure)),
             result => {
-                objects.discard_result(cx, attempt_id, result);
+                objects.discard_result(ctx, attempt_id, result);
                 Err(None)
             }
         };
@@ -223,7 +223,7 @@ impl Creator {
             match batch.recipient {
                 Recipient::Result(attempt_id) => {
                     let records = batch.failure.map_or(Ok(batch.saved), Err);
-                    cx.send_to_own_node(OwnerToNode::StandbyRecords { attempt_id, records });
+                    ctx.send_to_own_node(OwnerToNode::StandbyRecords { attempt_id, records });
                 }
                 Recipient::Heir(heir) => self.queue_for_heir(heir, batch),
                 Recipient::Handover => handover = Some(batch.saved),
@@ -260,7 +260,7 @@ impl Creator {
 impl Creator {
     pub fn on_requested(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         heir: OwnerId,
         records: Vec<RecordId>,
@@ -272,28 +272,28 @@ impl Creator {
             let requests = self.requests.entry(id).or_default();
             requests.push((heir, inline_bytes));
             if requests.len() == 1 {
-                objects.watch(cx, id, Watcher::Heirs);
+                objects.watch(ctx, id, Watcher::Heirs);
             }
         }
-        if let Some(batch) = self.collect(cx, objects, Recipient::Heir(heir), ready, inline_bytes) {
+        if let Some(batch) = self.collect(ctx, objects, Recipient::Heir(heir), ready, inline_bytes) {
             self.queue_for_heir(heir, batch);
         }
     }
 
     /// A pending record that heirs have asked for has been saved, has failed or has been freed.
-    pub fn on_requested_record_changed(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId) {
+    pub fn on_requested_record_changed(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId) {
         for (heir, inline_bytes) in self.requests.remove(&id).unwrap_or_default() {
-            self.on_requested(cx, objects, heir, vec![id], inline_bytes);
+            self.on_requested(ctx, objects, heir, vec![id], inline_bytes);
         }
     }
 
-    pub fn on_accepted(&mut self, cx: &mut Context, objects: &mut Objects, heir: OwnerId, records: Vec<RecordId>) {
+    pub fn on_accepted(&mut self, ctx: &mut Context, objects: &mut Objects, heir: OwnerId, records: Vec<RecordId>) {
         for id in records {
             self.add_heir(id, heir);
             match inheritable(objects, id) {
                 None => self.on_freed(id),
                 // The heir's standby record may have come by way of another heir, and may be older than the change.
-                Some(record) if record.has_changed_since_saved() => self.on_requested(cx, objects, heir, vec![id], 0),
+                Some(record) if record.has_changed_since_saved() => self.on_requested(ctx, objects, heir, vec![id], 0),
                 Some(_) => {}
             }
         }
@@ -311,15 +311,15 @@ impl Creator {
     }
 
     /// Whether the driver is sure to have a standby record of an owned record, as that record is now.
-    pub fn driver_has_accepted(&self, cx: &Context, objects: &Objects, id: RecordId) -> bool {
-        self.heirs.get(&id).is_some_and(|heirs| heirs.contains(&cx.driver_id()))
+    pub fn driver_has_accepted(&self, ctx: &Context, objects: &Objects, id: RecordId) -> bool {
+        self.heirs.get(&id).is_some_and(|heirs| heirs.contains(&ctx.driver_id()))
             && inheritable(objects, id).is_some_and(|record| !record.has_changed_since_saved())
     }
 
     /// Sends a record that has changed to all of its heirs again.
-    pub fn send_again(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId) {
+    pub fn send_again(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId) {
         for heir in self.heirs.get(&id).cloned().unwrap_or_default() {
-            self.on_requested(cx, objects, heir, vec![id], 0);
+            self.on_requested(ctx, objects, heir, vec![id], 0);
         }
     }
 
@@ -343,16 +343,16 @@ impl Creator {
         !self.unsent.is_empty()
     }
 
-    pub fn send(&mut self, cx: &mut Context) {
+    pub fn send(&mut self, ctx: &mut Context) {
         if !self.has_unsent() {
             return;
         }
         for (heir, UnsentToHeir { saved, declined, freed }) in mem::take(&mut self.unsent) {
             if !saved.is_empty() || !declined.is_empty() {
-                cx.send_inheritance(heir, Inheritance::StandbyRecords { saved, declined });
+                ctx.send_inheritance(heir, Inheritance::StandbyRecords { saved, declined });
             }
             for records in freed.chunks(LIST_LIMIT) {
-                cx.send_inheritance(heir, Inheritance::Freed(IdRuns::of(records)));
+                ctx.send_inheritance(heir, Inheritance::Freed(IdRuns::of(records)));
             }
         }
     }

@@ -22,10 +22,10 @@ pub(super) enum Handover {
 }
 
 impl Handover {
-    pub fn send(&mut self, cx: &mut Context, saved: Vec<SavedRecord>, is_redundant: bool) {
+    pub fn send(&mut self, ctx: &mut Context, saved: Vec<SavedRecord>, is_redundant: bool) {
         let Self::Storing { no_other_borrowers } = *self else { unreachable!("a handover is sent once") };
-        let id = cx.new_request();
-        cx.send_inheritance(cx.driver_id(), Inheritance::HandOver { id, saved, no_other_borrowers });
+        let id = ctx.new_request();
+        ctx.send_inheritance(ctx.driver_id(), Inheritance::HandOver { id, saved, no_other_borrowers });
         *self = Self::Sent { id, is_redundant };
     }
 

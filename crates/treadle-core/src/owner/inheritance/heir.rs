@@ -25,46 +25,46 @@ impl Heir {
 
     /// Acts on each creator that is not healthy. A worker sends the driver its standby records of that creator, and the
     /// driver inherits them if the creator is dead.
-    pub fn check_creators(&mut self, cx: &mut Context, objects: &mut Objects, takeovers: &mut Takeovers) {
+    pub fn check_creators(&mut self, ctx: &mut Context, objects: &mut Objects, takeovers: &mut Takeovers) {
         // Without a node every creator seems silent, and the driver could not be told anyway.
-        if cx.has_no_node() {
+        if ctx.has_no_node() {
             return;
         }
-        let is_unhealthy = |&creator: &OwnerId| cx.health(creator) != Health::Healthy;
+        let is_unhealthy = |&creator: &OwnerId| ctx.health(creator) != Health::Healthy;
         for creator in objects.standby().creators().filter(is_unhealthy).collect::<Vec<_>>() {
-            if cx.is_dead(creator) {
+            if ctx.is_dead(creator) {
                 objects.cancel_standby_requests_to(creator);
             }
-            if !cx.is_driver() {
-                send_records_to_driver(cx, objects, creator);
-            } else if cx.is_dead(creator) {
-                takeovers.start(cx.now(), objects, creator);
+            if !ctx.is_driver() {
+                send_records_to_driver(ctx, objects, creator);
+            } else if ctx.is_dead(creator) {
+                takeovers.start(ctx.now(), objects, creator);
             }
         }
         for creator in self.announced.extract_if(|&creator| objects.standby().ids_of(creator).next().is_none()) {
-            cx.send_inheritance(cx.driver_id(), Inheritance::IsHeir { creator, is_heir: false });
+            ctx.send_inheritance(ctx.driver_id(), Inheritance::IsHeir { creator, is_heir: false });
         }
     }
 
     /// Sends each creator the requests for standby records, and the acknowledgements of them, that have been queued.
-    pub fn send(&mut self, cx: &mut Context, objects: &mut Objects, takeovers: &mut Takeovers) {
+    pub fn send(&mut self, ctx: &mut Context, objects: &mut Objects, takeovers: &mut Takeovers) {
         if objects.standby().creators_with_unsent_messages().len() == 0 {
             return;
         }
         // A result can arrive after its worker has died. The driver must have its records before a reader asks for them.
-        if objects.standby().creators_with_unsent_messages().any(|creator| cx.health(creator) != Health::Healthy) {
-            self.check_creators(cx, objects, takeovers);
+        if objects.standby().creators_with_unsent_messages().any(|creator| ctx.health(creator) != Health::Healthy) {
+            self.check_creators(ctx, objects, takeovers);
         }
         let inline_bytes = inline_limit(objects.bytes_in_memory());
         for (creator, UnsentToCreator { requested, accepted }) in objects.take_unsent_to_creators() {
-            if !accepted.is_empty() && !cx.is_driver() && self.announced.insert(creator) {
-                cx.send_inheritance(cx.driver_id(), Inheritance::IsHeir { creator, is_heir: true });
+            if !accepted.is_empty() && !ctx.is_driver() && self.announced.insert(creator) {
+                ctx.send_inheritance(ctx.driver_id(), Inheritance::IsHeir { creator, is_heir: true });
             }
             for records in requested.chunks(LIST_LIMIT).map(IdRuns::of) {
-                cx.send_inheritance(creator, Inheritance::RequestStandby { records, inline_bytes });
+                ctx.send_inheritance(creator, Inheritance::RequestStandby { records, inline_bytes });
             }
             for records in accepted.chunks(LIST_LIMIT).map(IdRuns::of) {
-                cx.send_inheritance(creator, Inheritance::StandbyAccepted(records));
+                ctx.send_inheritance(creator, Inheritance::StandbyAccepted(records));
             }
         }
     }
@@ -72,12 +72,12 @@ impl Heir {
 
 /// Sends the driver this worker's standby records of one creator. Until the driver has them, this worker passes no
 /// borrow barrier, so nobody frees what they name.
-fn send_records_to_driver(cx: &mut Context, objects: &mut Objects, creator: OwnerId) {
+fn send_records_to_driver(ctx: &mut Context, objects: &mut Objects, creator: OwnerId) {
     let saved = objects.take_standby_records_of(creator);
     if !saved.is_empty() {
-        let id = cx.new_request();
+        let id = ctx.new_request();
         objects.delay_releases_until(id);
-        cx.send_inheritance(cx.driver_id(), Inheritance::HandOver { id, saved, no_other_borrowers: false });
+        ctx.send_inheritance(ctx.driver_id(), Inheritance::HandOver { id, saved, no_other_borrowers: false });
     }
 }
 
@@ -89,13 +89,13 @@ mod tests {
 
     #[test]
     fn records_that_arrive_after_their_creators_death_go_to_the_driver_without_waiting_for_a_tick() {
-        let (mut cx, id) = (Context::sample_worker(), sample_record(1));
-        let mut objects = Objects::new(cx.id());
-        cx.set_health(&[id.owner.into()], Health::Dead);
-        objects.accept_standby_records(&cx, id.owner, vec![SavedRecord::sample(id, b"value")]);
-        Heir::default().send(&mut cx, &mut objects, &mut Takeovers::default());
+        let (mut ctx, id) = (Context::sample_worker(), sample_record(1));
+        let mut objects = Objects::new(ctx.id());
+        ctx.set_health(&[id.owner.into()], Health::Dead);
+        objects.accept_standby_records(&ctx, id.owner, vec![SavedRecord::sample(id, b"value")]);
+        Heir::default().send(&mut ctx, &mut objects, &mut Takeovers::default());
         assert!(objects.standby().is_empty());
         let is_handover = |message| matches!(message, OwnerToOwner::Inheritance(Inheritance::HandOver { .. }));
-        assert!(cx.take_sent_to_owners().into_iter().any(|(to, message)| to.is_driver() && is_handover(message)));
+        assert!(ctx.take_sent_to_owners().into_iter().any(|(to, message)| to.is_driver() && is_handover(message)));
     }
 }

@@ -45,25 +45,25 @@ pub struct InheritanceProtocol {
 
 /// These methods handle the inheritance messages of other processes, and the events of `objects`.
 impl InheritanceProtocol {
-    pub fn on_message(&mut self, cx: &mut Context, objects: &mut Objects, from: OwnerId, message: Inheritance) {
+    pub fn on_message(&mut self, ctx: &mut Context, objects: &mut Objects, from: OwnerId, message: Inheritance) {
         match message {
             Inheritance::RequestStandby { records, inline_bytes } => {
-                self.creator.on_requested(cx, objects, from, records.unfold(), inline_bytes);
+                self.creator.on_requested(ctx, objects, from, records.unfold(), inline_bytes);
             }
             Inheritance::StandbyRecords { saved, declined } => {
-                objects.accept_standby_records(cx, from, saved);
+                objects.accept_standby_records(ctx, from, saved);
                 declined.into_iter().for_each(|id| objects.on_standby_declined(id));
             }
-            Inheritance::StandbyAccepted(records) => self.creator.on_accepted(cx, objects, from, records.unfold()),
+            Inheritance::StandbyAccepted(records) => self.creator.on_accepted(ctx, objects, from, records.unfold()),
             Inheritance::Freed(records) => {
-                records.unfold().into_iter().for_each(|id| _ = objects.remove_standby_record(cx, id));
+                records.unfold().into_iter().for_each(|id| _ = objects.remove_standby_record(ctx, id));
             }
             Inheritance::HandOver { id, saved, no_other_borrowers } => {
-                objects.accept_standby_records(cx, from, saved);
+                objects.accept_standby_records(ctx, from, saved);
                 if no_other_borrowers {
-                    self.takeovers.waive_grace_period(cx.now(), from);
+                    self.takeovers.waive_grace_period(ctx.now(), from);
                 }
-                cx.send_inheritance(from, Inheritance::HandedOver(id));
+                ctx.send_inheritance(from, Inheritance::HandedOver(id));
             }
             Inheritance::HandedOver(id) => {
                 objects.confirm_request(id);
@@ -71,37 +71,37 @@ impl InheritanceProtocol {
             }
             Inheritance::IsHeir { creator, is_heir } => self.takeovers.note_heir(creator, from, is_heir),
             Inheritance::Lookup { creator_died, records } => {
-                self.takeovers.on_lookup(cx, objects, from, creator_died, records.unfold());
+                self.takeovers.on_lookup(ctx, objects, from, creator_died, records.unfold());
             }
-            Inheritance::Found(outcomes) => objects.on_found_at_driver(cx, outcomes),
+            Inheritance::Found(outcomes) => objects.on_found_at_driver(ctx, outcomes),
             Inheritance::NotFound { creator_died, records } => {
-                objects.on_not_found_at_driver(cx, creator_died, &records.unfold());
+                objects.on_not_found_at_driver(ctx, creator_died, &records.unfold());
             }
             Inheritance::LookAgain => objects.start_creator_scan(),
         }
     }
 
     /// Some process has become healthy, silent or dead.
-    pub fn on_owner_health_changed(&mut self, cx: &mut Context, objects: &mut Objects) {
-        self.heir.check_creators(cx, objects, &mut self.takeovers);
+    pub fn on_owner_health_changed(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.heir.check_creators(ctx, objects, &mut self.takeovers);
         if objects.borrowed_record_count() > 0 {
             objects.start_creator_scan();
         }
     }
 
     /// Handles [`ObjectEvent::StandbyRecordAdded`].
-    pub fn on_standby_record_added(&mut self, cx: &mut Context, id: RecordId) {
-        self.takeovers.on_standby_record_added(cx, id);
+    pub fn on_standby_record_added(&mut self, ctx: &mut Context, id: RecordId) {
+        self.takeovers.on_standby_record_added(ctx, id);
     }
 
     /// Handles [`ObjectEvent::SavedRecordChanged`].
-    pub fn on_saved_record_changed(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId) {
-        self.creator.send_again(cx, objects, id);
+    pub fn on_saved_record_changed(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId) {
+        self.creator.send_again(ctx, objects, id);
     }
 
     /// A [`Watcher::Heirs`] has fired.
-    pub fn on_requested_record_changed(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId) {
-        self.creator.on_requested_record_changed(cx, objects, id);
+    pub fn on_requested_record_changed(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId) {
+        self.creator.on_requested_record_changed(ctx, objects, id);
     }
 
     /// An owned record has been freed, so its heirs can drop their standby records.
@@ -119,16 +119,29 @@ impl InheritanceProtocol {
     }
 
     /// The node has finished storing a value for which [`Self::is_storing`] is true.
-    pub fn on_stored(&mut self, cx: &mut Context, objects: &mut Objects, attempt_id: AttemptId, result: AttemptResult) {
-        if let Some(saved) = self.creator.on_stored(cx, objects, attempt_id, result) {
-            self.send_handover(cx, objects, saved);
+    pub fn on_stored(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        attempt_id: AttemptId,
+        result: AttemptResult,
+    ) {
+        if let Some(saved) = self.creator.on_stored(ctx, objects, attempt_id, result) {
+            self.send_handover(ctx, objects, saved);
         }
     }
 
     /// A node has reported a replica of a record that this process does not know. If the record's creator is a dead worker
     /// whose takeover is open, an heir may yet claim the replica. This then returns true, and answers the node later.
-    pub fn defer_unclaimed_replica(&mut self, cx: &Context, node: NodeId, stamp: u64, attempt_id: AttemptId) -> bool {
-        attempt_id.record.owner != cx.id() && self.takeovers.defer_unclaimed_replica(cx.now(), node, stamp, attempt_id)
+    pub fn defer_unclaimed_replica(
+        &mut self,
+        ctx: &Context,
+        node: NodeId,
+        reported_up_to: u64,
+        attempt_id: AttemptId,
+    ) -> bool {
+        attempt_id.record.owner != ctx.id()
+            && self.takeovers.defer_unclaimed_replica(ctx.now(), node, reported_up_to, attempt_id)
     }
 }
 
@@ -138,13 +151,13 @@ impl InheritanceProtocol {
     /// and the node is sent the records later.
     pub fn records_for_result(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         attempt_id: AttemptId,
         records: Vec<RecordId>,
         inline_bytes: u32,
     ) -> Option<Vec<SavedRecord>> {
-        self.creator.collect_for_result(cx, objects, attempt_id, records, inline_bytes)
+        self.creator.collect_for_result(ctx, objects, attempt_id, records, inline_bytes)
     }
 
     /// Once its handover has begun, a worker confirms no more borrows, because the driver would not hear of them. Such a
@@ -155,7 +168,7 @@ impl InheritanceProtocol {
 
     /// Leaves to the driver every saved record that another process borrows from this worker, and every standby record
     /// that this worker has. `may_lend_more` says whether the worker's tasks, or refs in transit, can add a borrower.
-    pub fn begin_handover(&mut self, cx: &mut Context, objects: &mut Objects, may_lend_more: bool) {
+    pub fn begin_handover(&mut self, ctx: &mut Context, objects: &mut Objects, may_lend_more: bool) {
         if objects.borrowers().is_empty()
             && objects.standby().is_empty()
             && self.heir.is_idle()
@@ -165,26 +178,26 @@ impl InheritanceProtocol {
             return;
         }
         let no_other_borrowers =
-            !may_lend_more && objects.borrowers().iter().all(|borrower| borrower == cx.driver_id());
+            !may_lend_more && objects.borrowers().iter().all(|borrower| borrower == ctx.driver_id());
         self.handover = Handover::Storing { no_other_borrowers };
-        if let Some(saved) = self.creator.collect_for_handover(cx, objects) {
-            self.send_handover(cx, objects, saved);
+        if let Some(saved) = self.creator.collect_for_handover(ctx, objects) {
+            self.send_handover(ctx, objects, saved);
         }
     }
 
-    fn send_handover(&mut self, cx: &mut Context, objects: &mut Objects, mut saved: Vec<SavedRecord>) {
+    fn send_handover(&mut self, ctx: &mut Context, objects: &mut Objects, mut saved: Vec<SavedRecord>) {
         for creator in objects.standby().creators().collect::<Vec<_>>() {
             saved.extend(objects.take_standby_records_of(creator));
         }
-        let is_redundant = saved.iter().all(|record| self.creator.driver_has_accepted(cx, objects, record.id));
-        self.handover.send(cx, saved, is_redundant);
-        self.heir.check_creators(cx, objects, &mut self.takeovers);
+        let is_redundant = saved.iter().all(|record| self.creator.driver_has_accepted(ctx, objects, record.id));
+        self.handover.send(ctx, saved, is_redundant);
+        self.heir.check_creators(ctx, objects, &mut self.takeovers);
     }
 
     /// Returns whether an exiting worker has finished leaving its records to the driver. [`Handover::is_over`] has the
     /// rule.
-    pub fn is_handover_over(&self, cx: &Context, may_stay: bool) -> bool {
-        self.handover.is_over(may_stay, || cx.health(cx.driver_id()) == Health::Healthy)
+    pub fn is_handover_over(&self, ctx: &Context, may_stay: bool) -> bool {
+        self.handover.is_over(may_stay, || ctx.health(ctx.driver_id()) == Health::Healthy)
     }
 }
 
@@ -194,8 +207,8 @@ impl InheritanceProtocol {
         self.takeovers.has_records_to_inherit()
     }
 
-    pub fn inherit_one(&mut self, cx: &mut Context, objects: &mut Objects) {
-        self.takeovers.inherit_one(cx, objects);
+    pub fn inherit_one(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.takeovers.inherit_one(ctx, objects);
     }
 
     pub fn has_unsent(&self, objects: &Objects) -> bool {
@@ -204,14 +217,14 @@ impl InheritanceProtocol {
 
     /// Sends the inheritance messages that have been queued since the last poll, in batches. An heir is a process that
     /// keeps standby records, and a creator is the worker that owns the originals. This process may be both.
-    pub fn send(&mut self, cx: &mut Context, objects: &mut Objects) {
-        self.creator.send(cx);
-        self.heir.send(cx, objects, &mut self.takeovers);
+    pub fn send(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.creator.send(ctx);
+        self.heir.send(ctx, objects, &mut self.takeovers);
     }
 
-    pub fn tick(&mut self, cx: &mut Context, objects: &mut Objects) {
-        self.heir.check_creators(cx, objects, &mut self.takeovers);
-        self.takeovers.tick(cx, objects);
+    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.heir.check_creators(ctx, objects, &mut self.takeovers);
+        self.takeovers.tick(ctx, objects);
     }
 
     pub fn needs_ticks(&self, objects: &Objects) -> bool {
@@ -225,15 +238,15 @@ impl InheritanceProtocol {
     }
 
     /// The processes whose silence or death this one must hear of, beyond those that it borrows from.
-    pub fn watched_processes(&self, cx: &Context, objects: &Objects) -> impl Iterator<Item = OwnerId> {
+    pub fn watched_processes(&self, ctx: &Context, objects: &Objects) -> impl Iterator<Item = OwnerId> {
         let needs_driver = objects.relies_on_driver() || self.has_handover_begun();
-        let driver = cx.job().filter(|_| needs_driver).map(|job| job.id.driver);
+        let driver = ctx.job().filter(|_| needs_driver).map(|job| job.id.driver);
         objects.standby().creators().chain(self.takeovers.awaited_workers()).chain(driver)
     }
 
-    pub fn check_invariants(&self, cx: &Context, objects: &Objects) {
+    pub fn check_invariants(&self, ctx: &Context, objects: &Objects) {
         self.creator.check_invariants();
         self.takeovers.check_invariants(objects);
-        assert!(!cx.is_driver() || (self.heir.is_idle() && !self.has_handover_begun()), "a driver acted as a worker");
+        assert!(!ctx.is_driver() || (self.heir.is_idle() && !self.has_handover_begun()), "a driver acted as a worker");
     }
 }

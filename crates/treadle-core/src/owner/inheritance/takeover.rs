@@ -40,7 +40,8 @@ struct Takeover {
     heir_reports: HeirReports,
     /// The inherited records, each of which has one pin until the takeover is completed.
     inherited: Vec<RecordId>,
-    /// The replicas that nodes have reported and that no heir has claimed so far, each with the stamp of its report.
+    /// The replicas that nodes have reported and that no heir has claimed so far, each with the `reported_up_to` of its
+    /// report.
     unclaimed: Map<(NodeId, AttemptId), u64>,
 }
 
@@ -96,15 +97,15 @@ impl Takeovers {
         }
     }
 
-    pub fn on_standby_record_added(&mut self, cx: &mut Context, id: RecordId) {
-        if cx.is_driver() && cx.is_dead(id.owner) {
+    pub fn on_standby_record_added(&mut self, ctx: &mut Context, id: RecordId) {
+        if ctx.is_driver() && ctx.is_dead(id.owner) {
             // A late standby record reopens the takeover, so that its refs get the same grace period as any others.
             self.completed.remove(&id.owner);
             self.to_inherit.push(id);
-            self.confirm_death(cx.now(), id.owner);
+            self.confirm_death(ctx.now(), id.owner);
         }
         for asker in self.askers.remove(&id.owner).unwrap_or_default() {
-            cx.send_inheritance(asker, Inheritance::LookAgain);
+            ctx.send_inheritance(asker, Inheritance::LookAgain);
         }
     }
 
@@ -112,22 +113,30 @@ impl Takeovers {
         !self.to_inherit.is_empty()
     }
 
-    pub fn inherit_one(&mut self, cx: &mut Context, objects: &mut Objects) {
-        let Some(id) = self.to_inherit.pop().filter(|&id| objects.inherit(cx, id)) else { return };
-        match self.open(cx.now(), id.owner) {
+    pub fn inherit_one(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        let Some(id) = self.to_inherit.pop().filter(|&id| objects.inherit(ctx, id)) else { return };
+        match self.open(ctx.now(), id.owner) {
             Some(takeover) => takeover.inherited.push(id),
             None => objects.unpin_later([id]),
         }
     }
 
-    pub fn defer_unclaimed_replica(&mut self, now: Time, node: NodeId, stamp: u64, attempt_id: AttemptId) -> bool {
-        self.open(now, attempt_id.record.owner).map(|it| it.unclaimed.insert((node, attempt_id), stamp)).is_some()
+    pub fn defer_unclaimed_replica(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        reported_up_to: u64,
+        attempt_id: AttemptId,
+    ) -> bool {
+        self.open(now, attempt_id.record.owner)
+            .map(|it| it.unclaimed.insert((node, attempt_id), reported_up_to))
+            .is_some()
     }
 
     /// A borrower asks where these records are, because their creator does not answer.
     pub fn on_lookup(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &Objects,
         from: OwnerId,
         creator_died: bool,
@@ -139,11 +148,11 @@ impl Takeovers {
                 found.push((id, outcome));
                 continue;
             }
-            let takeover = if creator_died { self.open(cx.now(), id.owner) } else { None };
+            let takeover = if creator_died { self.open(ctx.now(), id.owner) } else { None };
             match takeover.map_or(HeirReports::Complete, |takeover| takeover.heir_reports) {
                 HeirReports::Expected => {}
                 HeirReports::Overdue => {
-                    cx.send_to_owner(from, OwnerToOwner::Lost { record: id, cause: Loss::OwnerSilent })
+                    ctx.send_to_owner(from, OwnerToOwner::Lost { record: id, cause: Loss::OwnerSilent })
                 }
                 HeirReports::Complete => missing.push(id),
             }
@@ -152,10 +161,10 @@ impl Takeovers {
             }
         }
         if !found.is_empty() {
-            cx.send_inheritance(from, Inheritance::Found(Sources(found)));
+            ctx.send_inheritance(from, Inheritance::Found(Sources(found)));
         }
         for records in missing.chunks(LIST_LIMIT).map(IdRuns::of) {
-            cx.send_inheritance(from, Inheritance::NotFound { creator_died, records });
+            ctx.send_inheritance(from, Inheritance::NotFound { creator_died, records });
         }
     }
 
@@ -173,20 +182,20 @@ impl Takeovers {
         self.open.iter().filter(|(_, takeover)| takeover.died_at.is_none()).map(|(creator, _)| *creator)
     }
 
-    pub fn tick(&mut self, cx: &mut Context, objects: &mut Objects) {
+    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects) {
         if self.open.is_empty() {
             return;
         }
-        let now = cx.now();
-        for creator in self.unconfirmed_deaths().filter(|&creator| cx.is_dead(creator)).collect::<Vec<_>>() {
+        let now = ctx.now();
+        for creator in self.unconfirmed_deaths().filter(|&creator| ctx.is_dead(creator)).collect::<Vec<_>>() {
             self.start(now, objects, creator);
         }
-        let mut askers = self.update_heir_reports(now, cx.every_node_may_answer(), |heir| cx.is_dead(heir));
+        let mut askers = self.update_heir_reports(now, ctx.every_node_may_answer(), |heir| ctx.is_dead(heir));
         for (takeover, its_askers) in self.take_completed(|since| objects.is_grace_over(now, since)) {
             askers.extend(its_askers);
-            takeover.complete(cx, objects);
+            takeover.complete(ctx, objects);
         }
-        askers.into_iter().for_each(|asker| cx.send_inheritance(asker, Inheritance::LookAgain));
+        askers.into_iter().for_each(|asker| ctx.send_inheritance(asker, Inheritance::LookAgain));
     }
 
     /// Works out which takeovers may still get standby records. Returns the askers whose answer has changed.
@@ -242,18 +251,21 @@ impl Takeovers {
 
 impl Takeover {
     /// Lets the inherited records be freed like any others, and has the replicas that nobody claimed deleted.
-    fn complete(self, cx: &mut Context, objects: &mut Objects) {
+    fn complete(self, ctx: &mut Context, objects: &mut Objects) {
         self.inherited.iter().for_each(|&id| objects.mark_for_gc(id));
         objects.unpin_later(self.inherited);
         let mut orphans = Map::<(NodeId, u64), Vec<AttemptId>>::default();
-        for ((node, attempt_id), stamp) in self.unclaimed {
-            if objects.attempt_as_heir(cx, attempt_id.record) != Some(attempt_id) {
-                orphans.entry((node, stamp)).or_default().push(attempt_id);
+        for ((node, attempt_id), reported_up_to) in self.unclaimed {
+            if objects.attempt_as_heir(ctx, attempt_id.record) != Some(attempt_id) {
+                orphans.entry((node, reported_up_to)).or_default().push(attempt_id);
             }
         }
-        for ((node, stamp), attempt_ids) in orphans {
+        for ((node, reported_up_to), attempt_ids) in orphans {
             for attempt_ids in attempt_ids.chunks(LIST_LIMIT) {
-                cx.send_to_node(node, OwnerToNode::DeleteOrphans { stamp, attempt_ids: attempt_ids.to_vec() });
+                ctx.send_to_node(
+                    node,
+                    OwnerToNode::DeleteOrphans { reported_up_to, attempt_ids: attempt_ids.to_vec() },
+                );
             }
         }
     }

@@ -4,8 +4,8 @@
 //! owner, and `in_transit` in whoever passes a ref on. `barrier` covers the death of any of them. Read `borrowed_refs`
 //! first.
 
-use super::parts::borrowers::Borrowers;
-use super::parts::in_transit::{Carrier, InTransitPins, RefsInTransit};
+use super::state::borrowers::Borrowers;
+use super::state::in_transit::{Carrier, InTransitPins, RefsInTransit};
 use super::{ObjectEvent, Objects};
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, OwnerId, Span};
@@ -54,35 +54,35 @@ impl Objects {
         self.borrowed.is_busy()
     }
 
-    pub fn register_borrows(&mut self, cx: &mut Context) {
-        for id in self.borrowed.advance_round(cx, &mut self.table) {
+    pub fn register_borrows(&mut self, ctx: &mut Context) {
+        for id in self.borrowed.advance_round(ctx, &mut self.table) {
             if self.table.contains(id) {
-                self.collect_borrowed(cx, id);
+                self.collect_borrowed(ctx, id);
             }
         }
     }
 
     /// `oldest_read` says when the `get` that has been reading for longest began to read.
-    pub fn tick_registration_deferral(&mut self, cx: &Context, oldest_read: impl FnOnce() -> Option<Time>) {
+    pub fn tick_registration_deferral(&mut self, ctx: &Context, oldest_read: impl FnOnce() -> Option<Time>) {
         // A driver never defers the registration of its borrows. A driver is not one of hundreds of processes that do
         // the same, and it tends to keep its refs.
-        if !cx.is_driver() {
-            self.borrowed.tick_deferral(cx.now(), oldest_read);
+        if !ctx.is_driver() {
+            self.borrowed.tick_deferral(ctx.now(), oldest_read);
         }
     }
 
-    pub fn tick_borrows(&mut self, cx: &Context) {
+    pub fn tick_borrows(&mut self, ctx: &Context) {
         self.borrowed.start_round_unless_deferred();
         // The borrows that a dead owner had yet to confirm must first have been moved to the driver.
         if !self.lookups.is_scanning() && !self.lookups.has_unsent() {
-            self.borrowed.stop_awaiting_needless_confirmations(cx);
+            self.borrowed.stop_awaiting_needless_confirmations(ctx);
         }
-        self.borrowers.expire(cx, &self.barrier);
+        self.borrowers.expire(ctx, &self.barrier);
     }
 
     /// Releases every borrow at once, for a process that is exiting and that no other process relies on.
-    pub fn release_all_borrows(&mut self, cx: &mut Context) {
-        self.borrowed.release_everything(cx, &mut self.table);
+    pub fn release_all_borrows(&mut self, ctx: &mut Context) {
+        self.borrowed.release_everything(ctx, &mut self.table);
     }
 }
 
@@ -93,42 +93,42 @@ impl Objects {
     }
 
     /// Counts another process's borrows, without confirming them.
-    pub fn add_borrows(&mut self, cx: &Context, borrower: OwnerId, spans: &[Span]) {
-        self.add_refs(cx, spans);
+    pub fn add_borrows(&mut self, ctx: &Context, borrower: OwnerId, spans: &[Span]) {
+        self.add_refs(ctx, spans);
         self.borrowers.add(borrower, spans);
     }
 
     /// Confirms the borrows that were just added, and tells the borrower which of those records are lost or blocked.
-    pub fn confirm_borrows(&mut self, cx: &mut Context, borrower: OwnerId, id: RequestId, spans: &[Span]) {
+    pub fn confirm_borrows(&mut self, ctx: &mut Context, borrower: OwnerId, id: RequestId, spans: &[Span]) {
         // The driver also counts borrows of records that it borrows itself. Its own borrow must then cover those.
-        if spans.iter().all(|&span| self.owns(span.record) || self.borrowed.is_confirmed(cx, &self.table, span)) {
-            cx.send_to_owner(borrower, OwnerToOwner::BorrowsAdded(id));
+        if spans.iter().all(|&span| self.owns(span.record) || self.borrowed.is_confirmed(ctx, &self.table, span)) {
+            ctx.send_to_owner(borrower, OwnerToOwner::BorrowsAdded(id));
         } else {
             self.borrowed.send_once_registered(borrower, OwnerToOwner::BorrowsAdded(id));
         }
         for span in spans {
-            self.send_any_loss(cx, span.record, borrower);
+            self.send_any_loss(ctx, span.record, borrower);
             if self.block_concerns_borrowers(span.record)
                 && let loss @ Some(_) = self.blocked.add_borrower(span.record, borrower)
             {
-                cx.send_to_owner(borrower, OwnerToOwner::RecordBlocked { record: span.record, loss });
+                ctx.send_to_owner(borrower, OwnerToOwner::RecordBlocked { record: span.record, loss });
             }
         }
     }
 
-    pub fn remove_borrows(&mut self, cx: &Context, borrower: OwnerId, spans: &[Span]) {
+    pub fn remove_borrows(&mut self, ctx: &Context, borrower: OwnerId, spans: &[Span]) {
         let removed = self.borrowers.remove(borrower, spans);
-        self.release_all(cx, &removed);
+        self.release_all(ctx, &removed);
     }
 
     pub fn has_expired_borrows(&self) -> bool {
         self.borrowers.has_expired_borrows()
     }
 
-    pub fn release_one_expired_borrow(&mut self, cx: &Context) {
+    pub fn release_one_expired_borrow(&mut self, ctx: &Context) {
         let Some((id, counts)) = self.borrowers.next_expired_borrow() else { return };
         for (indices, count) in counts.runs() {
-            (0..count).for_each(|_| self.release(cx, id.span(indices.clone())));
+            (0..count).for_each(|_| self.release(ctx, id.span(indices.clone())));
         }
     }
 }
@@ -143,48 +143,48 @@ impl Objects {
     /// kept. The caller keeps `input_list` in use until [`ObjectEvent::InputListReleased`].
     pub fn pin_arguments(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         attempt_id: AttemptId,
         to: Endpoint,
         spans: Vec<Span>,
         input_list: Option<InputListId>,
     ) {
-        self.pin_in_transit(cx, Carrier::Arguments(attempt_id), RefsInTransit { to, spans, input_list });
+        self.pin_in_transit(ctx, Carrier::Arguments(attempt_id), RefsInTransit { to, spans, input_list });
         if let Endpoint::Owner(worker) = to {
-            cx.send_to_owner(worker, OwnerToOwner::FlushBorrows(attempt_id));
+            ctx.send_to_owner(worker, OwnerToOwner::FlushBorrows(attempt_id));
         }
     }
 
-    pub fn unpin_arguments(&mut self, cx: &Context, attempt_id: AttemptId) {
-        self.unpin_in_transit(cx, Carrier::Arguments(attempt_id));
+    pub fn unpin_arguments(&mut self, ctx: &Context, attempt_id: AttemptId) {
+        self.unpin_in_transit(ctx, Carrier::Arguments(attempt_id));
     }
 
     /// Keeps the refs inside a result that this worker made alive, until the task's owner has registered them.
-    pub fn pin_result_refs(&mut self, cx: &Context, attempt_id: AttemptId, spans: Vec<Span>) {
+    pub fn pin_result_refs(&mut self, ctx: &Context, attempt_id: AttemptId, spans: Vec<Span>) {
         let refs = RefsInTransit { to: attempt_id.record.owner.into(), spans, input_list: None };
-        self.pin_in_transit(cx, Carrier::Result(attempt_id), refs);
+        self.pin_in_transit(ctx, Carrier::Result(attempt_id), refs);
     }
 
-    pub fn unpin_result_refs(&mut self, cx: &Context, attempt_id: AttemptId) {
-        self.unpin_in_transit(cx, Carrier::Result(attempt_id));
+    pub fn unpin_result_refs(&mut self, ctx: &Context, attempt_id: AttemptId) {
+        self.unpin_in_transit(ctx, Carrier::Result(attempt_id));
     }
 
-    fn pin_in_transit(&mut self, cx: &Context, carrier: Carrier, refs: RefsInTransit) {
-        self.keep_alive(cx, &refs.spans);
-        self.unpin_in_transit(cx, carrier);
+    fn pin_in_transit(&mut self, ctx: &Context, carrier: Carrier, refs: RefsInTransit) {
+        self.keep_alive(ctx, &refs.spans);
+        self.unpin_in_transit(ctx, carrier);
         self.in_transit.insert(carrier, refs);
     }
 
-    fn unpin_in_transit(&mut self, cx: &Context, carrier: Carrier) {
+    fn unpin_in_transit(&mut self, ctx: &Context, carrier: Carrier) {
         if let Some(refs) = self.in_transit.remove(carrier) {
-            self.stop_keeping_alive(cx, &refs.spans);
+            self.stop_keeping_alive(ctx, &refs.spans);
             self.events.extend(refs.input_list.map(ObjectEvent::InputListReleased));
         }
     }
 
-    pub fn expire_in_transit_pins(&mut self, cx: &Context) {
-        for carrier in self.in_transit.find_expired(cx, &self.barrier) {
-            self.unpin_in_transit(cx, carrier);
+    pub fn expire_in_transit_pins(&mut self, ctx: &Context) {
+        for carrier in self.in_transit.find_expired(ctx, &self.barrier) {
+            self.unpin_in_transit(ctx, carrier);
         }
     }
 }
@@ -197,13 +197,19 @@ impl Objects {
     }
 
     /// Advances the borrow barrier. `other_starts` says when the grace periods that other components wait for began.
-    pub fn tick_barrier(&mut self, cx: &mut Context, other_starts: impl Iterator<Item = Time>) {
+    pub fn tick_barrier(&mut self, ctx: &mut Context, other_starts: impl Iterator<Item = Time>) {
         let starts = self.borrowers.grace_period_starts().chain(self.in_transit.grace_period_starts());
-        self.barrier.tick(cx, starts.chain(other_starts));
+        self.barrier.tick(ctx, starts.chain(other_starts));
     }
 
-    pub fn on_barrier_participants(&mut self, cx: &mut Context, node: NodeId, id: RequestId, endpoints: Vec<Endpoint>) {
-        self.barrier.on_participants(cx, node, id, endpoints);
+    pub fn on_barrier_participants(
+        &mut self,
+        ctx: &mut Context,
+        node: NodeId,
+        id: RequestId,
+        endpoints: Vec<Endpoint>,
+    ) {
+        self.barrier.on_participants(ctx, node, id, endpoints);
     }
 
     pub fn on_barrier_reached(&mut self, from: OwnerId, id: RequestId) {

@@ -11,8 +11,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::parts::standby::{StandbyRecords, UnsentToCreator};
-use super::parts::table::{CountedBy, HeirStatus, Record, RecordState};
+use super::state::standby::{StandbyRecords, UnsentToCreator};
+use super::state::table::{CountedBy, HeirStatus, Record, RecordState};
 use super::{ObjectEvent, Objects};
 use crate::Map;
 use crate::owner::session::Context;
@@ -25,9 +25,9 @@ use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::time::Time;
 
 /// Whether a process that is passed a ref to this record can deal with the driver in place of the record's creator.
-pub(super) fn driver_stands_in_for(cx: &Context, record: &Record) -> bool {
+pub(super) fn driver_stands_in_for(ctx: &Context, record: &Record) -> bool {
     match record.counted_by() {
-        CountedBy::Creator => cx.is_driver() && record.heir() == HeirStatus::Known,
+        CountedBy::Creator => ctx.is_driver() && record.heir() == HeirStatus::Known,
         CountedBy::Driver => record.heir() == HeirStatus::Known,
         CountedBy::ThisProcess => true,
     }
@@ -36,46 +36,46 @@ pub(super) fn driver_stands_in_for(cx: &Context, record: &Record) -> bool {
 /// These methods say which process answers for a record: the process that created it, or the job's driver.
 impl Objects {
     /// The process to ask about a record. It is not always the creator that the id names, so use this and not `id.owner`.
-    pub fn current_owner(&self, cx: &Context, id: RecordId) -> OwnerId {
+    pub fn current_owner(&self, ctx: &Context, id: RecordId) -> OwnerId {
         let Some(record) = self.get(id).filter(|_| !id.owner.is_driver()) else { return id.owner };
         let driver_stands_in = match (record.counted_by(), record.heir()) {
             (CountedBy::ThisProcess, _) | (CountedBy::Driver, HeirStatus::Known) => true,
             (CountedBy::Creator, HeirStatus::Known) => {
-                cx.health(id.owner) != Health::Healthy && (cx.is_driver() || self.standby.get(id).is_none())
+                ctx.health(id.owner) != Health::Healthy && (ctx.is_driver() || self.standby.get(id).is_none())
             }
             _ => false,
         };
-        if driver_stands_in { cx.driver_id() } else { id.owner }
+        if driver_stands_in { ctx.driver_id() } else { id.owner }
     }
 
     /// The process without which this record cannot be read, and whose silence or death therefore fails its waiters. There
     /// is none if this process owns the record, or if the record is saved, has an heir, and no read of it has missed.
     #[inline]
-    pub fn required_owner(&self, cx: &Context, id: RecordId) -> Option<OwnerId> {
-        if id.owner == cx.id() {
+    pub fn required_owner(&self, ctx: &Context, id: RecordId) -> Option<OwnerId> {
+        if id.owner == ctx.id() {
             return None;
         }
         let Some(record) = self.get(id).filter(|_| !id.owner.is_driver()) else { return Some(id.owner) };
         match record.heir() {
             _ if record.counted_by() == CountedBy::ThisProcess => None,
             HeirStatus::Known => {
-                (record.is_pending() || self.unavailable.contains(id)).then(|| self.current_owner(cx, id))
+                (record.is_pending() || self.unavailable.contains(id)).then(|| self.current_owner(ctx, id))
             }
-            heir if heir.is_awaited(cx.health(id.owner)) => Some(cx.driver_id()),
+            heir if heir.is_awaited(ctx.health(id.owner)) => Some(ctx.driver_id()),
             _ => Some(id.owner),
         }
     }
 
     /// Whether the process without which this record cannot be read has been given up on, or has died.
-    pub fn has_lost_required_owner(&self, cx: &Context, id: RecordId) -> bool {
-        self.required_owner(cx, id).is_some_and(|owner| cx.health_for_waiters(owner) >= Health::GivenUp)
+    pub fn has_lost_required_owner(&self, ctx: &Context, id: RecordId) -> bool {
+        self.required_owner(ctx, id).is_some_and(|owner| ctx.health_for_waiters(owner) >= Health::GivenUp)
     }
 
     /// Whether this process decides that a record's replicas are out of reach. The record's owner does, and so does the
     /// driver while it stands in for a creator that has been given up on.
-    pub fn judges_replicas_of(&self, cx: &Context, id: RecordId) -> bool {
-        let is_heir = || self.get(id).is_some_and(|it| it.locations().is_some() && driver_stands_in_for(cx, it));
-        self.owns(id) || (cx.is_driver() && cx.health(id.owner) == Health::GivenUp && is_heir())
+    pub fn judges_replicas_of(&self, ctx: &Context, id: RecordId) -> bool {
+        let is_heir = || self.get(id).is_some_and(|it| it.locations().is_some() && driver_stands_in_for(ctx, it));
+        self.owns(id) || (ctx.is_driver() && ctx.health(id.owner) == Health::GivenUp && is_heir())
     }
 }
 
@@ -91,7 +91,7 @@ impl Objects {
     }
 
     /// The value of an owned record, which was only in this process's memory, has been stored for the sake of an heir.
-    pub fn replace_value_with_replicas(&mut self, cx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
+    pub fn replace_value_with_replicas(&mut self, ctx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
         let record = &mut self.table[id];
         for index in 0..record.piece_count() {
             if record.piece(index).is_none() {
@@ -100,11 +100,11 @@ impl Objects {
         }
         // `copies=1` applies to large values. A small value was never exposed to the loss of another node, and stays so.
         record.set_wants_one_replica(false);
-        self.table.set_state(cx, id, RecordState::Stored(locations));
+        self.table.set_state(ctx, id, RecordState::Stored(locations));
         self.unavailable.examine_soon(id);
         // The borrowers would otherwise go on asking this process for the bytes, and miss.
         for borrower in self.borrowers.of(id) {
-            cx.send_to_owner(borrower, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
+            ctx.send_to_owner(borrower, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
         }
     }
 
@@ -121,7 +121,7 @@ impl Objects {
     }
 
     /// Becomes an heir to these records, and asks for the records named inside them that were left out.
-    pub fn accept_standby_records(&mut self, cx: &Context, from: OwnerId, saved: Vec<SavedRecord>) {
+    pub fn accept_standby_records(&mut self, ctx: &Context, from: OwnerId, saved: Vec<SavedRecord>) {
         let inside: Vec<RecordId> = saved.iter().flat_map(SavedRecord::records_inside).collect();
         for record in saved {
             // Only what the creator itself sends is sure to be as recent as a standby record that is here already.
@@ -130,19 +130,19 @@ impl Objects {
                 continue;
             }
             let outcome = record.outcome.clone();
-            self.add_refs(cx, &refs_kept_for(cx, &record));
+            self.add_refs(ctx, &refs_kept_for(ctx, &record));
             if let Some(replaced) = self.standby.insert(record) {
-                self.table.release_later(refs_kept_for(cx, &replaced));
+                self.table.release_later(refs_kept_for(ctx, &replaced));
             }
             self.learn_from_heir(id, outcome);
             self.events.push_back(ObjectEvent::StandbyRecordAdded(id));
         }
-        inside.into_iter().for_each(|id| self.request_standby_record(cx, id));
+        inside.into_iter().for_each(|id| self.request_standby_record(ctx, id));
     }
 
     /// A task has returned a ref to this record. If no standby record came with the result, the creator is asked for one.
-    pub(super) fn request_standby_record(&mut self, cx: &Context, id: RecordId) {
-        if !id.owner.is_driver() && !self.owns(id) && !cx.is_dead(id.owner) {
+    pub(super) fn request_standby_record(&mut self, ctx: &Context, id: RecordId) {
+        if !id.owner.is_driver() && !self.owns(id) && !ctx.is_dead(id.owner) {
             self.standby.request(id);
         }
     }
@@ -159,8 +159,8 @@ impl Objects {
         self.standby.cancel_requests_to(creator);
     }
 
-    pub fn remove_standby_record(&mut self, cx: &Context, id: RecordId) -> Option<SavedRecord> {
-        self.standby.remove(id).inspect(|saved| self.table.release_later(refs_kept_for(cx, saved)))
+    pub fn remove_standby_record(&mut self, ctx: &Context, id: RecordId) -> Option<SavedRecord> {
+        self.standby.remove(id).inspect(|saved| self.table.release_later(refs_kept_for(ctx, saved)))
     }
 
     /// Takes a worker's standby records of one creator, in order to send them to the driver.
@@ -188,17 +188,17 @@ impl Objects {
     }
 
     /// The attempt that counts, if another process created the record and its bytes are on nodes.
-    pub fn attempt_as_heir(&self, cx: &Context, id: RecordId) -> Option<AttemptId> {
+    pub fn attempt_as_heir(&self, ctx: &Context, id: RecordId) -> Option<AttemptId> {
         match self.outcome_as_heir(id) {
-            Some(Outcome::Stored(locations)) if id.owner != cx.id() => Some(locations.attempt_id(id)),
+            Some(Outcome::Stored(locations)) if id.owner != ctx.id() => Some(locations.attempt_id(id)),
             _ => None,
         }
     }
 
     /// Makes the driver the owner of a dead worker's record, if it has the standby record. Returns whether it had. The
     /// inherited record has one pin, which the caller removes once every borrower must have registered here.
-    pub fn inherit(&mut self, cx: &mut Context, id: RecordId) -> bool {
-        let Some(saved) = self.remove_standby_record(cx, id) else { return false };
+    pub fn inherit(&mut self, ctx: &mut Context, id: RecordId) -> bool {
+        let Some(saved) = self.remove_standby_record(ctx, id) else { return false };
         if self.contains(id) {
             self.borrowed.on_removed(id, id.owner);
         }
@@ -212,12 +212,12 @@ impl Objects {
         if saved.one_copy {
             self.set_wants_one_replica(id);
         }
-        self.table.set_state(cx, id, state);
+        self.table.set_state(ctx, id, state);
         for (index, spans) in saved.nested {
-            self.add_refs(cx, &spans);
+            self.add_refs(ctx, &spans);
             self.table[id].add_nested_refs(index, spans);
         }
-        self.mark_available(cx, id);
+        self.mark_available(ctx, id);
         self.unavailable.examine_soon(id);
         self.table.fire_watchers(id);
         true
@@ -227,8 +227,8 @@ impl Objects {
 /// The refs inside a record that its standby record keeps alive. A creator that is silent for `FORGET_AFTER` (an hour)
 /// loses its borrows of other processes' objects, while its own objects stay readable. So the driver borrows those
 /// other objects too.
-fn refs_kept_for(cx: &Context, record: &SavedRecord) -> Vec<Span> {
-    let inside = record.nested.iter().flat_map(|(_, spans)| spans).filter(|_| cx.is_driver());
+fn refs_kept_for(ctx: &Context, record: &SavedRecord) -> Vec<Span> {
+    let inside = record.nested.iter().flat_map(|(_, spans)| spans).filter(|_| ctx.is_driver());
     inside.copied().filter(|span| span.record.owner != record.id.owner).collect()
 }
 
@@ -239,11 +239,11 @@ impl Objects {
         self.lookups.relies_on_driver()
     }
 
-    pub(super) fn on_borrowed_from_worker(&mut self, cx: &Context, id: RecordId) {
+    pub(super) fn on_borrowed_from_worker(&mut self, ctx: &Context, id: RecordId) {
         if let Some(saved) = self.standby.get(id) {
             self.learn_from_heir(id, saved.outcome.clone());
         }
-        self.check_creator(cx, id);
+        self.check_creator(ctx, id);
     }
 
     /// Takes in where a record's bytes are, from a source that does not depend on the record's creator.
@@ -258,9 +258,9 @@ impl Objects {
         }
     }
 
-    pub(super) fn move_borrow_to_driver(&mut self, cx: &Context, id: RecordId) {
+    pub(super) fn move_borrow_to_driver(&mut self, ctx: &Context, id: RecordId) {
         if self.table[id].move_borrow_to_driver() {
-            self.borrowed.on_moved_to_driver(id, cx.driver_id());
+            self.borrowed.on_moved_to_driver(id, ctx.driver_id());
         }
     }
 
@@ -273,16 +273,16 @@ impl Objects {
         self.lookups.is_scanning()
     }
 
-    pub fn scan_one_creator(&mut self, cx: &mut Context) {
+    pub fn scan_one_creator(&mut self, ctx: &mut Context) {
         if let Some(id) = self.lookups.next_in_scan(&self.table).filter(|&id| !id.owner.is_driver() && !self.owns(id)) {
-            self.check_creator(cx, id);
-            self.retry_if_locate_is_stale(cx, id);
+            self.check_creator(ctx, id);
+            self.retry_if_locate_is_stale(ctx, id);
         }
     }
 
     /// Acts on the health of a borrowed record's creator.
-    fn check_creator(&mut self, cx: &Context, id: RecordId) {
-        let (health, record) = (cx.health(id.owner), &mut self.table[id]);
+    fn check_creator(&mut self, ctx: &Context, id: RecordId) {
+        let (health, record) = (ctx.health(id.owner), &mut self.table[id]);
         if health == Health::Healthy {
             if record.heir() == HeirStatus::NoneDuringSilence {
                 record.set_heir(HeirStatus::Unknown);
@@ -293,26 +293,26 @@ impl Objects {
         let needs_creator = !matches!(record.state(), RecordState::Value(_) | RecordState::Failed(_));
         if record.heir() != HeirStatus::Known && needs_creator {
             self.lookups.ask_about(id, health == Health::Dead);
-            self.lookups.start_deadline(cx.now(), id);
+            self.lookups.start_deadline(ctx.now(), id);
         }
-        if health == Health::Dead && !cx.is_driver() {
-            self.move_borrow_to_driver(cx, id);
+        if health == Health::Dead && !ctx.is_driver() {
+            self.move_borrow_to_driver(ctx, id);
         }
     }
 
     /// Lets readers try again and ask afresh, in two cases. The process that was asked about a missed read may now never
     /// answer. And a loss that the driver declared in a silent creator's place is over when the creator is back, although
     /// the driver may have released the record by then and will not say so.
-    fn retry_if_locate_is_stale(&mut self, cx: &mut Context, id: RecordId) {
+    fn retry_if_locate_is_stale(&mut self, ctx: &mut Context, id: RecordId) {
         let has_heir = self.table[id].heir() == HeirStatus::Known;
-        if !has_heir || !self.unavailable.contains(id) || self.judges_replicas_of(cx, id) {
+        if !has_heir || !self.unavailable.contains(id) || self.judges_replicas_of(ctx, id) {
             return;
         }
         let partial_causes = self.unavailable.lost_parts(id.span(0..u32::MAX)).map(|(_, cause)| cause);
         let was_silent = partial_causes.chain(self.unavailable.loss(id)).any(|cause| cause == Loss::OwnerSilent);
-        let is_back = was_silent && (cx.is_driver() || cx.health(id.owner) == Health::Healthy);
-        if is_back || self.unavailable.is_being_located(id) || cx.health(id.owner) == Health::Dead {
-            self.on_located(cx, id, self.outcome_of(id));
+        let is_back = was_silent && (ctx.is_driver() || ctx.health(id.owner) == Health::Healthy);
+        if is_back || self.unavailable.is_being_located(id) || ctx.health(id.owner) == Health::Dead {
+            self.on_located(ctx, id, self.outcome_of(id));
         }
     }
 
@@ -320,8 +320,8 @@ impl Objects {
         self.lookups.has_unsent()
     }
 
-    pub fn send_lookups(&mut self, cx: &mut Context) {
-        self.lookups.send(cx);
+    pub fn send_lookups(&mut self, ctx: &mut Context) {
+        self.lookups.send(ctx);
     }
 
     pub fn has_cached_lookups(&self) -> bool {
@@ -334,50 +334,50 @@ impl Objects {
 
     /// Whether a record has been pending for `LOSS_DEADLINE` since its creator stopped answering. That one period
     /// covers the creator's silence, the proof of its death and the wait for the driver's word on it.
-    pub(super) fn is_lookup_overdue(&self, cx: &Context, id: RecordId) -> bool {
-        self.lookups.is_overdue(id) && cx.health(id.owner) != Health::Healthy
+    pub(super) fn is_lookup_overdue(&self, ctx: &Context, id: RecordId) -> bool {
+        self.lookups.is_overdue(id) && ctx.health(id.owner) != Health::Healthy
     }
 
     /// Tells the waiters of the records whose lookups have just become overdue.
-    pub fn tick_lookup_deadlines(&mut self, cx: &Context) {
+    pub fn tick_lookup_deadlines(&mut self, ctx: &Context) {
         let is_in_doubt = |id: RecordId| {
-            self.table.borrows(id) && self.table[id].is_pending() && cx.health(id.owner) != Health::Healthy
+            self.table.borrows(id) && self.table[id].is_pending() && ctx.health(id.owner) != Health::Healthy
         };
-        for id in self.lookups.tick_deadlines(cx.now(), is_in_doubt) {
+        for id in self.lookups.tick_deadlines(ctx.now(), is_in_doubt) {
             self.table.fire_local_watchers(id);
             self.request_recheck();
         }
     }
 
     /// The driver says where these records are.
-    pub fn on_found_at_driver(&mut self, cx: &mut Context, outcomes: Sources) {
+    pub fn on_found_at_driver(&mut self, ctx: &mut Context, outcomes: Sources) {
         for (id, outcome) in outcomes.0 {
             if !self.table.borrows(id) {
                 continue;
             }
             let record = &mut self.table[id];
             if record.set_heir(HeirStatus::Known) == HeirStatus::Known && record.is_pending() {
-                self.lookups.add_to_cache(cx.now(), id, outcome.clone());
+                self.lookups.add_to_cache(ctx.now(), id, outcome.clone());
             } else {
                 self.unavailable.request_recheck();
             }
-            self.on_located(cx, id, outcome);
+            self.on_located(ctx, id, outcome);
         }
     }
 
     /// The driver knows of no heir to these records.
-    pub fn on_not_found_at_driver(&mut self, cx: &mut Context, creator_died: bool, records: &[RecordId]) {
+    pub fn on_not_found_at_driver(&mut self, ctx: &mut Context, creator_died: bool, records: &[RecordId]) {
         for &id in records {
             let Some(record) = self.table.get_mut(id) else { continue };
             if record.heir() == HeirStatus::Known {
                 // The driver stood in for the record when the ref was passed on, so the record must have been freed since.
                 if record.is_pending() {
-                    self.on_located(cx, id, Outcome::Failed(lost(id.object(0), Loss::Freed)));
+                    self.on_located(ctx, id, Outcome::Failed(lost(id.object(0), Loss::Freed)));
                 }
                 continue;
             }
             record.set_heir(if creator_died { HeirStatus::NoneAfterDeath } else { HeirStatus::NoneDuringSilence });
-            if self.has_lost_required_owner(cx, id) {
+            if self.has_lost_required_owner(ctx, id) {
                 self.table.fire_watchers(id);
                 self.unavailable.request_recheck();
             }

@@ -2,7 +2,7 @@
 
 use super::Objects;
 use super::heirs::driver_stands_in_for;
-use super::parts::table::{HeirStatus, Record, RecordState, is_always_with_owner};
+use super::state::table::{HeirStatus, Record, RecordState, is_always_with_owner};
 use crate::owner::session::Context;
 use crate::owner::types::Hints;
 use crate::protocol::ids::{RecordId, Span};
@@ -16,14 +16,14 @@ const MOST_HINTS_FROM_DRIVER: usize = 64;
 
 impl Objects {
     /// Returns what this process knows of these objects' outcomes, to be sent along with refs to them.
-    pub fn hints(&mut self, cx: &Context, spans: &[Span]) -> Hints {
+    pub fn hints(&mut self, ctx: &Context, spans: &[Span]) -> Hints {
         let records = || spans.chunk_by(|left, right| left.record == right.record).map(|spans| spans[0].record);
-        let all_from_driver = self.are_all_found_at_driver(cx, records().filter(|id| !id.owner.is_driver()));
+        let all_from_driver = self.are_all_found_at_driver(ctx, records().filter(|id| !id.owner.is_driver()));
         let mut hints = Hints { all_from_driver, ..Hints::default() };
         for id in records().filter(|id| id.owner.is_driver() || !all_from_driver) {
             let is_worth_a_hint = |_: &&Record| !is_always_with_owner(id) && !self.unavailable.contains(id);
             let Some(record) = self.get(id).filter(is_worth_a_hint) else { continue };
-            match (record.outcome_for_borrower(), driver_stands_in_for(cx, record)) {
+            match (record.outcome_for_borrower(), driver_stands_in_for(ctx, record)) {
                 (None | Some(Outcome::Failed(_)), _) => {}
                 (Some(outcome), true) => hints.from_driver.0.extend(fits_in_a_hint(record).then_some((id, outcome))),
                 (Some(Outcome::Value(_)), false) if !fits_in_a_hint(record) => {
@@ -36,7 +36,7 @@ impl Objects {
     }
 
     /// Whether this is a long list of workers' records, and the driver stands in for all of them.
-    fn are_all_found_at_driver(&mut self, cx: &Context, records: impl Iterator<Item = RecordId> + Clone) -> bool {
+    fn are_all_found_at_driver(&mut self, ctx: &Context, records: impl Iterator<Item = RecordId> + Clone) -> bool {
         if records.clone().nth(MOST_HINTS_FROM_DRIVER).is_none() {
             return false;
         }
@@ -44,48 +44,48 @@ impl Objects {
         if self.lookups.is_list_found_at_driver(records.clone()) {
             return true;
         }
-        let is_found = |id| self.get(id).is_some_and(|it| driver_stands_in_for(cx, it) && fits_in_a_hint(it));
+        let is_found = |id| self.get(id).is_some_and(|it| driver_stands_in_for(ctx, it) && fits_in_a_hint(it));
         let all_are_found = records.clone().all(is_found);
-        if all_are_found && cx.is_driver() {
+        if all_are_found && ctx.is_driver() {
             self.lookups.remember_list_found_at_driver(records.collect());
         }
         all_are_found
     }
 
     /// Counts refs that have just arrived from another process, and takes in the hints that came with them.
-    pub fn acquire(&mut self, cx: &Context, spans: &[Span], hints: Hints) {
-        self.add_refs(cx, spans);
-        if hints.all_from_driver && !cx.is_driver() {
-            self.borrow_all_from_driver(cx, spans);
+    pub fn acquire(&mut self, ctx: &Context, spans: &[Span], hints: Hints) {
+        self.add_refs(ctx, spans);
+        if hints.all_from_driver && !ctx.is_driver() {
+            self.borrow_all_from_driver(ctx, spans);
         }
-        hints.from_creators.0.into_iter().for_each(|(id, outcome)| self.learn_outcome(cx, id, outcome));
-        hints.from_driver.0.into_iter().for_each(|(id, outcome)| self.borrow_from_driver(cx, id, outcome));
+        hints.from_creators.0.into_iter().for_each(|(id, outcome)| self.learn_outcome(ctx, id, outcome));
+        hints.from_driver.0.into_iter().for_each(|(id, outcome)| self.borrow_from_driver(ctx, id, outcome));
     }
 
     /// Takes in a hint from the driver, or from a process that had it from the driver. The borrow is then registered with
     /// the driver too, so a task that is passed refs from a thousand workers deals with none of those workers.
-    fn borrow_from_driver(&mut self, cx: &Context, id: RecordId, outcome: Outcome) {
-        if cx.is_driver() || id.owner == cx.id() {
-            return self.learn_outcome(cx, id, outcome);
+    fn borrow_from_driver(&mut self, ctx: &Context, id: RecordId, outcome: Outcome) {
+        if ctx.is_driver() || id.owner == ctx.id() {
+            return self.learn_outcome(ctx, id, outcome);
         }
         self.learn_from_heir(id, outcome);
         if self.get(id).is_some_and(|record| !record.has_registered_borrows()) {
-            self.move_borrow_to_driver(cx, id);
+            self.move_borrow_to_driver(ctx, id);
         }
     }
 
     /// Takes in the hint that the driver stands in for every worker that created one of these objects.
-    fn borrow_all_from_driver(&mut self, cx: &Context, spans: &[Span]) {
-        self.lookups.note_cache_use(cx.now());
-        for id in spans.iter().map(|span| span.record).filter(|id| !id.owner.is_driver() && id.owner != cx.id()) {
+    fn borrow_all_from_driver(&mut self, ctx: &Context, spans: &[Span]) {
+        self.lookups.note_cache_use(ctx.now());
+        for id in spans.iter().map(|span| span.record).filter(|id| !id.owner.is_driver() && id.owner != ctx.id()) {
             let record = &mut self.table[id];
             match self.lookups.cached(id) {
-                Some(outcome) => self.borrow_from_driver(cx, id, outcome.clone()),
+                Some(outcome) => self.borrow_from_driver(ctx, id, outcome.clone()),
                 None if matches!(record.state(), RecordState::Pending) && !record.has_registered_borrows() => {
                     record.set_borrowed_state(RecordState::Subscribed);
                     record.set_heir(HeirStatus::Known);
                     self.lookups.ask_about(id, false);
-                    self.move_borrow_to_driver(cx, id);
+                    self.move_borrow_to_driver(ctx, id);
                 }
                 None => {}
             }

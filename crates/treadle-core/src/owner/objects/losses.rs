@@ -8,9 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::parts::subscriptions::outcome_for_borrower;
-use super::parts::table::{Record, SearchResult};
-use super::parts::unavailable::{DeclaredLoss, Recheck, UnavailableRecords};
+use super::state::subscriptions::outcome_for_borrower;
+use super::state::table::{Record, SearchResult};
+use super::state::unavailable::{DeclaredLoss, Recheck, UnavailableRecords};
 use super::{ObjectEvent, Objects};
 use crate::owner::outage::Outage;
 use crate::owner::session::Context;
@@ -46,16 +46,16 @@ impl Objects {
     }
 
     /// A read of this object has missed, so whoever judges its replicas must look for it.
-    pub fn report_miss(&mut self, cx: &mut Context, object: ObjectId) {
+    pub fn report_miss(&mut self, ctx: &mut Context, object: ObjectId) {
         let id = object.record;
-        if self.judges_replicas_of(cx, id) {
+        if self.judges_replicas_of(ctx, id) {
             self.events.push_back(ObjectEvent::ReadMissed(id));
         } else if self.contains(id) && !self.unavailable.contains(id) {
-            self.unavailable.insert_if_new(cx.now(), id);
+            self.unavailable.insert_if_new(ctx.now(), id);
             self.lookups.clear_cache();
-            cx.send_to_owner(self.current_owner(cx, id), OwnerToOwner::Locate(object));
+            ctx.send_to_owner(self.current_owner(ctx, id), OwnerToOwner::Locate(object));
         } else if self.unavailable.is_partly_lost(id) {
-            cx.send_to_owner(self.current_owner(cx, id), OwnerToOwner::Locate(object));
+            ctx.send_to_owner(self.current_owner(ctx, id), OwnerToOwner::Locate(object));
         }
     }
 
@@ -97,38 +97,38 @@ impl Objects {
     }
 
     /// If the record was unavailable, tells its waiters and borrowers that it can be read again.
-    pub fn mark_available(&mut self, cx: &mut Context, id: RecordId) {
+    pub fn mark_available(&mut self, ctx: &mut Context, id: RecordId) {
         if let Some(mut interested) = self.unavailable.remove(id) {
             interested.extend(self.borrowers.of(id));
-            interested.into_iter().for_each(|borrower| self.send_location(cx, id, borrower));
+            interested.into_iter().for_each(|borrower| self.send_location(ctx, id, borrower));
             self.table.fire_watchers(id);
         }
     }
 
-    pub fn declare_lost(&mut self, cx: &mut Context, id: RecordId, declared: DeclaredLoss) {
-        if let Some(interested) = self.unavailable.declare(cx.now(), id, declared, self.borrowers.of(id)) {
-            interested.into_iter().for_each(|borrower| self.send_any_loss(cx, id, borrower));
+    pub fn declare_lost(&mut self, ctx: &mut Context, id: RecordId, declared: DeclaredLoss) {
+        if let Some(interested) = self.unavailable.declare(ctx.now(), id, declared, self.borrowers.of(id)) {
+            interested.into_iter().for_each(|borrower| self.send_any_loss(ctx, id, borrower));
             self.table.fire_watchers(id);
         }
     }
 
     /// Tells a borrower where a record is, or that it is lost. If neither is known yet, the borrower is told later.
-    pub fn answer_locate(&mut self, cx: &mut Context, id: RecordId, borrower: OwnerId) {
+    pub fn answer_locate(&mut self, ctx: &mut Context, id: RecordId, borrower: OwnerId) {
         if self.unavailable.add_interested(id, borrower) {
-            self.send_any_loss(cx, id, borrower);
+            self.send_any_loss(ctx, id, borrower);
         } else {
-            self.send_location(cx, id, borrower);
+            self.send_location(ctx, id, borrower);
         }
     }
 
-    fn send_location(&self, cx: &mut Context, id: RecordId, borrower: OwnerId) {
-        cx.send_to_owner(
+    fn send_location(&self, ctx: &mut Context, id: RecordId, borrower: OwnerId) {
+        ctx.send_to_owner(
             borrower,
             OwnerToOwner::Located { record: id, outcome: outcome_for_borrower(&self.table, id) },
         );
     }
 
-    pub(super) fn send_any_loss(&mut self, cx: &mut Context, id: RecordId, borrower: OwnerId) {
+    pub(super) fn send_any_loss(&mut self, ctx: &mut Context, id: RecordId, borrower: OwnerId) {
         let message = match self.unavailable.declared(id).cloned() {
             Some(DeclaredLoss::Whole(cause)) => OwnerToOwner::Lost { record: id, cause },
             Some(DeclaredLoss::Pieces(pieces)) => {
@@ -137,33 +137,33 @@ impl Objects {
             None => return,
         };
         self.unavailable.add_interested(id, borrower);
-        cx.send_to_owner(borrower, message);
+        ctx.send_to_owner(borrower, message);
     }
 
-    pub fn on_located(&mut self, cx: &mut Context, id: RecordId, outcome: Outcome) {
+    pub fn on_located(&mut self, ctx: &mut Context, id: RecordId, outcome: Outcome) {
         if self.table.borrows(id) {
             self.table[id].set_borrowed_state(outcome.into());
-            self.mark_available(cx, id);
+            self.mark_available(ctx, id);
             self.table.fire_watchers(id);
         }
     }
 
-    pub fn on_lost(&mut self, cx: &mut Context, id: RecordId, cause: Loss) {
+    pub fn on_lost(&mut self, ctx: &mut Context, id: RecordId, cause: Loss) {
         if self.table.borrows(id) {
-            self.declare_lost(cx, id, DeclaredLoss::Whole(cause));
+            self.declare_lost(ctx, id, DeclaredLoss::Whole(cause));
         }
     }
 
     pub fn on_partly_lost(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         id: RecordId,
         outcome: Outcome,
         pieces: Vec<(Range<u32>, Loss)>,
     ) {
         if self.table.borrows(id) {
             self.table[id].set_borrowed_state(outcome.into());
-            self.declare_lost(cx, id, DeclaredLoss::Pieces(pieces));
+            self.declare_lost(ctx, id, DeclaredLoss::Pieces(pieces));
         }
     }
 
@@ -213,17 +213,17 @@ impl Objects {
 
     /// Sets what blocks a record, if anything does. If that is a change, tells the record's waiters and returns true.
     #[inline]
-    pub fn set_blocked_by(&mut self, cx: &mut Context, id: RecordId, loss: Option<&Arc<Failure>>) -> bool {
+    pub fn set_blocked_by(&mut self, ctx: &mut Context, id: RecordId, loss: Option<&Arc<Failure>>) -> bool {
         let news = match loss {
             Some(loss) => {
                 let concerns_borrowers = self.block_concerns_borrowers(id);
-                self.blocked.block(cx.now(), id, loss, self.borrowers.of(id).filter(|_| concerns_borrowers))
+                self.blocked.block(ctx.now(), id, loss, self.borrowers.of(id).filter(|_| concerns_borrowers))
             }
             None => self.blocked.unblock(id),
         };
         let Some(borrowers) = news else { return false };
         for borrower in borrowers {
-            cx.send_to_owner(borrower, OwnerToOwner::RecordBlocked { record: id, loss: loss.cloned() });
+            ctx.send_to_owner(borrower, OwnerToOwner::RecordBlocked { record: id, loss: loss.cloned() });
         }
         self.table.fire_local_watchers(id);
         true
@@ -236,25 +236,25 @@ impl Objects {
     }
 
     /// The owner of a borrowed record says that the record is blocked, or that it no longer is.
-    pub fn on_borrowed_record_blocked(&mut self, cx: &mut Context, id: RecordId, loss: Option<Arc<Failure>>) {
+    pub fn on_borrowed_record_blocked(&mut self, ctx: &mut Context, id: RecordId, loss: Option<Arc<Failure>>) {
         match loss {
             _ if !self.contains(id) => {}
-            Some(loss) if is_own_silence(cx, &loss) => self.blocked.defer(cx.now(), id, loss),
-            loss => _ = self.set_blocked_by(cx, id, loss.as_ref()),
+            Some(loss) if is_own_silence(ctx, &loss) => self.blocked.defer(ctx.now(), id, loss),
+            loss => _ = self.set_blocked_by(ctx, id, loss.as_ref()),
         }
     }
 
-    pub fn tick_blocked_records(&mut self, cx: &mut Context) {
-        for (id, loss) in self.blocked.take_due(cx.now()) {
-            self.set_blocked_by(cx, id, Some(&loss));
+    pub fn tick_blocked_records(&mut self, ctx: &mut Context) {
+        for (id, loss) in self.blocked.take_due(ctx.now()) {
+            self.set_blocked_by(ctx, id, Some(&loss));
         }
         // A task that has been blocked for too long is dropped if nobody refers to its result any more.
-        self.blocked.check_expiry(cx.now()).into_iter().for_each(|id| self.table.mark_for_gc(id));
+        self.blocked.check_expiry(ctx.now()).into_iter().for_each(|id| self.table.mark_for_gc(id));
     }
 }
 
 /// Whether this loss says that another process could not hear this one. Such a report usually dates from a pause that has
 /// just ended, and must then cause no error. But it can also come across a partition that is open in one direction.
-pub fn is_own_silence(cx: &Context, loss: &Failure) -> bool {
-    matches!(*loss, Failure::Lost { object, cause } if cause.is_owners_silence() && object.record.owner == cx.id())
+pub fn is_own_silence(ctx: &Context, loss: &Failure) -> bool {
+    matches!(*loss, Failure::Lost { object, cause } if cause.is_owners_silence() && object.record.owner == ctx.id())
 }

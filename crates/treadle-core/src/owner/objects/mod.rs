@@ -8,7 +8,7 @@
 //! **Left to others.** This component does not know how a record is computed (`tasks`), who waits for it (`reads`), or what
 //! to do when its replicas are out of reach (`recovery`). It records what those components decide, and tells the borrowers.
 //!
-//! **Where a new rule goes.** State lives in `parts/`, where each module keeps its fields private and can be tested
+//! **Where a new rule goes.** State lives in `state/`, where each module keeps its fields private and can be tested
 //! alone. The files beside this one hold the operations that involve several of those modules:
 //!
 //! - `ref_counting`: adding and releasing refs, pins, and garbage collection.
@@ -23,9 +23,9 @@ mod borrowing;
 mod heirs;
 mod hints;
 mod losses;
-mod parts;
 mod readiness;
 mod ref_counting;
+mod state;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -34,23 +34,23 @@ use std::collections::VecDeque;
 use std::ops::Index;
 
 pub use self::losses::is_own_silence;
-use self::parts::barrier::BorrowBarrier;
-use self::parts::blocked::BlockedRecords;
-use self::parts::borrowed_refs::BorrowedRefs;
-use self::parts::borrowers::Borrowers;
-use self::parts::driver_lookups::DriverLookups;
-use self::parts::in_transit::InTransitPins;
-use self::parts::nested_refs::NestedRefQueue;
-use self::parts::puts::Puts;
-use self::parts::standby::StandbyRecords;
-pub use self::parts::standby::UnsentToCreator;
-use self::parts::subscriptions::Subscriptions;
-use self::parts::table::ObjectTable;
-pub use self::parts::table::{Record, RecordScan, RecordState, SearchResult, Watcher};
-use self::parts::unavailable::UnavailableRecords;
-pub use self::parts::unavailable::{DeclaredLoss, Recheck};
-use self::parts::unread_errors::UnreadErrors;
 pub use self::readiness::Readability;
+use self::state::barrier::BorrowBarrier;
+use self::state::blocked::BlockedRecords;
+use self::state::borrowed_refs::BorrowedRefs;
+use self::state::borrowers::Borrowers;
+use self::state::driver_lookups::DriverLookups;
+use self::state::in_transit::InTransitPins;
+use self::state::nested_refs::NestedRefQueue;
+use self::state::puts::Puts;
+use self::state::standby::StandbyRecords;
+pub use self::state::standby::UnsentToCreator;
+use self::state::subscriptions::Subscriptions;
+use self::state::table::ObjectTable;
+pub use self::state::table::{Record, RecordScan, RecordState, SearchResult, Watcher};
+use self::state::unavailable::UnavailableRecords;
+pub use self::state::unavailable::{DeclaredLoss, Recheck};
+use self::state::unread_errors::UnreadErrors;
 pub use self::values::inline_limit;
 use crate::protocol::ids::{InputListId, NodeId, OwnerId, RecordId};
 use crate::protocol::time::Time;

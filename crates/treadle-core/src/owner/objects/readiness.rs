@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::parts::table::{Record, RecordState, Watcher};
+use super::state::table::{Record, RecordState, Watcher};
 use super::{ObjectEvent, Objects};
 use crate::owner::session::Context;
 use crate::owner::types::Status;
@@ -24,8 +24,8 @@ pub enum Readability {
 
 impl Objects {
     /// The status of the record as a whole. A record of which only some pieces are lost is `Saved`.
-    pub fn status(&self, cx: &Context, id: RecordId) -> Status {
-        match self.readability(cx, id.object(0)) {
+    pub fn status(&self, ctx: &Context, id: RecordId) -> Status {
+        match self.readability(ctx, id.object(0)) {
             Readability::Pending => Status::Pending,
             Readability::BeingLocated | Readability::Readable => Status::Saved,
             Readability::Failed(failure) => Status::Failed(failure),
@@ -34,17 +34,17 @@ impl Objects {
 
     /// The readability of the object's whole record, for a `get` or a `wait`. [`Self::lost_parts`] lists the lost pieces of
     /// a readable record.
-    pub fn readability(&self, cx: &Context, object: ObjectId) -> Readability {
-        match self.readability_as_input(cx, object) {
+    pub fn readability(&self, ctx: &Context, object: ObjectId) -> Readability {
+        match self.readability_as_input(ctx, object) {
             // Nothing that is pending can arrive while this process has no node.
-            Readability::Pending if cx.has_no_node() => Readability::Failed(lost(object, Loss::Unreachable)),
+            Readability::Pending if ctx.has_no_node() => Readability::Failed(lost(object, Loss::Unreachable)),
             readability => readability,
         }
     }
 
     /// The readability for a task that has not started. Such a task can wait until this process has a node again, because
     /// nobody can wait for the task meanwhile.
-    pub fn readability_as_input(&self, cx: &Context, object: ObjectId) -> Readability {
+    pub fn readability_as_input(&self, ctx: &Context, object: ObjectId) -> Readability {
         let (id, failed) = (object.record, |cause| Readability::Failed(lost(object, cause)));
         let Some(record) = self.get(id) else { return failed(Loss::Freed) };
         match record.state() {
@@ -52,12 +52,12 @@ impl Objects {
             RecordState::Failed(failure) => return Readability::Failed(failure.clone()),
             _ => {}
         }
-        let owner_health = self.required_owner(cx, id).map_or(Health::Healthy, |owner| cx.health_for_waiters(owner));
+        let owner_health = self.required_owner(ctx, id).map_or(Health::Healthy, |owner| ctx.health_for_waiters(owner));
         match (owner_health, self.unavailable.loss(id)) {
             (Health::Dead, _) => failed(Loss::OwnerDied),
             (Health::GivenUp, _) => failed(Loss::OwnerSilent),
             (_, Some(cause)) => failed(cause),
-            _ if record.is_pending() && self.is_lookup_overdue(cx, id) => failed(Loss::OwnerSilent),
+            _ if record.is_pending() && self.is_lookup_overdue(ctx, id) => failed(Loss::OwnerSilent),
             _ if record.is_pending() => {
                 self.blocked.loss(id).map_or(Readability::Pending, |loss| Readability::Failed(loss.clone()))
             }
@@ -73,8 +73,8 @@ impl Objects {
     }
 
     /// Has a watcher fired when the record changes. The caller has found that the record is pending or being located.
-    pub fn watch(&mut self, cx: &Context, id: RecordId, watcher: Watcher) {
-        if id.owner != cx.id() && matches!(self.table[id].state(), RecordState::Pending) {
+    pub fn watch(&mut self, ctx: &Context, id: RecordId, watcher: Watcher) {
+        if id.owner != ctx.id() && matches!(self.table[id].state(), RecordState::Pending) {
             self.table[id].set_borrowed_state(RecordState::Subscribed);
             self.subscriptions.subscribe_to(id);
         }
@@ -107,20 +107,20 @@ impl Objects {
 
     /// Takes in the outcome of a borrowed record. If this process has asked to be the record's heir, the record becomes
     /// ready here only when the standby record arrives.
-    pub fn learn_outcome(&mut self, cx: &Context, id: RecordId, outcome: Outcome) {
+    pub fn learn_outcome(&mut self, ctx: &Context, id: RecordId, outcome: Outcome) {
         if self.standby.is_requested(id) {
             return;
         }
-        if let Some(record) = self.table.get_mut(id).filter(|record| record.is_pending() && id.owner != cx.id()) {
+        if let Some(record) = self.table.get_mut(id).filter(|record| record.is_pending() && id.owner != ctx.id()) {
             record.set_borrowed_state(outcome.into());
             self.table.fire_watchers(id);
         }
     }
 
-    pub fn on_subscribe(&mut self, cx: &Context, node: NodeId, records: Vec<RecordId>) {
+    pub fn on_subscribe(&mut self, ctx: &Context, node: NodeId, records: Vec<RecordId>) {
         for id in records {
             if self.get(id).is_some_and(Record::is_pending) {
-                self.watch(cx, id, Watcher::Subscriber(node));
+                self.watch(ctx, id, Watcher::Subscriber(node));
             } else {
                 self.mark_any_error_read(id);
                 self.subscriptions.notify_first(node, id);
@@ -141,15 +141,15 @@ impl Objects {
         self.subscriptions.has_unsent_subscriptions()
     }
 
-    pub fn send_subscriptions(&mut self, cx: &mut Context) {
-        self.subscriptions.send_subscriptions(cx);
+    pub fn send_subscriptions(&mut self, ctx: &mut Context) {
+        self.subscriptions.send_subscriptions(ctx);
     }
 
-    pub fn can_send_notifications(&self, cx: &Context) -> bool {
-        self.subscriptions.can_send_notifications(cx)
+    pub fn can_send_notifications(&self, ctx: &Context) -> bool {
+        self.subscriptions.can_send_notifications(ctx)
     }
 
-    pub fn send_notifications(&mut self, cx: &mut Context) {
-        self.subscriptions.send_notifications(cx, &self.table);
+    pub fn send_notifications(&mut self, ctx: &mut Context) {
+        self.subscriptions.send_notifications(ctx, &self.table);
     }
 }

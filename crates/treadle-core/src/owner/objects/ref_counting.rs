@@ -2,8 +2,8 @@
 //!
 //! A record whose count may have run out is only put on a worklist, and is looked at later under the poll's budget.
 
-use super::parts::borrowed_refs::counting_process;
-use super::parts::table::{NewBorrow, Record};
+use super::state::borrowed_refs::counting_process;
+use super::state::table::{NewBorrow, Record};
 use super::{ObjectEvent, Objects};
 use crate::BUDGET;
 use crate::owner::session::Context;
@@ -23,27 +23,27 @@ impl Objects {
     }
 
     /// Counts one more ref to each object.
-    pub fn add_refs(&mut self, cx: &Context, spans: &[Span]) {
+    pub fn add_refs(&mut self, ctx: &Context, spans: &[Span]) {
         for &span in spans {
             let Some(borrow) = self.table.add_refs(span) else { continue };
             self.borrowed.on_borrowed(span.record, borrow);
             if borrow == NewBorrow::Record && !span.record.owner.is_driver() {
-                self.on_borrowed_from_worker(cx, span.record);
+                self.on_borrowed_from_worker(ctx, span.record);
             }
         }
     }
 
-    pub fn release(&mut self, cx: &Context, span: Span) {
+    pub fn release(&mut self, ctx: &Context, span: Span) {
         // A borrowed record is removed at once, so that a task that has dropped its arguments is seen to have kept nothing.
         if self.table.release(span) {
-            self.collect_borrowed(cx, span.record);
+            self.collect_borrowed(ctx, span.record);
         }
     }
 
     /// Releasing late is always safe, so the end of a long list goes on a worklist.
-    pub fn release_all(&mut self, cx: &Context, spans: &[Span]) {
+    pub fn release_all(&mut self, ctx: &Context, spans: &[Span]) {
         let (now, later) = spans.split_at(spans.len().min(BUDGET));
-        now.iter().for_each(|&span| self.release(cx, span));
+        now.iter().for_each(|&span| self.release(ctx, span));
         self.table.release_later(later.iter().copied());
     }
 
@@ -51,19 +51,19 @@ impl Objects {
         self.table.has_refs_to_release()
     }
 
-    pub fn release_one(&mut self, cx: &Context) {
+    pub fn release_one(&mut self, ctx: &Context) {
         if let Some(span) = self.table.next_to_release() {
-            self.release(cx, span);
+            self.release(ctx, span);
         }
     }
 
     /// Keeps objects that the caller has refs to alive, until [`Self::stop_keeping_alive`] is given the same list.
-    pub fn keep_alive(&mut self, cx: &Context, spans: &[Span]) {
-        if spans.len() < PIN_LISTS_FROM { self.add_refs(cx, spans) } else { self.table.pin_list(spans) }
+    pub fn keep_alive(&mut self, ctx: &Context, spans: &[Span]) {
+        if spans.len() < PIN_LISTS_FROM { self.add_refs(ctx, spans) } else { self.table.pin_list(spans) }
     }
 
-    pub fn stop_keeping_alive(&mut self, cx: &Context, spans: &[Span]) {
-        if spans.len() < PIN_LISTS_FROM { self.release_all(cx, spans) } else { self.table.unpin_list(spans) }
+    pub fn stop_keeping_alive(&mut self, ctx: &Context, spans: &[Span]) {
+        if spans.len() < PIN_LISTS_FROM { self.release_all(ctx, spans) } else { self.table.unpin_list(spans) }
     }
 
     /// Keeps alive every object of the record that has a ref now.
@@ -102,20 +102,20 @@ impl Objects {
     }
 
     /// Has Python release the refs that only its reference cycles hold. Returns `false` if that was done too recently.
-    pub fn request_cycle_collection(&mut self, cx: &mut Context) -> bool {
-        let is_due = cx.now() >= self.next_cycle_collection_at;
+    pub fn request_cycle_collection(&mut self, ctx: &mut Context) -> bool {
+        let is_due = ctx.now() >= self.next_cycle_collection_at;
         if is_due {
-            self.next_cycle_collection_at = cx.now() + COLLECT_GARBAGE_EVERY;
-            cx.emit(Effect::CollectGarbage);
+            self.next_cycle_collection_at = ctx.now() + COLLECT_GARBAGE_EVERY;
+            ctx.emit(Effect::CollectGarbage);
         }
         is_due
     }
 
-    pub fn request_cycle_collection_of_borrowers_too(&mut self, cx: &mut Context) {
-        if self.request_cycle_collection(cx) {
+    pub fn request_cycle_collection_of_borrowers_too(&mut self, ctx: &mut Context) {
+        if self.request_cycle_collection(ctx) {
             for borrower in self.borrowers.iter() {
-                if cx.has_credit(borrower) {
-                    cx.send_to_owner(borrower, OwnerToOwner::CollectGarbage);
+                if ctx.has_credit(borrower) {
+                    ctx.send_to_owner(borrower, OwnerToOwner::CollectGarbage);
                 }
             }
         }
@@ -128,10 +128,10 @@ impl Objects {
     /// Looks at one record that may be garbage. Returns it if this process owns it and it has no refs or pins. The caller
     /// then calls [`Self::free`], unless a task or an actor still needs the record. A living actor's weak handles do
     /// not count as refs here.
-    pub fn next_unreferenced(&mut self, cx: &Context) -> Option<RecordId> {
+    pub fn next_unreferenced(&mut self, ctx: &Context) -> Option<RecordId> {
         let id = self.table.next_gc_candidate()?;
         match self.table.get(id)? {
-            _ if !self.owns(id) => self.collect_borrowed(cx, id),
+            _ if !self.owns(id) => self.collect_borrowed(ctx, id),
             record if record.is_pinned() => {}
             record if record.is_living_actor() && !record.refs().contains(0) => return Some(id),
             record if record.has_refs() => self.table.trim_at_next_tick(id),
@@ -142,9 +142,9 @@ impl Objects {
 
     /// Frees an owned record's value or replicas. Returns whether the record was removed too. It stays while the lineage
     /// of another record names it.
-    pub fn free(&mut self, cx: &mut Context, id: RecordId) -> bool {
+    pub fn free(&mut self, ctx: &mut Context, id: RecordId) -> bool {
         self.unavailable.remove(id);
-        let may_remove = self.table.free(cx, id);
+        let may_remove = self.table.free(ctx, id);
         if may_remove {
             self.remove(id);
         }
@@ -152,12 +152,12 @@ impl Objects {
     }
 
     /// Removes a borrowed record that nothing needs any more. If its owner must be told first, that is arranged instead.
-    pub(super) fn collect_borrowed(&mut self, cx: &Context, id: RecordId) {
+    pub(super) fn collect_borrowed(&mut self, ctx: &Context, id: RecordId) {
         let record = &self.table[id];
         if record.has_refs() || record.is_pinned() || record.has_registered_borrows() {
             return self.borrowed.on_released(id);
         }
-        self.borrowed.on_removed(id, counting_process(cx, id, record));
+        self.borrowed.on_removed(id, counting_process(ctx, id, record));
         self.unavailable.remove(id);
         self.remove(id);
     }
@@ -170,12 +170,12 @@ impl Objects {
     }
 
     /// Frees the pieces that nobody refers to, in the records that still have some refs.
-    pub fn trim_records(&mut self, cx: &mut Context) {
+    pub fn trim_records(&mut self, ctx: &mut Context) {
         for id in self.table.take_records_to_trim() {
             if !self.table.get(id).is_some_and(Record::has_refs) {
                 continue;
             }
-            if self.table.trim(cx, id) {
+            if self.table.trim(ctx, id) {
                 self.on_saved_record_changed(id);
             }
             if self.unavailable.contains(id) {
@@ -196,7 +196,7 @@ impl Objects {
         self.table.replicas().has_due_deletions()
     }
 
-    pub fn send_one_deletion(&mut self, cx: &mut Context) {
-        self.table.send_one_deletion(cx);
+    pub fn send_one_deletion(&mut self, ctx: &mut Context) {
+        self.table.send_one_deletion(ctx);
     }
 }

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 
-use super::parts::table::{RecordState, Watcher};
-use super::parts::unavailable::DeclaredLoss;
+use super::state::table::{RecordState, Watcher};
+use super::state::unavailable::DeclaredLoss;
 use super::{ObjectEvent, Objects};
 use crate::owner::samples::{other_worker, sample_record, stored_on};
 use crate::owner::session::Context;
@@ -14,17 +14,17 @@ use crate::protocol::outcome::Outcome;
 use crate::protocol::timing::OWN_SILENCE_WITHDRAWN_WITHIN;
 
 fn worker() -> (Context, Objects) {
-    let cx = Context::sample_worker();
-    let objects = Objects::new(cx.id());
-    (cx, objects)
+    let ctx = Context::sample_worker();
+    let objects = Objects::new(ctx.id());
+    (ctx, objects)
 }
 
 /// Works off the worklists that free records, as the `Owner` would for records that have no task.
-fn collect_garbage(cx: &mut Context, objects: &mut Objects) {
+fn collect_garbage(ctx: &mut Context, objects: &mut Objects) {
     while objects.has_refs_to_release() || objects.has_gc_candidates() {
-        objects.release_one(cx);
-        if let Some(id) = objects.next_unreferenced(cx) {
-            objects.free(cx, id);
+        objects.release_one(ctx);
+        if let Some(id) = objects.next_unreferenced(ctx) {
+            objects.free(ctx, id);
         }
     }
     objects.check_invariants();
@@ -32,93 +32,93 @@ fn collect_garbage(cx: &mut Context, objects: &mut Objects) {
 
 #[test]
 fn a_value_keeps_the_refs_inside_it_alive_until_it_is_freed_itself() {
-    let (mut cx, mut objects) = worker();
-    let inner = objects.put(&mut cx, Bytes::from("inner"), Vec::new(), true);
-    let outer = objects.put(&mut cx, Bytes::from("outer"), vec![inner.span()], true);
-    objects.release(&cx, inner.span());
-    collect_garbage(&mut cx, &mut objects);
+    let (mut ctx, mut objects) = worker();
+    let inner = objects.put(&mut ctx, Bytes::from("inner"), Vec::new(), true);
+    let outer = objects.put(&mut ctx, Bytes::from("outer"), vec![inner.span()], true);
+    objects.release(&ctx, inner.span());
+    collect_garbage(&mut ctx, &mut objects);
     assert_eq!((objects.len(), objects.bytes_in_memory()), (2, 10));
-    objects.release(&cx, outer.span());
-    collect_garbage(&mut cx, &mut objects);
+    objects.release(&ctx, outer.span());
+    collect_garbage(&mut ctx, &mut objects);
     assert_eq!((objects.len(), objects.bytes_in_memory()), (0, 0));
 }
 
 #[test]
 fn a_release_takes_effect_only_when_the_last_pin_has_gone() {
-    let (mut cx, mut objects) = worker();
-    let object = objects.put(&mut cx, Bytes::from("pinned"), Vec::new(), true);
+    let (mut ctx, mut objects) = worker();
+    let object = objects.put(&mut ctx, Bytes::from("pinned"), Vec::new(), true);
     (0..2).for_each(|_| objects.pin(object.record));
-    objects.release(&cx, object.span());
+    objects.release(&ctx, object.span());
     for is_kept in [true, false] {
         objects.unpin(object.record);
-        collect_garbage(&mut cx, &mut objects);
+        collect_garbage(&mut ctx, &mut objects);
         assert_eq!(objects.contains(object.record), is_kept);
     }
 }
 
 #[test]
 fn a_ref_that_is_dropped_before_the_next_round_costs_no_message() {
-    let (mut cx, mut objects) = worker();
-    objects.add_refs(&cx, &[sample_record(1).span(0..1)]);
-    objects.release(&cx, sample_record(1).span(0..1));
-    objects.tick_borrows(&cx);
-    objects.register_borrows(&mut cx);
-    assert!(objects.is_empty() && cx.take_sent_to_owners().is_empty());
+    let (mut ctx, mut objects) = worker();
+    objects.add_refs(&ctx, &[sample_record(1).span(0..1)]);
+    objects.release(&ctx, sample_record(1).span(0..1));
+    objects.tick_borrows(&ctx);
+    objects.register_borrows(&mut ctx);
+    assert!(objects.is_empty() && ctx.take_sent_to_owners().is_empty());
 }
 
 #[test]
 fn nothing_is_released_until_the_borrows_taken_before_it_are_confirmed() {
-    let (mut cx, mut objects) = worker();
-    let run_round = |cx: &mut Context, objects: &mut Objects| {
-        objects.tick_borrows(cx);
-        (0..2).for_each(|_| objects.register_borrows(cx));
+    let (mut ctx, mut objects) = worker();
+    let run_round = |ctx: &mut Context, objects: &mut Objects| {
+        objects.tick_borrows(ctx);
+        (0..2).for_each(|_| objects.register_borrows(ctx));
         objects.check_invariants();
-        cx.take_sent_to_owners()
+        ctx.take_sent_to_owners()
     };
     let outer = sample_record(1).span(0..1);
     let inner = RecordId { owner: other_worker(2), ..sample_record(1) }.span(0..1);
-    objects.add_refs(&cx, &[outer]);
-    run_round(&mut cx, &mut objects);
-    objects.confirm_request(cx.last_request());
+    objects.add_refs(&ctx, &[outer]);
+    run_round(&mut ctx, &mut objects);
+    objects.confirm_request(ctx.last_request());
 
-    objects.add_refs(&cx, &[inner]);
-    objects.release(&cx, outer);
-    let [(_, OwnerToOwner::AddBorrows { id, .. })] = run_round(&mut cx, &mut objects)[..] else {
+    objects.add_refs(&ctx, &[inner]);
+    objects.release(&ctx, outer);
+    let [(_, OwnerToOwner::AddBorrows { id, .. })] = run_round(&mut ctx, &mut objects)[..] else {
         panic!("only the new borrow may be sent")
     };
     objects.confirm_request(id);
-    assert!(matches!(run_round(&mut cx, &mut objects)[..], [(_, OwnerToOwner::RemoveBorrows(_))]));
+    assert!(matches!(run_round(&mut ctx, &mut objects)[..], [(_, OwnerToOwner::RemoveBorrows(_))]));
 }
 
 #[test]
 fn a_borrower_keeps_an_object_alive_and_is_told_of_its_loss_and_of_its_return() {
-    let (mut cx, mut objects) = worker();
-    let (id, borrower) = (cx.own_record(1), other_worker(1));
+    let (mut ctx, mut objects) = worker();
+    let (id, borrower) = (ctx.own_record(1), other_worker(1));
     objects.create(id, 1);
-    objects.resolve(&mut cx, id, RecordState::Stored(stored_on(0, [2, 3])));
-    objects.add_borrows(&cx, borrower, &[id.span(0..1)]);
-    objects.release(&cx, id.span(0..1));
-    collect_garbage(&mut cx, &mut objects);
+    objects.resolve(&mut ctx, id, RecordState::Stored(stored_on(0, [2, 3])));
+    objects.add_borrows(&ctx, borrower, &[id.span(0..1)]);
+    objects.release(&ctx, id.span(0..1));
+    collect_garbage(&mut ctx, &mut objects);
 
-    objects.declare_lost(&mut cx, id, DeclaredLoss::Whole(Loss::Unreachable));
-    objects.mark_available(&mut cx, id);
-    let sent = cx.take_sent_to_owners();
+    objects.declare_lost(&mut ctx, id, DeclaredLoss::Whole(Loss::Unreachable));
+    objects.mark_available(&mut ctx, id);
+    let sent = ctx.take_sent_to_owners();
     assert!(matches!(sent[..], [(_, OwnerToOwner::Lost { .. }), (_, OwnerToOwner::Located { .. })]));
 
-    objects.remove_borrows(&cx, borrower, &[id.span(0..1)]);
-    collect_garbage(&mut cx, &mut objects);
-    let deletions = cx.take_sent_to_nodes().into_iter().filter(|(_, it)| matches!(it, OwnerToNode::DeleteReplicas(_)));
+    objects.remove_borrows(&ctx, borrower, &[id.span(0..1)]);
+    collect_garbage(&mut ctx, &mut objects);
+    let deletions = ctx.take_sent_to_nodes().into_iter().filter(|(_, it)| matches!(it, OwnerToNode::DeleteReplicas(_)));
     assert_eq!(deletions.count(), 2);
 }
 
 #[test]
 fn watchers_that_are_no_longer_wanted_do_not_pile_up() {
-    let (cx, mut objects) = worker();
-    let id = cx.own_record(1);
+    let (ctx, mut objects) = worker();
+    let id = ctx.own_record(1);
     objects.create(id, 1);
     for nth in 0..1000 {
         let watcher = Watcher::Operation(OperationId(nth), 1);
-        objects.watch(&cx, id, watcher);
+        objects.watch(&ctx, id, watcher);
         if objects.next_event() == Some(ObjectEvent::WatchersAtCapacity(id)) {
             objects.retain_watchers(id, |other| other == watcher);
         }
@@ -129,33 +129,33 @@ fn watchers_that_are_no_longer_wanted_do_not_pile_up() {
 #[test]
 fn a_report_of_this_processs_own_silence_reaches_its_waiters_only_if_it_is_not_soon_withdrawn() {
     for is_withdrawn in [false, true] {
-        let ((mut cx, mut objects), task) = (worker(), sample_record(1));
-        objects.add_refs(&cx, &[task.span(0..1)]);
-        let loss = lost(cx.own_record(1).object(0), Loss::OwnerSilent);
-        objects.on_borrowed_record_blocked(&mut cx, task, Some(loss.clone()));
-        assert_eq!(objects.status(&cx, task), Status::Pending);
+        let ((mut ctx, mut objects), task) = (worker(), sample_record(1));
+        objects.add_refs(&ctx, &[task.span(0..1)]);
+        let loss = lost(ctx.own_record(1).object(0), Loss::OwnerSilent);
+        objects.on_borrowed_record_blocked(&mut ctx, task, Some(loss.clone()));
+        assert_eq!(objects.status(&ctx, task), Status::Pending);
         if is_withdrawn {
-            objects.on_borrowed_record_blocked(&mut cx, task, None);
+            objects.on_borrowed_record_blocked(&mut ctx, task, None);
         }
-        cx.pass_time(OWN_SILENCE_WITHDRAWN_WITHIN);
-        objects.tick_blocked_records(&mut cx);
-        assert_eq!(objects.status(&cx, task), if is_withdrawn { Status::Pending } else { Status::Failed(loss) });
+        ctx.pass_time(OWN_SILENCE_WITHDRAWN_WITHIN);
+        objects.tick_blocked_records(&mut ctx);
+        assert_eq!(objects.status(&ctx, task), if is_withdrawn { Status::Pending } else { Status::Failed(loss) });
     }
 }
 
 #[test]
 fn a_loss_that_the_driver_declared_in_a_silent_creators_place_ends_when_the_creator_is_back() {
-    let ((mut cx, mut objects), id) = (worker(), sample_record(1));
-    let status_after_scan = |cx: &mut Context, objects: &mut Objects| {
+    let ((mut ctx, mut objects), id) = (worker(), sample_record(1));
+    let status_after_scan = |ctx: &mut Context, objects: &mut Objects| {
         objects.start_creator_scan();
-        objects.scan_one_creator(cx);
-        objects.status(cx, id)
+        objects.scan_one_creator(ctx);
+        objects.status(ctx, id)
     };
-    objects.add_refs(&cx, &[id.span(0..1)]);
+    objects.add_refs(&ctx, &[id.span(0..1)]);
     objects.learn_from_heir(id, Outcome::Stored(stored_on(0, [2, 3])));
-    cx.set_health(&[id.owner.into()], Health::GivenUp);
-    objects.on_lost(&mut cx, id, Loss::OwnerSilent);
-    assert!(matches!(status_after_scan(&mut cx, &mut objects), Status::Failed(_)));
-    cx.set_health(&[], Health::Healthy);
-    assert_eq!(status_after_scan(&mut cx, &mut objects), Status::Saved);
+    ctx.set_health(&[id.owner.into()], Health::GivenUp);
+    objects.on_lost(&mut ctx, id, Loss::OwnerSilent);
+    assert!(matches!(status_after_scan(&mut ctx, &mut objects), Status::Failed(_)));
+    ctx.set_health(&[], Health::Healthy);
+    assert_eq!(status_after_scan(&mut ctx, &mut objects), Status::Saved);
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 
 use super::Objects;
-use super::parts::borrowed_refs::register_with_result_worker;
-use super::parts::nested_refs::UncountedRefs;
-use super::parts::puts::MOST_BYTES_IN_MEMORY;
-use super::parts::table::RecordState;
+use super::state::borrowed_refs::register_with_result_worker;
+use super::state::nested_refs::UncountedRefs;
+use super::state::puts::MOST_BYTES_IN_MEMORY;
+use super::state::table::RecordState;
 use crate::BUDGET;
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, RecordId, Span};
@@ -27,22 +27,22 @@ pub fn inline_limit(bytes_in_memory: usize) -> u32 {
 
 /// These methods give a record the value that the program has passed to `put`.
 impl Objects {
-    pub fn next_put_id(&self, cx: &Context, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
-        self.puts.next_id(cx, &self.table, piece_bytes, has_refs_inside)
+    pub fn next_put_id(&self, ctx: &Context, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
+        self.puts.next_id(ctx, &self.table, piece_bytes, has_refs_inside)
     }
 
     pub fn buffer_for_put(&mut self, object: ObjectId, piece_bytes: usize) -> BytesMut {
         self.puts.buffer(object, piece_bytes)
     }
 
-    pub fn put(&mut self, cx: &mut Context, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId {
-        let object = self.next_put_id(cx, piece.len(), !nested.is_empty());
-        self.puts.put(cx, &mut self.table, object, piece, second_copy);
-        if cx.has_no_node() {
-            self.keep_unstored_puts(cx);
+    pub fn put(&mut self, ctx: &mut Context, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId {
+        let object = self.next_put_id(ctx, piece.len(), !nested.is_empty());
+        self.puts.put(ctx, &mut self.table, object, piece, second_copy);
+        if ctx.has_no_node() {
+            self.keep_unstored_puts(ctx);
         }
         if !nested.is_empty() {
-            self.add_refs(cx, &nested);
+            self.add_refs(ctx, &nested);
             self.table[object.record].add_nested_refs(object.index, nested);
         }
         object
@@ -61,16 +61,16 @@ impl Objects {
         self.puts.attempt_being_stored(attempt_id.record) == Some(attempt_id.attempt)
     }
 
-    pub fn on_put_ended(&mut self, cx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
+    pub fn on_put_ended(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
         self.puts.on_store_ended(attempt_id.record);
-        self.accept_result(cx, attempt_id, result);
+        self.accept_result(ctx, attempt_id, result);
     }
 
     /// With no node to take them, the values that were on their way to the store stay in memory, and count as saved.
-    pub fn keep_unstored_puts(&mut self, cx: &mut Context) {
+    pub fn keep_unstored_puts(&mut self, ctx: &mut Context) {
         for (id, piece) in self.puts.take_unstored() {
             if self.table.contains(id) {
-                self.resolve(cx, id, RecordState::Pieces(vec![piece]));
+                self.resolve(ctx, id, RecordState::Pieces(vec![piece]));
             }
         }
     }
@@ -81,16 +81,16 @@ impl Objects {
     }
 
     /// Repeats the requests that a driver's old node may never answer.
-    pub fn on_reattached(&mut self, cx: &mut Context) {
+    pub fn on_reattached(&mut self, ctx: &mut Context) {
         self.subscriptions.subscribe_again(&self.table);
-        self.puts.store_again(cx);
+        self.puts.store_again(ctx);
     }
 
     /// A node asks for pieces that are in this process's memory.
-    pub fn on_fetch(&self, cx: &mut Context, node: NodeId, id: RequestId, objects: &[ObjectId]) {
+    pub fn on_fetch(&self, ctx: &mut Context, node: NodeId, id: RequestId, objects: &[ObjectId]) {
         let piece = |object: &ObjectId| self.get(object.record)?.piece(object.index).cloned();
         let pieces = Blobs(objects.iter().map(|object| piece(object).unwrap_or_default()).collect());
-        cx.send_to_node(node, OwnerToNode::Fetched { id, pieces });
+        ctx.send_to_node(node, OwnerToNode::Fetched { id, pieces });
     }
 }
 
@@ -103,14 +103,14 @@ impl Objects {
     }
 
     /// Records the outcome of an owned, pending record. The outcome never changes again.
-    pub fn resolve(&mut self, cx: &mut Context, id: RecordId, state: RecordState) {
+    pub fn resolve(&mut self, ctx: &mut Context, id: RecordId, state: RecordState) {
         debug_assert!(self.table[id].is_pending(), "an outcome is recorded once");
         debug_assert!(!matches!(&state, RecordState::Failed(it) if it.is_transient()), "{state:?} is no outcome");
         if let RecordState::Failed(failure) = &state {
             self.unread_errors.track(failure);
         }
-        self.table.set_state(cx, id, state);
-        self.set_blocked_by(cx, id, None);
+        self.table.set_state(ctx, id, state);
+        self.set_blocked_by(ctx, id, None);
         self.table.fire_watchers(id);
         let record = &self.table[id];
         let is_stored = record.locations().is_some();
@@ -123,23 +123,23 @@ impl Objects {
     }
 
     /// Records what a put or a stream's item was stored as, or why that failed, if its record is still wanted.
-    pub fn accept_result(&mut self, cx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
+    pub fn accept_result(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
         let state = match result {
-            _ if !self.table.contains(attempt_id.record) => return self.discard_result(cx, attempt_id, result),
-            AttemptResult::Succeeded(output) => self.accept_output(cx, attempt_id, output),
+            _ if !self.table.contains(attempt_id.record) => return self.discard_result(ctx, attempt_id, result),
+            AttemptResult::Succeeded(output) => self.accept_output(ctx, attempt_id, output),
             AttemptResult::Failed { failure, .. } => RecordState::Failed(Arc::new(failure)),
             result => unreachable!("a value that is being stored cannot end as {result:?}"),
         };
-        self.resolve(cx, attempt_id.record, state);
+        self.resolve(ctx, attempt_id.record, state);
     }
 
     /// Begins to count the refs inside an output. Returns the state that the caller must give to the output's record.
-    pub fn accept_output(&mut self, cx: &mut Context, attempt_id: AttemptId, output: TaskOutput) -> RecordState {
+    pub fn accept_output(&mut self, ctx: &mut Context, attempt_id: AttemptId, output: TaskOutput) -> RecordState {
         if let Some(nested) = output.nested {
             let NestedRefs { worker, by_piece, records } = *nested;
-            self.accept_standby_records(cx, worker, records.expect("a node reports a result only with its records"));
+            self.accept_standby_records(ctx, worker, records.expect("a node reports a result only with its records"));
             // The first part is counted at once, so that the record is known to have refs inside.
-            self.count_nested_refs(cx, UncountedRefs::new(attempt_id, worker, by_piece));
+            self.count_nested_refs(ctx, UncountedRefs::new(attempt_id, worker, by_piece));
         }
         match output.body {
             OutputBody::Stored(locations) => RecordState::Stored(locations),
@@ -152,22 +152,22 @@ impl Objects {
     }
 
     /// Replaces a record's lost replicas with those that a rerun made.
-    pub fn accept_recomputed_output(&mut self, cx: &mut Context, attempt_id: AttemptId, output: TaskOutput) {
-        let (id, state) = (attempt_id.record, self.accept_output(cx, attempt_id, output));
-        self.table.set_state(cx, id, state);
+    pub fn accept_recomputed_output(&mut self, ctx: &mut Context, attempt_id: AttemptId, output: TaskOutput) {
+        let (id, state) = (attempt_id.record, self.accept_output(ctx, attempt_id, output));
+        self.table.set_state(ctx, id, state);
         self.table[id].clear_trimmed();
         self.table.mark_for_gc(id);
         self.on_saved_record_changed(id);
     }
 
     /// Frees whatever an attempt that does not count has made.
-    pub fn discard_result(&mut self, cx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
+    pub fn discard_result(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
         let AttemptResult::Succeeded(output) = result else { return };
         if let Some(nested) = output.nested {
-            cx.send_to_owner(nested.worker, OwnerToOwner::UnpinResultRefs(attempt_id));
+            ctx.send_to_owner(nested.worker, OwnerToOwner::UnpinResultRefs(attempt_id));
         }
         if let OutputBody::Stored(locations) = output.body {
-            self.table.delete_replicas(cx, attempt_id.record, locations);
+            self.table.delete_replicas(ctx, attempt_id.record, locations);
         }
     }
 
@@ -175,24 +175,24 @@ impl Objects {
         !self.nested.is_empty()
     }
 
-    pub fn count_more_nested_refs(&mut self, cx: &mut Context) {
+    pub fn count_more_nested_refs(&mut self, ctx: &mut Context) {
         if let Some(refs) = self.nested.pop() {
             // Some or all of the record may have been released since the last part was counted.
             self.table.mark_for_gc(refs.attempt_id().record);
-            self.count_nested_refs(cx, refs);
+            self.count_nested_refs(ctx, refs);
         }
     }
 
-    fn count_nested_refs(&mut self, cx: &mut Context, mut refs: UncountedRefs) {
+    fn count_nested_refs(&mut self, ctx: &mut Context, mut refs: UncountedRefs) {
         let (attempt_id, worker, mut budget) = (refs.attempt_id(), refs.worker(), BUDGET);
         while !refs.is_empty() && self.table.contains(attempt_id.record) {
             let Some((index, part)) = (budget > 0).then(|| refs.take_part(budget)).flatten() else {
                 return self.nested.push(refs);
             };
             budget -= part.len();
-            self.add_refs(cx, &part);
-            register_with_result_worker(cx, &mut self.table, worker, &part);
-            part.iter().for_each(|span| self.request_standby_record(cx, span.record));
+            self.add_refs(ctx, &part);
+            register_with_result_worker(ctx, &mut self.table, worker, &part);
+            part.iter().for_each(|span| self.request_standby_record(ctx, span.record));
             self.table[attempt_id.record].add_nested_refs(index, part);
         }
         self.borrowed.send_once_registered(worker, OwnerToOwner::UnpinResultRefs(attempt_id));

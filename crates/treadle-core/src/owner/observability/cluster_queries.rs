@@ -24,75 +24,75 @@ struct ReportCollection {
 }
 
 /// A process that has given up on its node answers from what it knows, because the membership may never arrive.
-fn must_await_membership(cx: &Context) -> bool {
-    !cx.cluster().has_membership() && !cx.has_no_node()
+fn must_await_membership(ctx: &Context) -> bool {
+    !ctx.cluster().has_membership() && !ctx.has_no_node()
 }
 
 /// Every node, with this process's own view of its health where that is worse than the gossiped status.
-fn membership(cx: &Context) -> Answer {
+fn membership(ctx: &Context) -> Answer {
     let judge = |state: &MemberState| {
         let node = state.member.id;
-        let status = match cx.health(node) {
+        let status = match ctx.health(node) {
             Health::GivenUp if state.status == MemberStatus::Degraded => MemberStatus::Degraded,
-            Health::Healthy | Health::Suspect if cx.cluster().may_refute_silence(node) => MemberStatus::Alive,
-            Health::Healthy | Health::Suspect => cx.cluster().status(node).unwrap_or(state.status),
+            Health::Healthy | Health::Suspect if ctx.cluster().may_refute_silence(node) => MemberStatus::Alive,
+            Health::Healthy | Health::Suspect => ctx.cluster().status(node).unwrap_or(state.status),
             Health::GivenUp => state.status.max(MemberStatus::Silent),
             Health::Dead => MemberStatus::Dead,
         };
         MemberState { status, ..state.clone() }
     };
     Answer::Membership(
-        cx.cluster().member_states().filter(|it| it.status != MemberStatus::Expired).map(judge).collect(),
+        ctx.cluster().member_states().filter(|it| it.status != MemberStatus::Expired).map(judge).collect(),
     )
 }
 
 impl ClusterQueries {
-    pub fn membership(&mut self, cx: &mut Context) -> Step {
-        cx.subscribe_to_membership();
-        if !must_await_membership(cx) {
-            return Step::Done(membership(cx));
+    pub fn membership(&mut self, ctx: &mut Context) -> Step {
+        ctx.subscribe_to_membership();
+        if !must_await_membership(ctx) {
+            return Step::Done(membership(ctx));
         }
-        let operation = cx.open_operation();
+        let operation = ctx.open_operation();
         self.awaiting_membership.insert(operation);
         Step::Pending(operation)
     }
 
-    pub fn reports(&mut self, cx: &mut Context) -> Step {
-        cx.subscribe_to_membership();
-        let operation = cx.open_operation();
+    pub fn reports(&mut self, ctx: &mut Context) -> Step {
+        ctx.subscribe_to_membership();
+        let operation = ctx.open_operation();
         self.unasked.insert(operation);
-        self.advance(cx);
+        self.advance(ctx);
         Step::Pending(operation)
     }
 
-    pub fn on_report(&mut self, cx: &mut Context, operation: OperationId, report: NodeReport) {
+    pub fn on_report(&mut self, ctx: &mut Context, operation: OperationId, report: NodeReport) {
         if let Some(collection) = self.collecting.get_mut(&operation) {
             collection.awaited.remove(&report.member_state.member.id);
             collection.reports.push(report);
-            self.advance(cx);
+            self.advance(ctx);
         }
     }
 
     /// Answers every query that can be answered now. Call this when the membership or the health of a node has changed.
     /// A node that is not healthy is not waited for.
-    pub fn advance(&mut self, cx: &mut Context) {
-        if must_await_membership(cx) {
-            return self.answer_complete_collections(cx);
+    pub fn advance(&mut self, ctx: &mut Context) {
+        if must_await_membership(ctx) {
+            return self.answer_complete_collections(ctx);
         }
-        self.awaiting_membership.drain().for_each(|operation| cx.answer(operation, membership(cx)));
+        self.awaiting_membership.drain().for_each(|operation| ctx.answer(operation, membership(ctx)));
         for operation in self.unasked.drain() {
-            let nodes = cx.cluster().members().map(|member| member.id);
-            let awaited: Set<NodeId> = nodes.filter(|&node| cx.health(node) == Health::Healthy).collect();
-            awaited.iter().for_each(|&node| cx.send_to_node(node, OwnerToNode::AskReport(operation)));
+            let nodes = ctx.cluster().members().map(|member| member.id);
+            let awaited: Set<NodeId> = nodes.filter(|&node| ctx.health(node) == Health::Healthy).collect();
+            awaited.iter().for_each(|&node| ctx.send_to_node(node, OwnerToNode::AskReport(operation)));
             self.collecting.insert(operation, ReportCollection { awaited, reports: Vec::new() });
         }
-        self.answer_complete_collections(cx);
+        self.answer_complete_collections(ctx);
     }
 
-    fn answer_complete_collections(&mut self, cx: &mut Context) {
-        let is_complete = |it: &ReportCollection| it.awaited.iter().all(|&node| cx.health(node) != Health::Healthy);
+    fn answer_complete_collections(&mut self, ctx: &mut Context) {
+        let is_complete = |it: &ReportCollection| it.awaited.iter().all(|&node| ctx.health(node) != Health::Healthy);
         for (operation, collection) in self.collecting.extract_if(|_, it| is_complete(it)).collect::<Vec<_>>() {
-            cx.answer(operation, Answer::Reports(collection.reports));
+            ctx.answer(operation, Answer::Reports(collection.reports));
         }
     }
 
@@ -107,9 +107,9 @@ impl ClusterQueries {
         self.collecting.remove(&operation);
     }
 
-    pub fn check_invariants(&self, cx: &Context) {
+    pub fn check_invariants(&self, ctx: &Context) {
         let mut operations = self.awaiting_membership.iter().chain(&self.unasked).chain(self.collecting.keys());
-        assert!(operations.all(|&operation| cx.is_unanswered(operation)), "a query outlived its operation");
+        assert!(operations.all(|&operation| ctx.is_unanswered(operation)), "a query outlived its operation");
     }
 }
 
@@ -121,16 +121,16 @@ mod tests {
 
     #[test]
     fn reports_are_asked_only_of_healthy_nodes_and_a_node_that_falls_silent_is_not_waited_for() {
-        let (mut cx, mut queries) = (Context::sample_driver(), ClusterQueries::default());
+        let (mut ctx, mut queries) = (Context::sample_driver(), ClusterQueries::default());
         let nodes = [1, 2, 3, 4].map(|number| Endpoint::Node(sample_node(number)));
-        cx.set_health(&nodes[3..], Health::Suspect);
-        let Step::Pending(operation) = queries.reports(&mut cx) else { panic!("no node has answered") };
+        ctx.set_health(&nodes[3..], Health::Suspect);
+        let Step::Pending(operation) = queries.reports(&mut ctx) else { panic!("no node has answered") };
         assert_eq!(queries.watched_nodes().count(), 3);
-        cx.set_health(&nodes[1..], Health::Suspect);
-        queries.advance(&mut cx);
-        assert!(cx.is_unanswered(operation));
+        ctx.set_health(&nodes[1..], Health::Suspect);
+        queries.advance(&mut ctx);
+        assert!(ctx.is_unanswered(operation));
         queries.collecting.get_mut(&operation).expect("it is unanswered").awaited.remove(&sample_node(1));
-        queries.advance(&mut cx);
-        assert!(matches!(cx.take_answer(operation), Some(Answer::Reports(_))));
+        queries.advance(&mut ctx);
+        assert!(matches!(ctx.take_answer(operation), Some(Answer::Reports(_))));
     }
 }

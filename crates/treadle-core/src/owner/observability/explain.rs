@@ -6,7 +6,7 @@
 use crate::owner::objects::{Objects, Record, Watcher};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
-use crate::owner::tasks::{Stage, Task, Tasks};
+use crate::owner::tasks::{Task, TaskState, Tasks};
 use crate::owner::types::{Status, Step};
 use crate::owner::worker::Worker;
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
@@ -17,26 +17,26 @@ use crate::protocol::task::Strategy;
 const SEARCH_LIMIT: usize = 100_000;
 
 /// Asks another process or a node. The answer is an [`Answer::Explanation`].
-pub fn ask_for_explanation(cx: &mut Context, target: ExplainTarget) -> Step {
-    let operation = cx.open_operation();
+pub fn ask_for_explanation(ctx: &mut Context, target: ExplainTarget) -> Step {
+    let operation = ctx.open_operation();
     match target {
-        ExplainTarget::Node(node, attempt_id) => cx.send_to_node(node, OwnerToNode::Explain(operation, attempt_id)),
+        ExplainTarget::Node(node, attempt_id) => ctx.send_to_node(node, OwnerToNode::Explain(operation, attempt_id)),
         ExplainTarget::Owner(RecordId { owner, .. }) | ExplainTarget::Worker(owner, _) => {
-            cx.send_to_owner(owner, OwnerToOwner::Explain(operation, target));
+            ctx.send_to_owner(owner, OwnerToOwner::Explain(operation, target));
         }
     }
     Step::Pending(operation)
 }
 
 /// Asks a node for the latest of this job's first `before` attempts that ended there. The answer is an [`Answer::History`].
-pub fn ask_for_history(cx: &mut Context, node: NodeId, before: u64) -> Step {
-    let (operation, job) = (cx.open_operation(), cx.job_id());
-    cx.send_to_node(node, OwnerToNode::AskHistory { operation, job, before });
+pub fn ask_for_history(ctx: &mut Context, node: NodeId, before: u64) -> Step {
+    let (operation, job) = (ctx.open_operation(), ctx.job_id());
+    ctx.send_to_node(node, OwnerToNode::AskHistory { operation, job, before });
     Step::Pending(operation)
 }
 
 pub fn explain_as_owner(
-    cx: &Context,
+    ctx: &Context,
     objects: &Objects,
     placement: &Placement,
     tasks: &Tasks,
@@ -45,16 +45,16 @@ pub fn explain_as_owner(
     let id = record.task();
     let task = tasks.get(id);
     // A task that is being run again, or an actor that is being restarted, has a ready record and yet holds others up.
-    let explanation = match task.filter(|task| !matches!(task.stage(), Stage::ActorRunning | Stage::Lineage)) {
-        Some(task) => explain_task(cx, objects, placement, tasks, id, task),
-        None if objects.status(cx, record) == Status::Pending => Explanation::of(PendingReason::InTransit),
+    let explanation = match task.filter(|task| !matches!(task.state(), TaskState::ActorRunning | TaskState::Lineage)) {
+        Some(task) => explain_task(ctx, objects, placement, tasks, id, task),
+        None if objects.status(ctx, record) == Status::Pending => Explanation::of(PendingReason::InTransit),
         None => Explanation::of(PendingReason::Ready),
     };
     Explanation { name: task.map(|task| task.template.name.clone()), ..explanation }
 }
 
 fn explain_task(
-    cx: &Context,
+    ctx: &Context,
     objects: &Objects,
     placement: &Placement,
     tasks: &Tasks,
@@ -68,12 +68,12 @@ fn explain_task(
         return sent_to(attempt.node, attempt.attempt_id(id));
     }
     let mut inline_inputs = task.inline_inputs().iter().map(|input| input.record);
-    let pending = inline_inputs.find(|&input| objects.status(cx, input) == Status::Pending);
+    let pending = inline_inputs.find(|&input| objects.status(ctx, input) == Status::Pending);
     if let Some(input) = pending.or_else(|| tasks.input_lists().first_unreadable(task.input_list()?)) {
         return waits_for(PendingReason::WaitingForInput, input);
     }
     if let Some(actor) = task.target.actor() {
-        let mut calls = tasks.calls().calls_to_running_actor(actor).map(|serial| cx.own_record(serial));
+        let mut calls = tasks.calls().calls_to_running_actor(actor).map(|serial| ctx.own_record(serial));
         return match calls.find(|&call| tasks.is_unfinished(call)) {
             None => waits_for(PendingReason::WaitingForActor, actor),
             Some(first) if first == id => Explanation::of(PendingReason::InTransit),
@@ -81,34 +81,34 @@ fn explain_task(
         };
     }
     if let Strategy::OnNode { node, soft: false } = task.template.strategy
-        && cx.is_given_up(node)
+        && ctx.is_given_up(node)
     {
         return sent_to(node, AttemptId { record: id, attempt: Attempt(task.attempts) });
     }
-    let demand = task.template.demand.clone();
-    match placement.infeasible_for(cx.now(), &task.template) {
+    let resources = task.template.resources.clone();
+    match placement.infeasible_for(ctx.now(), &task.template) {
         Some(waited) => {
-            Explanation::of(PendingReason::Infeasible(demand, task.template.label_selector.clone())).lasting(waited)
+            Explanation::of(PendingReason::Infeasible(resources, task.template.label_selector.clone())).lasting(waited)
         }
-        None => Explanation::of(PendingReason::WaitingForResources(demand)),
+        None => Explanation::of(PendingReason::WaitingForResources(resources)),
     }
 }
 
-pub fn explain_as_worker(cx: &Context, objects: &Objects, worker: &Worker, attempt_id: AttemptId) -> Explanation {
+pub fn explain_as_worker(ctx: &Context, objects: &Objects, worker: &Worker, attempt_id: AttemptId) -> Explanation {
     let Some(started_at) = worker.started_at(attempt_id.record) else {
         let ahead = worker.longest_running().filter(|_| worker.is_queued(attempt_id));
         let reason = ahead.map_or(PendingReason::InTransit, |_| PendingReason::WaitingForEarlierCall);
         return Explanation::of(reason).see(ahead.map(ExplainTarget::Owner));
     };
     // With several tasks running, there is no way to tell which of them is the one that waits.
-    let awaited = worker.runs_one_task().then(|| first_awaited_record(cx, objects)).flatten();
+    let awaited = worker.runs_one_task().then(|| first_awaited_record(ctx, objects)).flatten();
     Explanation::of(PendingReason::Running)
-        .lasting(Some(cx.real_now() - started_at))
+        .lasting(Some(ctx.real_now() - started_at))
         .see(awaited.map(ExplainTarget::Owner))
 }
 
-fn first_awaited_record(cx: &Context, objects: &Objects) -> Option<RecordId> {
-    let blocks = |watcher: &Watcher| matches!(watcher, Watcher::Operation(operation, _) if cx.is_open(*operation));
+fn first_awaited_record(ctx: &Context, objects: &Objects) -> Option<RecordId> {
+    let blocks = |watcher: &Watcher| matches!(watcher, Watcher::Operation(operation, _) if ctx.is_open(*operation));
     let is_awaited = |record: &Record| record.is_pending() && record.watchers().iter().any(blocks);
     objects.iter().take(SEARCH_LIMIT).find(|(_, record)| is_awaited(record)).map(|(id, _)| id)
 }

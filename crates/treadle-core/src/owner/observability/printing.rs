@@ -46,36 +46,39 @@ pub struct Printing {
     tail: OutputTail,
 }
 
-fn rate_limit(cx: &Context) -> LineRateLimit {
-    if cx.is_driver() { DRIVER_LIMIT } else { WORKER_LIMIT }
+fn rate_limit(ctx: &Context) -> LineRateLimit {
+    if ctx.is_driver() { DRIVER_LIMIT } else { WORKER_LIMIT }
 }
 
 impl Printing {
     /// A worker sends the lines to the driver. The driver keeps them for [`Self::take_unshown`].
-    pub fn print(&mut self, cx: &mut Context, mut printed: PrintedLines) {
-        self.tick(cx);
-        let room = if self.can_pass_on(cx) { rate_limit(cx).burst.saturating_sub(self.spent) } else { 0 };
+    pub fn print(&mut self, ctx: &mut Context, mut printed: PrintedLines) {
+        self.tick(ctx);
+        let room = if self.can_pass_on(ctx) { rate_limit(ctx).burst.saturating_sub(self.spent) } else { 0 };
         let (given, kept) = (printed.lines.len() as u64, room.min(printed.lines.len() as u64));
         printed.lines.truncate(kept as usize);
         if kept < given || room == 0 {
-            let label = if cx.is_driver() { "treadle" } else { &printed.label };
+            let label = if ctx.is_driver() { "treadle" } else { &printed.label };
             let empty = || PrintedLines { label: label.to_owned(), is_stderr: true, lines: Vec::new(), omitted: 0 };
             self.omitted.get_or_insert_with(empty).omitted += given - kept + printed.omitted;
             printed.omitted = 0;
         }
         if room > 0 {
             self.spent += kept.max(1);
-            self.pass_on(cx, printed);
+            self.pass_on(ctx, printed);
         }
     }
 
     /// Sends one of a worker's own warnings to the driver.
-    pub fn print_warning(&mut self, cx: &mut Context, warning: String) {
-        self.print(cx, PrintedLines { label: "treadle".to_owned(), is_stderr: true, lines: vec![warning], omitted: 0 });
+    pub fn print_warning(&mut self, ctx: &mut Context, warning: String) {
+        self.print(
+            ctx,
+            PrintedLines { label: "treadle".to_owned(), is_stderr: true, lines: vec![warning], omitted: 0 },
+        );
     }
 
     /// Shows the first few of the errors that were dropped unread, and counts the rest.
-    pub fn print_errors(&mut self, cx: &mut Context, errors: &[Arc<Failure>]) {
+    pub fn print_errors(&mut self, ctx: &mut Context, errors: &[Arc<Failure>]) {
         let mut lines = Vec::new();
         for error in errors.iter().take(MOST_ERRORS_AT_ONCE) {
             let text = match &**error {
@@ -90,7 +93,7 @@ impl Printing {
             lines.push(format!("... {} more tasks' errors were dropped unread", errors.len() - MOST_ERRORS_AT_ONCE));
         }
         if !lines.is_empty() {
-            self.print(cx, PrintedLines { label: "treadle".to_owned(), is_stderr: true, lines, omitted: 0 });
+            self.print(ctx, PrintedLines { label: "treadle".to_owned(), is_stderr: true, lines, omitted: 0 });
         }
     }
 
@@ -104,9 +107,9 @@ impl Printing {
     }
 
     /// Reports now how many lines have been left out, as each refill does. This is heeded only once between two refills.
-    pub fn report_omissions(&mut self, cx: &mut Context) {
+    pub fn report_omissions(&mut self, ctx: &mut Context) {
         if self.omitted.is_some() && !mem::replace(&mut self.has_reported_early, true) {
-            self.pass_on_omissions(cx);
+            self.pass_on_omissions(ctx);
         }
     }
 
@@ -114,40 +117,40 @@ impl Printing {
         self.omitted.is_some()
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
-        let refills = (cx.now() - self.refilled_at).div_duration_f64(REFILL_EVERY) as u64;
+    pub fn tick(&mut self, ctx: &mut Context) {
+        let refills = (ctx.now() - self.refilled_at).div_duration_f64(REFILL_EVERY) as u64;
         if refills > 0 {
-            self.spent = self.spent.saturating_sub(refills * rate_limit(cx).per_second);
-            (self.refilled_at, self.has_reported_early) = (cx.now(), false);
-            self.pass_on_omissions(cx);
+            self.spent = self.spent.saturating_sub(refills * rate_limit(ctx).per_second);
+            (self.refilled_at, self.has_reported_early) = (ctx.now(), false);
+            self.pass_on_omissions(ctx);
         }
     }
 
-    fn pass_on_omissions(&mut self, cx: &mut Context) {
-        if self.can_pass_on(cx)
+    fn pass_on_omissions(&mut self, ctx: &mut Context) {
+        if self.can_pass_on(ctx)
             && let Some(omitted) = self.omitted.take()
         {
-            self.pass_on(cx, omitted);
+            self.pass_on(ctx, omitted);
         }
     }
 
-    fn can_pass_on(&self, cx: &Context) -> bool {
-        if cx.is_driver() {
+    fn can_pass_on(&self, ctx: &Context) -> bool {
+        if ctx.is_driver() {
             return self.unshown_bytes < MOST_UNSHOWN_BYTES;
         }
-        cx.job().is_some_and(|job| cx.has_credit(job.id.driver))
+        ctx.job().is_some_and(|job| ctx.has_credit(job.id.driver))
     }
 
     /// Keeps the lines for Python to show if this process is the driver, and otherwise sends them to the driver.
-    fn pass_on(&mut self, cx: &mut Context, printed: PrintedLines) {
-        if cx.is_driver() {
-            if cx.job().is_some_and(|job| job.origin.submission.is_none()) {
+    fn pass_on(&mut self, ctx: &mut Context, printed: PrintedLines) {
+        if ctx.is_driver() {
+            if ctx.job().is_some_and(|job| job.origin.submission.is_none()) {
                 self.add_to_tail(&printed);
             }
             self.unshown_bytes += printed.bytes();
             self.unshown.push(printed);
         } else {
-            cx.send_to_owner(cx.driver_id(), OwnerToOwner::Printed(printed));
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Printed(printed));
         }
     }
 
@@ -174,12 +177,12 @@ mod tests {
 
     #[test]
     fn every_line_of_a_flood_is_either_shown_or_counted() {
-        let (mut cx, mut printing, flood) = (Context::sample_driver(), Printing::default(), 3 * DRIVER_LIMIT.burst);
+        let (mut ctx, mut printing, flood) = (Context::sample_driver(), Printing::default(), 3 * DRIVER_LIMIT.burst);
         let lines = vec![String::new(); flood as usize];
-        printing.print(&mut cx, PrintedLines { label: "task".to_owned(), is_stderr: false, lines, omitted: 7 });
+        printing.print(&mut ctx, PrintedLines { label: "task".to_owned(), is_stderr: false, lines, omitted: 7 });
         assert!(printing.needs_ticks());
-        cx.pass_time(REFILL_EVERY);
-        printing.tick(&mut cx);
+        ctx.pass_time(REFILL_EVERY);
+        printing.tick(&mut ctx);
         printing.check_invariants();
         let shown: Vec<_> = printing.take_unshown().iter().map(|it| (it.lines.len() as u64, it.omitted)).collect();
         assert_eq!(shown, [(DRIVER_LIMIT.burst, 0), (0, flood - DRIVER_LIMIT.burst + 7)]);

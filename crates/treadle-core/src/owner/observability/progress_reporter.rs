@@ -29,41 +29,41 @@ impl ProgressReporter {
         (self.moves, self.reported) = (self.moves + 1, None);
     }
 
-    pub fn tick(&mut self, cx: &mut Context, counter: &TaskCounter, output: &OutputTail) {
-        let (node, current) = (cx.node().id, Some((counter.changes(), output.end())));
+    pub fn tick(&mut self, ctx: &mut Context, counter: &TaskCounter, output: &OutputTail) {
+        let (node, current) = (ctx.node().id, Some((counter.changes(), output.end())));
         // A driver's job is listed from the start, whether or not it has any task.
-        let is_due = if cx.is_driver() { self.reported != current } else { self.has_news(counter) };
+        let is_due = if ctx.is_driver() { self.reported != current } else { self.has_news(counter) };
         if !is_due {
             return;
         }
-        cx.send_job(node);
-        if cx.has_credit(node) {
+        ctx.send_job(node);
+        if ctx.has_credit(node) {
             let new_output = output.range(self.reported.map_or(0, |(_, end)| end), usize::MAX);
-            let message = match self.driver_report(cx, counter, new_output, None) {
+            let message = match self.driver_report(ctx, counter, new_output, None) {
                 Some(report) => OwnerToNode::DriverReport(report),
                 None => OwnerToNode::Progress(counter.progress().clone().into()),
             };
-            cx.send_to_node(node, message);
+            ctx.send_to_node(node, message);
             self.reported = current;
         }
     }
 
     /// Sends a driver's last report. That report repeats all of the output, because it may overtake earlier reports.
-    pub fn report_ending(&self, cx: &mut Context, counter: &TaskCounter, output: &OutputTail, ending: JobEnding) {
-        if let Some(report) = self.driver_report(cx, counter, output.clone(), Some(ending)) {
-            cx.emit(Effect::Send(Frame::FinalReport(report)));
+    pub fn report_ending(&self, ctx: &mut Context, counter: &TaskCounter, output: &OutputTail, ending: JobEnding) {
+        if let Some(report) = self.driver_report(ctx, counter, output.clone(), Some(ending)) {
+            ctx.emit(Effect::Send(Frame::FinalReport(report)));
         }
     }
 
     /// Returns `None` in a worker.
     fn driver_report(
         &self,
-        cx: &Context,
+        ctx: &Context,
         counter: &TaskCounter,
         output: OutputTail,
         ending: Option<JobEnding>,
     ) -> Option<Box<DriverReport>> {
-        let origin = cx.job().filter(|_| cx.is_driver())?.origin.clone();
+        let origin = ctx.job().filter(|_| ctx.is_driver())?.origin.clone();
         Some(Box::new(DriverReport { origin, moves: self.moves, progress: counter.progress().clone(), output, ending }))
     }
 }

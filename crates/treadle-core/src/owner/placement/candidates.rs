@@ -20,34 +20,37 @@ const MEMBERSHIP_LAG: Duration = Duration::from_secs(2);
 const FORGET_CLASS_AFTER: Duration = Duration::from_secs(30);
 
 /// The nodes that could run such a task if they were healthy, each with how many it could run at once.
-fn feasible_nodes(cx: &Context, ClassKey { demand, strategy, label_selector }: &ClassKey) -> Vec<(NodeId, u32)> {
+fn feasible_nodes(ctx: &Context, ClassKey { resources, strategy, label_selector }: &ClassKey) -> Vec<(NodeId, u32)> {
     // A worker does not wait for the membership, and may send the tasks that it submits to its own node. They must
     // arrive there before the worker blocks in `get`. The node runs the most deeply nested task first, and would
     // otherwise give the freed slot to a less deeply nested one, which takes one more process.
-    let may_use_own_node = !cx.is_driver() && *strategy == Strategy::Default && label_selector.is_empty();
-    if !cx.cluster().has_membership() && !may_use_own_node {
+    let may_use_own_node = !ctx.is_driver() && *strategy == Strategy::Default && label_selector.is_empty();
+    if !ctx.cluster().has_membership() && !may_use_own_node {
         return Vec::new();
     }
-    let is_feasible = |member: &&Arc<Member>| member.resources.fits(demand) > 0 && cx.health(member.id) != Health::Dead;
-    let mut feasible: Vec<_> = cx.cluster().members().filter(is_feasible).collect();
+    let is_feasible =
+        |member: &&Arc<Member>| member.resources.fits(resources) > 0 && ctx.health(member.id) != Health::Dead;
+    let mut feasible: Vec<_> = ctx.cluster().members().filter(is_feasible).collect();
     feasible.retain(|member| label_selector.rank(|| member.all_labels()).is_some());
     match *strategy {
-        Strategy::OnNode { node, soft } if !soft || (cx.is_usable(node) && feasible.iter().any(|it| it.id == node)) => {
+        Strategy::OnNode { node, soft }
+            if !soft || (ctx.is_usable(node) && feasible.iter().any(|it| it.id == node)) =>
+        {
             feasible.retain(|member| member.id == node);
         }
         _ if !label_selector.is_empty() => {}
         // A node with no CPUs was started that way in order to keep off it the work that does not ask for that node.
-        _ if *demand == Resources::default() && feasible.iter().any(|member| member.resources.cpu > 0) => {
+        _ if *resources == Resources::default() && feasible.iter().any(|member| member.resources.cpu > 0) => {
             feasible.retain(|member| member.resources.cpu > 0);
         }
         _ => {}
     }
-    feasible.iter().map(|member| (member.id, member.resources.fits(demand).min(MOST_SLOTS) as u32)).collect()
+    feasible.iter().map(|member| (member.id, member.resources.fits(resources).min(MOST_SLOTS) as u32)).collect()
 }
 
 /// A degraded node that this process can reach is still given the tasks that no other node can take.
-fn is_last_resort(cx: &Context, node: NodeId) -> bool {
-    cx.cluster().status(node) == Some(MemberStatus::Degraded) && cx.health(node) == Health::Healthy
+fn is_last_resort(ctx: &Context, node: NodeId) -> bool {
+    ctx.cluster().status(node) == Some(MemberStatus::Degraded) && ctx.health(node) == Health::Healthy
 }
 
 /// What to do about queued tasks that no node can take just now.
@@ -58,39 +61,39 @@ enum Stuck {
 }
 
 /// A node that joins has a new id, so it cannot match a selector that names only dead or unknown nodes.
-fn selects_only_absent_nodes(cx: &Context, selector: &LabelSelector) -> bool {
+fn selects_only_absent_nodes(ctx: &Context, selector: &LabelSelector) -> bool {
     let is_absent = |id: &str| {
         u64::from_str_radix(id, 16).ok().map(NodeId::from_bits).is_none_or(|node| {
-            matches!(cx.cluster().status(node), None | Some(MemberStatus::Dead)) || cx.health(node) == Health::Dead
+            matches!(ctx.cluster().status(node), None | Some(MemberStatus::Dead)) || ctx.health(node) == Health::Dead
         })
     };
-    cx.cluster().has_membership() && selector.named_nodes().is_some_and(|ids| ids.into_iter().all(is_absent))
+    ctx.cluster().has_membership() && selector.named_nodes().is_some_and(|ids| ids.into_iter().all(is_absent))
 }
 
-fn judge_stuck_class(cx: &Context, key: &ClassKey, class: &SchedulingClass, waited: Duration) -> Stuck {
+fn judge_stuck_class(ctx: &Context, key: &ClassKey, class: &SchedulingClass, waited: Duration) -> Stuck {
     let needs = || match &key.label_selector {
-        selector if selector.is_empty() => key.demand.to_string(),
-        selector if key.demand == Resources::default() => format!("labels that match {selector}"),
-        selector => format!("{} with labels that match {selector}", key.demand),
+        selector if selector.is_empty() => key.resources.to_string(),
+        selector if key.resources == Resources::default() => format!("labels that match {selector}"),
+        selector => format!("{} with labels that match {selector}", key.resources),
     };
     match key.strategy {
-        _ if cx.has_no_node() => Stuck::Wait,
-        Strategy::OnNode { node, soft: false } => match cx.cluster().status(node) {
+        _ if ctx.has_no_node() => Stuck::Wait,
+        Strategy::OnNode { node, soft: false } => match ctx.cluster().status(node) {
             Some(MemberStatus::Dead) => Stuck::Fail(format!("node {node} is dead")),
             Some(MemberStatus::Draining) => Stuck::Fail(format!("node {node} is leaving the cluster")),
-            Some(_) if cx.health(node) == Health::Dead => Stuck::Fail(format!("node {node} is dead")),
+            Some(_) if ctx.health(node) == Health::Dead => Stuck::Fail(format!("node {node} is dead")),
             // Silence may end, so it fails no task.
-            Some(_) if cx.is_given_up(node) => Stuck::Warn(format!(
+            Some(_) if ctx.is_given_up(node) => Stuck::Warn(format!(
                 "Node {node} does not answer, so work that is tied to it is waiting. Bring the node back, or cancel the \
                  work and submit it with soft=True."
             )),
-            Some(_) if !class.is_feasible() && cx.cluster().has_membership() => {
+            Some(_) if !class.is_feasible() && ctx.cluster().has_membership() => {
                 Stuck::Fail(format!("node {node} lacks {}", needs()))
             }
             None if waited >= MEMBERSHIP_LAG => Stuck::Fail(format!("node {node} is not in this cluster")),
             _ => Stuck::Wait,
         },
-        _ if waited >= MEMBERSHIP_LAG && selects_only_absent_nodes(cx, &key.label_selector) => {
+        _ if waited >= MEMBERSHIP_LAG && selects_only_absent_nodes(ctx, &key.label_selector) => {
             Stuck::Fail(format!("every node that {} names is dead, or is not in this cluster", key.label_selector))
         }
         _ if class.has_warned || class.is_feasible() || waited < MEMBERSHIP_LAG / 2 => Stuck::Wait,
@@ -102,26 +105,26 @@ fn judge_stuck_class(cx: &Context, key: &ClassKey, class: &SchedulingClass, wait
 }
 
 impl Placement {
-    pub(super) fn add_class(&mut self, cx: &mut Context, key: ClassKey) -> usize {
+    pub(super) fn add_class(&mut self, ctx: &mut Context, key: ClassKey) -> usize {
         let (index, _) = self.classes.insert_full(key, SchedulingClass::default());
-        self.update_candidates_of(cx, index);
+        self.update_candidates_of(ctx, index);
         index
     }
 
     /// Call this when the membership, or the health of a node, has changed.
-    pub fn update_candidates(&mut self, cx: &mut Context) {
-        (0..self.classes.len()).for_each(|index| self.update_candidates_of(cx, index));
+    pub fn update_candidates(&mut self, ctx: &mut Context) {
+        (0..self.classes.len()).for_each(|index| self.update_candidates_of(ctx, index));
     }
 
-    fn update_candidates_of(&mut self, cx: &mut Context, index: usize) {
+    fn update_candidates_of(&mut self, ctx: &mut Context, index: usize) {
         let (key, class) = self.classes.get_index_mut(index).expect("the index is in range");
-        let mut feasible = feasible_nodes(cx, key);
-        let has_usable = feasible.iter().any(|&(node, _)| cx.is_usable(node));
-        let takes_tasks = |node| if has_usable { cx.is_usable(node) } else { is_last_resort(cx, node) };
+        let mut feasible = feasible_nodes(ctx, key);
+        let has_usable = feasible.iter().any(|&(node, _)| ctx.is_usable(node));
+        let takes_tasks = |node| if has_usable { ctx.is_usable(node) } else { is_last_resort(ctx, node) };
         feasible.iter_mut().filter(|(node, _)| !takes_tasks(*node)).for_each(|(_, slots)| *slots = 0);
         let usable_in_set = feasible.iter().filter(|&&(node, slots)| slots > 0 && self.demand.includes(node)).count();
         let (is_confined, spared) =
-            (key.is_confined() && usable_in_set > 0, self.demand.spared_node(cx, usable_in_set));
+            (key.is_confined() && usable_in_set > 0, self.demand.spared_node(ctx, usable_in_set));
         let had_nodes = !class.nodes.is_empty();
         class.nodes.values_mut().for_each(|capacity| (capacity.slots, capacity.is_feasible) = (0, false));
         for &(node, slots) in &feasible {
@@ -130,22 +133,23 @@ impl Placement {
             capacity.is_outside_set = is_confined && (!self.demand.includes(node) || Some(node) == spared);
         }
         if key.label_selector.has_fallbacks() {
-            for member in cx.cluster().members() {
+            for member in ctx.cluster().members() {
                 if let Some(capacity) = class.nodes.get_mut(&member.id) {
                     capacity.label_rank = key.label_selector.rank(|| member.all_labels()).unwrap_or_default();
                 }
             }
         }
-        class.requeue_tasks_of_unusable_nodes(|node| !cx.is_usable(node) && cx.is_usable_or_suspect(node));
+        class.requeue_tasks_of_unusable_nodes(|node| !ctx.is_usable(node) && ctx.is_usable_or_suspect(node));
         if !had_nodes && !class.nodes.is_empty() {
-            let own_node = class.nodes.get_index_of(&cx.id().home).filter(|_| !cx.is_driver() || self.prefers_own_node);
-            class.first_node = own_node.unwrap_or_else(|| cx.rng().usize(..class.nodes.len()));
+            let own_node =
+                class.nodes.get_index_of(&ctx.id().home).filter(|_| !ctx.is_driver() || self.prefers_own_node);
+            class.first_node = own_node.unwrap_or_else(|| ctx.rng().usize(..class.nodes.len()));
         }
         (class.is_dirty, self.is_dirty) = (true, true);
     }
 
-    pub fn tick_classes(&mut self, cx: &mut Context) {
-        let now = cx.now();
+    pub fn tick_classes(&mut self, ctx: &mut Context) {
+        let now = ctx.now();
         self.classes.retain(|_, class| !class.has_been_idle_for(now, FORGET_CLASS_AFTER));
         for (key, class) in &mut self.classes {
             class.tick(now);
@@ -155,10 +159,10 @@ impl Placement {
                 continue;
             }
             let waited = now - *class.stuck_since.get_or_insert(now);
-            match judge_stuck_class(cx, key, class, waited) {
+            match judge_stuck_class(ctx, key, class, waited) {
                 Stuck::Warn(warning) if !class.has_warned => {
                     class.has_warned = true;
-                    cx.warn(warning);
+                    ctx.warn(warning);
                 }
                 Stuck::Fail(reason) => {
                     let failure = Arc::new(Failure::Unschedulable { actor: None, reason });

@@ -19,10 +19,10 @@ pub(super) const WINDOW: Duration = Duration::from_millis(8);
 pub(super) const LEAST_BATCH_WORK: Duration = Duration::from_micros(500);
 /// The tasks that were queued for a node, because it has their inputs, are not recalled or stolen by another column
 /// while the node is expected to finish them within this time.
-const KEEP_FOR: Duration = Duration::from_secs(2);
+const KEEP_TASKS_ON_NODE_FOR: Duration = Duration::from_secs(2);
 /// The tasks that were queued for a node go only to that node's column of the grid, until the node has finished none of
 /// them for this long. It must then be running a long task, so any idle node may take the rest.
-const BIND_FOR: Duration = Duration::from_secs(20);
+const KEEP_TASKS_IN_COLUMN_FOR: Duration = Duration::from_secs(20);
 /// Starting a worker on another node takes about this many times as long as a task's round trip, on an idle cluster and on
 /// a saturated one alike.
 const ROUND_TRIPS_PER_WORKER_START: u32 = 8;
@@ -193,13 +193,15 @@ impl NodeCapacity {
     }
 
     pub fn join_column(&mut self, now: Time, column: Column) {
-        (self.column, self.keeps_until, self.bound_until) = (Some(column), Some(now + KEEP_FOR), Some(now + BIND_FOR));
+        (self.column, self.keeps_until, self.bound_until) =
+            (Some(column), Some(now + KEEP_TASKS_ON_NODE_FOR), Some(now + KEEP_TASKS_IN_COLUMN_FOR));
     }
 
     /// Keeps the node's tasks from other nodes for a while, unless they are being kept already.
     pub fn keep(&mut self, now: Time, affinity: Affinity) {
         self.affinity = Some(affinity);
-        let patience = if let Affinity::Inputs(_) = affinity { KEEP_FOR } else { self.time_to_start_worker() };
+        let patience =
+            if let Affinity::Inputs(_) = affinity { KEEP_TASKS_ON_NODE_FOR } else { self.time_to_start_worker() };
         self.keeps_until.get_or_insert(now + patience);
     }
 
@@ -210,7 +212,8 @@ impl NodeCapacity {
     }
 
     fn time_to_start_worker(&self) -> Duration {
-        (self.round_trip.unwrap_or_default() * ROUND_TRIPS_PER_WORKER_START).clamp(LEAST_WORKER_START, KEEP_FOR)
+        (self.round_trip.unwrap_or_default() * ROUND_TRIPS_PER_WORKER_START)
+            .clamp(LEAST_WORKER_START, KEEP_TASKS_ON_NODE_FOR)
     }
 
     /// One of the node's tasks has ended, after running for this long.
@@ -225,13 +228,13 @@ impl NodeCapacity {
         self.bound_until = None;
         match (self.column, self.affinity) {
             _ if self.backlog() == 0 => self.affinity = None,
-            (Some(column), _) if time_left < KEEP_FOR => self.join_column(now, column),
+            (Some(column), _) if time_left < KEEP_TASKS_ON_NODE_FOR => self.join_column(now, column),
             (None, Some(Affinity::WarmWorker)) if time_left < self.time_to_start_worker() => {
                 self.keeps_until = Some(now + self.time_to_start_worker());
             }
             // How slowly the node gets through brief readers does not matter, because a slow machine is as slow to send.
             (None, Some(Affinity::Inputs(time_to_send))) if took < time_to_send => {
-                self.keeps_until = Some(now + KEEP_FOR)
+                self.keeps_until = Some(now + KEEP_TASKS_ON_NODE_FOR)
             }
             // One long reader among brief ones is no reason to give the brief ones away.
             (None, Some(Affinity::Inputs(_))) => self.keeps_until = keeps_until.filter(|&until| until > now),

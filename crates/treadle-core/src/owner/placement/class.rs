@@ -33,7 +33,7 @@ const LEAST_SPARSE_WORK: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct ClassKey {
-    pub demand: Resources,
+    pub resources: Resources,
     pub strategy: Strategy,
     pub label_selector: LabelSelector,
 }
@@ -41,10 +41,10 @@ pub(super) struct ClassKey {
 impl ClassKey {
     pub fn of(template: &Template) -> Self {
         // Actors and tasks that need nothing take up no slot, so filling one node before the next would put them all on one.
-        let takes_no_slot = template.kind == Kind::Actor || template.demand == Resources::default();
+        let takes_no_slot = template.kind == Kind::Actor || template.resources == Resources::default();
         let spread = takes_no_slot && template.strategy == Strategy::Default;
         let strategy = if spread { Strategy::Spread } else { template.strategy };
-        Self { demand: template.demand.clone(), strategy, label_selector: template.label_selector.clone() }
+        Self { resources: template.resources.clone(), strategy, label_selector: template.label_selector.clone() }
     }
 
     /// Whether these tasks keep to the job's node set. Only tasks that need nothing but CPUs, and have neither a strategy
@@ -52,8 +52,8 @@ impl ClassKey {
     pub fn is_confined(&self) -> bool {
         self.strategy == Strategy::Default
             && self.label_selector.is_empty()
-            && self.demand.cpu > 0
-            && self.demand.named().next().is_none()
+            && self.resources.cpu > 0
+            && self.resources.named().next().is_none()
     }
 }
 

@@ -59,44 +59,44 @@ impl ClusterDemand {
         self.set == NodeSet::Undecided
     }
 
-    pub fn raise(&mut self, cx: &mut Context, cpu: u64, stored_bytes: u64) {
+    pub fn raise(&mut self, ctx: &mut Context, cpu: u64, stored_bytes: u64) {
         if cpu > self.declared.map_or(0, |(demand, _)| demand.cpu) {
-            self.declare(cx, cpu * HEADROOM, stored_bytes);
+            self.declare(ctx, cpu * HEADROOM, stored_bytes);
         }
     }
 
     /// Lowers or renews the demand. Returns whether the nodes that may take tasks have changed.
-    pub fn tick(&mut self, cx: &mut Context, cpu_now: u64, stored_bytes: u64) -> bool {
+    pub fn tick(&mut self, ctx: &mut Context, cpu_now: u64, stored_bytes: u64) -> bool {
         let Some((declared, at)) = self.declared else { return false };
         let was_feeding_many = self.is_feeding_many();
         self.launches = [0, self.launches[0], self.launches[1]];
         let has_spared_node_changed =
-            self.is_feeding_many() != was_feeding_many && cx.cluster().known_nodes().len() > ONE_ROW_UP_TO;
-        let has_row_changed = self.follow_set_if_stage_has_ended();
+            self.is_feeding_many() != was_feeding_many && ctx.cluster().known_nodes().len() > ONE_ROW_UP_TO;
+        let has_row_changed = self.update_stripe_row_if_due();
         let cpu = cpu_now.max(mem::replace(&mut self.cpu_at_last_tick, cpu_now));
         // A demand beyond the whole cluster's CPUs means the same whatever its size.
-        let all_cpu: u64 = cx.cluster().member_states().map(|state| state.member.resources.cpu).sum();
+        let all_cpu: u64 = ctx.cluster().member_states().map(|state| state.member.resources.cpu).sum();
         if 2 * cpu < declared.cpu.min(all_cpu) {
-            self.declare(cx, cpu + cpu / 4, stored_bytes);
-        } else if cx.now() - at >= RENEW_DEMAND_EVERY || stored_bytes > 2 * declared.stored_bytes {
-            self.declare(cx, declared.cpu, stored_bytes);
+            self.declare(ctx, cpu + cpu / 4, stored_bytes);
+        } else if ctx.now() - at >= RENEW_DEMAND_EVERY || stored_bytes > 2 * declared.stored_bytes {
+            self.declare(ctx, declared.cpu, stored_bytes);
         }
         has_spared_node_changed || has_row_changed || !self.is_declared()
     }
 
-    pub fn declare_again(&mut self, cx: &mut Context, stored_bytes: u64) {
+    pub fn declare_again(&mut self, ctx: &mut Context, stored_bytes: u64) {
         if let Some((declared, _)) = self.declared {
-            self.declare(cx, declared.cpu, stored_bytes);
+            self.declare(ctx, declared.cpu, stored_bytes);
         }
     }
 
     /// Sends this process's demand to its node. A demand of no CPUs withdraws the earlier one.
-    fn declare(&mut self, cx: &mut Context, cpu: u64, stored_bytes: u64) {
+    fn declare(&mut self, ctx: &mut Context, cpu: u64, stored_bytes: u64) {
         // The sequence number in between is left for the node, which withdraws the demand of an owner that falls silent.
         self.sequence += 2;
-        let demand = Demand { owner: cx.id(), job: cx.job_id(), sequence: self.sequence, cpu, stored_bytes };
-        cx.send_to_own_node(OwnerToNode::Demand(demand));
-        match (mem::replace(&mut self.declared, (cpu > 0).then_some((demand, cx.now()))), cpu) {
+        let demand = Demand { owner: ctx.id(), job: ctx.job_id(), sequence: self.sequence, cpu, stored_bytes };
+        ctx.send_to_own_node(OwnerToNode::Demand(demand));
+        match (mem::replace(&mut self.declared, (cpu > 0).then_some((demand, ctx.now()))), cpu) {
             (None, _) => {
                 (self.set, self.cpu_at_last_tick) = (NodeSet::Undecided, cpu);
                 (self.launches, self.results_on_row) = ([0, ONE_ROW_UP_TO, 0], 0);
@@ -117,8 +117,8 @@ impl ClusterDemand {
 
     /// The node that is left out of a set with this many usable nodes. Feeding so many keeps a driver's machine busier than
     /// any task would, and one node fewer costs the job little. The node is used again as soon as the tasks prove to be long.
-    pub fn spared_node(&self, cx: &Context, usable_nodes: usize) -> Option<NodeId> {
-        (cx.is_driver() && self.is_feeding_many() && usable_nodes > ONE_ROW_UP_TO).then(|| cx.node().id)
+    pub fn spared_node(&self, ctx: &Context, usable_nodes: usize) -> Option<NodeId> {
+        (ctx.is_driver() && self.is_feeding_many() && usable_nodes > ONE_ROW_UP_TO).then(|| ctx.node().id)
     }
 }
 
@@ -155,7 +155,7 @@ impl ClusterDemand {
         // The remaining tasks gain from a new row in proportion to its size. Results on the grid are fetched in any case.
         let is_worth_changing = ready_tasks * size >= EARLY_IN_STAGE * self.results_on_row * self.row.len();
         if is_worth_changing || self.row_of_set() == self.row {
-            self.follow_set();
+            self.update_stripe_row();
         } else {
             self.keeps_row_for.get_or_insert(ready_tasks);
         }
@@ -169,7 +169,7 @@ impl ClusterDemand {
         }
     }
 
-    fn follow_set(&mut self) {
+    fn update_stripe_row(&mut self) {
         let row = self.row_of_set();
         self.keeps_row_for = None;
         if row != self.row {
@@ -180,10 +180,10 @@ impl ClusterDemand {
 
     /// Moves the stripe row to the present node set, if the tasks for which the old row was kept have all been sent.
     /// Returns whether it did.
-    fn follow_set_if_stage_has_ended(&mut self) -> bool {
+    fn update_stripe_row_if_due(&mut self) -> bool {
         let has_ended = self.keeps_row_for == Some(0);
         if has_ended {
-            self.follow_set();
+            self.update_stripe_row();
         }
         has_ended
     }
@@ -232,10 +232,10 @@ mod tests {
     fn a_row_is_otherwise_kept_until_the_tasks_that_were_ready_have_been_sent() {
         let (mut demand, old) = (after_change(1000, NodeSet::Only(nodes(5..15))), NodeId::from_bits(0));
         for _ in 0..1000 {
-            assert!(!demand.follow_set_if_stage_has_ended() && demand.includes(old));
+            assert!(!demand.update_stripe_row_if_due() && demand.includes(old));
             demand.note_launch();
         }
-        assert!(demand.follow_set_if_stage_has_ended() && !demand.includes(old));
+        assert!(demand.update_stripe_row_if_due() && !demand.includes(old));
         assert_eq!(demand.row, nodes(5..15));
     }
 }

@@ -55,7 +55,7 @@ pub(super) fn sample_inputs(
 }
 
 pub(super) fn preference_by_inputs(
-    cx: &Context,
+    ctx: &Context,
     demand: &ClusterDemand,
     class: &SchedulingClass,
     samples: &[Sample],
@@ -70,16 +70,16 @@ pub(super) fn preference_by_inputs(
     let least_loaded_in_column = || {
         let column = column?;
         let nodes = samples.iter().filter(|it| it.stripe == column.0).filter_map(|it| it.gathered_on);
-        let allowed = nodes.filter(|&node| cx.is_usable_or_suspect(node) && demand.may_read_on(node));
-        Some(Preference::InColumn(allowed.min_by_key(|node| (!cx.is_usable(*node), load(node)))?, column))
+        let allowed = nodes.filter(|&node| ctx.is_usable_or_suspect(node) && demand.may_read_on(node));
+        Some(Preference::InColumn(allowed.min_by_key(|node| (!ctx.is_usable(*node), load(node)))?, column))
     };
     let holder_of = |sample: &Sample| {
         // A task with few inputs goes to them wherever they are. A task with many would find most of them elsewhere.
         let is_allowed = |node| sample.gathered_on.is_none() || demand.may_read_on(node);
         let mut holders = sample.gathered_on.into_iter().chain(sample.locations.holders(sample.stripe));
-        holders.find(|&node| cx.is_usable(node) && is_allowed(node))
+        holders.find(|&node| ctx.is_usable(node) && is_allowed(node))
     };
-    where_most_are_gathered(cx, demand, samples, column)
+    where_most_are_gathered(ctx, demand, samples, column)
         .or_else(least_loaded_in_column)
         .or_else(|| samples.iter().filter_map(holder_of).min_by_key(load).map(Preference::Holder))
 }
@@ -87,13 +87,13 @@ pub(super) fn preference_by_inputs(
 /// A job's first results may be striped over another row than the rest. The nodes of that row have few readers, so a choice
 /// by load would send every reader to where only a small part of its inputs is.
 fn where_most_are_gathered(
-    cx: &Context,
+    ctx: &Context,
     demand: &ClusterDemand,
     samples: &[Sample],
     column: Option<Column>,
 ) -> Option<Preference> {
     let best = most_gathered(samples, |row| demand.is_present_row(row))?;
-    let node = best.gathered_on.filter(|&node| cx.is_usable(node))?;
+    let node = best.gathered_on.filter(|&node| ctx.is_usable(node))?;
     Some(match column {
         Some(column) if column.0 == best.stripe => Preference::InColumn(node, column),
         _ if samples.iter().all(|it| it.locations.home.machine() == node.machine()) => Preference::Holder(node),

@@ -92,7 +92,7 @@ impl Placement {
     /// Queues a task. `input_at` gives each of the `input_count` objects that the task is expected to read.
     pub fn enqueue(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &Objects,
         task: ReadyTask,
         input_count: usize,
@@ -100,17 +100,17 @@ impl Placement {
     ) {
         let (key, function) = (ClassKey::of(task.template), task.template.function);
         let may_choose = key.strategy == Strategy::Default && !key.label_selector.has_fallbacks();
-        let index = self.classes.get_index_of(&key).unwrap_or_else(|| self.add_class(cx, key));
+        let index = self.classes.get_index_of(&key).unwrap_or_else(|| self.add_class(ctx, key));
         let class = &mut self.classes[index];
         let preference = may_choose.then(|| {
             let samples = sample_inputs(objects, task.serial, input_count, input_at);
-            preference_by_inputs(cx, &self.demand, class, &samples, task.spillbacks > 0).or_else(|| {
+            preference_by_inputs(ctx, &self.demand, class, &samples, task.spillbacks > 0).or_else(|| {
                 // A worker knows only where its own tasks have run, although its job may have warm workers on every node.
-                let run_time = self.estimates.if_short(function).filter(|_| cx.is_driver() && !task.has_been_sent)?;
-                class.warm_node_for_sparse_task(cx.now(), function, run_time)
+                let run_time = self.estimates.if_short(function).filter(|_| ctx.is_driver() && !task.has_been_sent)?;
+                class.warm_node_for_sparse_task(ctx.now(), function, run_time)
             })
         });
-        class.enqueue(cx.now(), task.serial, function, preference.flatten(), task.has_been_sent);
+        class.enqueue(ctx.now(), task.serial, function, preference.flatten(), task.has_been_sent);
         self.is_dirty = true;
     }
 
@@ -119,10 +119,10 @@ impl Placement {
     }
 
     /// An attempt no longer takes up room on its node. `took` is its run time, if it ran to its end.
-    pub fn vacate(&mut self, cx: &Context, template: &Template, node: NodeId, work: Duration, took: Option<Duration>) {
+    pub fn vacate(&mut self, ctx: &Context, template: &Template, node: NodeId, work: Duration, took: Option<Duration>) {
         self.update_capacity(template, node, |capacity| {
             capacity.vacate(work);
-            took.into_iter().for_each(|took| capacity.note_progress(cx.now(), took));
+            took.into_iter().for_each(|took| capacity.note_progress(ctx.now(), took));
         });
     }
 
@@ -139,16 +139,16 @@ impl Placement {
     }
 
     /// The node says whether this process's tasks that need these resources are waiting there.
-    pub fn on_backpressure(&mut self, node: NodeId, demand: &Resources, is_full: bool) {
-        self.update_capacities(node, demand, |capacity| capacity.set_full(is_full));
+    pub fn on_backpressure(&mut self, node: NodeId, resources: &Resources, is_full: bool) {
+        self.update_capacities(node, resources, |capacity| capacity.set_full(is_full));
     }
 
-    pub fn on_tasks_recalled(&mut self, node: NodeId, demand: &Resources, has_more: bool) {
-        self.update_capacities(node, demand, |capacity| capacity.on_recalled(has_more));
+    pub fn on_tasks_recalled(&mut self, node: NodeId, resources: &Resources, has_more: bool) {
+        self.update_capacities(node, resources, |capacity| capacity.on_recalled(has_more));
     }
 
-    fn update_capacities(&mut self, node: NodeId, demand: &Resources, update: impl Fn(&mut NodeCapacity)) {
-        for (_, class) in self.classes.iter_mut().filter(|(key, _)| key.demand == *demand) {
+    fn update_capacities(&mut self, node: NodeId, resources: &Resources, update: impl Fn(&mut NodeCapacity)) {
+        for (_, class) in self.classes.iter_mut().filter(|(key, _)| key.resources == *resources) {
             class.nodes.get_mut(&node).map(&update);
             (class.is_dirty, self.is_dirty) = (true, true);
         }
@@ -215,7 +215,7 @@ impl Placement {
         for (key, class) in self.confined_classes() {
             let ready = class.ready_tasks();
             tasks += ready;
-            cpu += key.demand.cpu * (ready as u64).min(self.slots_worth_using(class).map_or(u64::MAX, u64::from));
+            cpu += key.resources.cpu * (ready as u64).min(self.slots_worth_using(class).map_or(u64::MAX, u64::from));
         }
         if tasks < DECLARE_FROM_TASKS { 0 } else { cpu }
     }
@@ -224,23 +224,23 @@ impl Placement {
         self.demand.is_declared()
     }
 
-    pub fn tick_demand(&mut self, cx: &mut Context, objects: &Objects, unfinished_tasks: usize) {
+    pub fn tick_demand(&mut self, ctx: &mut Context, objects: &Objects, unfinished_tasks: usize) {
         self.unfinished_tasks = unfinished_tasks;
-        if self.demand.is_declared() && self.demand.tick(cx, self.cpu_demand(), objects.stored_bytes()) {
-            self.update_candidates(cx);
+        if self.demand.is_declared() && self.demand.tick(ctx, self.cpu_demand(), objects.stored_bytes()) {
+            self.update_candidates(ctx);
         }
     }
 
     /// A driver's demand was known only to its old node.
-    pub fn on_reattached(&mut self, cx: &mut Context, objects: &Objects) {
-        self.demand.declare_again(cx, objects.stored_bytes());
+    pub fn on_reattached(&mut self, ctx: &mut Context, objects: &Objects) {
+        self.demand.declare_again(ctx, objects.stored_bytes());
     }
 
-    pub fn on_node_set(&mut self, cx: &mut Context, set: NodeSet) {
+    pub fn on_node_set(&mut self, ctx: &mut Context, set: NodeSet) {
         if self.demand.is_declared() {
             let ready_tasks = self.confined_classes().map(|(_, class)| class.ready_tasks()).sum();
-            self.demand.adopt(set, ready_tasks, cx.cluster().known_nodes().len());
-            self.update_candidates(cx);
+            self.demand.adopt(set, ready_tasks, ctx.cluster().known_nodes().len());
+            self.update_candidates(ctx);
         }
     }
 
@@ -249,9 +249,9 @@ impl Placement {
     }
 
     /// Tells a node where to stripe this process's results, unless it knows. Call this before a task is sent to the node.
-    pub fn send_stripe_row(&mut self, cx: &mut Context, node: NodeId) {
+    pub fn send_stripe_row(&mut self, ctx: &mut Context, node: NodeId) {
         if let Some(row) = self.demand.row_to_send(node) {
-            cx.send_to_node(node, OwnerToNode::SetStripeRow(row));
+            ctx.send_to_node(node, OwnerToNode::SetStripeRow(row));
         }
     }
 }

@@ -100,20 +100,20 @@ impl Round {
 
 impl Placement {
     /// Begins a round of placement, or returns `None` if nothing has changed that could let a task be placed.
-    pub fn begin_round(&mut self, cx: &mut Context, objects: &Objects, unfinished_tasks: usize) -> Option<Round> {
+    pub fn begin_round(&mut self, ctx: &mut Context, objects: &Objects, unfinished_tasks: usize) -> Option<Round> {
         if !mem::take(&mut self.is_dirty) {
             return None;
         }
         self.unfinished_tasks = unfinished_tasks;
-        if cx.cluster().known_nodes().len() >= DIVIDE_FROM_NODES && unfinished_tasks >= DECLARE_FROM_TASKS {
-            self.demand.raise(cx, self.cpu_demand(), objects.stored_bytes());
+        if ctx.cluster().known_nodes().len() >= DIVIDE_FROM_NODES && unfinished_tasks >= DECLARE_FROM_TASKS {
+            self.demand.raise(ctx, self.cpu_demand(), objects.stored_bytes());
         }
         Some(Round { class: 0, passes_begun: 0, with_room: VecDeque::new(), offered: None, budget: 2 * BUDGET })
     }
 
     /// Takes the next task off its queue, and returns its serial with the node for it. The caller accepts the offer, unless
     /// the task is no longer queued, and must keep calling until this returns `None`.
-    pub fn next_offer(&mut self, cx: &mut Context, round: &mut Round) -> Option<(u64, NodeId)> {
+    pub fn next_offer(&mut self, ctx: &mut Context, round: &mut Round) -> Option<(u64, NodeId)> {
         loop {
             let (key, class) = self.classes.get_index_mut(round.class)?;
             if round.budget == 0 {
@@ -130,16 +130,16 @@ impl Placement {
             }
             if round.passes_begun < PASSES.len() {
                 round.passes_begun += 1;
-                self.begin_pass(cx, round);
+                self.begin_pass(ctx, round);
             } else {
-                self.recall_waiting_tasks(cx, round.class);
+                self.recall_waiting_tasks(ctx, round.class);
                 (round.class, round.passes_begun) = (round.class + 1, 0);
             }
         }
     }
 
     /// Lists the nodes that have room in the round's current pass, in the order in which they will be filled.
-    fn begin_pass(&self, cx: &Context, round: &mut Round) {
+    fn begin_pass(&self, ctx: &Context, round: &mut Round) {
         let ((key, class), pass) = (self.classes.get_index(round.class).expect("the index is in range"), round.pass());
         round.with_room.clear();
         if !pass.has_tasks(class) {
@@ -147,7 +147,7 @@ impl Placement {
         }
         let is_limited =
             pass.is_for_anywhere() && key.strategy != Strategy::Spread && !key.label_selector.has_fallbacks();
-        let fan_out = class.fan_out(cx.now(), is_limited.then(|| self.slots_worth_using(class)).flatten());
+        let fan_out = class.fan_out(ctx.now(), is_limited.then(|| self.slots_worth_using(class)).flatten());
         round.with_room.extend(class.positions().take(fan_out).filter(|&it| pass.has_room(&class.nodes[it])));
         if key.label_selector.has_fallbacks() {
             round.with_room.make_contiguous().sort_by_key(|&position| class.nodes[position].label_rank);
@@ -159,7 +159,7 @@ impl Placement {
     }
 
     /// Counts the task of the latest offer against its node's room.
-    pub fn accept_offer(&mut self, cx: &Context, round: &Round, task: ReadyTask) -> Terms {
+    pub fn accept_offer(&mut self, ctx: &Context, round: &Round, task: ReadyTask) -> Terms {
         let (key, class) = self.classes.get_index_mut(round.class).expect("the index is in range");
         let (position, function) = (round.offered.expect("an offer was made"), task.template.function);
         let estimate = self.estimates.usual(function);
@@ -169,7 +169,7 @@ impl Placement {
         let has_choice = round.pass() == Pass::IdleAnywhere && class.nodes.len() > 1;
         let is_long = |usual| usual >= SPILL_BACK_FROM && self.estimates.if_short(function).is_none();
         let may_spill_back = has_choice && task.spillbacks < MOST_SPILLBACKS && estimate.is_none_or(is_long);
-        class.nodes[position].occupy(cx.now(), function, work);
+        class.nodes[position].occupy(ctx.now(), function, work);
         if key.strategy == Strategy::Spread {
             class.first_node = (position + 1) % class.nodes.len();
         }
@@ -177,14 +177,14 @@ impl Placement {
         Terms { work, may_spill_back }
     }
 
-    fn recall_waiting_tasks(&mut self, cx: &mut Context, index: usize) {
+    fn recall_waiting_tasks(&mut self, ctx: &mut Context, index: usize) {
         let class = &self.classes[index];
         if class.queued() > 0 || !class.nodes.values().any(NodeCapacity::may_recall) {
             return;
         }
         let claimed: u32 =
             class.nodes.values().filter(|capacity| capacity.slots > 0).map(NodeCapacity::recalling).sum();
-        let positions = class.positions().take(class.fan_out(cx.now(), self.slots_worth_using(class)));
+        let positions = class.positions().take(class.fan_out(ctx.now(), self.slots_worth_using(class)));
         let mut idle =
             positions.map(|position| class.nodes[position].idle_slots()).sum::<u32>().saturating_sub(claimed);
         let columns = class.columns_with_idle_slots();
@@ -194,7 +194,7 @@ impl Placement {
         for (&node, capacity) in class.nodes.iter_mut().filter(|(_, it)| it.may_recall() && has_taker(it)) {
             let most = capacity.begin_recall(&mut idle);
             if most > 0 {
-                cx.send_to_node(node, OwnerToNode::RecallQueuedTasks { demand: key.demand.clone(), most });
+                ctx.send_to_node(node, OwnerToNode::RecallQueuedTasks { resources: key.resources.clone(), most });
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::protocol::message::OwnerToNode;
 use crate::protocol::task::{Kind, Strategy, Template};
 
 struct Scheduler {
-    cx: Context,
+    ctx: Context,
     objects: Objects,
     placement: Placement,
     template: Arc<Template>,
@@ -23,9 +23,9 @@ struct Scheduler {
 impl Scheduler {
     /// A driver in a cluster of four nodes with one CPU each.
     fn new(strategy: Strategy) -> Self {
-        let (cx, mut template) = (Context::sample_driver(), sample_template(Kind::Function, 1));
+        let (ctx, mut template) = (Context::sample_driver(), sample_template(Kind::Function, 1));
         Arc::make_mut(&mut template).strategy = strategy;
-        Self { objects: Objects::new(cx.id()), cx, placement: Placement::default(), template }
+        Self { objects: Objects::new(ctx.id()), ctx, placement: Placement::default(), template }
     }
 
     /// Gives the tasks a label selector, in which each alternative allows the nodes with these numbers.
@@ -40,13 +40,13 @@ impl Scheduler {
 
     /// Queues this many more tasks, and returns the node of each task that is placed.
     fn place(&mut self, count: u64, inputs: &[ObjectId]) -> Vec<NodeId> {
-        let Self { cx, objects, placement, template } = self;
+        let Self { ctx, objects, placement, template } = self;
         let task = |serial| ReadyTask { serial, template, has_been_sent: false, may_retry: true, spillbacks: 0 };
-        (0..count).for_each(|serial| placement.enqueue(cx, objects, task(serial), inputs.len(), |at| inputs[at]));
+        (0..count).for_each(|serial| placement.enqueue(ctx, objects, task(serial), inputs.len(), |at| inputs[at]));
         let (mut round, mut nodes) =
-            (placement.begin_round(cx, objects, 0).expect("something has changed"), Vec::new());
-        while let Some((serial, node)) = placement.next_offer(cx, &mut round) {
-            placement.accept_offer(cx, &round, task(serial));
+            (placement.begin_round(ctx, objects, 0).expect("something has changed"), Vec::new());
+        while let Some((serial, node)) = placement.next_offer(ctx, &mut round) {
+            placement.accept_offer(ctx, &round, task(serial));
             nodes.push(node);
         }
         placement.check_invariants();
@@ -59,7 +59,7 @@ fn idle_slots_are_filled_first_and_no_node_is_sent_more_than_its_window() {
     let mut scheduler = Scheduler::new(Strategy::Default);
     let nodes = scheduler.place(100, &[]);
     assert_eq!((nodes[..4].iter().collect::<Set<_>>().len(), nodes.len()), (4, 16));
-    scheduler.placement.vacate(&scheduler.cx, &scheduler.template, sample_node(3), WINDOW / 4, None);
+    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, sample_node(3), WINDOW / 4, None);
     assert_eq!(scheduler.place(0, &[]), [sample_node(3)]);
 }
 
@@ -67,11 +67,11 @@ fn idle_slots_are_filled_first_and_no_node_is_sent_more_than_its_window() {
 fn a_task_goes_to_a_holder_of_its_input_unless_that_holder_is_suspect() {
     for (suspect, expected) in [(3, 2), (2, 3)] {
         let mut scheduler = Scheduler::new(Strategy::Default);
-        let Scheduler { cx, objects, .. } = &mut scheduler;
-        let input = cx.own_record(1);
+        let Scheduler { ctx, objects, .. } = &mut scheduler;
+        let input = ctx.own_record(1);
         objects.create(input, 1);
-        objects.resolve(cx, input, RecordState::Stored(stored_on(0, [2, 3])));
-        cx.set_health(&[sample_node(suspect).into()], Health::Suspect);
+        objects.resolve(ctx, input, RecordState::Stored(stored_on(0, [2, 3])));
+        ctx.set_health(&[sample_node(suspect).into()], Health::Suspect);
         assert_eq!(scheduler.place(1, &[input.object(0)]), [sample_node(expected)]);
     }
 }
@@ -80,16 +80,16 @@ fn a_task_goes_to_a_holder_of_its_input_unless_that_holder_is_suspect() {
 fn a_task_that_waits_on_a_full_node_is_recalled_once_another_node_is_idle() {
     let mut scheduler = Scheduler::new(Strategy::Default);
     let nodes = scheduler.place(4, &[]);
-    scheduler.placement.on_backpressure(nodes[0], &scheduler.template.demand, true);
+    scheduler.placement.on_backpressure(nodes[0], &scheduler.template.resources, true);
     let recalls = |scheduler: &mut Scheduler| {
         scheduler.place(0, &[]);
-        let sent = scheduler.cx.take_sent_to_nodes().into_iter();
+        let sent = scheduler.ctx.take_sent_to_nodes().into_iter();
         sent.filter(|(_, it)| matches!(it, OwnerToNode::RecallQueuedTasks { .. }))
             .map(|(node, _)| node)
             .collect::<Vec<_>>()
     };
     assert_eq!(recalls(&mut scheduler), []);
-    scheduler.placement.vacate(&scheduler.cx, &scheduler.template, nodes[1], WINDOW / 4, None);
+    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, nodes[1], WINDOW / 4, None);
     assert_eq!(recalls(&mut scheduler), [nodes[0]]);
 }
 
@@ -97,9 +97,9 @@ fn a_task_that_waits_on_a_full_node_is_recalled_once_another_node_is_idle() {
 fn a_task_that_is_tied_to_a_node_is_unschedulable_after_its_death_but_not_during_its_silence() {
     for health in [Health::GivenUp, Health::Dead] {
         let mut scheduler = Scheduler::new(Strategy::OnNode { node: sample_node(2), soft: false });
-        scheduler.cx.set_health(&[sample_node(2).into()], health);
+        scheduler.ctx.set_health(&[sample_node(2).into()], health);
         assert_eq!(scheduler.place(1, &[]), []);
-        scheduler.placement.tick_classes(&mut scheduler.cx);
+        scheduler.placement.tick_classes(&mut scheduler.ctx);
         assert_eq!(scheduler.placement.next_unschedulable().is_some(), health == Health::Dead);
     }
 }
@@ -108,10 +108,10 @@ fn a_task_that_is_tied_to_a_node_is_unschedulable_after_its_death_but_not_during
 fn a_label_selector_outweighs_locality_and_a_soft_affinity() {
     for strategy in [Strategy::Default, Strategy::Spread, Strategy::OnNode { node: sample_node(2), soft: true }] {
         let mut scheduler = Scheduler::new(strategy).selecting(&[&[1, 4]]);
-        let Scheduler { cx, objects, .. } = &mut scheduler;
-        let input = cx.own_record(1);
+        let Scheduler { ctx, objects, .. } = &mut scheduler;
+        let input = ctx.own_record(1);
         objects.create(input, 1);
-        objects.resolve(cx, input, RecordState::Stored(stored_on(0, [2, 3])));
+        objects.resolve(ctx, input, RecordState::Stored(stored_on(0, [2, 3])));
         let used: Set<NodeId> = scheduler.place(100, &[input.object(0)]).into_iter().collect();
         assert_eq!(used, [1, 4].map(sample_node).into_iter().collect());
     }
@@ -121,10 +121,10 @@ fn a_label_selector_outweighs_locality_and_a_soft_affinity() {
 fn a_task_that_no_node_matches_is_infeasible_until_a_matching_node_joins() {
     let mut scheduler = Scheduler::new(Strategy::Default).selecting(&[&[5]]);
     assert_eq!(scheduler.place(1, &[]), []);
-    let Scheduler { cx, placement, template, .. } = &mut scheduler;
-    assert!(placement.infeasible_for(cx.now(), template).is_some());
-    cx.set_member(5, MemberStatus::Alive);
-    placement.update_candidates(cx);
+    let Scheduler { ctx, placement, template, .. } = &mut scheduler;
+    assert!(placement.infeasible_for(ctx.now(), template).is_some());
+    ctx.set_member(5, MemberStatus::Alive);
+    placement.update_candidates(ctx);
     assert_eq!(scheduler.place(0, &[]), [sample_node(5)]);
 }
 
@@ -135,7 +135,7 @@ fn a_fallback_is_used_only_when_every_better_node_is_busy_or_unusable() {
         assert_eq!(scheduler.place(6, &[]), [3, 1, 4, 3, 3, 3].map(sample_node));
 
         let mut scheduler = Scheduler::new(strategy).selecting(&[&[3], &[1]]);
-        scheduler.cx.set_health(&[sample_node(3).into()], Health::Suspect);
+        scheduler.ctx.set_health(&[sample_node(3).into()], Health::Suspect);
         assert_eq!(scheduler.place(2, &[]), [sample_node(1); 2]);
     }
 }
@@ -144,11 +144,11 @@ fn a_fallback_is_used_only_when_every_better_node_is_busy_or_unusable() {
 fn a_task_that_selects_nodes_by_id_is_unschedulable_once_all_are_dead_but_not_while_they_are_silent() {
     for (health, selected, fails) in [(Health::Dead, 2, true), (Health::GivenUp, 2, false), (Health::Dead, 3, false)] {
         let mut scheduler = Scheduler::new(Strategy::Default).selecting(&[&[9], &[2, selected]]);
-        scheduler.cx.set_health(&[sample_node(2).into()], health);
+        scheduler.ctx.set_health(&[sample_node(2).into()], health);
         scheduler.place(100, &[]);
         for _ in 0..2 {
-            scheduler.placement.tick_classes(&mut scheduler.cx);
-            scheduler.cx.pass_time(Duration::from_secs(10));
+            scheduler.placement.tick_classes(&mut scheduler.ctx);
+            scheduler.ctx.pass_time(Duration::from_secs(10));
         }
         assert_eq!(scheduler.placement.next_unschedulable().is_some(), fails);
     }
@@ -156,10 +156,10 @@ fn a_task_that_selects_nodes_by_id_is_unschedulable_once_all_are_dead_but_not_wh
 
 #[test]
 fn a_drivers_short_tasks_wait_for_their_warm_worker_but_a_workers_do_not() {
-    for (cx, expected_nodes) in [(Context::sample_driver(), 1), (Context::sample_worker(), 4)] {
-        let mut scheduler = Scheduler { cx, ..Scheduler::new(Strategy::Default) };
+    for (ctx, expected_nodes) in [(Context::sample_driver(), 1), (Context::sample_worker(), 4)] {
+        let mut scheduler = Scheduler { ctx, ..Scheduler::new(Strategy::Default) };
         let (first, took) = (scheduler.place(1, &[])[0], WINDOW / 4);
-        scheduler.placement.vacate(&scheduler.cx, &scheduler.template, first, took, Some(took));
+        scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, first, took, Some(took));
         scheduler.placement.note_run_time(scheduler.template.function, took);
         assert_eq!(scheduler.place(4, &[]).iter().collect::<Set<_>>().len(), expected_nodes);
     }

@@ -46,12 +46,12 @@ struct Get {
     /// Whether the holders must verify their replicas first, because a checksum has failed in the caller.
     verify: bool,
     unfired_watchers: usize,
-    stage: GetStage,
+    state: GetState,
     outage: Outage,
 }
 
 #[derive(Debug)]
-enum GetStage {
+enum GetState {
     Waiting,
     /// The node has been asked for the pieces that are empty in `pieces`.
     Reading {
@@ -73,35 +73,35 @@ enum NextStep {
 impl Get {
     /// Counts the time that a fault keeps this get waiting as part of its outage, so that `LOSS_DEADLINE` is not
     /// counted afresh when it goes on to read, or when a driver moves.
-    fn count_wait(&mut self, cx: &Context, objects: &mut Objects) {
-        let readability = |id: RecordId| objects.readability_as_input(cx, id.object(0));
+    fn count_wait(&mut self, ctx: &Context, objects: &mut Objects) {
+        let readability = |id: RecordId| objects.readability_as_input(ctx, id.object(0));
         let is_held_up = |&id: &RecordId| match readability(id) {
             Readability::BeingLocated => true,
             Readability::Pending => {
-                objects.required_owner(cx, id).is_some_and(|owner| cx.health(owner) != Health::Healthy)
+                objects.required_owner(ctx, id).is_some_and(|owner| ctx.health(owner) != Health::Healthy)
             }
             Readability::Readable | Readability::Failed(_) => false,
         };
         let is_readable = |id| matches!(readability(id), Readability::Readable);
         let mut records = self.spans.iter().map(|span| span.record);
-        let held_up_by = match self.outage.missed_record(cx.now()) {
+        let held_up_by = match self.outage.missed_record(ctx.now()) {
             // The record that was missed is back, and the get now waits only for others.
             Some(id) if is_readable(id) && !records.clone().all(is_readable) => {
                 self.outage = Outage::default();
                 None
             }
             Some(id) => Some(id).filter(is_held_up),
-            None if cx.cluster().is_all_healthy() => None,
+            None if ctx.cluster().is_all_healthy() => None,
             None => records.find(is_held_up),
         };
         if let Some(id) = held_up_by {
-            objects.count_miss(cx.now(), &mut self.outage, id, Duration::ZERO);
+            objects.count_miss(ctx.now(), &mut self.outage, id, Duration::ZERO);
         }
     }
 
     /// The first object that the node has been asked for, and when it was asked.
     fn first_being_read(&self) -> Option<(ObjectId, Time)> {
-        let GetStage::Reading { pieces, since, .. } = &self.stage else { return None };
+        let GetState::Reading { pieces, since, .. } = &self.state else { return None };
         let position = pieces.iter().position(Bytes::is_empty)?;
         Some((self.spans.iter().flat_map(|span| span.objects()).nth(position)?, *since))
     }
@@ -112,10 +112,10 @@ fn lost_answer(object: ObjectId, cause: Loss) -> Answer {
 }
 
 /// Works out whether a `get` of these objects can be answered now, must wait, or must ask the node for pieces.
-fn next_step(cx: &Context, objects: &Objects, spans: &[Span]) -> NextStep {
+fn next_step(ctx: &Context, objects: &Objects, spans: &[Span]) -> NextStep {
     let mut unready = Vec::new();
     for &span in spans {
-        match objects.readability(cx, span.first()) {
+        match objects.readability(ctx, span.first()) {
             Readability::Readable => {
                 if let Some((part, loss)) = objects.lost_parts(span).next() {
                     return NextStep::Answer(Answer::Failed(part.first(), loss));
@@ -148,22 +148,22 @@ fn next_step(cx: &Context, objects: &Objects, spans: &[Span]) -> NextStep {
 }
 
 impl Gets {
-    pub fn start(&mut self, cx: &mut Context, objects: &mut Objects, spans: &[Span], retry: Option<Outage>) -> Step {
-        let step = match next_step(cx, objects, spans) {
+    pub fn start(&mut self, ctx: &mut Context, objects: &mut Objects, spans: &[Span], retry: Option<Outage>) -> Step {
+        let step = match next_step(ctx, objects, spans) {
             NextStep::Answer(answer) => return Step::Done(answer),
             step => step,
         };
-        let (operation, verify, outage) = (cx.open_operation(), retry.is_some(), retry.unwrap_or_default());
-        let get = Get { spans: spans.to_vec(), verify, unfired_watchers: 0, stage: GetStage::Waiting, outage };
+        let (operation, verify, outage) = (ctx.open_operation(), retry.is_some(), retry.unwrap_or_default());
+        let get = Get { spans: spans.to_vec(), verify, unfired_watchers: 0, state: GetState::Waiting, outage };
         self.unanswered.insert(operation, get);
-        self.take_step(cx, objects, operation, step);
+        self.take_step(ctx, objects, operation, step);
         Step::Pending(operation)
     }
 
-    pub fn reread_inputs(&mut self, cx: &mut Context, attempt_id: AttemptId) -> OperationId {
-        let (id, operation) = (cx.new_request(), cx.open_operation());
+    pub fn reread_inputs(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> OperationId {
+        let (id, operation) = (ctx.new_request(), ctx.open_operation());
         self.reads.insert(id, Read { operation, inputs_of: Some(attempt_id.record) });
-        cx.send_to_own_node(OwnerToNode::Reread { id, attempt_id });
+        ctx.send_to_own_node(OwnerToNode::Reread { id, attempt_id });
         operation
     }
 
@@ -171,18 +171,18 @@ impl Gets {
         self.unanswered.contains_key(&operation)
     }
 
-    pub fn is_read_wanted(&self, cx: &Context, id: RequestId) -> bool {
-        self.reads.get(&id).is_some_and(|read| cx.is_open(read.operation))
+    pub fn is_read_wanted(&self, ctx: &Context, id: RequestId) -> bool {
+        self.reads.get(&id).is_some_and(|read| ctx.is_open(read.operation))
     }
 
     pub fn oldest_read(&self) -> Option<Time> {
-        let since = |get: &Get| if let GetStage::Reading { since, .. } = get.stage { Some(since) } else { None };
+        let since = |get: &Get| if let GetState::Reading { since, .. } = get.state { Some(since) } else { None };
         self.unanswered.values().filter_map(since).min()
     }
 
-    pub fn answer(&mut self, cx: &mut Context, operation: OperationId, answer: Answer) {
+    pub fn answer(&mut self, ctx: &mut Context, operation: OperationId, answer: Answer) {
         self.forget(operation);
-        cx.answer(operation, answer);
+        ctx.answer(operation, answer);
     }
 
     pub fn forget(&mut self, operation: OperationId) {
@@ -191,7 +191,7 @@ impl Gets {
 
     pub fn on_record_changed(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         operation: OperationId,
         readability: &Readability,
@@ -199,38 +199,38 @@ impl Gets {
         let Some(get) = self.unanswered.get_mut(&operation) else { return };
         get.unfired_watchers = get.unfired_watchers.saturating_sub(1);
         if get.unfired_watchers == 0 || matches!(readability, Readability::Failed(_)) {
-            self.advance(cx, objects, operation);
+            self.advance(ctx, objects, operation);
         }
     }
 
     /// Looks at the get's objects again. A failure ends the get even while it is waiting or reading.
-    fn advance(&mut self, cx: &mut Context, objects: &mut Objects, operation: OperationId) {
+    fn advance(&mut self, ctx: &mut Context, objects: &mut Objects, operation: OperationId) {
         let Some(get) = self.unanswered.get(&operation) else { return };
-        let is_busy = matches!(get.stage, GetStage::Reading { .. }) || get.unfired_watchers > 0;
-        let step = next_step(cx, objects, &get.spans);
+        let is_busy = matches!(get.state, GetState::Reading { .. }) || get.unfired_watchers > 0;
+        let step = next_step(ctx, objects, &get.spans);
         if !is_busy || matches!(step, NextStep::Answer(_)) {
-            self.take_step(cx, objects, operation, step);
+            self.take_step(ctx, objects, operation, step);
         }
     }
 
     /// Answers the `get`, makes it wait, or sends its `Read` to this process's node.
-    fn take_step(&mut self, cx: &mut Context, objects: &mut Objects, operation: OperationId, step: NextStep) {
+    fn take_step(&mut self, ctx: &mut Context, objects: &mut Objects, operation: OperationId, step: NextStep) {
         let get = self.unanswered.get_mut(&operation).expect("the caller has just worked out its next step");
         match step {
-            NextStep::Answer(answer) => self.answer(cx, operation, answer),
+            NextStep::Answer(answer) => self.answer(ctx, operation, answer),
             NextStep::WaitFor(spans) => {
-                (get.unfired_watchers, get.stage) = (spans.len(), GetStage::Waiting);
-                spans.into_iter().for_each(|span| objects.watch(cx, span.record, Watcher::Operation(operation, 1)));
+                (get.unfired_watchers, get.state) = (spans.len(), GetState::Waiting);
+                spans.into_iter().for_each(|span| objects.watch(ctx, span.record, Watcher::Operation(operation, 1)));
             }
             NextStep::Read(pieces, wanted) => {
-                let id = cx.new_request();
-                get.stage = GetStage::Reading { id, pieces, since: cx.now() };
+                let id = ctx.new_request();
+                get.state = GetState::Reading { id, pieces, since: ctx.now() };
                 let input_indices = InputIndices::of(wanted.iter().map(|object| object.index));
                 let sources = Sources(wanted.iter().map(|it| (it.record, objects.outcome_of(it.record))).collect());
-                cx.send_to_own_node(OwnerToNode::Read { id, sources, input_indices, verify: get.verify });
+                ctx.send_to_own_node(OwnerToNode::Read { id, sources, input_indices, verify: get.verify });
                 self.reads.insert(id, Read { operation, inputs_of: None });
-                if cx.has_no_node() {
-                    self.answer(cx, operation, lost_answer(wanted[0], Loss::Unreachable));
+                if ctx.has_no_node() {
+                    self.answer(ctx, operation, lost_answer(wanted[0], Loss::Unreachable));
                 }
             }
         }
@@ -238,7 +238,7 @@ impl Gets {
 
     pub fn on_read_result(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         id: RequestId,
         result: Result<Blobs, ReadMiss>,
@@ -250,11 +250,11 @@ impl Gets {
                 Ok(Blobs(pieces)) => Answer::Pieces(pieces, Outage::default()),
                 Err(miss) => lost_answer(miss.object, Loss::NoCopy),
             };
-            cx.answer(operation, answer);
-            return cx.is_open(operation).then_some(RereadResult { task, unreadable });
+            ctx.answer(operation, answer);
+            return ctx.is_open(operation).then_some(RereadResult { task, unreadable });
         }
         let get = self.unanswered.get_mut(&operation)?;
-        let GetStage::Reading { id: asked, mut pieces, .. } = mem::replace(&mut get.stage, GetStage::RetryAtNextTick)
+        let GetState::Reading { id: asked, mut pieces, .. } = mem::replace(&mut get.state, GetState::RetryAtNextTick)
         else {
             return None;
         };
@@ -265,65 +265,65 @@ impl Gets {
                 Answer::Pieces(pieces, get.outage)
             }
             Err(miss) if objects.is_piece_freed(miss.object) => lost_answer(miss.object, Loss::Freed),
-            Err(miss) if objects.count_miss(cx.now(), &mut get.outage, miss.object.record, miss.sought_for) => {
+            Err(miss) if objects.count_miss(ctx.now(), &mut get.outage, miss.object.record, miss.sought_for) => {
                 lost_answer(miss.object, Loss::Unreachable)
             }
             Err(miss) => {
-                objects.report_miss(cx, miss.object);
+                objects.report_miss(ctx, miss.object);
                 return None;
             }
         };
-        self.answer(cx, operation, answer);
+        self.answer(ctx, operation, answer);
         None
     }
 
-    pub fn count_waits(&mut self, cx: &Context, objects: &mut Objects) {
-        let waiting = self.unanswered.values_mut().filter(|get| matches!(get.stage, GetStage::Waiting));
-        waiting.for_each(|get| get.count_wait(cx, objects));
+    pub fn count_waits(&mut self, ctx: &Context, objects: &mut Objects) {
+        let waiting = self.unanswered.values_mut().filter(|get| matches!(get.state, GetState::Waiting));
+        waiting.for_each(|get| get.count_wait(ctx, objects));
     }
 
-    pub fn retry_missed(&mut self, cx: &mut Context, objects: &mut Objects) {
-        let missed = self.unanswered.iter().filter(|(_, get)| matches!(get.stage, GetStage::RetryAtNextTick));
+    pub fn retry_missed(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        let missed = self.unanswered.iter().filter(|(_, get)| matches!(get.state, GetState::RetryAtNextTick));
         for operation in missed.map(|(operation, _)| *operation).collect::<Vec<_>>() {
-            self.advance(cx, objects, operation);
+            self.advance(ctx, objects, operation);
         }
     }
 
-    pub fn advance_all(&mut self, cx: &mut Context, objects: &mut Objects) {
+    pub fn advance_all(&mut self, ctx: &mut Context, objects: &mut Objects) {
         for operation in self.unanswered.keys().copied().collect::<Vec<_>>() {
-            self.advance(cx, objects, operation);
+            self.advance(ctx, objects, operation);
         }
     }
 
     /// Repeats every read at a driver's new node. An abandoned read counts as a miss. Otherwise a driver whose own machine
     /// loses packets could move from node to node for ever, and begin its wait again each time.
-    pub fn read_again(&mut self, cx: &mut Context, objects: &mut Objects) {
+    pub fn read_again(&mut self, ctx: &mut Context, objects: &mut Objects) {
         for Read { operation, .. } in mem::take(&mut self.reads).into_values() {
             let Some(get) = self.unanswered.get_mut(&operation) else { continue };
             let abandoned = get.first_being_read();
-            get.stage = GetStage::RetryAtNextTick;
+            get.state = GetState::RetryAtNextTick;
             if let Some((object, since)) = abandoned {
-                get.outage.add_abandoned_read(cx.now(), object.record, since);
-                if get.outage.is_overdue(cx.now()) {
-                    self.answer(cx, operation, lost_answer(object, Loss::Unreachable));
+                get.outage.add_abandoned_read(ctx.now(), object.record, since);
+                if get.outage.is_overdue(ctx.now()) {
+                    self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
                 }
             }
-            self.advance(cx, objects, operation);
+            self.advance(ctx, objects, operation);
         }
     }
 
-    pub fn fail_reads(&mut self, cx: &mut Context) {
+    pub fn fail_reads(&mut self, ctx: &mut Context) {
         for Read { operation, .. } in self.reads.values().copied().collect::<Vec<_>>() {
             if let Some((object, _)) = self.unanswered.get(&operation).and_then(Get::first_being_read) {
-                self.answer(cx, operation, lost_answer(object, Loss::Unreachable));
+                self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
             }
         }
     }
 
-    pub fn check_invariants(&self, cx: &Context) {
+    pub fn check_invariants(&self, ctx: &Context) {
         for (&operation, get) in &self.unanswered {
-            assert!(cx.is_unanswered(operation), "a get outlived its operation");
-            if let GetStage::Reading { id, .. } = get.stage {
+            assert!(ctx.is_unanswered(operation), "a get outlived its operation");
+            if let GetState::Reading { id, .. } = get.state {
                 let read = self.reads.get(&id);
                 assert!(
                     read.is_some_and(|read| read.operation == operation),

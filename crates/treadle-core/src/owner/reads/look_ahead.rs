@@ -17,7 +17,7 @@ use crate::owner::types::{Answer, Step};
 use crate::protocol::ids::{NodeId, OperationId, OwnerId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{LONGEST_GAP_BETWEEN_MISSES, LOOK_AHEAD_EVERY};
+use crate::protocol::timing::{LONGEST_GAP_BETWEEN_READ_MISSES, LOOK_AHEAD_EVERY};
 use crate::{Map, Set};
 
 /// A long get's completion queue is given this token when the get has failed. `take_answer` then returns the failure.
@@ -48,8 +48,8 @@ struct LongGet {
 }
 
 impl LookAhead {
-    pub fn begin(&mut self, cx: &mut Context, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
-        let (operation, next_scan_at) = (cx.open_operation(), Some(cx.now() + LOOK_AHEAD_EVERY));
+    pub fn begin(&mut self, ctx: &mut Context, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
+        let (operation, next_scan_at) = (ctx.open_operation(), Some(ctx.now() + LOOK_AHEAD_EVERY));
         self.long_gets
             .insert(operation, LongGet { chunks, first_unread: 0, blocked_on: queue, next_scan_at, probe: None });
         operation
@@ -57,7 +57,7 @@ impl LookAhead {
 
     pub fn get_chunk(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         gets: &mut Gets,
         operation: OperationId,
@@ -65,9 +65,9 @@ impl LookAhead {
         retry: Option<Outage>,
     ) -> Step {
         let Some(long_get) = self.long_gets.get_mut(&operation) else {
-            return Step::Done(cx.take_answer(operation).expect("a long get is open until it fails"));
+            return Step::Done(ctx.take_answer(operation).expect("a long get is open until it fails"));
         };
-        let step = gets.start(cx, objects, &long_get.chunks[chunk], retry);
+        let step = gets.start(ctx, objects, &long_get.chunks[chunk], retry);
         long_get.first_unread = chunk + 1;
         if let Step::Pending(get) = step {
             long_get.blocked_on = get;
@@ -75,10 +75,10 @@ impl LookAhead {
         step
     }
 
-    pub fn forget(&mut self, cx: &mut Context, gets: &mut Gets, operation: OperationId) {
+    pub fn forget(&mut self, ctx: &mut Context, gets: &mut Gets, operation: OperationId) {
         if let Some(probe) = self.long_gets.remove(&operation).and_then(|long_get| long_get.probe) {
             gets.forget(probe);
-            cx.close_operation(probe);
+            ctx.close_operation(probe);
         }
     }
 
@@ -86,9 +86,9 @@ impl LookAhead {
         self.holders.keys().copied()
     }
 
-    pub fn tick(&mut self, cx: &mut Context, gets: &mut Gets, waits: &mut Waits) {
-        let now = cx.now();
-        self.holders.retain(|_, at| now - *at <= LONGEST_GAP_BETWEEN_MISSES);
+    pub fn tick(&mut self, ctx: &mut Context, gets: &mut Gets, waits: &mut Waits) {
+        let now = ctx.now();
+        self.holders.retain(|_, at| now - *at <= LONGEST_GAP_BETWEEN_READ_MISSES);
         if self.holders.is_empty() {
             self.probed_owners = Set::default();
         }
@@ -97,24 +97,24 @@ impl LookAhead {
             if long_get.next_scan_at.take_if(|at| *at <= now).is_some() {
                 self.scans.push_back((operation, 0));
             }
-            if let Some(answer) = long_get.probe.and_then(|probe| cx.take_answer(probe)) {
+            if let Some(answer) = long_get.probe.and_then(|probe| ctx.take_answer(probe)) {
                 long_get.probe = None;
                 failed.extend(matches!(answer, Answer::Failed(..)).then_some((operation, answer)));
             }
         }
-        failed.into_iter().for_each(|(operation, failure)| self.fail(cx, gets, waits, operation, failure));
+        failed.into_iter().for_each(|(operation, failure)| self.fail(ctx, gets, waits, operation, failure));
     }
 
     pub fn has_chunks_to_scan(&self) -> bool {
         !self.scans.is_empty()
     }
 
-    pub fn scan_one_chunk(&mut self, cx: &mut Context, objects: &mut Objects, gets: &mut Gets, waits: &mut Waits) {
+    pub fn scan_one_chunk(&mut self, ctx: &mut Context, objects: &mut Objects, gets: &mut Gets, waits: &mut Waits) {
         let Some((operation, position)) = self.scans.pop_front() else { return };
         let Some(long_get) = self.long_gets.get_mut(&operation) else { return };
         let position = position.max(long_get.first_unread);
         let Some(chunk) = long_get.chunks.get(position).cloned() else {
-            long_get.next_scan_at = Some(cx.now() + LOOK_AHEAD_EVERY);
+            long_get.next_scan_at = Some(ctx.now() + LOOK_AHEAD_EVERY);
             return;
         };
         let may_probe = long_get.probe.is_none();
@@ -122,58 +122,58 @@ impl LookAhead {
 
         let mut to_probe = Vec::new();
         for &span in chunk.iter() {
-            let failure = match objects.readability(cx, span.first()) {
+            let failure = match objects.readability(ctx, span.first()) {
                 Readability::Failed(failure) => Some((span, failure)),
                 Readability::Readable => objects.lost_parts(span).next(),
                 Readability::Pending | Readability::BeingLocated => continue,
             };
             if let Some((span, failure)) = failure {
-                return self.fail(cx, gets, waits, operation, Answer::Failed(span.first(), failure));
+                return self.fail(ctx, gets, waits, operation, Answer::Failed(span.first(), failure));
             }
-            let is_silent = self.watch_holders(cx, objects, span);
-            if is_silent && may_probe && self.probed_owners.insert(objects.current_owner(cx, span.record)) {
+            let is_silent = self.watch_holders(ctx, objects, span);
+            if is_silent && may_probe && self.probed_owners.insert(objects.current_owner(ctx, span.record)) {
                 to_probe.push(span);
             }
         }
         if !to_probe.is_empty() {
-            match gets.start(cx, objects, &to_probe, None) {
+            match gets.start(ctx, objects, &to_probe, None) {
                 Step::Pending(probe) => _ = self.long_gets.entry(operation).and_modify(|it| it.probe = Some(probe)),
-                Step::Done(failure @ Answer::Failed(..)) => self.fail(cx, gets, waits, operation, failure),
+                Step::Done(failure @ Answer::Failed(..)) => self.fail(ctx, gets, waits, operation, failure),
                 Step::Done(_) => {}
             }
         }
     }
 
     /// Has this process's node watch the holders of a borrowed span. Returns whether some piece has only silent holders.
-    fn watch_holders(&mut self, cx: &Context, objects: &Objects, span: Span) -> bool {
+    fn watch_holders(&mut self, ctx: &Context, objects: &Objects, span: Span) -> bool {
         let Some(locations) = objects[span.record].locations().filter(|_| !objects.owns(span.record)) else {
             return false;
         };
         let mut is_silent = false;
         for stripe in locations.stripe_of(span.start)..=locations.stripe_of(span.end - 1) {
             let holders = locations.holders(stripe);
-            self.holders.extend(holders.iter().map(|&node| (node, cx.now())));
-            is_silent |= holders.iter().all(|&node| cx.health(node) != Health::Healthy);
+            self.holders.extend(holders.iter().map(|&node| (node, ctx.now())));
+            is_silent |= holders.iter().all(|&node| ctx.health(node) != Health::Healthy);
         }
         is_silent
     }
 
     /// Gives the failure to whatever the caller is blocked on. A caller that is not blocked finds it at its next chunk.
-    fn fail(&mut self, cx: &mut Context, gets: &mut Gets, waits: &mut Waits, operation: OperationId, failure: Answer) {
+    fn fail(&mut self, ctx: &mut Context, gets: &mut Gets, waits: &mut Waits, operation: OperationId, failure: Answer) {
         let blocked_on = self.long_gets[&operation].blocked_on;
-        self.forget(cx, gets, operation);
+        self.forget(ctx, gets, operation);
         if gets.is_unanswered(blocked_on) {
-            cx.close_operation(operation);
-            gets.answer(cx, blocked_on, failure);
+            ctx.close_operation(operation);
+            gets.answer(ctx, blocked_on, failure);
         } else {
-            waits.push_token(cx, blocked_on, LONG_GET_FAILED);
-            cx.answer(operation, failure);
+            waits.push_token(ctx, blocked_on, LONG_GET_FAILED);
+            ctx.answer(operation, failure);
         }
     }
 
-    pub fn check_invariants(&self, cx: &Context) {
+    pub fn check_invariants(&self, ctx: &Context) {
         for (&operation, long_get) in &self.long_gets {
-            assert!(cx.is_unanswered(operation), "a long get outlived its operation");
+            assert!(ctx.is_unanswered(operation), "a long get outlived its operation");
             let is_being_scanned = self.scans.iter().any(|&(scanned, _)| scanned == operation);
             assert_eq!(
                 is_being_scanned,

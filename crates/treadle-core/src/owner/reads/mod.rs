@@ -45,58 +45,58 @@ pub struct Reads {
 /// These methods implement Python's calls. The method of [`Owner`](super::Owner) with the same name documents each of
 /// them.
 impl Reads {
-    pub fn get(&mut self, cx: &mut Context, objects: &mut Objects, spans: &[Span], retry: Option<Outage>) -> Step {
-        self.gets.start(cx, objects, spans, retry)
+    pub fn get(&mut self, ctx: &mut Context, objects: &mut Objects, spans: &[Span], retry: Option<Outage>) -> Step {
+        self.gets.start(ctx, objects, spans, retry)
     }
 
-    pub fn wait(&mut self, cx: &mut Context, objects: &mut Objects, spans: &[Span], needed: usize) -> Waited {
-        self.waits.wait(cx, objects, spans, needed)
+    pub fn wait(&mut self, ctx: &mut Context, objects: &mut Objects, spans: &[Span], needed: usize) -> Waited {
+        self.waits.wait(ctx, objects, spans, needed)
     }
 
-    pub fn open_completion_queue(&mut self, cx: &mut Context) -> OperationId {
-        self.waits.open_queue(cx)
+    pub fn open_completion_queue(&mut self, ctx: &mut Context) -> OperationId {
+        self.waits.open_queue(ctx)
     }
 
     pub fn follow(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         queue: OperationId,
         record: RecordId,
         token: u64,
     ) {
-        self.waits.follow(cx, objects, queue, record, token);
+        self.waits.follow(ctx, objects, queue, record, token);
     }
 
     pub fn take_tokens(&mut self, queue: OperationId, most: usize) -> Vec<u64> {
         self.waits.take_tokens(queue, most)
     }
 
-    pub fn begin_long_get(&mut self, cx: &mut Context, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
-        self.look_ahead.begin(cx, chunks, queue)
+    pub fn begin_long_get(&mut self, ctx: &mut Context, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
+        self.look_ahead.begin(ctx, chunks, queue)
     }
 
     pub fn get_chunk(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         long_get: OperationId,
         chunk: usize,
         retry: Option<Outage>,
     ) -> Step {
-        self.look_ahead.get_chunk(cx, objects, &mut self.gets, long_get, chunk, retry)
+        self.look_ahead.get_chunk(ctx, objects, &mut self.gets, long_get, chunk, retry)
     }
 
     /// Asks the node for a running task's inputs again, because one of them failed its checksum.
-    pub fn reread_inputs(&mut self, cx: &mut Context, attempt_id: AttemptId) -> OperationId {
-        self.gets.reread_inputs(cx, attempt_id)
+    pub fn reread_inputs(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> OperationId {
+        self.gets.reread_inputs(ctx, attempt_id)
     }
 
     /// Drops what this component keeps for an operation. Any other kind of operation is ignored.
-    pub fn forget(&mut self, cx: &mut Context, operation: OperationId) {
+    pub fn forget(&mut self, ctx: &mut Context, operation: OperationId) {
         self.gets.forget(operation);
         self.waits.forget(operation);
-        self.look_ahead.forget(cx, &mut self.gets, operation);
+        self.look_ahead.forget(ctx, &mut self.gets, operation);
     }
 }
 
@@ -106,39 +106,39 @@ impl Reads {
     /// A [`Watcher::Operation`] has fired.
     pub fn on_awaited_record_changed(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         operation: OperationId,
         record: RecordId,
         object_count: u32,
     ) {
-        if cx.is_unanswered(operation) {
-            let readability = objects.readability(cx, record.object(0));
-            self.waits.on_record_changed(cx, operation, &readability, object_count);
-            self.gets.on_record_changed(cx, objects, operation, &readability);
+        if ctx.is_unanswered(operation) {
+            let readability = objects.readability(ctx, record.object(0));
+            self.waits.on_record_changed(ctx, operation, &readability, object_count);
+            self.gets.on_record_changed(ctx, objects, operation, &readability);
         }
     }
 
     /// A [`Watcher::CompletionQueue`] has fired.
-    pub fn on_followed_record_changed(&mut self, cx: &mut Context, queue: u32, token: u64) {
-        self.waits.push_token(cx, OperationId(queue.into()), token);
+    pub fn on_followed_record_changed(&mut self, ctx: &mut Context, queue: u32, token: u64) {
+        self.waits.push_token(ctx, OperationId(queue.into()), token);
     }
 
     /// The node has finished a read. If the read was of a task's inputs, the worker must be told the returned result.
     pub fn on_read_result(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         id: RequestId,
         result: Result<Blobs, ReadMiss>,
     ) -> Option<RereadResult> {
         let result = self.streamed.complete_read(id, result);
-        self.gets.on_read_result(cx, objects, id, result)
+        self.gets.on_read_result(ctx, objects, id, result)
     }
 
-    pub fn on_streamed(&mut self, cx: &Context, stream: StreamId, positions: Vec<u32>, pieces: Blobs) {
+    pub fn on_streamed(&mut self, ctx: &Context, stream: StreamId, positions: Vec<u32>, pieces: Blobs) {
         match stream {
-            StreamId::Read(id) if !self.gets.is_read_wanted(cx, id) => self.streamed.discard(stream),
+            StreamId::Read(id) if !self.gets.is_read_wanted(ctx, id) => self.streamed.discard(stream),
             _ => self.streamed.add(stream, positions, pieces),
         }
     }
@@ -153,40 +153,40 @@ impl Reads {
     }
 
     /// A driver has moved to another node, so its old node may never finish the reads that it was asked for.
-    pub fn on_reattached(&mut self, cx: &mut Context, objects: &mut Objects) {
+    pub fn on_reattached(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.streamed.discard_reads();
-        self.gets.read_again(cx, objects);
+        self.gets.read_again(ctx, objects);
     }
 
     /// This process has given up on its node, so every read that is under way fails with a transient loss.
-    pub fn fail_reads(&mut self, cx: &mut Context) {
-        self.gets.fail_reads(cx);
+    pub fn fail_reads(&mut self, ctx: &mut Context) {
+        self.gets.fail_reads(ctx);
     }
 
     /// Has every `wait` and `get` look at its objects again. See [`Recheck`].
-    pub fn recheck(&mut self, cx: &mut Context, objects: &mut Objects) {
-        self.waits.wake_all(cx);
-        self.gets.advance_all(cx, objects);
+    pub fn recheck(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.waits.wake_all(ctx);
+        self.gets.advance_all(ctx, objects);
     }
 }
 
 /// The owner's schedule calls these methods, in a poll or at a tick.
 impl Reads {
-    pub fn retry_missed_reads(&mut self, cx: &mut Context, objects: &mut Objects) {
-        self.gets.count_waits(cx, objects);
-        self.gets.retry_missed(cx, objects);
+    pub fn retry_missed_reads(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.gets.count_waits(ctx, objects);
+        self.gets.retry_missed(ctx, objects);
     }
 
-    pub fn tick_long_gets(&mut self, cx: &mut Context) {
-        self.look_ahead.tick(cx, &mut self.gets, &mut self.waits);
+    pub fn tick_long_gets(&mut self, ctx: &mut Context) {
+        self.look_ahead.tick(ctx, &mut self.gets, &mut self.waits);
     }
 
     pub fn has_chunks_to_scan(&self) -> bool {
         self.look_ahead.has_chunks_to_scan()
     }
 
-    pub fn scan_one_chunk(&mut self, cx: &mut Context, objects: &mut Objects) {
-        self.look_ahead.scan_one_chunk(cx, objects, &mut self.gets, &mut self.waits);
+    pub fn scan_one_chunk(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.look_ahead.scan_one_chunk(ctx, objects, &mut self.gets, &mut self.waits);
     }
 
     /// The holders whose health a long get must know.
@@ -199,9 +199,9 @@ impl Reads {
         self.gets.oldest_read()
     }
 
-    pub fn check_invariants(&self, cx: &Context) {
-        self.gets.check_invariants(cx);
-        self.waits.check_invariants(cx);
-        self.look_ahead.check_invariants(cx);
+    pub fn check_invariants(&self, ctx: &Context) {
+        self.gets.check_invariants(ctx);
+        self.waits.check_invariants(ctx);
+        self.look_ahead.check_invariants(ctx);
     }
 }

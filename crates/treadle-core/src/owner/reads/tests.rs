@@ -15,7 +15,7 @@ use crate::protocol::timing::{LOOK_AHEAD_EVERY, LOSS_DEADLINE};
 use crate::protocol::wire::Blobs;
 
 struct Reader {
-    cx: Context,
+    ctx: Context,
     objects: Objects,
     reads: Reads,
 }
@@ -23,31 +23,31 @@ struct Reader {
 impl Reader {
     /// A driver that owns the pending records 1 to 3.
     fn new() -> Self {
-        let cx = Context::sample_driver();
-        let mut objects = Objects::new(cx.id());
-        (1..=3).for_each(|serial| objects.create(cx.own_record(serial), 1));
-        Self { cx, objects, reads: Reads::default() }
+        let ctx = Context::sample_driver();
+        let mut objects = Objects::new(ctx.id());
+        (1..=3).for_each(|serial| objects.create(ctx.own_record(serial), 1));
+        Self { ctx, objects, reads: Reads::default() }
     }
 
     fn span(&self, serial: u64) -> Span {
-        self.cx.own_record(serial).span(0..1)
+        self.ctx.own_record(serial).span(0..1)
     }
 
     fn resolve(&mut self, serial: u64, state: RecordState) {
-        let Self { cx, objects, reads } = self;
-        objects.resolve(cx, cx.own_record(serial), state);
+        let Self { ctx, objects, reads } = self;
+        objects.resolve(ctx, ctx.own_record(serial), state);
         while let Some((record, watcher)) = objects.next_fired_watcher() {
             match watcher {
-                Watcher::Operation(id, count) => reads.on_awaited_record_changed(cx, objects, id, record, count),
-                Watcher::CompletionQueue { queue, token } => reads.on_followed_record_changed(cx, queue, token),
+                Watcher::Operation(id, count) => reads.on_awaited_record_changed(ctx, objects, id, record, count),
+                Watcher::CompletionQueue { queue, token } => reads.on_followed_record_changed(ctx, queue, token),
                 other => panic!("no read adds {other:?}"),
             }
         }
-        reads.check_invariants(cx);
+        reads.check_invariants(ctx);
     }
 
     fn start_get(&mut self, spans: &[Span]) -> OperationId {
-        let Step::Pending(get) = self.reads.get(&mut self.cx, &mut self.objects, spans, None) else {
+        let Step::Pending(get) = self.reads.get(&mut self.ctx, &mut self.objects, spans, None) else {
             panic!("it is here")
         };
         get
@@ -55,7 +55,7 @@ impl Reader {
 
     fn requested_read(&mut self) -> RequestId {
         let read = |(_, message)| if let OwnerToNode::Read { id, .. } = message { Some(id) } else { None };
-        self.cx.take_sent_to_nodes().into_iter().find_map(read).expect("the node was asked to read")
+        self.ctx.take_sent_to_nodes().into_iter().find_map(read).expect("the node was asked to read")
     }
 }
 
@@ -63,13 +63,13 @@ impl Reader {
 fn a_wait_is_woken_only_when_enough_objects_are_ready() {
     let mut reader = Reader::new();
     let spans = [1, 2, 3].map(|serial| reader.span(serial));
-    let Waited::Pending(wait) = reader.reads.wait(&mut reader.cx, &mut reader.objects, &spans, 2) else { panic!() };
+    let Waited::Pending(wait) = reader.reads.wait(&mut reader.ctx, &mut reader.objects, &spans, 2) else { panic!() };
     reader.resolve(3, RecordState::Value("c".into()));
-    assert!(reader.cx.is_open(wait));
+    assert!(reader.ctx.is_open(wait));
     reader.resolve(1, RecordState::Value("a".into()));
-    assert!(!reader.cx.is_open(wait));
-    assert!(matches!(reader.reads.wait(&mut reader.cx, &mut reader.objects, &spans, 2), Waited::Enough));
-    assert_eq!(reader.cx.open_operations(), 0);
+    assert!(!reader.ctx.is_open(wait));
+    assert!(matches!(reader.reads.wait(&mut reader.ctx, &mut reader.objects, &spans, 2), Waited::Enough));
+    assert_eq!(reader.ctx.open_operations(), 0);
 }
 
 #[test]
@@ -80,23 +80,23 @@ fn a_get_puts_local_streamed_and_read_pieces_in_the_order_that_was_asked_for() {
     reader.resolve(2, RecordState::Value("b".into()));
     reader.resolve(3, RecordState::Stored(stored_on(0, [2, 3])));
     let id = reader.requested_read();
-    let Reader { cx, objects, reads } = &mut reader;
-    reads.on_streamed(cx, StreamId::Read(id), vec![1], Blobs(vec!["c".into()]));
-    reads.on_read_result(cx, objects, id, Ok(Blobs(vec!["a".into(), Bytes::new()])));
-    assert!(matches!(cx.take_answer(get), Some(Answer::Pieces(pieces, _)) if pieces == ["a", "b", "c"]));
+    let Reader { ctx, objects, reads } = &mut reader;
+    reads.on_streamed(ctx, StreamId::Read(id), vec![1], Blobs(vec!["c".into()]));
+    reads.on_read_result(ctx, objects, id, Ok(Blobs(vec!["a".into(), Bytes::new()])));
+    assert!(matches!(ctx.take_answer(get), Some(Answer::Pieces(pieces, _)) if pieces == ["a", "b", "c"]));
 }
 
 #[test]
 fn a_driver_that_keeps_moving_is_told_of_the_loss_by_the_deadline() {
     let (mut reader, step) = (Reader::new(), Duration::from_secs(3));
     reader.resolve(1, RecordState::Stored(stored_on(0, [2, 3])));
-    let (get, started) = (reader.start_get(&[reader.span(1)]), reader.cx.now());
-    while reader.cx.is_unanswered(get) {
-        assert!(reader.cx.now() - started < LOSS_DEADLINE, "each move restarted the deadline");
-        reader.cx.pass_time(step);
-        reader.reads.on_reattached(&mut reader.cx, &mut reader.objects);
+    let (get, started) = (reader.start_get(&[reader.span(1)]), reader.ctx.now());
+    while reader.ctx.is_unanswered(get) {
+        assert!(reader.ctx.now() - started < LOSS_DEADLINE, "each move restarted the deadline");
+        reader.ctx.pass_time(step);
+        reader.reads.on_reattached(&mut reader.ctx, &mut reader.objects);
     }
-    assert!(matches!(reader.cx.take_answer(get), Some(Answer::Failed(_, failure)) if failure.is_transient()));
+    assert!(matches!(reader.ctx.take_answer(get), Some(Answer::Failed(_, failure)) if failure.is_transient()));
 }
 
 #[test]
@@ -105,15 +105,15 @@ fn a_failure_in_a_later_chunk_ends_a_long_get_that_is_blocked_on_an_earlier_chun
     let chunks = [1, 2, 3].map(|serial| Arc::from([reader.span(serial)])).to_vec();
     let failed = reader.span(3).first();
     reader.resolve(3, RecordState::Failed(lost(failed, Loss::NoCopy)));
-    let Reader { cx, objects, reads } = &mut reader;
-    let queue = reads.open_completion_queue(cx);
-    let long_get = reads.begin_long_get(cx, chunks, queue);
-    let Step::Pending(first) = reads.get_chunk(cx, objects, long_get, 0, None) else { panic!("it is pending") };
-    cx.pass_time(LOOK_AHEAD_EVERY);
-    reads.tick_long_gets(cx);
+    let Reader { ctx, objects, reads } = &mut reader;
+    let queue = reads.open_completion_queue(ctx);
+    let long_get = reads.begin_long_get(ctx, chunks, queue);
+    let Step::Pending(first) = reads.get_chunk(ctx, objects, long_get, 0, None) else { panic!("it is pending") };
+    ctx.pass_time(LOOK_AHEAD_EVERY);
+    reads.tick_long_gets(ctx);
     while reads.has_chunks_to_scan() {
-        reads.scan_one_chunk(cx, objects);
+        reads.scan_one_chunk(ctx, objects);
     }
-    assert!(matches!(cx.take_answer(first), Some(Answer::Failed(object, _)) if object == failed));
-    reads.check_invariants(cx);
+    assert!(matches!(ctx.take_answer(first), Some(Answer::Failed(object, _)) if object == failed));
+    reads.check_invariants(ctx);
 }

@@ -20,13 +20,13 @@ pub(super) struct Waits {
 }
 
 impl Waits {
-    pub fn wait(&mut self, cx: &mut Context, objects: &mut Objects, spans: &[Span], needed: usize) -> Waited {
+    pub fn wait(&mut self, ctx: &mut Context, objects: &mut Objects, spans: &[Span], needed: usize) -> Waited {
         let (mut ready, mut pending, mut losses) = (0, Vec::new(), Vec::new());
         for &span in spans {
             if ready >= needed {
                 break;
             }
-            match objects.readability(cx, span.first()) {
+            match objects.readability(ctx, span.first()) {
                 Readability::Pending => pending.push(span),
                 Readability::Failed(failure) if failure.is_loss() => losses.push((span, failure)),
                 _ => {
@@ -44,17 +44,17 @@ impl Waits {
         if !losses.is_empty() {
             return Waited::Lost(losses);
         }
-        let operation = cx.open_operation();
+        let operation = ctx.open_operation();
         self.missing.insert(operation, needed - ready);
         for span in pending {
-            objects.watch(cx, span.record, Watcher::Operation(operation, span.count() as u32));
+            objects.watch(ctx, span.record, Watcher::Operation(operation, span.count() as u32));
         }
         Waited::Pending(operation)
     }
 
     pub fn on_record_changed(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         operation: OperationId,
         readability: &Readability,
         object_count: u32,
@@ -63,42 +63,42 @@ impl Waits {
         *missing = missing.saturating_sub(object_count as usize);
         if *missing == 0 || matches!(readability, Readability::Failed(failure) if failure.is_loss()) {
             self.missing.remove(&operation);
-            cx.wake_and_close(operation);
+            ctx.wake_and_close(operation);
         }
     }
 
-    pub fn wake_all(&mut self, cx: &mut Context) {
-        self.missing.drain().for_each(|(operation, _)| cx.wake_and_close(operation));
+    pub fn wake_all(&mut self, ctx: &mut Context) {
+        self.missing.drain().for_each(|(operation, _)| ctx.wake_and_close(operation));
     }
 
     /// Opens a completion queue. A queue's id fits in 32 bits, so that it and a token fit in a [`Watcher`].
-    pub fn open_queue(&mut self, cx: &mut Context) -> OperationId {
-        let queue = cx.open_small_operation();
+    pub fn open_queue(&mut self, ctx: &mut Context) -> OperationId {
+        let queue = ctx.open_small_operation();
         self.queues.insert(queue, VecDeque::new());
         queue
     }
 
     pub fn follow(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         queue: OperationId,
         record: RecordId,
         token: u64,
     ) {
-        match objects.readability(cx, record.object(0)) {
+        match objects.readability(ctx, record.object(0)) {
             Readability::Pending => {
-                objects.watch(cx, record, Watcher::CompletionQueue { queue: queue.0 as u32, token })
+                objects.watch(ctx, record, Watcher::CompletionQueue { queue: queue.0 as u32, token })
             }
-            _ => self.push_token(cx, queue, token),
+            _ => self.push_token(ctx, queue, token),
         }
     }
 
     /// The queue's caller is woken only when the queue stops being empty. A queue that is closed ignores the token.
-    pub fn push_token(&mut self, cx: &mut Context, queue: OperationId, token: u64) {
+    pub fn push_token(&mut self, ctx: &mut Context, queue: OperationId, token: u64) {
         if let Some(tokens) = self.queues.get_mut(&queue) {
             if tokens.is_empty() {
-                cx.emit(Effect::Wake(queue));
+                ctx.emit(Effect::Wake(queue));
             }
             tokens.push_back(token);
         }
@@ -113,9 +113,9 @@ impl Waits {
         self.queues.remove(&operation);
     }
 
-    pub fn check_invariants(&self, cx: &Context) {
+    pub fn check_invariants(&self, ctx: &Context) {
         let mut operations = self.missing.keys().chain(self.queues.keys());
-        assert!(operations.all(|&operation| cx.is_unanswered(operation)), "a wait outlived its operation");
+        assert!(operations.all(|&operation| ctx.is_unanswered(operation)), "a wait outlived its operation");
         assert!(self.missing.values().all(|&missing| missing > 0), "a wait that is satisfied has not been woken");
     }
 }

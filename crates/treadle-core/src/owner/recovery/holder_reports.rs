@@ -31,7 +31,7 @@ impl HolderReports {
     /// attempt's result is still on its way.
     pub fn on_replica(
         &mut self,
-        cx: &Context,
+        ctx: &Context,
         objects: &mut Objects,
         node: NodeId,
         (attempt_id, indices): (AttemptId, Range<u32>),
@@ -40,9 +40,9 @@ impl HolderReports {
         let id = attempt_id.record;
         let is_named_by_standby_record = objects.add_standby_holder(node, attempt_id, indices.clone());
         if let Some(locations) = locations_of(objects, attempt_id) {
-            add_holder(cx, objects, id, &locations, node, indices);
+            add_holder(ctx, objects, id, &locations, node, indices);
             // The driver may know where a dead worker's replicas are only because it once read them as a borrower.
-            return is_named_by_standby_record || objects.owns(id) || !cx.is_dead(id.owner);
+            return is_named_by_standby_record || objects.owns(id) || !ctx.is_dead(id.owner);
         }
         if is_expected {
             self.early.insert((node, attempt_id, indices));
@@ -69,14 +69,14 @@ impl HolderReports {
         }
     }
 
-    pub fn check_invariants(&self, cx: &Context) {
-        let is_own = |(_, attempt_id, _): &(_, AttemptId, _)| attempt_id.record.owner == cx.id();
+    pub fn check_invariants(&self, ctx: &Context) {
+        let is_own = |(_, attempt_id, _): &(_, AttemptId, _)| attempt_id.record.owner == ctx.id();
         assert!(self.early.iter().all(is_own), "a result is expected for another process's record");
     }
 }
 
 fn add_holder(
-    cx: &Context,
+    ctx: &Context,
     objects: &mut Objects,
     id: RecordId,
     locations: &ReplicaLocations,
@@ -89,7 +89,7 @@ fn add_holder(
     for stripe in locations.stripes_with(indices) {
         let mut holders = locations.holders(stripe);
         if !holders.contains(&node) {
-            holders.retain(|&mut holder| cx.health(holder) != Health::Dead);
+            holders.retain(|&mut holder| ctx.health(holder) != Health::Dead);
             holders.push(node);
             objects.set_holders(id, stripe, holders);
             // The new holder was not among those who were told to delete the pieces that have been freed.

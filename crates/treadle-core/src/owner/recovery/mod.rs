@@ -59,38 +59,38 @@ impl Recovery {
     /// Handles [`ObjectEvent::ReadMissed`].
     pub fn on_read_missed(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
         id: RecordId,
     ) {
         // An heir's list of holders may be out of date, even if every node on the list is healthy.
-        if id.owner != cx.id() {
+        if id.owner != ctx.id() {
             self.search.request(id);
         }
-        self.examine(cx, objects, placement, tasks, id);
+        self.examine(ctx, objects, placement, tasks, id);
     }
 
     /// A borrower's read of this object has missed, and the borrower asks where the object is.
     pub fn on_locate(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
         from: OwnerId,
         object: ObjectId,
     ) {
-        let (id, creator_is_healthy) = (object.record, cx.health(object.record.owner) == Health::Healthy);
+        let (id, creator_is_healthy) = (object.record, ctx.health(object.record.owner) == Health::Healthy);
         if objects.is_piece_freed(object) {
-            cx.send_to_owner(from, OwnerToOwner::PieceFreed(object));
+            ctx.send_to_owner(from, OwnerToOwner::PieceFreed(object));
         }
-        if objects.judges_replicas_of(cx, id) {
-            self.on_read_missed(cx, objects, placement, tasks, id);
+        if objects.judges_replicas_of(ctx, id) {
+            self.on_read_missed(ctx, objects, placement, tasks, id);
         } else if creator_is_healthy && objects.borrowers().of(id).any(|borrower| borrower == from) {
             // The driver counts this borrow without owning the record. It asks the creator, and passes the answer on.
-            objects.report_miss(cx, object);
+            objects.report_miss(ctx, object);
         } else {
             // The holders may have changed since this heir was told of them. The reader asks again if it misses again.
             self.search.request(id);
@@ -99,30 +99,30 @@ impl Recovery {
                 Some(outcome) => OwnerToOwner::Located { record: id, outcome },
                 None => OwnerToOwner::Lost { record: id, cause },
             };
-            return cx.send_to_owner(from, answer);
+            return ctx.send_to_owner(from, answer);
         }
-        objects.answer_locate(cx, id, from);
+        objects.answer_locate(ctx, id, from);
     }
 
     /// A node reports replicas that it has. It is told to delete those that nobody wants.
     pub fn on_replica_report(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         (tasks, inheritance): (&Tasks, &mut InheritanceProtocol),
-        (node, stamp): (NodeId, u64),
+        (node, reported_up_to): (NodeId, u64),
         replicas: Vec<(AttemptId, Range<u32>)>,
     ) {
         let mut attempt_ids = Vec::new();
         for (attempt_id, indices) in replicas {
-            let is_expected = is_result_expected(cx, objects, tasks, inheritance, attempt_id);
-            let is_wanted = self.holder_reports.on_replica(cx, objects, node, (attempt_id, indices), is_expected);
-            if !is_wanted && !inheritance.defer_unclaimed_replica(cx, node, stamp, attempt_id) {
+            let is_expected = is_result_expected(ctx, objects, tasks, inheritance, attempt_id);
+            let is_wanted = self.holder_reports.on_replica(ctx, objects, node, (attempt_id, indices), is_expected);
+            if !is_wanted && !inheritance.defer_unclaimed_replica(ctx, node, reported_up_to, attempt_id) {
                 attempt_ids.push(attempt_id);
             }
         }
         if !attempt_ids.is_empty() {
-            cx.send_to_node(node, OwnerToNode::DeleteOrphans { stamp, attempt_ids });
+            ctx.send_to_node(node, OwnerToNode::DeleteOrphans { reported_up_to, attempt_ids });
         }
     }
 
@@ -136,12 +136,12 @@ impl Recovery {
 
     pub fn on_disk_stalled(
         &mut self,
-        cx: &Context,
+        ctx: &Context,
         node: NodeId,
         stalled_for: Duration,
         replicas: Vec<(AttemptId, Range<u32>)>,
     ) {
-        self.stalled_disks.insert(node, cx.now().earlier_by(stalled_for), replicas);
+        self.stalled_disks.insert(node, ctx.now().earlier_by(stalled_for), replicas);
     }
 
     /// The node's disk has made progress, or the node has died.
@@ -159,23 +159,23 @@ impl Recovery {
     /// Examines one record that may have become unreadable or readable, if any is waiting to be examined.
     pub fn examine_one(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
     ) {
         if let Some(id) = objects.next_to_examine() {
-            return self.examine(cx, objects, placement, tasks, id);
+            return self.examine(ctx, objects, placement, tasks, id);
         }
         let Some(id) = objects.next_in_scan(&mut self.scan) else { return };
-        if objects.owns(id) && cx.has_no_node() && objects[id].is_pending() {
+        if objects.owns(id) && ctx.has_no_node() && objects[id].is_pending() {
             objects.fire_local_watchers(id);
-        } else if objects.judges_replicas_of(cx, id) {
-            self.examine(cx, objects, placement, tasks, id);
+        } else if objects.judges_replicas_of(ctx, id) {
+            self.examine(ctx, objects, placement, tasks, id);
         } else {
             // Replicas move while a creator is back, so an heir's last search says nothing of that creator's next silence.
             objects.set_search_result(id, None);
-            if objects.has_lost_required_owner(cx, id) {
+            if objects.has_lost_required_owner(ctx, id) {
                 objects.fire_watchers(id);
             }
         }
@@ -183,13 +183,13 @@ impl Recovery {
 
     /// Acts on the records that have now been unavailable for `LOSS_DEADLINE`. A borrower whose owner has not answered
     /// by then tells its own waiters.
-    pub fn tick_deadlines(&mut self, cx: &mut Context, objects: &mut Objects) {
-        let now = cx.now();
+    pub fn tick_deadlines(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        let now = ctx.now();
         for id in objects.take_newly_overdue(now).into_iter().chain(self.stalled_disks.tick(now)) {
-            if objects.judges_replicas_of(cx, id) {
+            if objects.judges_replicas_of(ctx, id) {
                 objects.examine_soon(id);
             } else if objects.unavailable().is_being_located(id) && objects.unavailable().is_overdue(now, id) {
-                objects.on_lost(cx, id, Loss::Unreachable);
+                objects.on_lost(ctx, id, Loss::Unreachable);
             }
         }
     }
@@ -197,16 +197,16 @@ impl Recovery {
     /// Applies the reports of replicas that arrived before their results, and advances the search for missing replicas.
     pub fn tick_holders(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         tasks: &Tasks,
         inheritance: &InheritanceProtocol,
     ) {
         for (node, attempt_id, indices) in self.holder_reports.take_early_reports() {
-            let is_expected = is_result_expected(cx, objects, tasks, inheritance, attempt_id);
-            self.holder_reports.on_replica(cx, objects, node, (attempt_id, indices), is_expected);
+            let is_expected = is_result_expected(ctx, objects, tasks, inheritance, attempt_id);
+            self.holder_reports.on_replica(ctx, objects, node, (attempt_id, indices), is_expected);
         }
-        self.search.tick(cx, objects);
+        self.search.tick(ctx, objects);
     }
 
     /// The number of times that a task has been run again because its result was out of reach.
@@ -214,8 +214,8 @@ impl Recovery {
         self.reruns
     }
 
-    pub fn check_invariants(&self, cx: &Context) {
-        self.holder_reports.check_invariants(cx);
+    pub fn check_invariants(&self, ctx: &Context) {
+        self.holder_reports.check_invariants(ctx);
         self.search.check_invariants();
     }
 }
@@ -225,43 +225,43 @@ impl Recovery {
     /// Works out afresh whether a record can be read, from where its replicas are and from the health of their holders.
     fn examine(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
         id: RecordId,
     ) {
-        if !objects.get(id).is_some_and(Record::has_refs) || !objects.judges_replicas_of(cx, id) {
+        if !objects.get(id).is_some_and(Record::has_refs) || !objects.judges_replicas_of(ctx, id) {
             return;
         }
         if !objects.owns(id) {
             objects.watch_holders_of(id);
         }
-        let Some(health) = Stripes::of(cx, &self.stalled_disks, objects, id).worst_health() else { return };
-        let search = self.search.result_for(cx, objects, id, health);
+        let Some(health) = Stripes::of(ctx, &self.stalled_disks, objects, id).worst_health() else { return };
+        let search = self.search.result_for(ctx, objects, id, health);
         if health != Health::Healthy || objects[id].lacks_wanted_pieces() {
-            tasks.forget_if_its_refs_are_gone(cx, objects, id);
+            tasks.forget_if_its_refs_are_gone(ctx, objects, id);
         }
         // Only a rerun wants pieces that were trimmed, which means freed while the rest of their record was kept. If
         // they cannot be made in time, that rerun has to wait, while the pieces that were kept are as readable as ever.
-        let (record, now) = (&objects[id], cx.now());
+        let (record, now) = (&objects[id], ctx.now());
         let needs_rerun =
             record.lacks_wanted_pieces() && record.has_task() && !objects.unavailable().is_overdue(now, id);
         if health == Health::Healthy && !needs_rerun {
-            return objects.mark_available(cx, id);
+            return objects.mark_available(ctx, id);
         }
         let may_rerun = record.has_task() && !tasks.is_unfinished(id);
-        let last_good = Stripes::of(cx, &self.stalled_disks, objects, id).last_good();
+        let last_good = Stripes::of(ctx, &self.stalled_disks, objects, id).last_good();
         objects.mark_unavailable(now, id, last_good);
         if may_rerun && search.is_some() {
             self.reruns += 1;
-            tasks.rerun(cx, objects, placement, id);
+            tasks.rerun(ctx, objects, placement, id);
         }
-        if let Some(declared) = self.what_is_lost(cx, objects, id, search) {
-            objects.declare_lost(cx, id, declared);
+        if let Some(declared) = self.what_is_lost(ctx, objects, id, search) {
+            objects.declare_lost(ctx, id, declared);
         } else if search.is_some() && objects.unavailable().declared(id).is_some() {
             // What was lost is back, and another stripe has only just become suspect.
-            objects.mark_available(cx, id);
+            objects.mark_available(ctx, id);
             objects.examine_soon(id);
         }
     }
@@ -269,13 +269,13 @@ impl Recovery {
     /// What the waiters of an unavailable record must be told now. `search` is `None` while the nodes are being asked.
     fn what_is_lost(
         &self,
-        cx: &Context,
+        ctx: &Context,
         objects: &Objects,
         id: RecordId,
         search: Option<SearchResult>,
     ) -> Option<DeclaredLoss> {
         let (record, unavailable) = (&objects[id], objects.unavailable());
-        let is_overdue = unavailable.is_overdue(cx.now(), id);
+        let is_overdue = unavailable.is_overdue(ctx.now(), id);
         let loss = |pieces: &Range<u32>, health| {
             // The deadline of a stripe that was lost long ago says nothing of a stripe that has been readable until now.
             let is_new =
@@ -294,7 +294,7 @@ impl Recovery {
         if record.is_freed() {
             return loss(&(0..0), Health::Dead).map(DeclaredLoss::Whole);
         }
-        let stripes = Stripes::of(cx, &self.stalled_disks, objects, id).health_of_each();
+        let stripes = Stripes::of(ctx, &self.stalled_disks, objects, id).health_of_each();
         let losses = stripes.iter().filter_map(|(pieces, health)| Some((pieces.clone(), loss(pieces, *health)?)));
         let losses: Vec<_> = losses.collect();
         let &(_, cause) = losses.first()?;
@@ -305,13 +305,13 @@ impl Recovery {
 
 /// Whether this attempt's result has yet to arrive, and may still be accepted.
 fn is_result_expected(
-    cx: &Context,
+    ctx: &Context,
     objects: &Objects,
     tasks: &Tasks,
     inheritance: &InheritanceProtocol,
     attempt_id: AttemptId,
 ) -> bool {
-    attempt_id.record.owner == cx.id()
+    attempt_id.record.owner == ctx.id()
         && (objects.is_storing_put(attempt_id)
             || inheritance.is_storing(attempt_id)
             || tasks.in_flight().contains(attempt_id))

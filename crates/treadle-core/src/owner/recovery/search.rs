@@ -48,7 +48,7 @@ impl ReplicaSearch {
     /// is within reach, this starts a search and returns `None`, and the record is examined again when the search ends.
     pub fn result_for(
         &mut self,
-        cx: &Context,
+        ctx: &Context,
         objects: &mut Objects,
         id: RecordId,
         health: Health,
@@ -57,7 +57,7 @@ impl ReplicaSearch {
             objects.set_search_result(id, None);
             return Some(SearchResult::Complete);
         }
-        let result = objects[id].search_result().or(cx.has_no_node().then_some(SearchResult::Incomplete));
+        let result = objects[id].search_result().or(ctx.has_no_node().then_some(SearchResult::Incomplete));
         if result.is_none() && self.round.as_ref().is_none_or(|round| !round.records.contains(&id)) {
             self.request(id);
         }
@@ -72,39 +72,40 @@ impl ReplicaSearch {
 
     /// Begins a round of questions to every node if one is wanted, and ends the round when it is answered or out of
     /// time.
-    pub fn tick(&mut self, cx: &mut Context, objects: &mut Objects) {
+    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects) {
         let is_incomplete =
             |id: &RecordId| objects.get(*id).and_then(Record::search_result) == Some(SearchResult::Incomplete);
         self.incomplete.retain(is_incomplete);
-        if self.round.is_none() && self.unanswered.iter().any(|&node| cx.may_answer(node) || !cx.may_be_alive(node)) {
+        if self.round.is_none() && self.unanswered.iter().any(|&node| ctx.may_answer(node) || !ctx.may_be_alive(node)) {
             self.requested.extend(self.incomplete.drain());
             self.unanswered.clear();
         }
         if self.round.is_none() && !self.requested.is_empty() {
-            cx.subscribe_to_membership();
+            ctx.subscribe_to_membership();
             let (id, records, ends_at) =
-                (cx.new_request(), mem::take(&mut self.requested), cx.now() + FLUSH_REPORTS_WITHIN);
+                (ctx.new_request(), mem::take(&mut self.requested), ctx.now() + FLUSH_REPORTS_WITHIN);
             self.round = Some(SearchRound { id, records, asked: Set::default(), answered: Set::default(), ends_at });
         }
         let Some(mut round) = self.round.take() else { return };
         // A node that is learnt of during the round is asked too, because after a pause the membership may be out of date.
-        let is_unanswered = |node: &NodeId| cx.may_be_alive(*node) && !round.answered.contains(node);
-        let unanswered: Vec<NodeId> = cx.cluster().known_nodes().filter(is_unanswered).collect();
-        let awaited: Vec<NodeId> = unanswered.iter().copied().filter(|&node| cx.may_answer(node)).collect();
-        if awaited.is_empty() || cx.now() >= round.ends_at {
-            self.finish(cx, objects, round.records, unanswered);
+        let is_unanswered = |node: &NodeId| ctx.may_be_alive(*node) && !round.answered.contains(node);
+        let unanswered: Vec<NodeId> = ctx.cluster().known_nodes().filter(is_unanswered).collect();
+        let awaited: Vec<NodeId> = unanswered.iter().copied().filter(|&node| ctx.may_answer(node)).collect();
+        if awaited.is_empty() || ctx.now() >= round.ends_at {
+            self.finish(ctx, objects, round.records, unanswered);
         } else {
-            round.ask(cx, objects, awaited);
+            round.ask(ctx, objects, awaited);
             self.round = Some(round);
         }
     }
 
     /// Records how the search ended for each of these records, and has each of them examined again.
-    fn finish(&mut self, cx: &Context, objects: &mut Objects, records: Set<RecordId>, unanswered: Vec<NodeId>) {
+    fn finish(&mut self, ctx: &Context, objects: &mut Objects, records: Set<RecordId>, unanswered: Vec<NodeId>) {
         let result = if unanswered.is_empty() { SearchResult::Complete } else { SearchResult::Incomplete };
         self.unanswered.extend(unanswered);
         for id in records {
-            let is_judged = objects.judges_replicas_of(cx, id) && objects.get(id).and_then(Record::locations).is_some();
+            let is_judged =
+                objects.judges_replicas_of(ctx, id) && objects.get(id).and_then(Record::locations).is_some();
             objects.set_search_result(id, is_judged.then_some(result));
             if is_judged {
                 self.incomplete.extend((result == SearchResult::Incomplete).then_some(id));
@@ -124,15 +125,15 @@ impl ReplicaSearch {
 
 impl SearchRound {
     /// Asks those of these nodes that have not been asked yet whether they have replicas of the round's records.
-    fn ask(&mut self, cx: &mut Context, objects: &Objects, nodes: Vec<NodeId>) {
+    fn ask(&mut self, ctx: &mut Context, objects: &Objects, nodes: Vec<NodeId>) {
         let own_attempt = |id: RecordId| Some(objects.get(id)?.locations()?.attempt_id(id));
-        let sought = self.records.iter().filter_map(|&id| objects.attempt_as_heir(cx, id).or_else(|| own_attempt(id)));
+        let sought = self.records.iter().filter_map(|&id| objects.attempt_as_heir(ctx, id).or_else(|| own_attempt(id)));
         let sought: Vec<AttemptId> = sought.collect();
         for node in nodes.into_iter().filter(|&node| self.asked.insert(node)) {
             for attempt_ids in sought.chunks(LIST_LIMIT) {
-                cx.send_to_node(node, OwnerToNode::FindReplicas(attempt_ids.to_vec()));
+                ctx.send_to_node(node, OwnerToNode::FindReplicas(attempt_ids.to_vec()));
             }
-            cx.send_to_node(node, OwnerToNode::FlushReports(self.id));
+            ctx.send_to_node(node, OwnerToNode::FlushReports(self.id));
         }
     }
 }

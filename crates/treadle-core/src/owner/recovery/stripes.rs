@@ -61,15 +61,15 @@ impl StalledDisks {
 
 /// A read-only view of those stripes of one record that anyone still refers to.
 pub(super) struct Stripes<'a> {
-    cx: &'a Context,
+    ctx: &'a Context,
     disks: &'a StalledDisks,
     id: RecordId,
     record: &'a Record,
 }
 
 impl<'a> Stripes<'a> {
-    pub fn of(cx: &'a Context, disks: &'a StalledDisks, objects: &'a Objects, id: RecordId) -> Self {
-        Self { cx, disks, id, record: &objects[id] }
+    pub fn of(ctx: &'a Context, disks: &'a StalledDisks, objects: &'a Objects, id: RecordId) -> Self {
+        Self { ctx, disks, id, record: &objects[id] }
     }
 
     /// The health of the best replica of the worst stripe, or `None` if the record needs no holder.
@@ -91,11 +91,11 @@ impl<'a> Stripes<'a> {
 
     /// When every stripe was last known to have a good replica.
     pub fn last_good(&self) -> Time {
-        let now = self.cx.now();
+        let now = self.ctx.now();
         let Some(locations) = self.record.locations() else { return now };
         let of_stripe = |stripe| {
             let of_replica =
-                |node| self.cx.last_known_good(node).min(self.stalled_since(node, locations, stripe).unwrap_or(now));
+                |node| self.ctx.last_known_good(node).min(self.stalled_since(node, locations, stripe).unwrap_or(now));
             // A silence as old as `LOSS_DEADLINE` was noticed long ago, so a better replica must have been removed just
             // now.
             locations.holders(stripe).into_iter().map(of_replica).max().filter(|&at| now - at < LOSS_DEADLINE)
@@ -109,8 +109,8 @@ impl<'a> Stripes<'a> {
 
     fn health(&self, locations: &ReplicaLocations, stripe: u32) -> Health {
         let of_replica = |node| match self.stalled_since(node, locations, stripe) {
-            Some(since) if self.cx.now() - since >= GIVE_UP_AFTER => self.cx.health(node).max(Health::GivenUp),
-            _ => self.cx.health(node),
+            Some(since) if self.ctx.now() - since >= GIVE_UP_AFTER => self.ctx.health(node).max(Health::GivenUp),
+            _ => self.ctx.health(node),
         };
         locations.holders(stripe).into_iter().map(of_replica).min().unwrap_or(Health::Dead)
     }

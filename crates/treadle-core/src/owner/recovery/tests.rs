@@ -15,7 +15,7 @@ use crate::protocol::timing::LOSS_DEADLINE;
 
 /// A driver with the result of one task, whose replicas are on nodes 2 and 3.
 struct SavedResult {
-    cx: Context,
+    ctx: Context,
     objects: Objects,
     placement: Placement,
     tasks: Tasks,
@@ -25,34 +25,34 @@ struct SavedResult {
 
 impl SavedResult {
     fn new(retries: u32) -> Self {
-        let mut cx = Context::sample_driver();
+        let mut ctx = Context::sample_driver();
         let (mut objects, mut placement, mut tasks) =
-            (Objects::new(cx.id()), Placement::default(), Tasks::new(cx.id()));
+            (Objects::new(ctx.id()), Placement::default(), Tasks::new(ctx.id()));
         let (id, submission) =
-            (cx.own_record(1), sample_submission(sample_template(Kind::Function, retries), Vec::new()));
+            (ctx.own_record(1), sample_submission(sample_template(Kind::Function, retries), Vec::new()));
         objects.create(id, 1);
-        tasks.submit(&mut cx, &mut objects, &mut placement, id, submission, 0);
-        tasks.launch_queued_tasks(&mut cx, &mut objects, &mut placement);
+        tasks.submit(&mut ctx, &mut objects, &mut placement, id, submission, 0);
+        tasks.launch_queued_tasks(&mut ctx, &mut objects, &mut placement);
         let attempt = tasks.in_flight().of(id.serial)[0];
         let report = AttemptReport::new(attempt.attempt_id(id), stored_result(stored_on(0, [2, 3]), 0));
-        tasks.on_attempt_ended(&mut cx, &mut objects, &mut placement, attempt.node, report);
-        Self { cx, objects, placement, tasks, recovery: Recovery::default(), id }
+        tasks.on_attempt_ended(&mut ctx, &mut objects, &mut placement, attempt.node, report);
+        Self { ctx, objects, placement, tasks, recovery: Recovery::default(), id }
     }
 
     fn set_health(&mut self, nodes: &[u32], health: Health) {
-        self.cx.set_health(&nodes.iter().map(|&number| sample_node(number).into()).collect::<Vec<_>>(), health);
+        self.ctx.set_health(&nodes.iter().map(|&number| sample_node(number).into()).collect::<Vec<_>>(), health);
         self.recovery.on_health_changed(&mut self.objects, HealthChanges::NODES);
     }
 
     /// Returns the loss that a waiter is told of after this much time.
     fn loss_after(&mut self, time: Duration) -> Option<Loss> {
-        let Self { cx, objects, placement, tasks, recovery, id } = self;
-        cx.pass_time(time);
-        recovery.tick_deadlines(cx, objects);
+        let Self { ctx, objects, placement, tasks, recovery, id } = self;
+        ctx.pass_time(time);
+        recovery.tick_deadlines(ctx, objects);
         while recovery.has_records_to_examine(objects) {
-            recovery.examine_one(cx, objects, placement, tasks);
+            recovery.examine_one(ctx, objects, placement, tasks);
         }
-        recovery.check_invariants(cx);
+        recovery.check_invariants(ctx);
         objects.check_invariants();
         objects.unavailable().loss(*id)
     }
@@ -82,5 +82,5 @@ fn a_loss_is_declared_at_the_deadline_and_ends_when_a_holder_is_back() {
     assert_eq!(saved.loss_after(LOSS_DEADLINE / 2), Some(Loss::Unreachable));
     saved.set_health(&[2], Health::Suspect);
     assert_eq!(saved.loss_after(Duration::ZERO), None);
-    assert!(matches!(saved.objects.readability(&saved.cx, saved.id.object(0)), Readability::Readable));
+    assert!(matches!(saved.objects.readability(&saved.ctx, saved.id.object(0)), Readability::Readable));
 }

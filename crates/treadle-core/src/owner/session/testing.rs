@@ -24,10 +24,10 @@ impl Context {
     }
 
     fn sample(id: OwnerId) -> Self {
-        let mut cx = Self::new(id, sample_member(1, 1), 0, at_second(0));
-        cx.job = Some(Arc::new(sample_job()));
-        (1..=4).for_each(|number| cx.set_member(number, MemberStatus::Alive));
-        cx
+        let mut ctx = Self::new(id, sample_member(1, 1), 0, at_second(0));
+        ctx.job = Some(Arc::new(sample_job()));
+        (1..=4).for_each(|number| ctx.set_member(number, MemberStatus::Alive));
+        ctx
     }
 
     pub fn set_member(&mut self, number: u32, status: MemberStatus) {

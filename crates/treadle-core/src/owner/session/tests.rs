@@ -14,22 +14,22 @@ use crate::protocol::message::{OwnerToNode, TaskSpec};
 use crate::protocol::task::{Kind, Template};
 use crate::protocol::timing::GIVE_UP_AFTER;
 
-fn send_task(cx: &mut Context, serial: u64, template: &Arc<Template>) {
+fn send_task(ctx: &mut Context, serial: u64, template: &Arc<Template>) {
     let (attempt, arguments) = Default::default();
     let spec = TaskSpec { serial, attempt, depth: 0, may_spill_back: false, arguments, inputs: None };
     let task = OutgoingTask { spec, template, inline_bytes: 0, call: None, restarted: false, is_retry: false };
-    cx.send_task(sample_node(2), task, || (None, false));
+    ctx.send_task(sample_node(2), task, || (None, false));
 }
 
 #[test]
 fn a_message_about_a_task_never_overtakes_it_and_a_definition_does_not_split_its_batch() {
-    let (mut cx, template) = (Context::sample_driver(), sample_template(Kind::Function, 0));
-    send_task(&mut cx, 1, &template);
-    cx.send_job(sample_node(2));
-    send_task(&mut cx, 2, &template);
-    let attempt_id = AttemptId { record: cx.own_record(2), attempt: Attempt(0) };
-    cx.send_to_node(sample_node(2), OwnerToNode::RecallAttempt(attempt_id));
-    let sent: Vec<_> = cx.take_sent_to_nodes().into_iter().map(|(_, message)| message).collect();
+    let (mut ctx, template) = (Context::sample_driver(), sample_template(Kind::Function, 0));
+    send_task(&mut ctx, 1, &template);
+    ctx.send_job(sample_node(2));
+    send_task(&mut ctx, 2, &template);
+    let attempt_id = AttemptId { record: ctx.own_record(2), attempt: Attempt(0) };
+    ctx.send_to_node(sample_node(2), OwnerToNode::RecallAttempt(attempt_id));
+    let sent: Vec<_> = ctx.take_sent_to_nodes().into_iter().map(|(_, message)| message).collect();
     let [OwnerToNode::DefineJob(_), OwnerToNode::RunTasks { specs, .. }, OwnerToNode::RecallAttempt(_)] = &sent[..]
     else {
         panic!("{sent:?}")
@@ -39,37 +39,37 @@ fn a_message_about_a_task_never_overtakes_it_and_a_definition_does_not_split_its
 
 #[test]
 fn a_task_that_is_still_in_a_batch_counts_as_unacknowledged() {
-    let mut cx = Context::sample_driver();
-    send_task(&mut cx, 7, &sample_template(Kind::Function, 0));
-    let expected = AttemptId { record: cx.own_record(7), attempt: Attempt(0) };
-    assert_eq!(cx.unacknowledged_attempts(sample_node(2)), [expected]);
+    let mut ctx = Context::sample_driver();
+    send_task(&mut ctx, 7, &sample_template(Kind::Function, 0));
+    let expected = AttemptId { record: ctx.own_record(7), attempt: Attempt(0) };
+    assert_eq!(ctx.unacknowledged_attempts(sample_node(2)), [expected]);
 }
 
 #[test]
 fn a_driver_is_warned_that_its_job_has_ended_unless_it_asked_for_that() {
     for says_goodbye in [false, true] {
-        let (mut cx, mut session) = (Context::sample_driver(), Session::new(sample_member(1, 1)));
+        let (mut ctx, mut session) = (Context::sample_driver(), Session::new(sample_member(1, 1)));
         if says_goodbye {
-            session.say_goodbye(&mut cx);
+            session.say_goodbye(&mut ctx);
         }
-        session.on_declared_dead(&mut cx);
-        assert_eq!(cx.take_output().0.iter().any(|effect| matches!(effect, Effect::Warn(_))), !says_goodbye);
+        session.on_declared_dead(&mut ctx);
+        assert_eq!(ctx.take_output().0.iter().any(|effect| matches!(effect, Effect::Warn(_))), !says_goodbye);
     }
 }
 
 #[test]
 fn a_driver_whose_node_does_not_answer_asks_to_move_and_can_then_reach_nobody() {
-    let (mut cx, mut session) = (Context::sample_driver(), Session::new(sample_member(1, 1)));
-    session.send_watch_request(&mut cx, Set::default(), iter::empty());
-    cx.pass_time(GIVE_UP_AFTER);
-    session.tick(&mut cx);
-    assert!(cx.take_output().0.iter().any(|effect| matches!(effect, Effect::Reattach(_))));
-    assert!(cx.has_no_node() && cx.health(sample_node(3)) == Health::GivenUp);
-    assert_eq!(cx.last_known_good(sample_node(3)), at_second(0));
+    let (mut ctx, mut session) = (Context::sample_driver(), Session::new(sample_member(1, 1)));
+    session.send_watch_request(&mut ctx, Set::default(), iter::empty());
+    ctx.pass_time(GIVE_UP_AFTER);
+    session.tick(&mut ctx);
+    assert!(ctx.take_output().0.iter().any(|effect| matches!(effect, Effect::Reattach(_))));
+    assert!(ctx.has_no_node() && ctx.health(sample_node(3)) == Health::GivenUp);
+    assert_eq!(ctx.last_known_good(sample_node(3)), at_second(0));
 
-    session.on_reattached(&mut cx, sample_member(2, 1));
-    assert_eq!([1, 3].map(|number| cx.health(sample_node(number))), [Health::Suspect, Health::Healthy]);
-    session.check_invariants(&cx);
+    session.on_reattached(&mut ctx, sample_member(2, 1));
+    assert_eq!([1, 3].map(|number| ctx.health(sample_node(number))), [Health::Suspect, Health::Healthy]);
+    session.check_invariants(&ctx);
 }
 
 #[test]

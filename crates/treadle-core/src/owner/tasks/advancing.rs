@@ -4,8 +4,8 @@ use std::mem;
 use std::sync::Arc;
 
 use super::Tasks;
-use super::parts::input_lists::InputState;
-use super::parts::table::{Stage, Task};
+use super::state::input_lists::InputState;
+use super::state::table::{Task, TaskState};
 use crate::owner::objects::{Objects, Readability, Recheck, Record, RecordScan, Watcher};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
@@ -13,85 +13,91 @@ use crate::protocol::failure::{Failure, lost};
 use crate::protocol::ids::{InputListId, RecordId};
 use crate::protocol::message::OwnerToNode;
 
-pub(super) fn watch_inline_input(cx: &Context, objects: &mut Objects, task: RecordId, input: RecordId) {
-    if matches!(objects.readability_as_input(cx, input.object(0)), Readability::Pending) {
-        objects.watch(cx, input, Watcher::Task(task.serial));
+pub(super) fn watch_inline_input(ctx: &Context, objects: &mut Objects, task: RecordId, input: RecordId) {
+    if matches!(objects.readability_as_input(ctx, input.object(0)), Readability::Pending) {
+        objects.watch(ctx, input, Watcher::Task(task.serial));
     }
 }
 
 impl Tasks {
     /// Queues a task if its inputs are ready, blocks it if they are out of reach, or fails it if they are gone for good.
     /// It is always safe to call this.
-    pub(super) fn advance(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
+    pub(super) fn advance(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
         let Some(task) = self.table.get(id) else { return };
-        match task.stage() {
-            Stage::Waiting => {}
-            Stage::Queued if !self.in_flight.has_any(id.serial) => {}
-            Stage::Placed => return self.advance_placed(cx, objects, placement, id),
+        match task.state() {
+            TaskState::Waiting => {}
+            TaskState::Queued if !self.in_flight.has_any(id.serial) => {}
+            TaskState::Placed => return self.advance_placed(ctx, objects, placement, id),
             _ => return,
         }
-        let Some(state) = self.input_state(cx, objects, task) else {
-            self.give_input_list(cx, objects, id);
-            return self.advance(cx, objects, placement, id);
+        let Some(state) = self.input_state(ctx, objects, task) else {
+            self.replace_inline_inputs_with_list(ctx, objects, id);
+            return self.advance(ctx, objects, placement, id);
         };
         let (may_start, loss) = match (state, self.lost_piece_among_inputs(objects, task)) {
-            _ if task.is_cancelled => return self.fail_as_cancelled(cx, objects, placement, id),
+            _ if task.is_cancelled => return self.fail_as_cancelled(ctx, objects, placement, id),
             (InputState::Failed(record, failure), _) => {
-                return self.fail(cx, objects, placement, id, self.failure_of_input(task, record, failure));
+                return self.fail(ctx, objects, placement, id, self.failure_of_input(task, record, failure));
             }
-            (_, Some(loss)) if !loss.is_transient() => return self.fail(cx, objects, placement, id, loss),
+            (_, Some(loss)) if !loss.is_transient() => return self.fail(ctx, objects, placement, id, loss),
             (_, Some(loss)) => (false, Some(loss)),
             (InputState::Blocked(record, loss), _) => (false, Some(self.failure_of_input(task, record, loss))),
             (state, None) => match (self.parked.get(id.serial), state) {
                 (Some(parking), _) => (false, parking.loss.clone()),
-                (None, InputState::Ready) => match self.input_beyond_partition(cx, objects, placement, id) {
-                    Some(input) => (false, self.confirm_beyond_partition(cx, objects, input)),
+                (None, InputState::Ready) => match self.input_beyond_partition(ctx, objects, placement, id) {
+                    Some(input) => (false, self.confirm_beyond_partition(ctx, objects, input)),
                     None => (true, None),
                 },
                 (None, _) => (false, None),
             },
         };
         let task = &mut self.table[id];
-        let (was_queued, actor) = (task.stage() == Stage::Queued, task.target.actor());
-        task.set_stage(if may_start { Stage::Queued } else { Stage::Waiting });
+        let (was_queued, actor) = (task.state() == TaskState::Queued, task.target.actor());
+        task.set_state(if may_start { TaskState::Queued } else { TaskState::Waiting });
         match actor {
             _ if was_queued || !may_start => {}
             Some(actor) => self.calls.on_inputs_ready(actor, id.serial),
-            None => self.enqueue(cx, objects, placement, id),
+            None => self.enqueue(ctx, objects, placement, id),
         }
         // Any attempt that is still in flight has fallen silent, so it is no reason to keep the loss from the waiters.
-        let loss = loss.or_else(|| self.loss_of_actor(cx, objects, actor?, id));
-        self.set_blocked_by(cx, objects, id, loss.as_ref());
+        let loss = loss.or_else(|| self.loss_of_actor(ctx, objects, actor?, id));
+        self.set_blocked_by(ctx, objects, id, loss.as_ref());
     }
 
     /// A call stays with its actor, and is blocked while the actor is out of reach. Any other task is recalled if it cannot
     /// get its inputs, because it may be waiting for a slot on its node and not have looked for them yet.
-    fn advance_placed(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
+    fn advance_placed(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
         let task = &self.table[id];
         if let Some(actor) = task.target.actor() {
-            return match self.loss_of_actor(cx, objects, actor, id) {
-                Some(_) if task.is_cancelled => self.fail_as_cancelled(cx, objects, placement, id),
-                loss => self.set_blocked_by(cx, objects, id, loss.as_ref()),
+            return match self.loss_of_actor(ctx, objects, actor, id) {
+                Some(_) if task.is_cancelled => self.fail_as_cancelled(ctx, objects, placement, id),
+                loss => self.set_blocked_by(ctx, objects, id, loss.as_ref()),
             };
         }
         let Some(list) = task.input_list() else { return };
         let cannot_get_inputs = match self.input_lists.state(list) {
             _ if self.lost_piece_among_inputs(objects, task).is_some() => true,
-            InputState::Ready => self.input_beyond_partition(cx, objects, placement, id).is_some(),
+            InputState::Ready => self.input_beyond_partition(ctx, objects, placement, id).is_some(),
             InputState::Pending => false,
             InputState::Blocked(..) | InputState::Failed(..) => true,
         };
         for attempt in self.in_flight.of(id.serial).iter().filter(|_| cannot_get_inputs) {
-            cx.send_to_node(attempt.node, OwnerToNode::RecallAttempt(attempt.attempt_id(id)));
+            ctx.send_to_node(attempt.node, OwnerToNode::RecallAttempt(attempt.attempt_id(id)));
         }
     }
 
     /// Returns `None` if the task's inputs are inline, and one of them is unavailable or has failed.
-    fn input_state(&self, cx: &Context, objects: &Objects, task: &Task) -> Option<InputState<'_>> {
+    fn input_state(&self, ctx: &Context, objects: &Objects, task: &Task) -> Option<InputState<'_>> {
         if let Some(list) = task.input_list() {
             return Some(self.input_lists.state(list));
         }
-        let add_input = |state, &input| match objects.readability_as_input(cx, input) {
+        let add_input = |state, &input| match objects.readability_as_input(ctx, input) {
             Readability::Readable => Some(state),
             Readability::Pending => Some(InputState::Pending),
             Readability::BeingLocated | Readability::Failed(_) => None,
@@ -100,12 +106,12 @@ impl Tasks {
     }
 
     /// Replaces a task's inline inputs with an input list, and brings that list up to date.
-    pub(super) fn give_input_list(&mut self, cx: &Context, objects: &mut Objects, id: RecordId) {
-        let (list, indices) = self.input_lists.intern(cx, objects, self.table[id].inline_inputs());
+    pub(super) fn replace_inline_inputs_with_list(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
+        let (list, indices) = self.input_lists.intern(ctx, objects, self.table[id].inline_inputs());
         let inline_inputs = self.table.set_input_list(id, (list, indices));
-        self.input_lists.add_task(cx, objects, &self.table, list, id.serial);
+        self.input_lists.add_task(ctx, objects, &self.table, list, id.serial);
         inline_inputs.iter().for_each(|input| objects.unpin(input.record));
-        self.input_lists.examine(cx, objects, list, &mut self.to_advance);
+        self.input_lists.examine(ctx, objects, list, &mut self.to_advance);
     }
 
     /// The loss of an input whose record is only partly lost, which an input list cannot see. A final loss comes first.
@@ -126,12 +132,12 @@ impl Tasks {
     }
 
     /// The transient loss of a call's actor, or of an earlier call that this call must not pass.
-    fn loss_of_actor(&self, cx: &Context, objects: &Objects, actor: RecordId, id: RecordId) -> Option<Arc<Failure>> {
+    fn loss_of_actor(&self, ctx: &Context, objects: &Objects, actor: RecordId, id: RecordId) -> Option<Arc<Failure>> {
         let task = &self.table[id];
-        let is_queued = task.stage() == Stage::Queued;
+        let is_queued = task.state() == TaskState::Queued;
         let loss = self.calls.loss_for(actor, id.serial, is_queued)?;
         // The same fault may have struck one of the call's own inputs, and the input list may not have been told yet.
-        let own_loss = |input| match objects.readability_as_input(cx, input) {
+        let own_loss = |input| match objects.readability_as_input(ctx, input) {
             Readability::Failed(loss) if loss.is_transient() && is_queued => Some(loss),
             _ => None,
         };
@@ -142,12 +148,12 @@ impl Tasks {
     #[inline]
     pub(super) fn set_blocked_by(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         id: RecordId,
         loss: Option<&Arc<Failure>>,
     ) {
-        if !objects.set_blocked_by(cx, id, loss) {
+        if !objects.set_blocked_by(ctx, id, loss) {
             return;
         }
         if let Some(actor) = self.table[id].target.actor() {
@@ -155,7 +161,7 @@ impl Tasks {
         }
         for item in self.streams.get(id.serial).into_iter().flat_map(|stream| stream.awaited_items(id)) {
             if objects.get(item).is_some_and(Record::is_pending) {
-                objects.set_blocked_by(cx, item, loss);
+                objects.set_blocked_by(ctx, item, loss);
             }
         }
     }
@@ -169,7 +175,7 @@ impl Tasks {
 
     pub fn on_inline_input_changed(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
@@ -177,18 +183,24 @@ impl Tasks {
     ) {
         if self.has_inline_inputs(id) {
             // The input may be pending again, if its owner was given up on and has come back since.
-            watch_inline_input(cx, objects, id, input);
-            self.advance(cx, objects, placement, id);
+            watch_inline_input(ctx, objects, id, input);
+            self.advance(ctx, objects, placement, id);
         }
     }
 
-    pub fn on_listed_input_changed(&mut self, cx: &Context, objects: &mut Objects, list: InputListId, input: RecordId) {
-        self.input_lists.on_record_changed(cx, objects, list, input, &mut self.to_advance);
+    pub fn on_listed_input_changed(
+        &mut self,
+        ctx: &Context,
+        objects: &mut Objects,
+        list: InputListId,
+        input: RecordId,
+    ) {
+        self.input_lists.on_record_changed(ctx, objects, list, input, &mut self.to_advance);
     }
 
-    pub fn examine_one_input_list(&mut self, cx: &Context, objects: &mut Objects) {
+    pub fn examine_one_input_list(&mut self, ctx: &Context, objects: &mut Objects) {
         if let Some(list) = self.input_lists.next_to_examine() {
-            self.input_lists.examine(cx, objects, list, &mut self.to_advance);
+            self.input_lists.examine(ctx, objects, list, &mut self.to_advance);
         }
     }
 
@@ -196,9 +208,9 @@ impl Tasks {
         !self.to_advance.is_empty()
     }
 
-    pub fn advance_one(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+    pub fn advance_one(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
         if let Some(serial) = self.to_advance.pop_front() {
-            self.advance(cx, objects, placement, cx.own_record(serial));
+            self.advance(ctx, objects, placement, ctx.own_record(serial));
         }
     }
 
@@ -217,7 +229,7 @@ impl Tasks {
 
     pub fn scan_one_record_for_inline_inputs(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
     ) {
@@ -225,7 +237,7 @@ impl Tasks {
             self.inline_scan = RecordScan::over(objects.len());
         }
         if let Some(id) = objects.next_in_scan(&mut self.inline_scan).filter(|&id| self.has_inline_inputs(id)) {
-            self.advance(cx, objects, placement, id);
+            self.advance(ctx, objects, placement, id);
         }
     }
 }

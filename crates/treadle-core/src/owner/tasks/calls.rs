@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use super::Tasks;
 use super::launching::Destination;
-use super::parts::call_queues::{Blocker, NextAction};
-use super::parts::table::Stage;
+use super::state::call_queues::{Blocker, NextAction};
+use super::state::table::TaskState;
 use crate::BUDGET;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
@@ -29,8 +29,8 @@ impl Tasks {
     }
 
     /// This process has asked for the actor to be killed, so its later calls must not reach the running instance.
-    pub fn expect_actor_death(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId, restart: bool) {
-        self.calls.expect_death(cx, objects, actor, restart);
+    pub fn expect_actor_death(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId, restart: bool) {
+        self.calls.expect_death(ctx, objects, actor, restart);
     }
 
     pub fn on_actor_handle_removed(&mut self, objects: &mut Objects, actor: RecordId) {
@@ -44,54 +44,56 @@ impl Tasks {
     }
 
     /// Whether a call to this actor, to which this process has a handle, would have to wait for the actor.
-    pub(super) fn is_actor_out_of_reach(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId) -> bool {
-        match *self.calls.subscribe(cx, objects, actor).actor_state() {
-            _ if cx.health(actor.owner) == Health::Dead => false,
+    pub(super) fn is_actor_out_of_reach(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId) -> bool {
+        match *self.calls.subscribe(ctx, objects, actor).actor_state() {
+            _ if ctx.health(actor.owner) == Health::Dead => false,
             ActorState::Starting | ActorState::Unavailable(_) => true,
-            ActorState::At { node, .. } => cx.health(node) == Health::Suspect || cx.is_given_up(node),
+            ActorState::At { node, .. } => ctx.health(node) == Health::Suspect || ctx.is_given_up(node),
             ActorState::Dead(_) => false,
         }
     }
 
-    pub fn send_calls(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+    pub fn send_calls(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
         for actor in self.calls.take_dirty() {
             let Some(queue) = self.calls.with_unfinished_calls(actor) else { continue };
-            let action = queue.next_action(cx, actor);
-            let may_old_instance_answer = self.calls.queue(actor).may_old_instance_answer(cx, &self.in_flight, &action);
+            let action = queue.next_action(ctx, actor);
+            let may_old_instance_answer =
+                self.calls.queue(actor).may_old_instance_answer(ctx, &self.in_flight, &action);
             if may_old_instance_answer == Some(false) {
-                self.abandon_calls_in_flight(cx, objects, placement, actor);
+                self.abandon_calls_in_flight(ctx, objects, placement, actor);
             }
             if may_old_instance_answer != Some(true) {
-                self.settle_calls_in_doubt(cx, objects, placement, actor, &action);
-                self.work_off_queue(cx, objects, placement, actor, &action);
+                self.settle_calls_in_doubt(ctx, objects, placement, actor, &action);
+                self.work_off_queue(ctx, objects, placement, actor, &action);
             }
-            let blocker = self.blocker(cx, objects, actor, action);
+            let blocker = self.blocker(ctx, objects, actor, action);
             self.calls.set_blocker(actor, blocker, &mut self.to_advance);
         }
     }
 
     /// Returns the transient loss that holds up the calls to an actor, if there is one.
-    fn blocker(&self, cx: &Context, objects: &Objects, actor: RecordId, action: NextAction) -> Option<Blocker> {
+    fn blocker(&self, ctx: &Context, objects: &Objects, actor: RecordId, action: NextAction) -> Option<Blocker> {
         let queue = self.calls.with_unfinished_calls(actor)?;
         if let NextAction::Block(loss) = action {
             return Some(Blocker::Actor(loss));
         }
-        let first = cx.own_record(queue.first_unsent()?);
+        let first = ctx.own_record(queue.first_unsent()?);
         let loss = objects.blocked_by(first)?;
-        let delays_others = self.table.get(first)?.stage() == Stage::Waiting && !self.may_be_passed(cx, objects, first);
+        let delays_others =
+            self.table.get(first)?.state() == TaskState::Waiting && !self.may_be_passed(ctx, objects, first);
         delays_others.then(|| Blocker::Call(first.serial, loss.clone()))
     }
 
     fn abandon_calls_in_flight(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         actor: RecordId,
     ) {
         for serial in self.calls.queue(actor).take_sent() {
-            if let Some(attempt_id) = self.in_flight.oldest_of(cx.own_record(serial)) {
-                self.abandon(cx, objects, placement, attempt_id);
+            if let Some(attempt_id) = self.in_flight.oldest_of(ctx.own_record(serial)) {
+                self.abandon(ctx, objects, placement, attempt_id);
                 self.calls.queue(actor).add_call_in_doubt(serial, true);
             }
         }
@@ -100,7 +102,7 @@ impl Tasks {
 
     fn settle_calls_in_doubt(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         actor: RecordId,
@@ -110,15 +112,15 @@ impl Tasks {
             return;
         }
         for (serial, may_have_run) in self.calls.queue(actor).take_calls_in_doubt() {
-            let id = cx.own_record(serial);
+            let id = ctx.own_record(serial);
             match action {
                 _ if self.table.get(id).is_none() => {}
-                NextAction::Fail(failure) => self.fail(cx, objects, placement, id, failure.clone()),
-                _ if !may_have_run || self.table[id].take_retry() => self.try_again(cx, objects, placement, id),
-                _ if self.table[id].is_cancelled => self.fail_as_cancelled(cx, objects, placement, id),
+                NextAction::Fail(failure) => self.fail(ctx, objects, placement, id, failure.clone()),
+                _ if !may_have_run || self.table[id].take_retry() => self.try_again(ctx, objects, placement, id),
+                _ if self.table[id].is_cancelled => self.fail_as_cancelled(ctx, objects, placement, id),
                 _ => {
                     let reason = "it was interrupted with this call outstanding".to_owned();
-                    self.fail(cx, objects, placement, id, Arc::new(Failure::ActorUnavailable { actor, reason }));
+                    self.fail(ctx, objects, placement, id, Arc::new(Failure::ActorUnavailable { actor, reason }));
                 }
             }
         }
@@ -126,7 +128,7 @@ impl Tasks {
 
     fn work_off_queue(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         actor: RecordId,
@@ -138,25 +140,25 @@ impl Tasks {
         for _ in 0..BUDGET {
             let queue = self.calls.queue(actor);
             let (Some(serial), has_room) = (queue.first_unsent(), queue.has_room_in_flight()) else { return };
-            let id = cx.own_record(serial);
+            let id = ctx.own_record(serial);
             match *action {
                 _ if self.table.get(id).is_none() => queue.skip_first(),
                 NextAction::Fail(ref failure) => {
                     queue.skip_first();
-                    self.fail(cx, objects, placement, id, failure.clone());
+                    self.fail(ctx, objects, placement, id, failure.clone());
                 }
                 NextAction::Send(node, epoch) => {
-                    if has_room && self.prepare_to_launch(cx, objects, id) {
+                    if has_room && self.prepare_to_launch(ctx, objects, id) {
                         let round = self.calls.queue(actor).mark_first_sent(epoch);
                         self.send_attempt(
-                            cx,
+                            ctx,
                             objects,
                             placement,
                             id,
                             node,
                             Destination::Actor(ActorCall { actor, epoch, round }),
                         );
-                    } else if self.may_be_passed(cx, objects, id) {
+                    } else if self.may_be_passed(ctx, objects, id) {
                         self.calls.queue(actor).set_first_aside();
                     } else {
                         return;
@@ -170,10 +172,10 @@ impl Tasks {
 
     /// Whether later calls may pass this one. A put that is being stored does not count as a missing input, because its
     /// caller regards it as made already, and it may be only a large argument.
-    fn may_be_passed(&self, cx: &Context, objects: &Objects, id: RecordId) -> bool {
+    fn may_be_passed(&self, ctx: &Context, objects: &Objects, id: RecordId) -> bool {
         let is_missing =
-            |input: RecordId| objects.status(cx, input) == Status::Pending && !objects.is_unstored_put(input);
-        let Some(task) = self.table.get(id).filter(|task| task.stage() == Stage::Waiting) else { return false };
+            |input: RecordId| objects.status(ctx, input) == Status::Pending && !objects.is_unstored_put(input);
+        let Some(task) = self.table.get(id).filter(|task| task.state() == TaskState::Waiting) else { return false };
         let has_had_its_turn = self.parked.get(id.serial).is_some_and(|parking| parking.has_run);
         let lacks_input =
             || objects.blocked_by(id).is_some() || self.inputs(task).any(|input| is_missing(input.record));
@@ -183,16 +185,16 @@ impl Tasks {
     /// The node has dropped every call that was sent after this one, without running any, so those are queued again.
     pub(super) fn take_back_calls_after(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         actor: RecordId,
         serial: u64,
     ) {
         for later in self.calls.void_round_after(actor, serial).into_iter().rev() {
-            if let Some(attempt_id) = self.in_flight.oldest_of(cx.own_record(later)) {
-                self.remove_attempt(cx, placement, attempt_id, None);
-                self.try_again(cx, objects, placement, attempt_id.record);
+            if let Some(attempt_id) = self.in_flight.oldest_of(ctx.own_record(later)) {
+                self.remove_attempt(ctx, placement, attempt_id, None);
+                self.try_again(ctx, objects, placement, attempt_id.record);
             }
         }
     }

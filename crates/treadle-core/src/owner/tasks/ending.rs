@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::parts::table::Stage;
 use super::retries::release_source;
+use super::state::table::TaskState;
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::{Objects, RecordState};
 use crate::owner::placement::Placement;
@@ -22,7 +22,7 @@ impl Tasks {
     /// Another process's task is cancelled by its owner.
     pub fn cancel(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         record: RecordId,
@@ -31,7 +31,7 @@ impl Tasks {
     ) -> Result<(), CannotForce> {
         let id = record.task();
         if !objects.owns(id) {
-            cx.send_to_owner(id.owner, OwnerToOwner::Cancel { record: id, force, children });
+            ctx.send_to_owner(id.owner, OwnerToOwner::Cancel { record: id, force, children });
             return Ok(());
         }
         let Some(task) = self.table.get(id).filter(|_| objects[id].is_pending()) else { return Ok(()) };
@@ -40,29 +40,29 @@ impl Tasks {
         }
         self.table[id].is_cancelled = true;
         for attempt in self.in_flight.of(id.serial) {
-            cx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id: attempt.attempt_id(id), force, children });
+            ctx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id: attempt.attempt_id(id), force, children });
         }
         if self.in_flight.has_any(id.serial) {
-            self.advance(cx, objects, placement, id)
+            self.advance(ctx, objects, placement, id)
         } else {
-            self.fail_as_cancelled(cx, objects, placement, id)
+            self.fail_as_cancelled(ctx, objects, placement, id)
         }
         Ok(())
     }
 
     pub(super) fn fail_as_cancelled(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
     ) {
-        self.fail(cx, objects, placement, id, Arc::new(Failure::Cancelled { task: id }));
+        self.fail(ctx, objects, placement, id, Arc::new(Failure::Cancelled { task: id }));
     }
 
     pub(super) fn fail(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
@@ -72,19 +72,19 @@ impl Tasks {
             return self.events.push_back(TaskEvent::ConstructorFailed(id, failure));
         }
         if objects[id].is_pending() {
-            self.resolve(cx, objects, id, RecordState::Failed(failure));
+            self.resolve(ctx, objects, id, RecordState::Failed(failure));
         } else {
             // A rerun that fails does not change the outcome. It only ends the hope of computing the object again.
             objects.examine_soon(id);
         }
-        self.finish(cx, objects, placement, id, false);
+        self.finish(ctx, objects, placement, id, false);
     }
 
-    pub fn fail_one_unschedulable_task(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+    pub fn fail_one_unschedulable_task(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
         let Some((serial, failure)) = placement.next_unschedulable() else { return };
-        let id = cx.own_record(serial);
-        if self.table.get(id).is_some_and(|task| task.stage() == Stage::Queued) {
-            self.fail(cx, objects, placement, id, failure);
+        let id = ctx.own_record(serial);
+        if self.table.get(id).is_some_and(|task| task.state() == TaskState::Queued) {
+            self.fail(ctx, objects, placement, id, failure);
         }
     }
 
@@ -92,7 +92,7 @@ impl Tasks {
     /// given the failure as its outcome, unless it has an outcome already.
     pub fn end_constructor(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
@@ -100,50 +100,50 @@ impl Tasks {
     ) {
         if self.table.get(id).is_none() {
             if objects[id].is_pending() {
-                objects.resolve(cx, id, RecordState::Failed(failure));
+                objects.resolve(ctx, id, RecordState::Failed(failure));
             }
             return;
         }
         if objects[id].is_pending() {
-            self.resolve(cx, objects, id, RecordState::Failed(failure));
+            self.resolve(ctx, objects, id, RecordState::Failed(failure));
         }
-        self.finish(cx, objects, placement, id, false);
+        self.finish(ctx, objects, placement, id, false);
     }
 
     /// Records the outcome of a task whose record is pending.
-    pub(super) fn resolve(&mut self, cx: &mut Context, objects: &mut Objects, id: RecordId, state: RecordState) {
+    pub(super) fn resolve(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId, state: RecordState) {
         let function = &self.table[id].template.name;
         match &state {
             RecordState::Failed(failure) => self.counter.on_failed(function, failure),
             _ => self.counter.on_succeeded(function),
         }
-        self.set_blocked_by(cx, objects, id, None);
-        objects.resolve(cx, id, state);
+        self.set_blocked_by(ctx, objects, id, None);
+        objects.resolve(ctx, id, state);
     }
 
     /// Finishes a task whose record has its outcome. The task is kept as lineage if it `is_repeatable`, and if a rerun could
     /// ever be wanted.
     pub(super) fn finish(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
         is_repeatable: bool,
     ) {
         while let Some(attempt_id) = self.in_flight.oldest_of(id) {
-            self.abandon(cx, objects, placement, attempt_id);
+            self.abandon(ctx, objects, placement, attempt_id);
         }
-        self.set_blocked_by(cx, objects, id, None);
+        self.set_blocked_by(ctx, objects, id, None);
         self.table.finish(id).iter().for_each(|input| objects.unpin(input.record));
         let task = &self.table[id];
-        objects.stop_keeping_alive(cx, task.nested_refs());
+        objects.stop_keeping_alive(ctx, task.nested_refs());
         if let Some(list) = task.input_list() {
-            self.input_lists.remove_user(cx, objects, list);
+            self.input_lists.remove_user(ctx, objects, list);
         }
-        release_source(cx, objects, self.parked.forget(id.serial));
+        release_source(ctx, objects, self.parked.forget(id.serial));
         if let Some(actor) = task.target.actor() {
-            self.calls.on_call_finished(cx, objects, actor, id.serial);
+            self.calls.on_call_finished(ctx, objects, actor, id.serial);
         }
         let (template, record) = (&task.template, &objects[id]);
         let is_stream = template.returns == Returns::Stream;
@@ -155,37 +155,37 @@ impl Tasks {
         }
         let has_room = self.table.totals().lineage_bytes + self.input_lists.bytes() < MOST_LINEAGE_BYTES;
         if !(may_rerun && may_need_rerun && has_room) {
-            self.forget(cx, objects, id);
+            self.forget(ctx, objects, id);
         }
         if is_stream {
-            self.end_stream(cx, objects, id);
+            self.end_stream(ctx, objects, id);
         }
-        self.wake_submitters_if_room(cx);
+        self.wake_submitters_if_room(ctx);
     }
 
     /// Nobody refers to an unfinished task's result any more. A task runs once whether or not its result is wanted, unless
     /// it has been blocked for too long. It runs again only for somebody's sake.
     pub fn on_result_unreferenced(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
     ) {
         if !objects[id].is_pending() {
-            self.finish(cx, objects, placement, id, true);
-        } else if objects.has_been_blocked_too_long(cx.now(), id) || self.parked.has_expired(cx.now(), id.serial) {
-            self.fail_as_cancelled(cx, objects, placement, id);
+            self.finish(ctx, objects, placement, id, true);
+        } else if objects.has_been_blocked_too_long(ctx.now(), id) || self.parked.has_expired(ctx.now(), id.serial) {
+            self.fail_as_cancelled(ctx, objects, placement, id);
         }
     }
 
     /// Drops a finished task from the lineage, if it is there.
-    pub fn forget(&mut self, cx: &Context, objects: &mut Objects, id: RecordId) {
+    pub fn forget(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
         let Some(task) = self.table.remove(id) else { return };
         debug_assert!(!task.is_unfinished());
         objects.set_has_task(id, false);
         if let Some(list) = task.input_list() {
-            self.input_lists.release(cx, objects, list);
+            self.input_lists.release(ctx, objects, list);
         }
     }
 }

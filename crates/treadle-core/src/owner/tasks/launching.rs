@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use super::Tasks;
-use super::parts::in_flight::AttemptInFlight;
-use super::parts::input_lists::InputState;
-use super::parts::table::{Stage, Task};
+use super::state::in_flight::AttemptInFlight;
+use super::state::input_lists::InputState;
+use super::state::table::{Task, TaskState};
 use crate::owner::objects::{Objects, inline_limit};
 use crate::owner::placement::{Placement, ReadyTask, Terms};
 use crate::owner::session::{Context, OutgoingTask};
@@ -31,38 +31,38 @@ fn describe(serial: u64, task: &Task) -> ReadyTask<'_> {
 
 impl Tasks {
     /// Hands a function or a constructor whose inputs are ready to `placement`.
-    pub(super) fn enqueue(&self, cx: &mut Context, objects: &Objects, placement: &mut Placement, id: RecordId) {
+    pub(super) fn enqueue(&self, ctx: &mut Context, objects: &Objects, placement: &mut Placement, id: RecordId) {
         let task = &self.table[id];
         let (ready, inputs, nested) = (describe(id.serial, task), self.input_lists.inputs_of(task), task.nested_refs());
         if inputs.len() == 0 && nested.len() > MOST_REFS_IGNORED_FOR_LOCALITY {
-            placement.enqueue(cx, objects, ready, nested.len(), |position| nested[position].first());
+            placement.enqueue(ctx, objects, ready, nested.len(), |position| nested[position].first());
         } else {
-            placement.enqueue(cx, objects, ready, inputs.len(), |position| inputs.at(position));
+            placement.enqueue(ctx, objects, ready, inputs.len(), |position| inputs.at(position));
         }
     }
 
     /// Sends a bounded number of queued tasks to the nodes that `placement` offers.
-    pub fn launch_queued_tasks(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
-        let Some(mut round) = placement.begin_round(cx, objects, self.unfinished_count()) else { return };
-        while let Some((serial, node)) = placement.next_offer(cx, &mut round) {
-            let id = cx.own_record(serial);
-            if self.prepare_to_launch(cx, objects, id) {
-                let terms = placement.accept_offer(cx, &round, describe(serial, &self.table[id]));
-                self.send_attempt(cx, objects, placement, id, node, Destination::Slot(terms));
+    pub fn launch_queued_tasks(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+        let Some(mut round) = placement.begin_round(ctx, objects, self.unfinished_count()) else { return };
+        while let Some((serial, node)) = placement.next_offer(ctx, &mut round) {
+            let id = ctx.own_record(serial);
+            if self.prepare_to_launch(ctx, objects, id) {
+                let terms = placement.accept_offer(ctx, &round, describe(serial, &self.table[id]));
+                self.send_attempt(ctx, objects, placement, id, node, Destination::Slot(terms));
             }
         }
     }
 
     /// Returns whether a queued task may be sent now. If one of its inputs is no longer ready, the task waits again.
-    pub(super) fn prepare_to_launch(&mut self, cx: &Context, objects: &mut Objects, id: RecordId) -> bool {
-        let Some(task) = self.table.get(id).filter(|task| task.stage() == Stage::Queued) else { return false };
+    pub(super) fn prepare_to_launch(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) -> bool {
+        let Some(task) = self.table.get(id).filter(|task| task.state() == TaskState::Queued) else { return false };
         if !task.inline_inputs().is_empty() {
-            self.give_input_list(cx, objects, id);
+            self.replace_inline_inputs_with_list(ctx, objects, id);
         }
         let task = &mut self.table[id];
         let is_ready = task.input_list().is_none_or(|list| matches!(self.input_lists.state(list), InputState::Ready));
         if !is_ready {
-            task.set_stage(Stage::Waiting);
+            task.set_state(TaskState::Waiting);
             self.to_advance.push_back(id.serial);
         }
         is_ready
@@ -71,22 +71,22 @@ impl Tasks {
     /// Starts a new attempt at a task, and puts it in the outbox behind the function and the input list that it needs.
     pub(super) fn send_attempt(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
         node: NodeId,
         destination: Destination,
     ) {
-        self.set_blocked_by(cx, objects, id, None);
+        self.set_blocked_by(ctx, objects, id, None);
         let task = &mut self.table[id];
-        cx.send_job(node);
-        placement.send_stripe_row(cx, node);
+        ctx.send_job(node);
+        placement.send_stripe_row(ctx, node);
         if let Target::Function(function) = &task.target {
-            self.functions.send(cx, function, node);
+            self.functions.send(ctx, function, node);
         }
         if let Some(list) = task.input_list() {
-            self.input_lists.send(cx, objects, list, node);
+            self.input_lists.send(ctx, objects, list, node);
         }
         let (work, may_spill_back, call) = match destination {
             Destination::Slot(Terms { work, may_spill_back }) => (Some(work), may_spill_back, None),
@@ -99,17 +99,17 @@ impl Tasks {
         self.in_flight.add(id.serial, spec.attempt, node, work);
         let (template, restarted, is_retry) = (&task.template, task.has_constructed, task.has_spent_a_retry());
         let outgoing = OutgoingTask { spec, template, inline_bytes, call, restarted, is_retry };
-        cx.send_task(node, outgoing, || placement.estimate(template.function));
+        ctx.send_task(node, outgoing, || placement.estimate(template.function));
     }
 
-    pub fn forget_unused_functions(&mut self, cx: &mut Context) {
-        self.functions.forget_unused(cx);
+    pub fn forget_unused_functions(&mut self, ctx: &mut Context) {
+        self.functions.forget_unused(ctx);
     }
 
     /// Takes an attempt out of flight, if it is in flight, and returns its node. `took` is its run time, if it ran.
     pub(super) fn remove_attempt(
         &mut self,
-        cx: &Context,
+        ctx: &Context,
         placement: &mut Placement,
         attempt_id: AttemptId,
         took: Option<Duration>,
@@ -117,7 +117,7 @@ impl Tasks {
         let AttemptInFlight { node, work, .. } = self.in_flight.remove(attempt_id)?;
         let task = &self.table[attempt_id.record];
         if let Some(work) = work {
-            placement.vacate(cx, &task.template, node, work, took);
+            placement.vacate(ctx, &task.template, node, work, took);
         }
         if let Some(actor) = task.target.actor() {
             self.calls.on_attempt_removed(actor);
@@ -126,21 +126,21 @@ impl Tasks {
     }
 
     /// The attempt is blocked in `get` or `wait`, or its worker is frozen, so its node has room for another task.
-    pub fn on_slot_released(&mut self, cx: &Context, placement: &mut Placement, attempt_id: AttemptId) {
+    pub fn on_slot_released(&mut self, ctx: &Context, placement: &mut Placement, attempt_id: AttemptId) {
         if let Some((node, work)) = self.in_flight.take_work(attempt_id) {
-            placement.vacate(cx, &self.table[attempt_id.record].template, node, work, None);
+            placement.vacate(ctx, &self.table[attempt_id.record].template, node, work, None);
         }
     }
 
     /// Stops waiting for an attempt, and has it stopped. Its arguments stay pinned a while, in case it passed a ref on.
     pub(super) fn abandon(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         attempt_id: AttemptId,
     ) {
-        let Some(node) = self.remove_attempt(cx, placement, attempt_id, None) else { return };
+        let Some(node) = self.remove_attempt(ctx, placement, attempt_id, None) else { return };
         let task = &self.table[attempt_id.record];
         if let Some(actor) = task.target.actor() {
             self.calls.withdraw(actor, attempt_id);
@@ -151,14 +151,14 @@ impl Tasks {
                 OwnerToNode::Cancel { attempt_id, force: false, children: ChildPolicy::Unwanted }
             }
         };
-        self.pin_arguments(cx, objects, attempt_id, node.into());
-        cx.send_to_node(node, stop);
+        self.pin_arguments(ctx, objects, attempt_id, node.into());
+        ctx.send_to_node(node, stop);
     }
 
     /// Keeps what an attempt was given alive beyond its end, if the attempt could have taken refs from that.
     pub(super) fn pin_arguments(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         attempt_id: AttemptId,
         to: Endpoint,
@@ -167,16 +167,16 @@ impl Tasks {
         let may_have_refs_inside = |&id: &RecordId| !objects.owns(id) || objects[id].has_refs_inside();
         let list = task.input_list().filter(|&list| self.input_lists.records(list).iter().any(may_have_refs_inside));
         if let Some(list) = list {
-            self.input_lists.add_user(cx, objects, list);
+            self.input_lists.add_user(ctx, objects, list);
         }
         if list.is_some() || !task.nested_refs().is_empty() {
-            objects.pin_arguments(cx, attempt_id, to, task.nested_refs().to_vec(), list);
+            objects.pin_arguments(ctx, attempt_id, to, task.nested_refs().to_vec(), list);
         }
     }
 
     /// The arguments of an attempt that named this list are no longer in transit.
-    pub fn on_input_list_released(&mut self, cx: &mut Context, objects: &mut Objects, list: InputListId) {
-        self.input_lists.remove_user(cx, objects, list);
+    pub fn on_input_list_released(&mut self, ctx: &mut Context, objects: &mut Objects, list: InputListId) {
+        self.input_lists.remove_user(ctx, objects, list);
     }
 }
 

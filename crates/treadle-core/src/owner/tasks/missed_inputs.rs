@@ -27,7 +27,7 @@ pub struct MissedInput {
 impl Tasks {
     pub(super) fn on_input_missing(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
@@ -37,25 +37,25 @@ impl Tasks {
         let ReadMiss { object, sought_for, cut_off } = miss;
         if cut_off {
             for source in objects.outcome_of(object.record).sources(object) {
-                self.partitions.add_miss(cx.now(), node, source, object.record, sought_for);
+                self.partitions.add_miss(ctx.now(), node, source, object.record, sought_for);
             }
         }
         let is_overdue =
-            objects.count_miss(cx.now(), self.partitions.outage_of_task(id.serial), object.record, sought_for);
+            objects.count_miss(ctx.now(), self.partitions.outage_of_task(id.serial), object.record, sought_for);
         if objects.is_piece_freed(object) {
-            return self.fail(cx, objects, placement, id, lost(object, Loss::Freed));
+            return self.fail(ctx, objects, placement, id, lost(object, Loss::Freed));
         }
         // A call cannot go to another node, so it pauses instead.
         if is_overdue || self.table[id].target.actor().is_some() {
-            self.park(cx, objects, id, None, is_overdue.then(|| lost(object, Loss::Unreachable)));
+            self.park(ctx, objects, id, None, is_overdue.then(|| lost(object, Loss::Unreachable)));
         }
-        objects.report_miss(cx, object);
+        objects.report_miss(ctx, object);
         self.events.push_back(TaskEvent::InputMissed(MissedInput { task: id, node, input: object.record, is_overdue }));
     }
 
     pub fn retry_after_miss(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         missed: MissedInput,
@@ -64,17 +64,17 @@ impl Tasks {
         let Some(task) = self.table.get(id).filter(|task| task.is_unfinished()) else { return };
         // The node is not at fault if the input is unavailable. An overdue task must not keep other tasks off the node.
         if !is_overdue && (!objects.owns(input) || !objects.unavailable().contains(input)) {
-            placement.exclude(&task.template, node, cx.now() + AVOID_AFTER_MISS_FOR);
+            placement.exclude(&task.template, node, ctx.now() + AVOID_AFTER_MISS_FOR);
         }
         self.input_lists.restart_walk(task.input_list().expect("a task that missed an input has an input list"));
-        self.try_again(cx, objects, placement, id);
+        self.try_again(ctx, objects, placement, id);
     }
 
     /// An input that none of the nodes which could run the task has been able to reach within `LOSS_DEADLINE`. A task
     /// that has been parked is exempt, because only an attempt can show that a partition has healed.
     pub(super) fn input_beyond_partition(
         &self,
-        cx: &Context,
+        ctx: &Context,
         objects: &Objects,
         placement: &Placement,
         id: RecordId,
@@ -89,7 +89,8 @@ impl Tasks {
         };
         self.inputs(task).take_while(|_| !nodes.is_empty()).find(|&input| {
             let sources = objects.outcome_of(input.record).sources(input);
-            let reaches_none = |&node| sources.iter().all(|&source| self.partitions.is_overdue(cx.now(), node, source));
+            let reaches_none =
+                |&node| sources.iter().all(|&source| self.partitions.is_overdue(ctx.now(), node, source));
             !sources.is_empty() && nodes.iter().all(reaches_none)
         })
     }
@@ -97,18 +98,19 @@ impl Tasks {
     /// The loss of an input that seems to lie beyond a partition, unless its owner must first say where it is now.
     pub(super) fn confirm_beyond_partition(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         input: ObjectId,
     ) -> Option<Arc<Failure>> {
-        if !objects.owns(input.record) && self.partitions.take_turn_to_locate(input.record) {
-            objects.report_miss(cx, input);
+        if !objects.owns(input.record) && self.partitions.should_ask_owner_to_locate(input.record) {
+            objects.report_miss(ctx, input);
         }
-        matches!(objects.readability_as_input(cx, input), Readability::Readable).then(|| lost(input, Loss::Unreachable))
+        matches!(objects.readability_as_input(ctx, input), Readability::Readable)
+            .then(|| lost(input, Loss::Unreachable))
     }
 
-    pub fn tick_partitions(&mut self, cx: &Context, objects: &mut Objects) {
-        if self.partitions.tick(cx.now()) {
+    pub fn tick_partitions(&mut self, ctx: &Context, objects: &mut Objects) {
+        if self.partitions.tick(ctx.now()) {
             objects.request_recheck();
         }
     }

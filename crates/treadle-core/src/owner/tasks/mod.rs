@@ -12,7 +12,7 @@
 //! **Left to others.** `placement` chooses nodes. `recovery` decides when a finished task is run again. `actors` decides
 //! what the end of a constructor means for its actor, and when the actor is restarted.
 //!
-//! **Where a new rule goes.** State lives in `parts/`, where each module keeps its fields private. The files beside
+//! **Where a new rule goes.** State lives in `state/`, where each module keeps its fields private. The files beside
 //! this one hold the rules, and are listed here in the order of a task's life:
 //!
 //! - `submission`: what a task keeps alive when it is submitted or run again, and backpressure.
@@ -27,10 +27,10 @@ mod calls;
 mod ending;
 mod launching;
 mod missed_inputs;
-mod parts;
 mod results;
 mod retries;
 mod speculation;
+mod state;
 mod streaming;
 mod submission;
 #[cfg(test)]
@@ -40,18 +40,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use self::missed_inputs::MissedInput;
-use self::parts::call_queues::CallQueues;
-pub use self::parts::call_queues::actor_died;
-pub use self::parts::counter::TaskCounter;
-use self::parts::functions::SentFunctions;
-use self::parts::in_flight::InFlight;
-use self::parts::input_lists::InputLists;
-use self::parts::parked::ParkedTasks;
-use self::parts::partitions::Partitions;
-pub use self::parts::permit::Permit;
-use self::parts::streams::Streams;
-use self::parts::table::TaskTable;
-pub use self::parts::table::{Stage, Task};
+use self::state::call_queues::CallQueues;
+pub use self::state::call_queues::actor_died;
+pub use self::state::counter::TaskCounter;
+use self::state::functions::SentFunctions;
+use self::state::in_flight::InFlight;
+use self::state::input_lists::InputLists;
+use self::state::parked::ParkedTasks;
+use self::state::partitions::Partitions;
+pub use self::state::permit::Permit;
+use self::state::streams::Streams;
+use self::state::table::TaskTable;
+pub use self::state::table::{Task, TaskState};
 use super::objects::{Objects, RecordScan};
 use super::placement::Placement;
 use super::session::Context;
@@ -158,14 +158,14 @@ impl Tasks {
         self.input_lists.inputs_of(task).iter()
     }
 
-    pub fn check_invariants(&self, cx: &Context, objects: &Objects, placement: &Placement) {
+    pub fn check_invariants(&self, ctx: &Context, objects: &Objects, placement: &Placement) {
         assert!(self.events.is_empty(), "a task event has not been routed");
         self.table.check_invariants(objects);
         self.input_lists.check_invariants(objects, &self.table);
-        self.in_flight.check_invariants(cx, &self.table);
-        self.calls.check_invariants(cx, &self.table, &self.in_flight);
-        self.parked.check_invariants(cx, &self.table);
-        self.streams.check_invariants(cx, &self.table);
+        self.in_flight.check_invariants(ctx, &self.table);
+        self.calls.check_invariants(ctx, &self.table, &self.in_flight);
+        self.parked.check_invariants(ctx, &self.table);
+        self.streams.check_invariants(ctx, &self.table);
         let occupying = self.in_flight.iter().filter(|(_, attempt)| attempt.work.is_some()).count();
         assert_eq!(placement.placed_count(), occupying, "the attempts that take up room on nodes are miscounted");
     }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::parts::table::Stage;
 use super::retries::release_source;
+use super::state::table::TaskState;
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
@@ -16,7 +16,7 @@ use crate::protocol::task::{Kind, Strategy};
 impl Tasks {
     pub fn on_attempt_ended(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         node: NodeId,
@@ -24,34 +24,34 @@ impl Tasks {
     ) {
         let AttemptReport { attempt_id, result, took, borrower, .. } = report;
         let id = attempt_id.record;
-        if self.is_speculative_attempt_better(cx, attempt_id, &result) {
-            objects.discard_result(cx, attempt_id, result);
-            self.abandon(cx, objects, placement, attempt_id.task());
-            return self.try_again(cx, objects, placement, id.task());
+        if self.is_speculative_attempt_better(ctx, attempt_id, &result) {
+            objects.discard_result(ctx, attempt_id, result);
+            self.abandon(ctx, objects, placement, attempt_id.task());
+            return self.try_again(ctx, objects, placement, id.task());
         }
-        let result = self.refuse_if_unreplicated(cx, objects, attempt_id, result);
+        let result = self.refuse_if_unreplicated(ctx, objects, attempt_id, result);
         if id.item > 0 {
-            return self.on_item(cx, objects, attempt_id, result);
+            return self.on_item(ctx, objects, attempt_id, result);
         }
-        if self.remove_attempt(cx, placement, attempt_id, took).is_none() {
+        if self.remove_attempt(ctx, placement, attempt_id, took).is_none() {
             if let (Some(actor), AttemptResult::InputMissing(_)) = (self.calls.take_withdrawn(attempt_id), &result) {
-                self.take_back_calls_after(cx, objects, placement, actor, id.serial);
+                self.take_back_calls_after(ctx, objects, placement, actor, id.serial);
             }
-            return objects.discard_result(cx, attempt_id, result);
+            return objects.discard_result(ctx, attempt_id, result);
         }
         if let Some(worker) = borrower {
-            self.pin_arguments(cx, objects, attempt_id, worker.into());
+            self.pin_arguments(ctx, objects, attempt_id, worker.into());
         }
         if let Some(took) = took {
             placement.note_run_time(self.table[id].template.function, took);
         }
-        self.act_on_result(cx, objects, placement, node, attempt_id, result);
+        self.act_on_result(ctx, objects, placement, node, attempt_id, result);
     }
 
     /// Accepts an attempt's result, or retries or fails the attempt's task. The attempt was in flight until now.
     fn act_on_result(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         node: NodeId,
@@ -63,22 +63,22 @@ impl Tasks {
         let (kind, is_rerun) = (task.template.kind, !objects[id].is_pending());
         match (result, task.target.actor()) {
             (AttemptResult::Succeeded(output), _) if kind == Kind::Actor => {
-                self.on_constructed(cx, objects, attempt_id, output);
+                self.on_constructed(ctx, objects, attempt_id, output);
                 self.events.push_back(TaskEvent::ActorConstructed(node, attempt_id));
             }
             (AttemptResult::Succeeded(output), _) if is_rerun => {
-                self.on_rerun_succeeded(cx, objects, placement, attempt_id, output)
+                self.on_rerun_succeeded(ctx, objects, placement, attempt_id, output)
             }
             (AttemptResult::Succeeded(output), _) => {
                 task.digest = output.digest;
-                let state = objects.accept_output(cx, attempt_id, output);
-                self.resolve(cx, objects, id, state);
-                self.finish(cx, objects, placement, id, true);
+                let state = objects.accept_output(ctx, attempt_id, output);
+                self.resolve(ctx, objects, id, state);
+                self.finish(ctx, objects, placement, id, true);
             }
             (AttemptResult::Failed { failure: failure @ Failure::NoRoom { .. }, retryable }, _) => {
-                self.prefer_other_nodes(cx, placement, id, node);
+                self.prefer_other_nodes(ctx, placement, id, node);
                 // A call is not retried, because it has run, and its actor's later calls may have run too.
-                self.retry_or_fail(cx, objects, placement, id, failure, retryable && kind != Kind::Method);
+                self.retry_or_fail(ctx, objects, placement, id, failure, retryable && kind != Kind::Method);
             }
             // This attempt is a rerun that has exceeded its timeout. The task ended in time when it first ran, so a
             // slow machine is likelier than a hang. The rerun is therefore tried again, because failing it would lose
@@ -87,24 +87,24 @@ impl Tasks {
                 if kind == Kind::Function && is_rerun =>
             {
                 Arc::make_mut(&mut task.template).timeout = Some(limit.saturating_mul(2));
-                self.try_again(cx, objects, placement, id);
+                self.try_again(ctx, objects, placement, id);
             }
             (AttemptResult::Failed { failure, retryable }, _) => {
-                self.retry_or_fail(cx, objects, placement, id, failure, retryable)
+                self.retry_or_fail(ctx, objects, placement, id, failure, retryable)
             }
             (AttemptResult::Interrupted { error, retryable, by }, _) => {
-                if self.park_interrupted_task(cx, objects, id, *by) {
-                    self.try_again(cx, objects, placement, id);
+                if self.park_interrupted_task(ctx, objects, id, *by) {
+                    self.try_again(ctx, objects, placement, id);
                 } else {
-                    self.retry_or_fail(cx, objects, placement, id, Failure::Raised(error), retryable);
+                    self.retry_or_fail(ctx, objects, placement, id, Failure::Raised(error), retryable);
                 }
             }
             (AttemptResult::InputMissing(miss), Some(actor)) => {
-                self.take_back_calls_after(cx, objects, placement, actor, id.serial);
-                self.on_input_missing(cx, objects, placement, id, node, miss);
+                self.take_back_calls_after(ctx, objects, placement, actor, id.serial);
+                self.on_input_missing(ctx, objects, placement, id, node, miss);
             }
             (AttemptResult::InputMissing(miss) | AttemptResult::InputMissingOutOfOrder(miss), _) => {
-                self.on_input_missing(cx, objects, placement, id, node, miss);
+                self.on_input_missing(ctx, objects, placement, id, node, miss);
             }
             (AttemptResult::ActorGone { may_have_run }, Some(actor)) => {
                 self.calls.on_instance_gone(actor, id.serial, may_have_run);
@@ -115,36 +115,36 @@ impl Tasks {
                 if matches!(task.template.strategy, Strategy::OnNode { soft: true, .. }) {
                     Arc::make_mut(&mut task.template).strategy = Strategy::Default;
                 }
-                self.prefer_other_nodes(cx, placement, id, node);
-                self.try_again(cx, objects, placement, id);
+                self.prefer_other_nodes(ctx, placement, id, node);
+                self.try_again(ctx, objects, placement, id);
             }
             (AttemptResult::NotStarted, _) => {
                 task.spillbacks = task.spillbacks.saturating_add(1);
-                self.try_again(cx, objects, placement, id);
+                self.try_again(ctx, objects, placement, id);
             }
         }
     }
 
     /// A constructor stays unfinished while its actor lives, and keeps its arguments for as long as it may be restarted.
-    fn on_constructed(&mut self, cx: &mut Context, objects: &mut Objects, attempt_id: AttemptId, output: TaskOutput) {
+    fn on_constructed(&mut self, ctx: &mut Context, objects: &mut Objects, attempt_id: AttemptId, output: TaskOutput) {
         let id = attempt_id.record;
         if objects[id].is_pending() {
-            let state = objects.accept_output(cx, attempt_id, output);
-            self.resolve(cx, objects, id, state);
+            let state = objects.accept_output(ctx, attempt_id, output);
+            self.resolve(ctx, objects, id, state);
         } else {
-            objects.discard_result(cx, attempt_id, AttemptResult::Succeeded(output));
+            objects.discard_result(ctx, attempt_id, AttemptResult::Succeeded(output));
         }
-        release_source(cx, objects, self.parked.forget(id.serial));
+        release_source(ctx, objects, self.parked.forget(id.serial));
         let task = &mut self.table[id];
-        task.set_stage(Stage::ActorRunning);
+        task.set_state(TaskState::ActorRunning);
         task.has_constructed = true;
         if task.retries_left == 0
             && let Some(dependencies) = self.table.drop_arguments(id)
         {
-            objects.stop_keeping_alive(cx, &dependencies.nested);
+            objects.stop_keeping_alive(ctx, &dependencies.nested);
             if let Some(list) = dependencies.input_list() {
-                self.input_lists.remove_user(cx, objects, list);
-                self.input_lists.release(cx, objects, list);
+                self.input_lists.remove_user(ctx, objects, list);
+                self.input_lists.release(ctx, objects, list);
             }
         }
     }
@@ -152,7 +152,7 @@ impl Tasks {
     /// A rerun's result is accepted only if it has the same bytes as the first, and is still needed.
     fn on_rerun_succeeded(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         attempt_id: AttemptId,
@@ -161,11 +161,11 @@ impl Tasks {
         let id = attempt_id.record;
         let is_same = output.digest == self.table[id].digest;
         if is_same && (objects.unavailable().contains(id) || objects[id].lacks_wanted_pieces()) {
-            objects.accept_recomputed_output(cx, attempt_id, output);
+            objects.accept_recomputed_output(ctx, attempt_id, output);
         } else {
-            objects.discard_result(cx, attempt_id, AttemptResult::Succeeded(output));
+            objects.discard_result(ctx, attempt_id, AttemptResult::Succeeded(output));
         }
-        self.finish(cx, objects, placement, id, is_same);
+        self.finish(ctx, objects, placement, id, is_same);
         objects.examine_soon(id);
     }
 }

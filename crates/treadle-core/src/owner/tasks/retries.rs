@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use super::Tasks;
-use super::parts::parked::Parking;
-use super::parts::table::Stage;
+use super::state::parked::Parking;
+use super::state::table::TaskState;
 use crate::owner::objects::{Objects, Readability, is_own_silence};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
@@ -16,16 +16,16 @@ use crate::protocol::task::Kind;
 use crate::protocol::timing::AVOID_UNFIT_NODE_FOR;
 
 /// Releases the ref that this process kept while a task was parked.
-pub(super) fn release_source(cx: &Context, objects: &mut Objects, parking: Option<Parking>) {
+pub(super) fn release_source(ctx: &Context, objects: &mut Objects, parking: Option<Parking>) {
     if let Some((object, _)) = parking.and_then(|parking| parking.source) {
-        objects.release(cx, object.span());
+        objects.release(ctx, object.span());
     }
 }
 
 impl Tasks {
     pub(super) fn retry_or_fail(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
@@ -33,42 +33,43 @@ impl Tasks {
         is_retryable: bool,
     ) {
         let task = &mut self.table[id];
-        let has_other_attempt = self.in_flight.has_any(id.serial) || task.stage() != Stage::Placed;
+        let has_other_attempt = self.in_flight.has_any(id.serial) || task.state() != TaskState::Placed;
         if is_retryable && (task.take_retry() || (has_other_attempt && !task.is_cancelled)) {
             if matches!(failure, Failure::Raised(_)) && !has_other_attempt {
-                self.parked.back_off(cx.now(), id.serial);
+                self.parked.back_off(ctx.now(), id.serial);
             }
-            self.try_again(cx, objects, placement, id);
+            self.try_again(ctx, objects, placement, id);
         } else if task.is_cancelled && !matches!(failure, Failure::Raised(_) | Failure::CancelledWhileRunning { .. }) {
-            self.fail_as_cancelled(cx, objects, placement, id);
+            self.fail_as_cancelled(ctx, objects, placement, id);
         } else {
-            self.fail(cx, objects, placement, id, Arc::new(failure));
+            self.fail(ctx, objects, placement, id, Arc::new(failure));
         }
     }
 
     /// Queues a task again without spending a retry, unless it is queued already or has an attempt that is no straggler.
     pub(super) fn try_again(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
     ) {
         let task = &mut self.table[id];
-        if task.stage() == Stage::Placed && self.in_flight.of(id.serial).iter().all(|attempt| attempt.is_straggler) {
-            task.set_stage(Stage::Waiting);
+        if task.state() == TaskState::Placed && self.in_flight.of(id.serial).iter().all(|attempt| attempt.is_straggler)
+        {
+            task.set_state(TaskState::Waiting);
             if let Target::Actor(actor) = task.target {
                 self.calls.requeue(actor, id.serial);
             }
         }
-        self.advance(cx, objects, placement, id);
+        self.advance(ctx, objects, placement, id);
     }
 
     /// Keeps tasks like this one off a node for a while, if another node can take them.
-    pub(super) fn prefer_other_nodes(&self, cx: &Context, placement: &mut Placement, id: RecordId, than: NodeId) {
+    pub(super) fn prefer_other_nodes(&self, ctx: &Context, placement: &mut Placement, id: RecordId, than: NodeId) {
         let template = &self.table[id].template;
         if template.kind != Kind::Method && placement.has_other_node(template, than) {
-            placement.exclude(template, than, cx.now() + AVOID_UNFIT_NODE_FOR);
+            placement.exclude(template, than, ctx.now() + AVOID_UNFIT_NODE_FOR);
         }
     }
 }
@@ -78,7 +79,7 @@ impl Tasks {
     /// The task's code has raised an error because of a transient loss. Returns whether the task was parked for that.
     pub(super) fn park_interrupted_task(
         &mut self,
-        cx: &Context,
+        ctx: &Context,
         objects: &mut Objects,
         id: RecordId,
         interruption: Interruption,
@@ -89,15 +90,15 @@ impl Tasks {
         }
         let loss = lost(interruption.object, interruption.cause);
         // If this process's own silence is over, the next attempt will succeed. Otherwise that attempt is back at once.
-        let may_be_over = is_own_silence(cx, &loss) && !self.parked.was_ever_parked(id.serial);
-        self.park(cx, objects, id, Some(interruption), (!may_be_over).then_some(loss));
+        let may_be_over = is_own_silence(ctx, &loss) && !self.parked.was_ever_parked(id.serial);
+        self.park(ctx, objects, id, Some(interruption), (!may_be_over).then_some(loss));
         true
     }
 
     /// Parks a task whose attempt has just ended. Its waiters are told of `loss` while it is parked.
     pub(super) fn park(
         &mut self,
-        cx: &Context,
+        ctx: &Context,
         objects: &mut Objects,
         id: RecordId,
         interruption: Option<Interruption>,
@@ -107,11 +108,11 @@ impl Tasks {
         if self.parked.get(id.serial).is_some() {
             return;
         }
-        self.parked.park(cx.now(), id.serial, interruption, loss);
+        self.parked.park(ctx.now(), id.serial, interruption, loss);
         if let Some(interruption) = interruption {
-            objects.add_refs(cx, &[interruption.object.span()]);
+            objects.add_refs(ctx, &[interruption.object.span()]);
         }
-        if self.parked.has_expired(cx.now(), id.serial) {
+        if self.parked.has_expired(ctx.now(), id.serial) {
             objects.mark_for_gc(id);
         }
     }
@@ -124,37 +125,37 @@ impl Tasks {
         self.parked.has_tasks_to_check()
     }
 
-    pub fn check_one_parked_task(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+    pub fn check_one_parked_task(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
         let Some(serial) = self.parked.next_to_check() else { return };
         let Some(&Parking { not_before, loss_believed_until, source, .. }) = self.parked.get(serial) else { return };
-        if cx.now() < not_before.min(loss_believed_until)
-            || source.is_some_and(|source| self.is_still_out_of_reach(cx, objects, source))
+        if ctx.now() < not_before.min(loss_believed_until)
+            || source.is_some_and(|source| self.is_still_out_of_reach(ctx, objects, source))
         {
             return self.parked.check_again_at_next_tick(serial);
         }
-        if cx.now() < not_before {
+        if ctx.now() < not_before {
             // The fault may be over, so the waiters wait out the rest of the backoff with the task.
             if self.parked.withdraw_loss(serial) {
-                self.advance(cx, objects, placement, cx.own_record(serial));
+                self.advance(ctx, objects, placement, ctx.own_record(serial));
             }
             return self.parked.check_again_at_next_tick(serial);
         }
-        release_source(cx, objects, self.parked.unpark(serial));
-        self.advance(cx, objects, placement, cx.own_record(serial));
+        release_source(ctx, objects, self.parked.unpark(serial));
+        self.advance(ctx, objects, placement, ctx.own_record(serial));
     }
 
     /// A source that is gone for good is not out of reach, because the task must then run again to meet the final error.
     fn is_still_out_of_reach(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         (object, cause): (ObjectId, Loss),
     ) -> bool {
-        let is_silent = |owner| matches!(cx.health(owner), Health::Suspect | Health::GivenUp);
+        let is_silent = |owner| matches!(ctx.health(owner), Health::Suspect | Health::GivenUp);
         match cause {
-            _ if objects.required_owner(cx, object.record).is_some_and(is_silent) => true,
-            Loss::ActorSilent | Loss::ActorOwnerSilent => self.is_actor_out_of_reach(cx, objects, object.record),
-            _ => match objects.readability(cx, object) {
+            _ if objects.required_owner(ctx, object.record).is_some_and(is_silent) => true,
+            Loss::ActorSilent | Loss::ActorOwnerSilent => self.is_actor_out_of_reach(ctx, objects, object.record),
+            _ => match objects.readability(ctx, object) {
                 Readability::Failed(failure) => failure.is_transient(),
                 Readability::BeingLocated => true,
                 Readability::Readable => objects.lost_parts(object.span()).any(|(_, loss)| loss.is_transient()),

@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 
 use super::Tasks;
-use super::parts::in_flight::AttemptInFlight;
-use super::parts::table::Task;
+use super::state::in_flight::AttemptInFlight;
+use super::state::table::Task;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
@@ -20,10 +20,10 @@ use crate::protocol::task::Kind;
 use crate::protocol::timing::GIVE_UP_AFTER;
 
 /// A degraded node may answer this process well, and yet be very slow, or unable to fetch inputs or replicate results.
-fn is_unreliable(cx: &Context, node: NodeId) -> bool {
-    let has_alternative = || cx.cluster().known_nodes().any(|other| cx.is_usable(other));
-    cx.health(node) != Health::Healthy
-        || (cx.cluster().status(node) == Some(MemberStatus::Degraded) && has_alternative())
+fn is_unreliable(ctx: &Context, node: NodeId) -> bool {
+    let has_alternative = || ctx.cluster().known_nodes().any(|other| ctx.is_usable(other));
+    ctx.health(node) != Health::Healthy
+        || (ctx.cluster().status(node) == Some(MemberStatus::Degraded) && has_alternative())
 }
 
 fn stored_locations(result: &AttemptResult) -> Option<&ReplicaLocations> {
@@ -34,28 +34,28 @@ fn stored_locations(result: &AttemptResult) -> Option<&ReplicaLocations> {
 }
 
 impl Tasks {
-    pub fn on_node_health_changed(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
-        if cx.has_no_node() || !self.in_flight.nodes().any(|node| is_unreliable(cx, node)) {
+    pub fn on_node_health_changed(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+        if ctx.has_no_node() || !self.in_flight.nodes().any(|node| is_unreliable(ctx, node)) {
             return;
         }
-        for node in self.in_flight.nodes().filter(|&node| cx.is_given_up(node)).collect::<Vec<_>>() {
-            self.mark_unacknowledged_attempts(cx, node);
+        for node in self.in_flight.nodes().filter(|&node| ctx.is_given_up(node)).collect::<Vec<_>>() {
+            self.mark_unacknowledged_attempts(ctx, node);
         }
         let mut affected: Vec<_> =
-            self.in_flight.iter().filter(|(_, attempt)| is_unreliable(cx, attempt.node)).collect();
+            self.in_flight.iter().filter(|(_, attempt)| is_unreliable(ctx, attempt.node)).collect();
         // Each task goes to the front of its queue, so the latest task is handled first.
         affected.sort_unstable_by_key(|(serial, _)| Reverse(*serial));
         for (serial, attempt) in affected {
-            let id = cx.own_record(serial);
+            let id = ctx.own_record(serial);
             if self.in_flight.contains(attempt.attempt_id(id)) {
-                self.replace_unreliable_attempt(cx, objects, placement, id, attempt);
+                self.replace_unreliable_attempt(ctx, objects, placement, id, attempt);
             }
         }
     }
 
     fn replace_unreliable_attempt(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
@@ -68,10 +68,10 @@ impl Tasks {
         let is_unstarted_retry = attempt.is_unacknowledged && (attempt.is_straggler || task.has_spent_a_retry());
         // An operator's drain is not the task's fault, so a task that may run twice at all spends no retry.
         let was_drained =
-            task.template.retries > 0 && cx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain);
+            task.template.retries > 0 && ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain);
         // On a node that answers, a second attempt is worth making only if it can run elsewhere, and a third never is.
         let may_speculate = placement.has_other_node(&task.template, node) && self.in_flight.of(id.serial).len() < 2;
-        match (cx.health(node), task.template.kind) {
+        match (ctx.health(node), task.template.kind) {
             (Health::Healthy, _) if !may_speculate => {}
             // The calls to one actor are abandoned together, in `calls`.
             (_, Kind::Method) => {}
@@ -80,59 +80,60 @@ impl Tasks {
             (Health::GivenUp | Health::Dead, Kind::Function)
                 if (is_unstarted_retry || was_drained) && !task.is_cancelled =>
             {
-                self.abandon(cx, objects, placement, attempt_id);
-                self.try_again(cx, objects, placement, id);
+                self.abandon(ctx, objects, placement, attempt_id);
+                self.try_again(ctx, objects, placement, id);
             }
             (Health::GivenUp | Health::Dead, _) => {
-                self.abandon(cx, objects, placement, attempt_id);
-                self.retry_or_fail(cx, objects, placement, id, Failure::NodeDied(node), true);
+                self.abandon(ctx, objects, placement, attempt_id);
+                self.retry_or_fail(ctx, objects, placement, id, Failure::NodeDied(node), true);
             }
             (_, Kind::Function) if task.may_retry() && !attempt.is_straggler => {
-                self.speculate(cx, objects, placement, attempt_id)
+                self.speculate(ctx, objects, placement, attempt_id)
             }
             _ => {}
         }
     }
 
     /// For a node that has died, call this before the channel to it is dropped.
-    pub fn mark_unacknowledged_attempts(&mut self, cx: &mut Context, node: NodeId) {
-        cx.unacknowledged_attempts(node).into_iter().for_each(|it| self.in_flight.mark_unacknowledged(it));
+    pub fn mark_unacknowledged_attempts(&mut self, ctx: &mut Context, node: NodeId) {
+        ctx.unacknowledged_attempts(node).into_iter().for_each(|it| self.in_flight.mark_unacknowledged(it));
     }
 
     /// An attempt whose worker is suspect is a straggler. It is abandoned once its node has given up on that worker.
     pub fn on_worker_frozen(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         attempt_id: AttemptId,
         is_given_up: bool,
     ) {
         let Some(&AttemptInFlight { is_straggler, .. }) = self.in_flight.get(attempt_id) else { return };
-        self.on_slot_released(cx, placement, attempt_id);
+        self.on_slot_released(ctx, placement, attempt_id);
         if is_given_up {
             let reason = format!("it stopped answering for {GIVE_UP_AFTER:?}. Something may have paused or traced it");
-            self.abandon(cx, objects, placement, attempt_id);
-            self.retry_or_fail(cx, objects, placement, attempt_id.record, Failure::WorkerCrashed { reason }, true);
+            self.abandon(ctx, objects, placement, attempt_id);
+            self.retry_or_fail(ctx, objects, placement, attempt_id.record, Failure::WorkerCrashed { reason }, true);
         } else if self.table[attempt_id.record].may_retry() && !is_straggler {
-            self.speculate(cx, objects, placement, attempt_id);
+            self.speculate(ctx, objects, placement, attempt_id);
         }
     }
 
-    fn speculate(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement, straggler: AttemptId) {
+    fn speculate(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, straggler: AttemptId) {
         self.in_flight.mark_straggler(straggler);
-        self.try_again(cx, objects, placement, straggler.record);
+        self.try_again(ctx, objects, placement, straggler.record);
     }
 
     /// A node behind a one-way partition can still report a result, although nobody can read that result from it.
     pub(super) fn is_speculative_attempt_better(
         &self,
-        cx: &Context,
+        ctx: &Context,
         attempt_id: AttemptId,
         result: &AttemptResult,
     ) -> bool {
         let Some(locations) = stored_locations(result) else { return false };
-        let is_out_of_reach = |stripe| locations.holders(stripe).iter().all(|&node| cx.health(node) != Health::Healthy);
+        let is_out_of_reach =
+            |stripe| locations.holders(stripe).iter().all(|&node| ctx.health(node) != Health::Healthy);
         self.in_flight.get(attempt_id).is_some_and(|attempt| attempt.is_straggler)
             && (0..locations.stripes()).any(is_out_of_reach)
     }
@@ -141,7 +142,7 @@ impl Tasks {
     /// accepted if it cannot be computed again, because the node replicates it as soon as it can reach another node.
     pub(super) fn refuse_if_unreplicated(
         &self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         attempt_id: AttemptId,
         result: AttemptResult,
@@ -150,11 +151,11 @@ impl Tasks {
         let node = locations.home;
         let has_one_replica = locations.moved.iter().any(|(_, holders)| holders[..] == [node]);
         let may_run_again = |task: &Task| task.template.kind == Kind::Function && task.retries_left > 0;
-        let is_at_risk = has_one_replica && cx.health(node) != Health::Healthy && self.in_flight.contains(attempt_id);
+        let is_at_risk = has_one_replica && ctx.health(node) != Health::Healthy && self.in_flight.contains(attempt_id);
         if !is_at_risk || !self.table.get(attempt_id.record.task()).is_some_and(may_run_again) {
             return result;
         }
-        objects.discard_result(cx, attempt_id, result);
+        objects.discard_result(ctx, attempt_id, result);
         AttemptResult::Failed { failure: Failure::NodeDied(node), retryable: true }
     }
 }

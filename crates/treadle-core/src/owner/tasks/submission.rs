@@ -2,8 +2,8 @@
 
 use super::Tasks;
 use super::advancing::watch_inline_input;
-use super::parts::permit::Permit;
-use super::parts::table::{Dependencies, Stage, Task, Totals};
+use super::state::permit::Permit;
+use super::state::table::{Dependencies, Task, TaskState, Totals};
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
@@ -18,13 +18,13 @@ const MOST_INLINE_INPUTS: usize = 8;
 /// These methods make callers wait while the backlog of unfinished tasks is full.
 impl Tasks {
     /// Makes the permit admit at least one more task, if the backlog has room.
-    pub fn renew(&mut self, cx: &mut Context, permit: &mut Permit) -> Result<(), Backpressure> {
-        if !self.has_room(cx) {
-            let operation = cx.open_operation();
+    pub fn renew(&mut self, ctx: &mut Context, permit: &mut Permit) -> Result<(), Backpressure> {
+        if !self.has_room(ctx) {
+            let operation = ctx.open_operation();
             self.blocked_submitters.push(operation);
             return Err(Backpressure(operation));
         }
-        permit.refill(cx);
+        permit.refill(ctx);
         Ok(())
     }
 
@@ -32,16 +32,16 @@ impl Tasks {
         self.blocked_submitters.retain(|&blocked| blocked != operation);
     }
 
-    fn has_room(&self, cx: &Context) -> bool {
+    fn has_room(&self, ctx: &Context) -> bool {
         let Totals { unfinished, backlog_bytes, put_bytes, .. } = *self.table.totals();
-        let all_stores = || cx.cluster().members().map(|member| member.store_bytes).sum();
+        let all_stores = || ctx.cluster().members().map(|member| member.store_bytes).sum();
         let puts_fit = put_bytes < MOST_BACKLOG_BYTES || (put_bytes as u64) < all_stores();
         (backlog_bytes + self.input_lists.bytes() < MOST_BACKLOG_BYTES && puts_fit) || unfinished == 0
     }
 
-    pub(super) fn wake_submitters_if_room(&mut self, cx: &mut Context) {
-        if !self.blocked_submitters.is_empty() && self.has_room(cx) {
-            self.blocked_submitters.drain(..).for_each(|operation| cx.wake_and_close(operation));
+    pub(super) fn wake_submitters_if_room(&mut self, ctx: &mut Context) {
+        if !self.blocked_submitters.is_empty() && self.has_room(ctx) {
+            self.blocked_submitters.drain(..).for_each(|operation| ctx.wake_and_close(operation));
         }
     }
 }
@@ -51,7 +51,7 @@ impl Tasks {
     /// the new task is nested in.
     pub fn submit(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
@@ -59,12 +59,12 @@ impl Tasks {
         depth: u16,
     ) {
         let Submission { template, target, arguments, inputs, put_bytes, nested, .. } = submission;
-        cx.subscribe_to_membership();
+        ctx.subscribe_to_membership();
         self.counter.on_submitted(&template.name);
         let dependencies = if nested.is_empty() && put_bytes == 0 && self.may_keep_inputs_inline(id, &inputs) {
             (None, inputs.into())
         } else {
-            let inputs = (!inputs.is_empty()).then(|| self.input_lists.intern(cx, objects, &inputs));
+            let inputs = (!inputs.is_empty()).then(|| self.input_lists.intern(ctx, objects, &inputs));
             (Some(self.table.share(Dependencies { inputs, nested, put_bytes })), Box::default())
         };
         if template.returns == Returns::Stream {
@@ -74,12 +74,12 @@ impl Tasks {
             objects.set_wants_one_replica(id);
         }
         if let Target::Actor(actor) = target {
-            self.calls.add_call(cx, objects, actor, id.serial);
+            self.calls.add_call(ctx, objects, actor, id.serial);
         }
         objects.set_has_task(id, true);
         self.table.insert(id, Task::new(template, target, arguments, depth, dependencies));
-        self.keep_dependencies_alive(cx, objects, id);
-        self.advance(cx, objects, placement, id);
+        self.keep_dependencies_alive(ctx, objects, id);
+        self.advance(ctx, objects, placement, id);
     }
 
     /// An input list costs more than a task does. So a task with a few inputs, which it does not share with the task before
@@ -95,21 +95,21 @@ impl Tasks {
         inputs.is_empty() || (inputs.len() <= MOST_INLINE_INPUTS && !is_shared())
     }
 
-    fn keep_dependencies_alive(&mut self, cx: &Context, objects: &mut Objects, id: RecordId) {
+    fn keep_dependencies_alive(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
         let task = &self.table[id];
         for input in task.inline_inputs() {
             objects.pin(input.record);
-            watch_inline_input(cx, objects, id, input.record);
+            watch_inline_input(ctx, objects, id, input.record);
         }
-        objects.keep_alive(cx, task.nested_refs());
+        objects.keep_alive(ctx, task.nested_refs());
         if let Some(list) = task.input_list() {
-            self.input_lists.add_task(cx, objects, &self.table, list, id.serial);
+            self.input_lists.add_task(ctx, objects, &self.table, list, id.serial);
         }
     }
 
     /// A finished task does not keep the refs inside its arguments alive. If this process has released one of those refs
     /// since, its object may no longer exist, and so the task cannot be run again.
-    pub fn forget_if_its_refs_are_gone(&mut self, cx: &Context, objects: &mut Objects, id: RecordId) {
+    pub fn forget_if_its_refs_are_gone(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
         // Another rerun may have a ref to an object that has been freed, in the hope of computing that object again.
         let is_alive = |span: &Span| {
             objects.get(span.record).filter(|record| !record.is_freed()).is_some_and(|record| {
@@ -117,36 +117,36 @@ impl Tasks {
             })
         };
         if self.table.get(id).is_some_and(|task| !task.is_unfinished() && !task.nested_refs().iter().all(is_alive)) {
-            self.forget(cx, objects, id);
+            self.forget(ctx, objects, id);
         }
     }
 
     /// Runs a finished task again. Any of its inputs that have been freed are computed again in their turn.
-    pub fn rerun(&mut self, cx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
+    pub fn rerun(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
         let task = &self.table[id];
         let inputs: Vec<Span> = self.inputs(task).map(ObjectId::span).collect();
         // A pin keeps only the objects that have refs, and the task has had no refs since it ended.
-        objects.add_refs(cx, &inputs);
-        inputs.iter().for_each(|span| objects.recompute_if_freed(cx.now(), span.first()));
+        objects.add_refs(ctx, &inputs);
+        inputs.iter().for_each(|span| objects.recompute_if_freed(ctx.now(), span.first()));
         if let Some(list) = task.input_list() {
             self.input_lists.restart_walk(list);
         }
         self.table.reopen(id);
-        self.keep_dependencies_alive(cx, objects, id);
-        self.advance(cx, objects, placement, id);
-        objects.release_all(cx, &inputs);
+        self.keep_dependencies_alive(ctx, objects, id);
+        self.advance(ctx, objects, placement, id);
+        objects.release_all(ctx, &inputs);
     }
 
     /// Runs the constructor of an actor whose instance has ended. The caller has spent one of the constructor's retries.
     pub fn restart_constructor(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
     ) {
-        self.table[id].set_stage(Stage::Waiting);
-        self.advance(cx, objects, placement, id);
+        self.table[id].set_state(TaskState::Waiting);
+        self.advance(ctx, objects, placement, id);
     }
 
     /// Spends one of the task's retries, and returns whether there was one to spend.

@@ -14,7 +14,7 @@ use crate::protocol::task::Kind;
 
 /// A driver in a cluster of four nodes with one CPU each.
 struct Submitter {
-    cx: Context,
+    ctx: Context,
     objects: Objects,
     placement: Placement,
     tasks: Tasks,
@@ -22,16 +22,16 @@ struct Submitter {
 
 impl Submitter {
     fn new() -> Self {
-        let cx = Context::sample_driver();
-        Self { objects: Objects::new(cx.id()), placement: Placement::default(), tasks: Tasks::new(cx.id()), cx }
+        let ctx = Context::sample_driver();
+        Self { objects: Objects::new(ctx.id()), placement: Placement::default(), tasks: Tasks::new(ctx.id()), ctx }
     }
 
     fn submit(&mut self, submission: Submission) -> RecordId {
-        let Self { cx, objects, placement, tasks } = self;
-        let serial = cx.reserve_serials(1).start;
-        objects.create(cx.own_record(serial), 1);
-        tasks.submit(cx, objects, placement, cx.own_record(serial), submission, 0);
-        cx.own_record(serial)
+        let Self { ctx, objects, placement, tasks } = self;
+        let serial = ctx.reserve_serials(1).start;
+        objects.create(ctx.own_record(serial), 1);
+        tasks.submit(ctx, objects, placement, ctx.own_record(serial), submission, 0);
+        ctx.own_record(serial)
     }
 
     fn submit_function(&mut self, retries: u32, inputs: &[RecordId]) -> RecordId {
@@ -41,27 +41,27 @@ impl Submitter {
 
     /// Does what the `Owner`'s poll would do for tasks, and returns the attempts that were sent.
     fn poll(&mut self) -> Vec<(NodeId, AttemptId)> {
-        let Self { cx, objects, placement, tasks } = self;
+        let Self { ctx, objects, placement, tasks } = self;
         while objects.has_fired_watchers() || tasks.has_tasks_to_advance() || tasks.input_lists().has_lists_to_examine()
         {
             match objects.next_fired_watcher() {
                 Some((input, Watcher::Task(serial))) => {
-                    tasks.on_inline_input_changed(cx, objects, placement, cx.own_record(serial), input)
+                    tasks.on_inline_input_changed(ctx, objects, placement, ctx.own_record(serial), input)
                 }
-                Some((input, Watcher::InputList(list))) => tasks.on_listed_input_changed(cx, objects, list, input),
+                Some((input, Watcher::InputList(list))) => tasks.on_listed_input_changed(ctx, objects, list, input),
                 _ => {}
             }
-            tasks.examine_one_input_list(cx, objects);
-            tasks.advance_one(cx, objects, placement);
+            tasks.examine_one_input_list(ctx, objects);
+            tasks.advance_one(ctx, objects, placement);
         }
-        tasks.launch_queued_tasks(cx, objects, placement);
-        tasks.send_calls(cx, objects, placement);
-        tasks.check_invariants(cx, objects, placement);
+        tasks.launch_queued_tasks(ctx, objects, placement);
+        tasks.send_calls(ctx, objects, placement);
+        tasks.check_invariants(ctx, objects, placement);
         let mut attempts = Vec::new();
-        for (node, message) in cx.take_sent_to_nodes() {
+        for (node, message) in ctx.take_sent_to_nodes() {
             let OwnerToNode::RunTasks { specs, .. } = message else { continue };
             attempts.extend(
-                specs.iter().map(|it| (node, AttemptId { record: cx.own_record(it.serial), attempt: it.attempt })),
+                specs.iter().map(|it| (node, AttemptId { record: ctx.own_record(it.serial), attempt: it.attempt })),
             );
         }
         attempts
@@ -74,19 +74,19 @@ impl Submitter {
     }
 
     fn report(&mut self, (node, attempt_id): (NodeId, AttemptId), result: AttemptResult) {
-        let Self { cx, objects, placement, tasks } = self;
-        tasks.on_attempt_ended(cx, objects, placement, node, AttemptReport::new(attempt_id, result));
+        let Self { ctx, objects, placement, tasks } = self;
+        tasks.on_attempt_ended(ctx, objects, placement, node, AttemptReport::new(attempt_id, result));
     }
 
     fn set_health(&mut self, node: NodeId, health: Health) {
-        let Self { cx, objects, placement, tasks } = self;
-        cx.set_health(&[node.into()], health);
-        placement.update_candidates(cx);
-        tasks.on_node_health_changed(cx, objects, placement);
+        let Self { ctx, objects, placement, tasks } = self;
+        ctx.set_health(&[node.into()], health);
+        placement.update_candidates(ctx);
+        tasks.on_node_health_changed(ctx, objects, placement);
     }
 
     fn status(&self, id: RecordId) -> Status {
-        self.objects.status(&self.cx, id)
+        self.objects.status(&self.ctx, id)
     }
 }
 
@@ -123,7 +123,7 @@ fn a_task_fails_when_its_retries_are_spent_and_its_dependents_fail_without_runni
 #[test]
 fn a_straggler_costs_no_retry_and_only_the_first_result_counts() {
     let mut driver = Submitter::new();
-    driver.cx.set_member(1, MemberStatus::Draining);
+    driver.ctx.set_member(1, MemberStatus::Draining);
     let task = driver.submit_function(1, &[]);
     let straggler = driver.only_attempt();
     driver.set_health(straggler.0, Health::Suspect);
@@ -140,11 +140,11 @@ fn a_transient_loss_of_an_input_blocks_a_task_until_the_input_is_back() {
     let input = driver.submit_function(0, &[]);
     let attempt = driver.only_attempt();
     driver.report(attempt, stored_result(stored_on(0, [2, 3]), 0));
-    driver.objects.declare_lost(&mut driver.cx, input, DeclaredLoss::Whole(Loss::Unreachable));
+    driver.objects.declare_lost(&mut driver.ctx, input, DeclaredLoss::Whole(Loss::Unreachable));
     let reader = driver.submit_function(0, &[input]);
     assert!(driver.poll().is_empty());
     assert_eq!(driver.status(reader), Status::Failed(lost(input.object(0), Loss::Unreachable)));
-    driver.objects.mark_available(&mut driver.cx, input);
+    driver.objects.mark_available(&mut driver.ctx, input);
     assert_eq!((driver.only_attempt().1.record, driver.status(reader)), (reader, Status::Pending));
 }
 
@@ -155,9 +155,9 @@ fn a_rerun_replaces_the_replicas_only_if_it_made_the_same_bytes() {
         let task = driver.submit_function(1, &[]);
         let attempt = driver.only_attempt();
         driver.report(attempt, stored_result(stored_on(0, [2, 3]), 7));
-        let Submitter { cx, objects, placement, tasks } = &mut driver;
-        objects.mark_unavailable(cx.now(), task, cx.now());
-        tasks.rerun(cx, objects, placement, task);
+        let Submitter { ctx, objects, placement, tasks } = &mut driver;
+        objects.mark_unavailable(ctx.now(), task, ctx.now());
+        tasks.rerun(ctx, objects, placement, task);
         let attempt = driver.only_attempt();
         driver.report(attempt, stored_result(stored_on(1, [1, 4]), digest));
         assert_eq!(driver.objects[task].locations().map(|it| it.attempt), Some(Attempt(accepted_attempt)));
@@ -168,7 +168,7 @@ fn a_rerun_replaces_the_replicas_only_if_it_made_the_same_bytes() {
 #[test]
 fn calls_keep_their_order_across_a_restart_and_a_call_that_may_have_run_is_not_sent_again() {
     let (mut driver, actor, template) = (Submitter::new(), sample_record(1), sample_template(Kind::Method, 0));
-    driver.objects.add_refs(&driver.cx, &[actor.span(0..1)]);
+    driver.objects.add_refs(&driver.ctx, &[actor.span(0..1)]);
     let call = || Submission { target: Target::Actor(actor), ..sample_submission(template.clone(), Vec::new()) };
     let calls = [(); 3].map(|()| driver.submit(call()));
     driver.tasks.on_actor_state(actor, ActorState::At { node: sample_node(2), epoch: Attempt(0) });

@@ -97,27 +97,32 @@ impl Worker {
         self.queue.forget_functions();
     }
 
-    pub fn on_execute(&mut self, cx: &mut Context, batch: Arc<Batch>, executions: Vec<Execution>) {
-        self.queue.push(cx, batch, executions);
+    pub fn on_execute(&mut self, ctx: &mut Context, batch: Arc<Batch>, executions: Vec<Execution>) {
+        self.queue.push(ctx, batch, executions);
         if self.is_tainted {
-            self.queue.hand_back(cx, AttemptResult::NotStarted);
+            self.queue.hand_back(ctx, AttemptResult::NotStarted);
         } else if self.retirement.refuses_tasks() {
-            self.queue.hand_back(cx, AttemptResult::ActorGone { may_have_run: false });
+            self.queue.hand_back(ctx, AttemptResult::ActorGone { may_have_run: false });
         }
     }
 
-    pub fn on_lease(&mut self, cx: &mut Context, until: Time) {
-        self.queue.extend_lease(cx, until);
+    pub fn on_lease(&mut self, ctx: &mut Context, until: Time) {
+        self.queue.extend_lease(ctx, until);
     }
 
     pub fn resume_calls(&mut self, caller: OwnerId) {
         self.queue.resume_calls(caller);
     }
 
-    pub fn on_interrupt(&mut self, cx: &mut Context, attempt_id: AttemptId, children: ChildPolicy) -> ChildrenToCancel {
+    pub fn on_interrupt(
+        &mut self,
+        ctx: &mut Context,
+        attempt_id: AttemptId,
+        children: ChildPolicy,
+    ) -> ChildrenToCancel {
         let task = attempt_id.record;
         if self.queue.remove(attempt_id) {
-            report(cx, attempt_id, AttemptResult::failed(Failure::Cancelled { task }));
+            report(ctx, attempt_id, AttemptResult::failed(Failure::Cancelled { task }));
         } else if let Some(running) = self.running.get_mut(&task).filter(|it| it.attempt == attempt_id.attempt) {
             let is_unasked = children == ChildPolicy::Unwanted;
             running.is_abandoned |= is_unasked;
@@ -125,14 +130,14 @@ impl Worker {
             if is_unasked && running.kind != Kind::Function {
                 return ChildrenToCancel::None;
             }
-            cx.emit(Effect::Interrupt(task));
-            self.unread_items.wake_generators(cx);
+            ctx.emit(Effect::Interrupt(task));
+            self.unread_items.wake_generators(ctx);
             if running.kind == Kind::Function {
                 self.interrupted.insert(task, 0);
             }
             if is_unasked && !std::mem::replace(&mut self.is_tainted, true) {
-                cx.send_to_own_node(OwnerToNode::WorkerTainted);
-                self.queue.hand_back(cx, AttemptResult::NotStarted);
+                ctx.send_to_own_node(OwnerToNode::WorkerTainted);
+                self.queue.hand_back(ctx, AttemptResult::NotStarted);
             }
             if children == ChildPolicy::Cancelled {
                 return ChildrenToCancel::All(running.children.clone());
@@ -148,10 +153,10 @@ impl Worker {
     }
 
     /// The node has asked this worker to exit. The caller follows this with [`Self::exit_if_ready`].
-    pub fn on_retire(&mut self, cx: &mut Context, when: RetirePolicy) {
+    pub fn on_retire(&mut self, ctx: &mut Context, when: RetirePolicy) {
         self.retirement.request(when);
         if when == RetirePolicy::WhenIdle {
-            self.queue.hand_back(cx, AttemptResult::ActorGone { may_have_run: false });
+            self.queue.hand_back(ctx, AttemptResult::ActorGone { may_have_run: false });
         }
     }
 }
@@ -159,11 +164,11 @@ impl Worker {
 /// These methods follow one task from its start to the report on how it ended.
 impl Worker {
     /// Starts the next queued task that may run, and returns it. `now` is on the machine's clock.
-    pub fn next_task(&mut self, cx: &Context, now: Time, has_room: impl Fn(&Template) -> bool) -> Option<Assignment> {
+    pub fn next_task(&mut self, ctx: &Context, now: Time, has_room: impl Fn(&Template) -> bool) -> Option<Assignment> {
         let (batch, target, execution) = self.queue.pop(now, has_room, |task| self.running.contains_key(&task))?;
         let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus } = execution;
         let AttemptId { record: task, attempt } = attempt_id;
-        (self.tasks_started, self.last_started_at) = (self.tasks_started + 1, cx.now());
+        (self.tasks_started, self.last_started_at) = (self.tasks_started + 1, ctx.now());
         if self.running.is_empty() {
             self.latest_concurrent_calls.clear();
         } else {
@@ -217,7 +222,7 @@ impl Worker {
 
     pub fn yield_item(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         inheritance: &mut InheritanceProtocol,
         task: RecordId,
@@ -227,14 +232,14 @@ impl Worker {
         running.yielded_items += 1;
         let attempt_id =
             AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
-        let result = succeeded(cx, objects, inheritance, attempt_id, output, running.inline_bytes);
-        report(cx, attempt_id, result);
+        let result = succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes);
+        report(ctx, attempt_id, result);
     }
 
     /// Reports how a task ended. `at` is on the machine's clock.
     pub fn finish(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         inheritance: &mut InheritanceProtocol,
         task: RecordId,
@@ -243,11 +248,11 @@ impl Worker {
     ) -> ChildrenToCancel {
         let running = self.running.remove(&task).expect("only a running task finishes");
         self.interrupted.remove(&task);
-        self.unread_items.on_task_ended(cx, task, running.yielded_items);
+        self.unread_items.on_task_ended(ctx, task, running.yielded_items);
         let attempt_id = AttemptId { record: task, attempt: running.attempt };
         let has_exited = matches!(ending, Ending::ActorExited);
         let result = match ending {
-            Ending::Returned(output) => succeeded(cx, objects, inheritance, attempt_id, output, running.inline_bytes),
+            Ending::Returned(output) => succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes),
             Ending::Blocked { error, retryable, by } if running.may_be_retried => {
                 AttemptResult::Interrupted { error, retryable, by: Box::new(by) }
             }
@@ -260,13 +265,13 @@ impl Worker {
         };
         // If another attempt follows, it submits its own children.
         let is_superseded = running.is_abandoned || matches!(result, AttemptResult::Interrupted { .. });
-        let borrower = objects.start_registering_new_refs().then_some(cx.id());
+        let borrower = objects.start_registering_new_refs().then_some(ctx.id());
         let report = AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower };
-        cx.send_to_own_node(OwnerToNode::AttemptEnded(report));
+        ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
         if has_exited {
-            self.on_retire(cx, RetirePolicy::WhenIdle);
+            self.on_retire(ctx, RetirePolicy::WhenIdle);
         } else if self.queue.is_next(task) {
-            cx.emit(Effect::TaskArrived);
+            ctx.emit(Effect::TaskArrived);
         }
         if is_superseded { ChildrenToCancel::Unreferenced(running.children) } else { ChildrenToCancel::None }
     }
@@ -291,38 +296,43 @@ impl Worker {
 
     /// A function is blocked in `get` or `wait`, or no longer is. The caller must first have sent the function's
     /// children, or a less deeply nested task would take the slot that the function gives up.
-    pub fn set_blocked(&mut self, cx: &mut Context, is_blocked: bool) {
+    pub fn set_blocked(&mut self, ctx: &mut Context, is_blocked: bool) {
         if is_blocked {
-            self.queue.hand_back(cx, AttemptResult::NotStarted);
+            self.queue.hand_back(ctx, AttemptResult::NotStarted);
         }
-        cx.send_to_own_node(OwnerToNode::WorkerBlocked(is_blocked));
+        ctx.send_to_own_node(OwnerToNode::WorkerBlocked(is_blocked));
     }
 
     /// Ends the actor that this worker hosts, for good. No more calls start, and the calls that are running may finish.
-    pub fn exit_actor(&mut self, cx: &mut Context) {
-        cx.send_to_own_node(OwnerToNode::ExitActor);
-        self.on_retire(cx, RetirePolicy::WhenIdle);
+    pub fn exit_actor(&mut self, ctx: &mut Context) {
+        ctx.send_to_own_node(OwnerToNode::ExitActor);
+        self.on_retire(ctx, RetirePolicy::WhenIdle);
     }
 }
 
 /// These methods make a generator wait while too many of its items are unread.
 impl Worker {
     /// A task that has ended needs no room. Its thread may still ask, if the task was cancelled while the thread waited.
-    pub fn reserve_item(&mut self, cx: &mut Context, task: RecordId, limits: UnreadLimits) -> Result<(), Backpressure> {
+    pub fn reserve_item(
+        &mut self,
+        ctx: &mut Context,
+        task: RecordId,
+        limits: UnreadLimits,
+    ) -> Result<(), Backpressure> {
         let Some(running) = self.running.get(&task) else { return Ok(()) };
-        self.unread_items.reserve(cx, task, running.yielded_items, limits)
+        self.unread_items.reserve(ctx, task, running.yielded_items, limits)
     }
 
-    pub fn on_items_read(&mut self, cx: &mut Context, task: RecordId, count: u32) {
-        self.unread_items.on_items_read(cx, task, count);
+    pub fn on_items_read(&mut self, ctx: &mut Context, task: RecordId, count: u32) {
+        self.unread_items.on_items_read(ctx, task, count);
     }
 
     pub fn stream_readers(&self) -> impl Iterator<Item = OwnerId> {
         self.unread_items.callers()
     }
 
-    pub fn forget_dead_stream_readers(&mut self, cx: &mut Context) {
-        self.unread_items.forget_dead_callers(cx);
+    pub fn forget_dead_stream_readers(&mut self, ctx: &mut Context) {
+        self.unread_items.forget_dead_callers(ctx);
     }
 }
 
@@ -330,23 +340,23 @@ impl Worker {
 impl Worker {
     /// When the queued functions are to be handed back, because the running one is taking long. If no task is running
     /// yet, the time is counted from now.
-    pub fn hand_back_at(&self, cx: &Context) -> Option<Time> {
-        let started_at = if self.running.is_empty() { cx.now() } else { self.last_started_at };
+    pub fn hand_back_at(&self, ctx: &Context) -> Option<Time> {
+        let started_at = if self.running.is_empty() { ctx.now() } else { self.last_started_at };
         self.queue.patience(self.running.len()).map(|patience| started_at + patience)
     }
 
-    pub fn hand_back_if_overdue(&mut self, cx: &mut Context) {
-        if self.hand_back_at(cx).is_some_and(|at| at <= cx.now()) {
-            self.queue.hand_back(cx, AttemptResult::NotStarted);
+    pub fn hand_back_if_overdue(&mut self, ctx: &mut Context) {
+        if self.hand_back_at(ctx).is_some_and(|at| at <= ctx.now()) {
+            self.queue.hand_back(ctx, AttemptResult::NotStarted);
         }
     }
 
     /// A signal that arrives just before a sleep begins does not end the sleep. So it is repeated, with exponential backoff.
-    pub fn repeat_interrupts(&mut self, cx: &mut Context) {
+    pub fn repeat_interrupts(&mut self, ctx: &mut Context) {
         for (&task, ticks) in &mut self.interrupted {
             *ticks += 1;
             if ticks.is_power_of_two() {
-                cx.emit(Effect::Interrupt(task));
+                ctx.emit(Effect::Interrupt(task));
             }
         }
     }
@@ -367,13 +377,13 @@ impl Worker {
     /// Begins the handover and then exits, as soon as the node's request allows that.
     pub fn exit_if_ready(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         inheritance: &mut InheritanceProtocol,
         has_active_tasks: bool,
     ) {
         if self.running.is_empty() && self.queue.is_empty() {
-            self.retirement.exit_if_ready(cx, objects, inheritance, has_active_tasks);
+            self.retirement.exit_if_ready(ctx, objects, inheritance, has_active_tasks);
         }
     }
 }
@@ -408,13 +418,13 @@ impl Worker {
     }
 }
 
-fn report(cx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
-    cx.send_to_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(attempt_id, result)));
+fn report(ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
+    ctx.send_to_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(attempt_id, result)));
 }
 
 /// Pins the refs inside an output until the caller has registered them, and adds the standby records that go with them.
 fn succeeded(
-    cx: &mut Context,
+    ctx: &mut Context,
     objects: &mut Objects,
     inheritance: &mut InheritanceProtocol,
     attempt_id: AttemptId,
@@ -424,9 +434,9 @@ fn succeeded(
     let nested = (!nested.is_empty()).then(|| {
         let spans: Vec<_> = nested.iter().flat_map(|(_, spans)| spans).copied().collect();
         let returned = spans.iter().map(|span| span.record).collect();
-        objects.pin_result_refs(cx, attempt_id, spans);
-        let records = inheritance.records_for_result(cx, objects, attempt_id, returned, inline_bytes);
-        Box::new(NestedRefs { worker: cx.id(), by_piece: nested, records })
+        objects.pin_result_refs(ctx, attempt_id, spans);
+        let records = inheritance.records_for_result(ctx, objects, attempt_id, returned, inline_bytes);
+        Box::new(NestedRefs { worker: ctx.id(), by_piece: nested, records })
     });
     AttemptResult::Succeeded(TaskOutput { digest: segment.digest(), body: OutputBody::Inline(segment), nested })
 }

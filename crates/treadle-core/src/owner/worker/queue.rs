@@ -38,7 +38,7 @@ impl TaskQueue {
         self.functions.clear();
     }
 
-    pub fn push(&mut self, cx: &mut Context, batch: Arc<Batch>, mut executions: Vec<Execution>) {
+    pub fn push(&mut self, ctx: &mut Context, batch: Arc<Batch>, mut executions: Vec<Execution>) {
         if !self.suspended_callers.is_empty() {
             executions.retain(|execution| !self.suspended_callers.contains(&execution.attempt_id.record.owner));
         }
@@ -47,13 +47,13 @@ impl TaskQueue {
             None => Target::Function(self.functions[&batch.template.function].clone()),
         };
         self.tasks.extend(executions.into_iter().map(|execution| (batch.clone(), target.clone(), execution)));
-        cx.emit(Effect::TaskArrived);
+        ctx.emit(Effect::TaskArrived);
     }
 
-    pub fn extend_lease(&mut self, cx: &mut Context, until: Time) {
+    pub fn extend_lease(&mut self, ctx: &mut Context, until: Time) {
         self.lease_until = until;
         if !self.is_empty() {
-            cx.emit(Effect::TaskArrived);
+            ctx.emit(Effect::TaskArrived);
         }
     }
 
@@ -111,9 +111,9 @@ impl TaskQueue {
     }
 
     /// Returns every queued task to the node, with this result.
-    pub fn hand_back(&mut self, cx: &mut Context, result: AttemptResult) {
+    pub fn hand_back(&mut self, ctx: &mut Context, result: AttemptResult) {
         for (.., execution) in self.tasks.drain(..) {
-            cx.send_to_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(execution.attempt_id, result.clone())));
+            ctx.send_to_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(execution.attempt_id, result.clone())));
         }
     }
 

@@ -32,7 +32,7 @@ impl Retirement {
     /// worker submitted is unfinished.
     pub fn exit_if_ready(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         objects: &mut Objects,
         inheritance: &mut InheritanceProtocol,
         has_active_tasks: bool,
@@ -50,11 +50,11 @@ impl Retirement {
             return;
         }
         if !inheritance.has_handover_begun() {
-            inheritance.begin_handover(cx, objects, may_lend_more);
+            inheritance.begin_handover(ctx, objects, may_lend_more);
         }
-        if inheritance.is_handover_over(cx, policy < RetirePolicy::BeforeItsNodeLeaves) {
+        if inheritance.is_handover_over(ctx, policy < RetirePolicy::BeforeItsNodeLeaves) {
             *self = Self::Exiting;
-            cx.emit(Effect::Exit);
+            ctx.emit(Effect::Exit);
         }
     }
 }

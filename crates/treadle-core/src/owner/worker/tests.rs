@@ -11,7 +11,7 @@ use crate::protocol::member::Health;
 use crate::protocol::message::{IdRuns, Inheritance, OwnerToOwner, RetirePolicy};
 
 struct IdleWorker {
-    cx: Context,
+    ctx: Context,
     objects: Objects,
     inheritance: InheritanceProtocol,
     worker: Worker,
@@ -19,23 +19,23 @@ struct IdleWorker {
 
 impl IdleWorker {
     fn new() -> Self {
-        let cx = Context::sample_worker();
-        Self { objects: Objects::new(cx.id()), cx, inheritance: Default::default(), worker: Default::default() }
+        let ctx = Context::sample_worker();
+        Self { objects: Objects::new(ctx.id()), ctx, inheritance: Default::default(), worker: Default::default() }
     }
 
     fn put(&mut self, bytes: usize) -> Span {
-        self.objects.put(&mut self.cx, Bytes::from(vec![0; bytes]), Vec::new(), true).span()
+        self.objects.put(&mut self.ctx, Bytes::from(vec![0; bytes]), Vec::new(), true).span()
     }
 
     fn hear_from_driver(&mut self, message: Inheritance) {
-        let driver = self.cx.driver_id();
-        self.inheritance.on_message(&mut self.cx, &mut self.objects, driver, message);
+        let driver = self.ctx.driver_id();
+        self.inheritance.on_message(&mut self.ctx, &mut self.objects, driver, message);
     }
 
     /// Returns whether the worker has decided to exit.
     fn retire(&mut self, when: RetirePolicy) -> bool {
-        self.worker.on_retire(&mut self.cx, when);
-        self.worker.exit_if_ready(&mut self.cx, &mut self.objects, &mut self.inheritance, false);
+        self.worker.on_retire(&mut self.ctx, when);
+        self.worker.exit_if_ready(&mut self.ctx, &mut self.objects, &mut self.inheritance, false);
         self.worker.retirement == Retirement::Exiting
     }
 
@@ -49,7 +49,7 @@ impl IdleWorker {
             OwnerToOwner::Inheritance(Inheritance::HandOver { id, .. }) => Some(Inheritance::HandedOver(id)),
             _ => None,
         };
-        let answer = idle.cx.take_sent_to_owners().into_iter().find_map(answer).expect("the record has an heir");
+        let answer = idle.ctx.take_sent_to_owners().into_iter().find_map(answer).expect("the record has an heir");
         (idle, span, answer)
     }
 }
@@ -64,7 +64,7 @@ fn a_worker_does_not_exit_while_a_put_is_on_its_way_to_the_store() {
 #[test]
 fn a_borrower_that_comes_during_the_handover_does_not_keep_the_worker() {
     let (mut idle, span, answer) = IdleWorker::handing_over();
-    idle.objects.add_borrows(&idle.cx, other_worker(1), &[span]);
+    idle.objects.add_borrows(&idle.ctx, other_worker(1), &[span]);
     idle.hear_from_driver(answer);
     assert!(idle.retire(RetirePolicy::WhenUnneeded));
 }
@@ -72,10 +72,10 @@ fn a_borrower_that_comes_during_the_handover_does_not_keep_the_worker() {
 #[test]
 fn a_worker_that_has_handed_over_stays_until_its_node_hears_the_driver() {
     let (mut idle, _, answer) = IdleWorker::handing_over();
-    idle.cx.set_health(&[idle.cx.driver_id().into()], Health::GivenUp);
+    idle.ctx.set_health(&[idle.ctx.driver_id().into()], Health::GivenUp);
     idle.hear_from_driver(answer);
     assert!(!idle.retire(RetirePolicy::WhenUnneeded));
-    idle.cx.set_health(&[], Health::GivenUp);
+    idle.ctx.set_health(&[], Health::GivenUp);
     assert!(idle.retire(RetirePolicy::WhenUnneeded));
 }
 
@@ -83,12 +83,12 @@ fn a_worker_that_has_handed_over_stays_until_its_node_hears_the_driver() {
 fn a_worker_whose_node_is_leaving_waits_for_a_silent_driver_only_if_the_driver_lacks_a_record() {
     for driver_is_heir in [false, true] {
         let mut idle = IdleWorker::new();
-        let (driver, span) = (idle.cx.driver_id(), idle.put(4));
-        idle.objects.add_borrows(&idle.cx, driver, &[span]);
+        let (driver, span) = (idle.ctx.driver_id(), idle.put(4));
+        idle.objects.add_borrows(&idle.ctx, driver, &[span]);
         if driver_is_heir {
             idle.hear_from_driver(Inheritance::StandbyAccepted(IdRuns::of(&[span.record])));
         }
-        idle.cx.set_health(&[driver.into()], Health::GivenUp);
+        idle.ctx.set_health(&[driver.into()], Health::GivenUp);
         assert_eq!(idle.retire(RetirePolicy::BeforeItsNodeLeaves), driver_is_heir);
     }
 }

@@ -47,17 +47,17 @@ impl UnreadItems {
     /// Reserves room for the item that follows the `yielded` ones.
     pub fn reserve(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         task: RecordId,
         yielded: u32,
         limits: UnreadLimits,
     ) -> Result<(), Backpressure> {
-        self.forget_dead_callers(cx);
-        if cx.is_dead(task.owner) {
+        self.forget_dead_callers(ctx);
+        if ctx.is_dead(task.owner) {
             return Ok(());
         }
         let read = self.streams.remove(&task).map(|counts| counts.read).unwrap_or_else(|| {
-            cx.send_to_owner(task.owner, OwnerToOwner::SubscribeToReads(task));
+            ctx.send_to_owner(task.owner, OwnerToOwner::SubscribeToReads(task));
             0
         });
         let mut counts =
@@ -71,41 +71,41 @@ impl UnreadItems {
         if has_room {
             return Ok(());
         }
-        let operation = cx.open_operation();
-        self.waiting.retain(|&waiting| cx.is_open(waiting));
+        let operation = ctx.open_operation();
+        self.waiting.retain(|&waiting| ctx.is_open(waiting));
         self.waiting.push(operation);
         Err(Backpressure(operation))
     }
 
-    pub fn on_items_read(&mut self, cx: &mut Context, task: RecordId, count: u32) {
-        self.update(cx, task, |counts| counts.read = count);
+    pub fn on_items_read(&mut self, ctx: &mut Context, task: RecordId, count: u32) {
+        self.update(ctx, task, |counts| counts.read = count);
     }
 
     /// Gives back any room that the task reserved and did not use.
-    pub fn on_task_ended(&mut self, cx: &mut Context, task: RecordId, yielded: u32) {
+    pub fn on_task_ended(&mut self, ctx: &mut Context, task: RecordId, yielded: u32) {
         if !self.streams.is_empty() {
-            self.update(cx, task, |counts| (counts.produced, counts.is_running) = (yielded, false));
+            self.update(ctx, task, |counts| (counts.produced, counts.is_running) = (yielded, false));
         }
     }
 
-    pub fn forget_dead_callers(&mut self, cx: &mut Context) {
-        if self.streams.extract_if(|task, _| cx.is_dead(task.owner)).count() > 0 {
-            self.wake_generators(cx);
+    pub fn forget_dead_callers(&mut self, ctx: &mut Context) {
+        if self.streams.extract_if(|task, _| ctx.is_dead(task.owner)).count() > 0 {
+            self.wake_generators(ctx);
         }
     }
 
     /// Has each waiting generator ask for room again.
-    pub fn wake_generators(&mut self, cx: &mut Context) {
-        self.waiting.drain(..).for_each(|operation| cx.wake_and_close(operation));
+    pub fn wake_generators(&mut self, ctx: &mut Context) {
+        self.waiting.drain(..).for_each(|operation| ctx.wake_and_close(operation));
     }
 
-    fn update(&mut self, cx: &mut Context, task: RecordId, change: impl FnOnce(&mut Counts)) {
+    fn update(&mut self, ctx: &mut Context, task: RecordId, change: impl FnOnce(&mut Counts)) {
         let Some(counts) = self.streams.get_mut(&task) else { return };
         change(counts);
         if !counts.is_needed() {
             self.streams.remove(&task);
         }
-        self.wake_generators(cx);
+        self.wake_generators(ctx);
     }
 
     pub fn check_invariants(&self, is_running: impl Fn(RecordId) -> bool) {
@@ -124,32 +124,32 @@ mod tests {
     const TWO_FOR_THE_ACTOR: UnreadLimits = UnreadLimits { of_task: None, of_actor: Some(2) };
 
     /// Returns how many items the task has yielded when it has to wait.
-    fn run_ahead(unread: &mut UnreadItems, cx: &mut Context, task: RecordId, from: u32, limits: UnreadLimits) -> u32 {
-        (from..10).find(|&yielded| unread.reserve(cx, task, yielded, limits).is_err()).expect("the task has a limit")
+    fn run_ahead(unread: &mut UnreadItems, ctx: &mut Context, task: RecordId, from: u32, limits: UnreadLimits) -> u32 {
+        (from..10).find(|&yielded| unread.reserve(ctx, task, yielded, limits).is_err()).expect("the task has a limit")
     }
 
     #[test]
     fn a_generator_runs_ahead_of_its_reader_by_its_limit_and_a_retry_catches_up_at_once() {
-        let (unread, cx) = (&mut UnreadItems::default(), &mut Context::sample_worker());
-        let task = RecordId { owner: cx.driver_id(), serial: 1, item: 0 };
-        assert_eq!(run_ahead(unread, cx, task, 0, TWO_FOR_EACH_TASK), 2);
-        unread.on_items_read(cx, task, 2);
-        assert_eq!(cx.open_operations(), 0, "the generator was woken");
-        assert_eq!(run_ahead(unread, cx, task, 2, TWO_FOR_EACH_TASK), 4);
-        assert_eq!(run_ahead(unread, cx, task, 0, TWO_FOR_EACH_TASK), 4);
-        unread.on_task_ended(cx, task, 4);
-        assert_eq!((unread.callers().count(), cx.take_sent_to_owners().len()), (0, 1));
+        let (unread, ctx) = (&mut UnreadItems::default(), &mut Context::sample_worker());
+        let task = RecordId { owner: ctx.driver_id(), serial: 1, item: 0 };
+        assert_eq!(run_ahead(unread, ctx, task, 0, TWO_FOR_EACH_TASK), 2);
+        unread.on_items_read(ctx, task, 2);
+        assert_eq!(ctx.open_operations(), 0, "the generator was woken");
+        assert_eq!(run_ahead(unread, ctx, task, 2, TWO_FOR_EACH_TASK), 4);
+        assert_eq!(run_ahead(unread, ctx, task, 0, TWO_FOR_EACH_TASK), 4);
+        unread.on_task_ended(ctx, task, 4);
+        assert_eq!((unread.callers().count(), ctx.take_sent_to_owners().len()), (0, 1));
     }
 
     #[test]
     fn the_unread_items_of_a_task_that_has_ended_count_for_its_actor_until_they_are_read() {
-        let (unread, cx) = (&mut UnreadItems::default(), &mut Context::sample_worker());
-        let [ended, running] = [1, 2].map(|serial| RecordId { owner: cx.driver_id(), serial, item: 0 });
-        (0..2).for_each(|yielded| unread.reserve(cx, ended, yielded, TWO_FOR_THE_ACTOR).expect("there is room"));
-        unread.on_task_ended(cx, ended, 1);
-        assert_eq!(run_ahead(unread, cx, running, 0, TWO_FOR_THE_ACTOR), 1);
-        unread.on_items_read(cx, ended, 1);
-        assert_eq!(run_ahead(unread, cx, running, 1, TWO_FOR_THE_ACTOR), 2);
+        let (unread, ctx) = (&mut UnreadItems::default(), &mut Context::sample_worker());
+        let [ended, running] = [1, 2].map(|serial| RecordId { owner: ctx.driver_id(), serial, item: 0 });
+        (0..2).for_each(|yielded| unread.reserve(ctx, ended, yielded, TWO_FOR_THE_ACTOR).expect("there is room"));
+        unread.on_task_ended(ctx, ended, 1);
+        assert_eq!(run_ahead(unread, ctx, running, 0, TWO_FOR_THE_ACTOR), 1);
+        unread.on_items_read(ctx, ended, 1);
+        assert_eq!(run_ahead(unread, ctx, running, 1, TWO_FOR_THE_ACTOR), 2);
         unread.check_invariants(|task| task == running);
     }
 }

@@ -5,9 +5,9 @@
 //! an [`Owner`](crate::owner::Owner). A variant whose comment names no answer has none.
 
 mod inheritance;
-mod insight;
 mod nodes;
 mod notices;
+mod observability;
 mod owners;
 mod pieces;
 mod requests;
@@ -19,12 +19,12 @@ mod work;
 use serde::{Deserialize, Serialize};
 
 pub use self::inheritance::{Inheritance, SavedRecord};
-pub use self::insight::{ExplainTarget, Explanation, HistoryPage, PastRun, PendingReason, PrintedLines};
 pub use self::nodes::{
     DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult, Redirect,
     RepairOrigin,
 };
 pub use self::notices::{NodeToOwner, RetirePolicy};
+pub use self::observability::{ExplainTarget, Explanation, HistoryPage, PastRun, PendingReason, PrintedLines};
 pub use self::owners::{NamedActor, OwnerToOwner};
 pub use self::pieces::{InputPieces, StreamId};
 pub use self::requests::OwnerToNode;

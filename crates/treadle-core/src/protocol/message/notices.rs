@@ -35,7 +35,7 @@ pub enum NodeToOwner {
     ResourcesAvailable(Resources),
     /// Answers `RecallQueuedTasks`, after each recalled task has been reported as `NotStarted`. `more` means that other
     /// tasks of the owner are still queued.
-    QueuedTasksRecalled { demand: Resources, more: bool },
+    QueuedTasksRecalled { resources: Resources, more: bool },
     /// To an actor's owner: says that the process of this instance of the actor has ended.
     ActorEnded { actor: RecordId, epoch: Attempt, reason: String, may_restart: bool },
     /// To an actor's owner: says that this instance's process has been given up on while its node runs on, or that the
@@ -50,11 +50,11 @@ pub enum NodeToOwner {
     Subscribe(IdRuns<RecordId>),
     /// To an owner that keeps these small objects in its own memory. Answered by `Fetched`.
     Fetch { id: RequestId, objects: Vec<ObjectId> },
-    /// To an owner: lists replicas of its records that this node has. `stamp` is the store's latest sequence number,
-    /// which covers all of them. Answered by `DeleteOrphans`, if the owner does not want some of them.
-    ReplicaReport { stamp: u64, replicas: Vec<(AttemptId, Range<u32>)> },
+    /// To an owner: lists replicas of its records that this node has. `reported_up_to` is the store's latest sequence
+    /// number, which covers all of them. Answered by `DeleteOrphans`, if the owner does not want some of them.
+    ReplicaReport { reported_up_to: u64, replicas: Vec<(AttemptId, Range<u32>)> },
     /// To an owner: says that this node was thought to hold these pieces, but has no good replica of them.
-    CopyLost { attempt_id: AttemptId, indices: Range<u32> },
+    ReplicaLost { attempt_id: AttemptId, indices: Range<u32> },
     /// To an owner: says that these replicas are on a disk that was last known to be readable `stalled_for` ago.
     /// `DiskRecovered` follows if the disk recovers.
     DiskStalled { copies: Vec<(AttemptId, Range<u32>)>, stalled_for: Duration },

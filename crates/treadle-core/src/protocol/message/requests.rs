@@ -39,7 +39,7 @@ pub enum OwnerToNode {
     RecallAttempt(AttemptId),
     /// To a busy node: asks for up to `most` queued tasks back, so that they can run elsewhere. Answered by
     /// `QueuedTasksRecalled`.
-    RecallQueuedTasks { demand: Resources, most: u32 },
+    RecallQueuedTasks { resources: Resources, most: u32 },
     /// To an attempt's node: cancels the attempt. With `force`, the node kills the worker instead of interrupting it.
     Cancel { attempt_id: AttemptId, force: bool, children: ChildPolicy },
     /// From an actor's owner to its node: ends this instance of the actor. With `force`, the node kills the process
@@ -63,8 +63,8 @@ pub enum OwnerToNode {
         must_delete: bool,
     },
     /// From an owner to a holder, in answer to `ReplicaReport`: deletes the replicas of these attempts, except those
-    /// that were stored after `stamp`.
-    DeleteOrphans { stamp: u64, attempt_ids: Vec<AttemptId> },
+    /// that were stored after `reported_up_to`.
+    DeleteOrphans { reported_up_to: u64, attempt_ids: Vec<AttemptId> },
     /// From an owner to a node that may have an unreported replica. Answered at once by `ReportsFlushed`, which the
     /// channel delivers after any earlier `ReplicaReport`.
     FlushReports(RequestId),

@@ -128,7 +128,7 @@ impl Task {
 
     #[getter]
     fn resources(&self) -> BTreeMap<&str, f64> {
-        amounts(&self.template.demand)
+        amounts(&self.template.resources)
     }
 
     #[getter]

@@ -32,7 +32,7 @@ use self::queues::JobQueues;
 use self::reservation::Reservation;
 use self::slots::{SlotGrant, Slots};
 use self::solo_retries::SoloRetries;
-use super::tasks::{Stage, Task, TaskTable};
+use super::tasks::{Task, TaskState, TaskTable};
 use super::worker_pool::{Worker, WorkerPool};
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
@@ -116,7 +116,7 @@ impl Scheduler {
 
     pub fn on_task_removed(&mut self, attempt_id: AttemptId, task: &Task) {
         self.is_dirty |= self.solo_retries.on_task_removed(attempt_id) || task.has_bulk_inputs();
-        if task.stage == Stage::Queued && task.batch.call.is_none() {
+        if task.state == TaskState::Queued && task.batch.call.is_none() {
             self.jobs.get_mut(&task.job).into_iter().for_each(|job| job.remove(task));
         }
     }
@@ -131,10 +131,10 @@ impl Scheduler {
 
     /// Lists the job's queued tasks that need these resources, starting with the task that would run last. It leaves
     /// out solo retries, which on another node would start beside new competitors and be killed again.
-    pub fn queue_from_back(&self, job: JobId, demand: &Resources) -> impl Iterator<Item = AttemptId> {
+    pub fn queue_from_back(&self, job: JobId, resources: &Resources) -> impl Iterator<Item = AttemptId> {
         self.jobs
             .get(&job)
-            .and_then(|job| job.queue(demand))
+            .and_then(|job| job.queue(resources))
             .into_iter()
             .flat_map(|queue| queue.values().rev().copied())
             .filter(|&attempt_id| !self.solo_retries.contains(attempt_id))
@@ -233,7 +233,7 @@ impl Scheduler {
             // The job's extra slots count too, so a free regular slot does not show that the job is within the node's
             // CPUs.
             let is_within_cpus =
-                task.demand().cpu == 0 || job.cpu_used() + task.demand().cpu <= ctx.member().resources.cpu;
+                task.resources().cpu == 0 || job.cpu_used() + task.resources().cpu <= ctx.member().resources.cpu;
             if !has_worker
                 || !is_within_cpus
                 || self.solo_retries.holds_back(tasks, workers, attempt_id, task.job)
@@ -241,7 +241,7 @@ impl Scheduler {
             {
                 return false;
             }
-            if self.slots.fits(task.demand()) {
+            if self.slots.fits(task.resources()) {
                 return reservations
                     .resources
                     .as_ref()
@@ -260,8 +260,8 @@ impl Scheduler {
 
     /// Returns when a task that does not fit in the regular slots may take an extra slot.
     fn extra_slot_due(&self, ctx: &Context, workers: &WorkerPool, job: &JobQueues, task: &Task) -> Option<Time> {
-        if job.cpu_used() + task.demand().cpu > ctx.member().resources.cpu
-            || !self.slots.fits_but_for_cpus(task.demand())
+        if job.cpu_used() + task.resources().cpu > ctx.member().resources.cpu
+            || !self.slots.fits_but_for_cpus(task.resources())
         {
             return None;
         }
@@ -281,14 +281,14 @@ impl Scheduler {
         self.extra_slot_due(ctx, workers, &self.jobs[&task.job], task).is_some_and(is_imminent)
     }
 
-    pub fn has_regular_slot_for(&self, demand: &Resources) -> bool {
-        self.slots.fits(demand)
+    pub fn has_regular_slot_for(&self, resources: &Resources) -> bool {
+        self.slots.fits(resources)
     }
 
     /// Returns whether a new task of the job would find a free slot and no queue. That is also true if the job has
     /// ended.
-    pub fn could_start_at_once(&self, job: JobId, demand: &Resources) -> bool {
-        self.jobs.get(&job).is_none_or(|job| self.slots.fits(demand) && job.queue(demand).is_none())
+    pub fn could_start_at_once(&self, job: JobId, resources: &Resources) -> bool {
+        self.jobs.get(&job).is_none_or(|job| self.slots.fits(resources) && job.queue(resources).is_none())
     }
 
     pub fn only_job_with_queued_tasks(&self) -> Option<JobId> {
@@ -310,9 +310,9 @@ impl Scheduler {
         if worker.is_retiring || job.queue_count() != 1 || has_too_much_uncommitted(ctx, job) {
             return None;
         }
-        let (&running, &next) = (worker.sent.iter().next()?, job.queue(grant.demand())?.values().next()?);
+        let (&running, &next) = (worker.sent.iter().next()?, job.queue(grant.resources())?.values().next()?);
         // If a slot is free, the next task is only waiting for a worker to start, and should have that slot.
-        let is_full = !self.slots.fits(grant.demand()) && job.cpu_used() <= ctx.member().resources.cpu;
+        let is_full = !self.slots.fits(grant.resources()) && job.cpu_used() <= ctx.member().resources.cpu;
         let is_held_back = self.solo_retries.holds_back(tasks, workers, next, tasks[next].job);
         (is_full && !is_held_back && tasks[next].may_follow(&tasks[running])).then_some(next)
     }
@@ -324,17 +324,17 @@ impl Scheduler {
         let job = self.jobs.get_mut(&task.job).expect("a job with a queued task has not ended");
         let mut batch = vec![first];
         if task.batch.is_brief() && task.may_share_a_worker() {
-            let queue = job.queue(task.demand()).expect("the task is queued");
+            let queue = job.queue(task.resources()).expect("the task is queued");
             let by_time =
                 DISPATCH_BATCH_TIME.div_duration_f32(task.batch.estimate.unwrap_or(DISPATCH_BATCH_TIME)) as usize;
             // The batch leaves some of the queue for the other slots that are free.
-            let fair_share = queue.len().div_ceil(self.slots.cpu_room(task.demand()).clamp(1, 4) as usize);
+            let fair_share = queue.len().div_ceil(self.slots.cpu_room(task.resources()).clamp(1, 4) as usize);
             let more = by_time.min(fair_share).min(DISPATCH_BATCH_TASKS).saturating_sub(1);
             let may_go_along =
                 |&&other: &&AttemptId| tasks.get(other).is_some_and(|it| it.may_follow(task) && it.has_inputs());
             batch.extend(queue.values().skip(1).take(more).take_while(may_go_along));
         }
-        job.remove_first(task.demand(), batch.len());
+        job.remove_first(task.resources(), batch.len());
         batch
     }
 }
@@ -351,8 +351,8 @@ impl Scheduler {
     ) -> Vec<AttemptId> {
         let (now, task, batch) = (ctx.now(), &tasks[first], self.take_dispatch_batch(tasks, first));
         let job = self.jobs.get_mut(&task.job).expect("a job with a queued task has not ended");
-        job.take_turn(ctx.new_id(), task.demand().cpu);
-        let is_extra = !self.slots.fits(task.demand());
+        job.take_turn(ctx.new_id(), task.resources().cpu);
+        let is_extra = !self.slots.fits(task.resources());
         if is_extra {
             self.extra_slots.take(
                 now,
@@ -361,10 +361,10 @@ impl Scheduler {
                 task.batch.template.clone(),
                 job.expected_run_time(&task.batch),
             );
-        } else if task.demand().cpu > 0 {
+        } else if task.resources().cpu > 0 {
             self.extra_slots.note_regular_grant(now);
         }
-        self.grants.insert(worker, (task.job, self.slots.take(now, task.demand(), is_extra)));
+        self.grants.insert(worker, (task.job, self.slots.take(now, task.resources(), is_extra)));
         self.admission.note_admitted(now, first, task);
         batch
     }
@@ -415,8 +415,8 @@ impl Scheduler {
     }
 
     /// Returns the GPUs that `grant_slot` would now give to the task that `choose_next` returned.
-    pub fn gpus_for(&self, demand: &Resources) -> Vec<u32> {
-        self.slots.choose_gpus(demand).expect("the task was chosen because it fits")
+    pub fn gpus_for(&self, resources: &Resources) -> Vec<u32> {
+        self.slots.choose_gpus(resources).expect("the task was chosen because it fits")
     }
 
     /// Returns the GPUs of the worker's slot, or `None` if the worker has no slot.
@@ -425,8 +425,8 @@ impl Scheduler {
     }
 
     /// Returns the resources of the worker's slot, or `None` if the worker has no slot.
-    pub fn demand_of(&self, worker: OwnerId) -> Option<&Resources> {
-        self.grants.get(&worker).map(|(_, grant)| grant.demand())
+    pub fn resources_of(&self, worker: OwnerId) -> Option<&Resources> {
+        self.grants.get(&worker).map(|(_, grant)| grant.resources())
     }
 
     pub fn available(&self) -> Resources {
@@ -463,7 +463,7 @@ impl Scheduler {
             let counted = (job.cpu_used(), job.uncommitted_bytes());
             assert_eq!(counted, (cpu_used, uncommitted_bytes_of(id)), "a job's usage is miscounted: {id:?}");
         }
-        let is_queued = |task: &Task| task.stage == Stage::Queued && task.batch.call.is_none();
+        let is_queued = |task: &Task| task.state == TaskState::Queued && task.batch.call.is_none();
         assert!(
             self.queued_tasks().all(|it| tasks.get(it).is_some_and(is_queued)),
             "a queue lists a task that is not queued"

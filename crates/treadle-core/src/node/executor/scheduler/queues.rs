@@ -93,8 +93,8 @@ impl JobQueues {
         self.queues.iter().map(|(_, queue)| queue.len()).sum()
     }
 
-    pub fn queue(&self, demand: &Resources) -> Option<&BTreeMap<Rank, AttemptId>> {
-        self.queues.iter().find(|(needs, _)| needs == demand).map(|(_, queue)| queue)
+    pub fn queue(&self, resources: &Resources) -> Option<&BTreeMap<Rank, AttemptId>> {
+        self.queues.iter().find(|(needs, _)| needs == resources).map(|(_, queue)| queue)
     }
 
     /// Lists the first task of each queue.
@@ -107,23 +107,23 @@ impl JobQueues {
     }
 
     pub fn insert(&mut self, attempt_id: AttemptId, task: &Task) {
-        match self.queues.iter_mut().find(|(needs, _)| needs == task.demand()) {
+        match self.queues.iter_mut().find(|(needs, _)| needs == task.resources()) {
             Some((_, queue)) => _ = queue.insert(task.rank, attempt_id),
-            None => self.queues.push((task.demand().clone(), BTreeMap::from([(task.rank, attempt_id)]))),
+            None => self.queues.push((task.resources().clone(), BTreeMap::from([(task.rank, attempt_id)]))),
         }
     }
 
     pub fn remove(&mut self, task: &Task) {
-        self.shorten(task.demand(), |queue| _ = queue.remove(&task.rank));
+        self.shorten(task.resources(), |queue| _ = queue.remove(&task.rank));
     }
 
-    pub fn remove_first(&mut self, demand: &Resources, count: usize) {
-        self.shorten(demand, |queue| (0..count).for_each(|_| _ = queue.pop_first()));
+    pub fn remove_first(&mut self, resources: &Resources, count: usize) {
+        self.shorten(resources, |queue| (0..count).for_each(|_| _ = queue.pop_first()));
     }
 
-    fn shorten(&mut self, demand: &Resources, remove: impl Fn(&mut BTreeMap<Rank, AttemptId>)) {
+    fn shorten(&mut self, resources: &Resources, remove: impl Fn(&mut BTreeMap<Rank, AttemptId>)) {
         self.queues.retain_mut(|(needs, queue)| {
-            if needs == demand {
+            if needs == resources {
                 remove(queue);
             }
             !queue.is_empty()

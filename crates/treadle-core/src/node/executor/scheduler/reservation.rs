@@ -29,7 +29,7 @@ impl<'t> Reservation<'t> {
         heads: impl Iterator<Item = (Turn, &'t Task)> + Clone,
         grants: impl Iterator<Item = (&'g SlotGrant, bool)> + Clone,
     ) -> Option<Self> {
-        heads.clone().find(|(_, task)| slots.fits(task.demand()))?;
+        heads.clone().find(|(_, task)| slots.fits(task.resources()))?;
         let would_fit_soon = |task: &Task| {
             let (patience, mut expected) = ((ctx.now() - task.arrived_at) / 2, ctx.member().resources.clone());
             for (grant, _) in
@@ -37,9 +37,9 @@ impl<'t> Reservation<'t> {
             {
                 expected.subtract(&grant.in_use());
             }
-            expected.fits(task.demand()) > 0
+            expected.fits(task.resources()) > 0
         };
-        let candidates = heads.filter(|(_, task)| !slots.fits(task.demand()) && would_fit_soon(task));
+        let candidates = heads.filter(|(_, task)| !slots.fits(task.resources()) && would_fit_soon(task));
         let (turn, task) = candidates.min_by_key(|(turn, task)| (*turn, task.rank))?;
         Some(Self { task, turn, available: slots.available() })
     }
@@ -47,7 +47,7 @@ impl<'t> Reservation<'t> {
     /// Returns whether `other` comes after the reserving task, and would take something that the reserving task needs.
     pub fn holds_back(&self, turn: Turn, other: &Task) -> bool {
         let is_later = if other.job == self.task.job { other.rank > self.task.rank } else { turn > self.turn };
-        let spare = |name| self.available.get(name).saturating_sub(self.task.demand().get(name));
-        is_later && other.demand().iter().any(|(name, amount)| amount > spare(name))
+        let spare = |name| self.available.get(name).saturating_sub(self.task.resources().get(name));
+        is_later && other.resources().iter().any(|(name, amount)| amount > spare(name))
     }
 }

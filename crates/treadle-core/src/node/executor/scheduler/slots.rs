@@ -17,7 +17,7 @@ pub(super) struct Slots {
 /// The resources that one worker holds.
 #[derive(Debug)]
 pub(super) struct SlotGrant {
-    demand: Resources,
+    resources: Resources,
     gpus: Vec<u32>,
     /// The worker is blocked or frozen, so other tasks may use its CPUs meanwhile.
     is_lent: bool,
@@ -29,8 +29,8 @@ pub(super) struct SlotGrant {
 }
 
 impl SlotGrant {
-    pub fn demand(&self) -> &Resources {
-        &self.demand
+    pub fn resources(&self) -> &Resources {
+        &self.resources
     }
 
     pub fn gpus(&self) -> &[u32] {
@@ -51,14 +51,14 @@ impl SlotGrant {
 
     /// Returns what the grant takes from the node's resources just now.
     pub fn in_use(&self) -> Resources {
-        let mut in_use = self.demand.clone();
+        let mut in_use = self.resources.clone();
         in_use.cpu = if self.is_extra { 0 } else { self.cpu_in_use() };
         in_use
     }
 
     /// Returns the CPUs that count against the grant's job just now, whether or not the slot is an extra one.
     pub fn cpu_in_use(&self) -> u64 {
-        if self.is_lent || self.is_surrendered { 0 } else { self.demand.cpu }
+        if self.is_lent || self.is_surrendered { 0 } else { self.resources.cpu }
     }
 }
 
@@ -74,8 +74,8 @@ impl Slots {
     }
 
     /// Returns how many more tasks that each need these resources the idle CPUs could run.
-    pub fn cpu_room(&self, demand: &Resources) -> u64 {
-        self.total.cpu.saturating_sub(self.used.cpu).checked_div(demand.cpu).unwrap_or(u64::MAX)
+    pub fn cpu_room(&self, resources: &Resources) -> u64 {
+        self.total.cpu.saturating_sub(self.used.cpu).checked_div(resources.cpu).unwrap_or(u64::MAX)
     }
 
     pub fn has_idle_cpu(&self) -> bool {
@@ -87,18 +87,18 @@ impl Slots {
         self.used.cpu.saturating_sub(self.total.cpu).div_ceil(UNIT) as usize
     }
 
-    pub fn fits(&self, demand: &Resources) -> bool {
-        self.cpu_room(demand) > 0 && self.fits_but_for_cpus(demand)
+    pub fn fits(&self, resources: &Resources) -> bool {
+        self.cpu_room(resources) > 0 && self.fits_but_for_cpus(resources)
     }
 
-    pub fn fits_but_for_cpus(&self, demand: &Resources) -> bool {
-        demand.named().all(|(name, amount)| self.used.get(name) + amount <= self.total.get(name))
-            && self.choose_gpus(demand).is_some()
+    pub fn fits_but_for_cpus(&self, resources: &Resources) -> bool {
+        resources.named().all(|(name, amount)| self.used.get(name) + amount <= self.total.get(name))
+            && self.choose_gpus(resources).is_some()
     }
 
     /// A fraction of a GPU comes from a single GPU, which is the fullest one that has room for it.
-    pub fn choose_gpus(&self, demand: &Resources) -> Option<Vec<u32>> {
-        let wanted = demand.get(GPU);
+    pub fn choose_gpus(&self, resources: &Resources) -> Option<Vec<u32>> {
+        let wanted = resources.get(GPU);
         if wanted == 0 {
             return Some(Vec::new());
         }
@@ -108,11 +108,17 @@ impl Slots {
         with_room.get(..wanted.div_ceil(UNIT) as usize).map(<[u32]>::to_vec)
     }
 
-    pub fn take(&mut self, now: Time, demand: &Resources, is_extra: bool) -> SlotGrant {
-        let gpus = self.choose_gpus(demand).expect("the caller checked that the demand fits");
-        gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= demand.get(GPU).min(UNIT));
-        let grant =
-            SlotGrant { demand: demand.clone(), gpus, is_lent: false, is_surrendered: false, is_extra, since: now };
+    pub fn take(&mut self, now: Time, resources: &Resources, is_extra: bool) -> SlotGrant {
+        let gpus = self.choose_gpus(resources).expect("the caller checked that the resources fit");
+        gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= resources.get(GPU).min(UNIT));
+        let grant = SlotGrant {
+            resources: resources.clone(),
+            gpus,
+            is_lent: false,
+            is_surrendered: false,
+            is_extra,
+            since: now,
+        };
         self.used.add(&grant.in_use());
         grant
     }
@@ -147,9 +153,9 @@ impl Slots {
     /// Frees the grant's resources, and returns the change in the CPUs that the grant is using.
     pub fn give_back(&mut self, mut grant: SlotGrant) -> i64 {
         let change = self.set_lent(&mut grant, true);
-        grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += grant.demand.get(GPU).min(UNIT));
-        grant.demand.cpu = 0;
-        self.used.subtract(&grant.demand);
+        grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += grant.resources.get(GPU).min(UNIT));
+        grant.resources.cpu = 0;
+        self.used.subtract(&grant.resources);
         change
     }
 
@@ -157,7 +163,7 @@ impl Slots {
         let (mut granted, mut gpus) = (Resources::default(), self.gpus.clone());
         for grant in grants {
             granted.add(&grant.in_use());
-            grant.gpus.iter().for_each(|&gpu| gpus[gpu as usize] += grant.demand.get(GPU).min(UNIT));
+            grant.gpus.iter().for_each(|&gpu| gpus[gpu as usize] += grant.resources.get(GPU).min(UNIT));
         }
         for (name, total) in self.total.iter() {
             assert_eq!(self.used.get(name), granted.get(name), "a resource has leaked: {name}");

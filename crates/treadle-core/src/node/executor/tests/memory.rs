@@ -160,10 +160,10 @@ fn the_victim_is_a_retryable_task_of_the_job_that_uses_most() {
 #[test]
 fn a_task_within_the_memory_that_it_reserved_is_spared() {
     let mut fixture = Fixture::new();
-    let demand = Resources::from_amounts([(MEMORY, (800 * MIB) as f64)]);
-    fixture.executor.scheduler = Scheduler::new(&demand);
+    let resources = Resources::from_amounts([(MEMORY, (800 * MIB) as f64)]);
+    fixture.executor.scheduler = Scheduler::new(&resources);
     fixture.define_job(driver());
-    fixture.submit(batch(Template { demand, retries: 1, ..template("declared") }), 0..1);
+    fixture.submit(batch(Template { resources, retries: 1, ..template("declared") }), 0..1);
     fixture.submit(task(1), 1..2);
     fixture.poll();
     assert_eq!(fixture.measure(&[(0, 790), (1, 220)]), [1]);

@@ -9,7 +9,7 @@ fn node(machine: u32, nth: u64) -> NodeId {
     NodeId::new(machine, nth)
 }
 
-/// A holder on machine 1, whose usual sibling is on machine 2 and whose usual target is on machine 3.
+/// A holder on machine 1, whose usual co-holder is on machine 2 and whose usual target is on machine 3.
 struct Holder {
     planner: RepairPlanner,
     table: ReplicaTable,
@@ -20,26 +20,26 @@ struct Holder {
 }
 
 impl Holder {
-    fn with_stripes(count: u64, bytes: u64, siblings: &[NodeId], second_copy: bool) -> Self {
+    fn with_stripes(count: u64, bytes: u64, co_holders: &[NodeId], second_copy: bool) -> Self {
         let view =
-            ClusterView { me: node(1, 5), is_draining: false, siblings: Map::default(), targets: vec![node(3, 0)] };
+            ClusterView { me: node(1, 5), is_draining: false, co_holders: Map::default(), targets: vec![node(3, 0)] };
         let (planner, table) = Default::default();
         let mut holder = Self { planner, table, view, now: Time(0), spilled_below: 0 };
         for serial in 0..count {
-            holder.table.insert(stripe(serial, 0..1), bytes, ReplicaSet::new(siblings.iter().copied(), second_copy));
+            holder.table.insert(stripe(serial, 0..1), bytes, ReplicaSet::new(co_holders.iter().copied(), second_copy));
         }
-        siblings.iter().for_each(|&sibling| holder.set_sibling(sibling, Health::Healthy, false));
+        co_holders.iter().for_each(|&co_holder| holder.set_co_holder(co_holder, Health::Healthy, false));
         holder
     }
 
-    fn with_dead_sibling(count: u64, bytes: u64) -> Self {
+    fn with_dead_co_holder(count: u64, bytes: u64) -> Self {
         let mut holder = Self::with_stripes(count, bytes, &[node(2, 0)], true);
-        holder.view.siblings.clear();
+        holder.view.co_holders.clear();
         holder
     }
 
-    fn set_sibling(&mut self, sibling: NodeId, health: Health, is_draining: bool) {
-        self.view.siblings.insert(sibling, Sibling { health, is_draining });
+    fn set_co_holder(&mut self, co_holder: NodeId, health: Health, is_draining: bool) {
+        self.view.co_holders.insert(co_holder, CoHolder { health, is_draining });
     }
 
     fn tick_after(&mut self, wait: Duration) -> Vec<(StripeId, Goal)> {
@@ -57,8 +57,8 @@ impl Holder {
     }
 
     fn succeed(&mut self, stripe: &StripeId, target: NodeId) {
-        self.set_sibling(target, Health::Healthy, false);
-        self.table.update_siblings(stripe, Some(target), |_| true);
+        self.set_co_holder(target, Health::Healthy, false);
+        self.table.update_co_holders(stripe, Some(target), |_| true);
         self.planner.finished(self.now, stripe, false);
     }
 
@@ -80,10 +80,10 @@ impl Holder {
 }
 
 #[test]
-fn a_stripe_is_copied_once_its_sibling_is_given_up_on_and_not_while_that_is_only_suspect() {
+fn a_stripe_is_copied_once_its_co_holder_is_given_up_on_and_not_while_that_is_only_suspect() {
     let mut holder = Holder::with_stripes(1, MIB, &[node(2, 0)], true);
     for (health, copies, at_risk) in [(Health::Healthy, 0, 0), (Health::Suspect, 0, MIB), (Health::GivenUp, 1, MIB)] {
-        holder.set_sibling(node(2, 0), health, false);
+        holder.set_co_holder(node(2, 0), health, false);
         assert_eq!(holder.tick().len(), copies, "{health:?}");
         assert_eq!(holder.planner.shortfall().under_replicated, at_risk);
     }
@@ -91,7 +91,7 @@ fn a_stripe_is_copied_once_its_sibling_is_given_up_on_and_not_while_that_is_only
 
 #[test]
 fn every_stripe_is_copied_exactly_once_and_within_the_budget() {
-    let mut holder = Holder::with_dead_sibling(5000, MIB);
+    let mut holder = Holder::with_dead_co_holder(5000, MIB);
     holder.spilled_below = 2000;
     let running = holder.tick();
     assert!(!holder.is_settled());
@@ -102,12 +102,12 @@ fn every_stripe_is_copied_exactly_once_and_within_the_budget() {
 
 #[test]
 fn a_stripe_that_is_larger_than_the_budget_goes_alone() {
-    assert_eq!(Holder::with_dead_sibling(3, 2 * BUDGET_BYTES).tick().len(), 1);
+    assert_eq!(Holder::with_dead_co_holder(3, 2 * BUDGET_BYTES).tick().len(), 1);
 }
 
 #[test]
 fn a_stalled_disk_holds_up_neither_the_stripes_in_memory_nor_a_node_that_is_catching_up() {
-    let mut holder = Holder::with_dead_sibling(200, MIB);
+    let mut holder = Holder::with_dead_co_holder(200, MIB);
     holder.spilled_below = 100;
     let in_memory = holder.tick().into_iter().filter(|(stripe, _)| stripe.attempt_id.record.serial >= 100).collect();
     assert_eq!(holder.copy_all(in_memory), 100);
@@ -127,7 +127,7 @@ fn a_stripe_with_nowhere_to_go_is_counted_and_is_copied_when_a_node_joins() {
 
 #[test]
 fn after_a_failure_one_stripe_at_a_time_is_tried_until_one_succeeds() {
-    let mut holder = Holder::with_dead_sibling(10, MIB);
+    let mut holder = Holder::with_dead_co_holder(10, MIB);
     for (stripe, _) in holder.tick() {
         holder.planner.finished(holder.now, &stripe, true);
     }
@@ -140,12 +140,12 @@ fn after_a_failure_one_stripe_at_a_time_is_tried_until_one_succeeds() {
 
 #[test]
 fn of_two_holders_on_one_machine_only_one_copies_and_only_to_another_machine() {
-    for (sibling, targets, goals) in [
+    for (co_holder, targets, goals) in [
         (node(1, 9), vec![node(3, 0)], vec![Goal::AnotherMachine]),
         (node(1, 1), vec![node(3, 0)], vec![]),
         (node(1, 9), vec![node(1, 7)], vec![]),
     ] {
-        let mut holder = Holder::with_stripes(1, MIB, &[sibling], true);
+        let mut holder = Holder::with_stripes(1, MIB, &[co_holder], true);
         holder.view.targets = targets;
         assert_eq!(holder.tick().into_iter().map(|(_, goal)| goal).collect::<Vec<_>>(), goals);
     }
@@ -164,13 +164,13 @@ fn a_single_copy_by_choice_is_left_alone_until_its_node_drains() {
 }
 
 #[test]
-fn a_draining_node_counts_on_no_sibling_that_is_suspect_or_draining_too() {
+fn a_draining_node_counts_on_no_co_holder_that_is_suspect_or_draining_too() {
     for (health, is_draining, to_move) in
         [(Health::Healthy, false, 0), (Health::Suspect, false, MIB), (Health::Healthy, true, MIB)]
     {
         let mut holder = Holder::with_stripes(1, MIB, &[node(2, 0)], true);
         (holder.view.is_draining, holder.view.targets) = (true, Vec::new());
-        holder.set_sibling(node(2, 0), health, is_draining);
+        holder.set_co_holder(node(2, 0), health, is_draining);
         holder.tick();
         assert_eq!(holder.planner.shortfall().to_move, to_move);
     }
@@ -179,10 +179,10 @@ fn a_draining_node_counts_on_no_sibling_that_is_suspect_or_draining_too() {
 #[test]
 fn the_staying_holder_takes_over_from_a_draining_one_only_if_that_makes_no_progress() {
     let mut holder = Holder::with_stripes(3, MIB, &[node(2, 0)], true);
-    holder.set_sibling(node(2, 0), Health::Healthy, true);
+    holder.set_co_holder(node(2, 0), Health::Healthy, true);
     assert!(holder.tick().is_empty());
-    holder.set_sibling(node(3, 0), Health::Healthy, false);
-    holder.table.update_siblings(&stripe(0, 0..1), Some(node(3, 0)), |_| true);
+    holder.set_co_holder(node(3, 0), Health::Healthy, false);
+    holder.table.update_co_holders(&stripe(0, 0..1), Some(node(3, 0)), |_| true);
     assert!(holder.tick_after(REPAIR_STALLED_AFTER / 2).is_empty());
     assert!(holder.tick_after(REPAIR_STALLED_AFTER / 2).is_empty());
     assert_eq!(holder.tick_after(REPAIR_STALLED_AFTER / 2).len(), 2);

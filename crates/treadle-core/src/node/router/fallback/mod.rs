@@ -6,8 +6,9 @@
 //! notice only that some packets have to be sent again.
 //!
 //! What this component guarantees:
-//! - If this node reaches a node that a caller has named as a hint, and that node reaches the destination, then a path
-//!   is found. A read names the node of the object's owner, so a reader reaches every holder that the owner reaches.
+//! - If this node reaches a node that a caller has suggested as a relay, and that node reaches the destination, then a
+//!   path is found. A read names the node of the object's owner, so a reader reaches every holder that the owner
+//!   reaches.
 //! - A node that is slow or dead gets no fallback path, because a path is used only after it has carried a full-size
 //!   transfer both ways while the preferred path stayed silent. A node that suspects the destination passes on no search.
 //! - A fallback path is given up as soon as the preferred path answers again.
@@ -31,14 +32,14 @@ use crate::protocol::frame::{
 };
 use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{HEARTBEAT_INTERVAL, KEEP_HINT_FOR, PATH_ANSWERS_WITHIN, WATCH_FOR};
+use crate::protocol::timing::{HEARTBEAT_INTERVAL, KEEP_SUGGESTION_FOR, PATH_ANSWERS_WITHIN, WATCH_FOR};
 use crate::{Map, Set};
 
 /// A task's node may need its submitter's node and then its input's owner's node, with a relay of the grid on each leg.
 const MOST_RELAYS: usize = 6;
 /// How many nodes are drawn at random for one round of a search.
 const RANDOM_RELAYS: usize = 3;
-const MOST_HINTS: usize = 4;
+const MOST_SUGGESTIONS: usize = 4;
 const ROUNDS_PER_TICK: usize = 16;
 /// How many full-size checks may be under way at once. They may all have to cross one thin link.
 const MOST_CONFIRMATIONS: usize = 8;
@@ -82,8 +83,9 @@ pub(crate) struct FallbackPaths {
     /// The searches that are under way, by destination. A search lasts while the path in use is failing, or while the
     /// destination is searching for this node.
     searches: Map<NodeId, Search>,
-    /// For each destination, up to `MOST_HINTS` nodes that are believed to reach it, each with the time it was last named.
-    hints: Map<NodeId, Map<NodeId, Time>>,
+    /// For each destination, up to `MOST_SUGGESTIONS` nodes that are believed to reach it, each with the time it was
+    /// last named.
+    suggestions: Map<NodeId, Map<NodeId, Time>>,
     /// When a frame last came over the direct link from each node, for up to `WATCH_FOR`.
     heard_at: Map<NodeId, Time>,
     /// What this node has promised to hold as a relay of other nodes' paths.
@@ -106,9 +108,9 @@ struct Path {
 /// These methods send frames over fallback paths, and receive or relay the frames of other nodes' paths.
 impl FallbackPaths {
     pub fn new(me: NodeId, seed: u64) -> Self {
-        let (in_use, searches, hints, heard_at, credit, output, changes) = Default::default();
+        let (in_use, searches, suggestions, heard_at, credit, output, changes) = Default::default();
         let rng = fastrand::Rng::with_seed(seed);
-        Self { me, rng, in_use, searches, hints, heard_at, credit, output, changes, bytes_relayed: 0 }
+        Self { me, rng, in_use, searches, suggestions, heard_at, credit, output, changes, bytes_relayed: 0 }
     }
 
     /// The relays of the fallback path to `node`, or `None` if the preferred path is in use.
@@ -242,14 +244,15 @@ impl FallbackPaths {
 
 /// These methods search for a fallback path, and give the path up when it is no longer needed.
 impl FallbackPaths {
-    /// Says that `relay` is believed to reach `node`. Repeat it at least every `KEEP_HINT_FOR` while that matters.
-    pub fn hint(&mut self, now: Time, node: NodeId, relay: NodeId) {
+    /// Says that `relay` is believed to reach `node`. Repeat it at least every `KEEP_SUGGESTION_FOR` while that
+    /// matters.
+    pub fn suggest_relay(&mut self, now: Time, node: NodeId, relay: NodeId) {
         if relay == self.me || relay == node {
             return;
         }
-        let hints = self.hints.entry(node).or_default();
-        let has_room = hints.len() < MOST_HINTS || hints.contains_key(&relay);
-        if has_room && hints.insert(relay, now).is_none() {
+        let suggestions = self.suggestions.entry(node).or_default();
+        let has_room = suggestions.len() < MOST_SUGGESTIONS || suggestions.contains_key(&relay);
+        if has_room && suggestions.insert(relay, now).is_none() {
             self.searches.get_mut(&node).into_iter().for_each(|search| search.hurry(now));
         }
     }
@@ -258,9 +261,9 @@ impl FallbackPaths {
     /// whether preferred or fallback, seems to be broken.
     pub fn tick(&mut self, now: Time, failing: &Set<NodeId>, view: &impl NetworkView) {
         self.heard_at.retain(|_, at| now - *at <= WATCH_FOR);
-        self.hints.retain(|_, hints| {
-            hints.retain(|_, named_at| now - *named_at <= KEEP_HINT_FOR);
-            !hints.is_empty()
+        self.suggestions.retain(|_, suggestions| {
+            suggestions.retain(|_, named_at| now - *named_at <= KEEP_SUGGESTION_FOR);
+            !suggestions.is_empty()
         });
         self.credit.tick(now);
 
@@ -282,11 +285,12 @@ impl FallbackPaths {
         }
     }
 
-    /// The nodes that the failure detector must watch. They include the hints of each search, so that a path to a hint is
-    /// repaired in its turn. A destination stays watched until its preferred path is back, so it attracts no work meanwhile.
+    /// The nodes that the failure detector must watch. They include the suggested relays of each search, so that a path
+    /// to a suggested relay is repaired in its turn. A destination stays watched until its preferred path is back, so
+    /// it attracts no work meanwhile.
     pub fn nodes_to_watch(&self) -> impl Iterator<Item = NodeId> {
-        let hints = self.searches.keys().filter_map(|node| self.hints.get(node)).flat_map(Map::keys);
-        self.in_use.keys().chain(self.searches.keys()).chain(hints).copied()
+        let suggestions = self.searches.keys().filter_map(|node| self.suggestions.get(node)).flat_map(Map::keys);
+        self.in_use.keys().chain(self.searches.keys()).chain(suggestions).copied()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -308,17 +312,17 @@ impl FallbackPaths {
         let mut order: Vec<_> = self
             .searches
             .iter()
-            .map(|(node, it)| (!self.hints.contains_key(node), it.next_round_at(), *node))
+            .map(|(node, it)| (!self.suggestions.contains_key(node), it.next_round_at(), *node))
             .collect();
         order.sort_unstable();
         let mut rounds = 0;
         let mut confirmations = self.searches.values().filter(|search| search.is_confirming(now)).count();
-        for (has_no_hints, _, node) in order {
+        for (has_no_suggestions, _, node) in order {
             let search = self.searches.get_mut(&node).expect("it was just listed");
             match search.next_step(now) {
                 Step::BeginRound if failing.contains(&node) && rounds < ROUNDS_PER_TICK => {
                     rounds += 1;
-                    let is_first = search.begin_round(now, !has_no_hints);
+                    let is_first = search.begin_round(now, !has_no_suggestions);
                     self.send_round(now, node, is_first, view);
                 }
                 Step::Confirm(relays) if confirmations < MOST_CONFIRMATIONS => {
@@ -340,7 +344,8 @@ impl FallbackPaths {
         }
     }
 
-    /// The first round leaves the hints out, because a hint is often a driver's node, which any other relay should spare.
+    /// The first round leaves the suggested relays out, because a suggested relay is often a driver's node, which any
+    /// other relay should spare.
     fn send_round(&mut self, now: Time, node: NodeId, is_first: bool, view: &impl NetworkView) {
         let mut candidates: Vec<Relays> =
             self.draw_relays(node, view).into_iter().map(|relay| Relays::from_elem(relay, 1)).collect();
@@ -348,8 +353,8 @@ impl FallbackPaths {
         // A relay that gets round the partition to one node is likely to do so for another.
         let proven: Vec<NodeId> = self.in_use.values().filter_map(|path| path.relays.first().copied()).collect();
         candidates.extend(self.rng.choice(proven).map(|relay| Relays::from_elem(relay, 1)));
-        let hints = self.hints.get(&node).filter(|_| !is_first).into_iter().flat_map(Map::keys).copied();
-        for waypoint in hints.chain(view.gateway_of(node)).filter(|&it| view.is_member(it) && view.answers(it)) {
+        let suggestions = self.suggestions.get(&node).filter(|_| !is_first).into_iter().flat_map(Map::keys).copied();
+        for waypoint in suggestions.chain(view.gateway_of(node)).filter(|&it| view.is_member(it) && view.answers(it)) {
             let mut relays = self.path_to(waypoint, view);
             // The waypoint's own path to the destination may lead back through the relay that is next to this node.
             candidates.extend(relays.first().map(|&first| Relays::from_elem(first, 1)));
@@ -457,7 +462,10 @@ impl FallbackPaths {
             assert!(is_simple_and_short(&whole), "a fallback path has a loop or is too long: {whole:?}");
             path.windows.iter().for_each(SendWindow::check_invariants);
         }
-        assert!(self.hints.values().all(|hints| hints.len() <= MOST_HINTS), "a node has too many hints");
+        assert!(
+            self.suggestions.values().all(|suggestions| suggestions.len() <= MOST_SUGGESTIONS),
+            "a node has too many suggested relays"
+        );
         self.credit.check_invariants();
     }
 }

@@ -27,11 +27,11 @@ pub(super) struct Search {
 struct Candidate {
     relays: Relays,
     found_at: Time,
-    stage: Stage,
+    state: SearchState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
+enum SearchState {
     /// A shorter path may still take the candidate's place.
     Found,
     Confirming {
@@ -56,12 +56,15 @@ impl Search {
     /// A step of the search that is due. The caller may put a step off, and says that it has taken one by calling the
     /// method for that step.
     pub fn next_step(&mut self, now: Time) -> Step {
-        let has_timed_out = |stage| matches!(stage, Stage::Confirming { since } if now - since > PATH_ANSWERS_WITHIN);
-        self.candidate.take_if(|candidate| has_timed_out(candidate.stage));
+        let has_timed_out =
+            |state| matches!(state, SearchState::Confirming { since } if now - since > PATH_ANSWERS_WITHIN);
+        self.candidate.take_if(|candidate| has_timed_out(candidate.state));
         match &self.candidate {
             None if now >= self.next_round_at => Step::BeginRound,
-            Some(Candidate { relays, stage: Stage::Found, .. }) => Step::Confirm(relays.clone()),
-            Some(Candidate { relays, stage: Stage::Confirmed, found_at }) if now - *found_at >= HEARTBEAT_INTERVAL => {
+            Some(Candidate { relays, state: SearchState::Found, .. }) => Step::Confirm(relays.clone()),
+            Some(Candidate { relays, state: SearchState::Confirmed, found_at })
+                if now - *found_at >= HEARTBEAT_INTERVAL =>
+            {
                 Step::Adopt(relays.clone())
             }
             _ => Step::Wait,
@@ -81,7 +84,7 @@ impl Search {
     }
 
     pub fn begin_confirming(&mut self, now: Time) {
-        self.candidate.iter_mut().for_each(|candidate| candidate.stage = Stage::Confirming { since: now });
+        self.candidate.iter_mut().for_each(|candidate| candidate.state = SearchState::Confirming { since: now });
     }
 
     /// The destination is given time to adopt a path of its own before the next round.
@@ -108,8 +111,8 @@ impl Search {
     }
 
     pub fn on_confirmed(&mut self, relays: &Relays) {
-        let confirmed = self.candidate.iter_mut().filter(|it| it.relays == *relays && it.stage != Stage::Found);
-        confirmed.for_each(|candidate| candidate.stage = Stage::Confirmed);
+        let confirmed = self.candidate.iter_mut().filter(|it| it.relays == *relays && it.state != SearchState::Found);
+        confirmed.for_each(|candidate| candidate.state = SearchState::Confirmed);
     }
 
     pub fn on_known_path_answered(&mut self) {
@@ -125,8 +128,8 @@ impl Search {
     }
 
     pub fn is_confirming(&self, now: Time) -> bool {
-        let stage = self.candidate.as_ref().map(|candidate| candidate.stage);
-        matches!(stage, Some(Stage::Confirming { since }) if now - since <= PATH_ANSWERS_WITHIN)
+        let state = self.candidate.as_ref().map(|candidate| candidate.state);
+        matches!(state, Some(SearchState::Confirming { since }) if now - since <= PATH_ANSWERS_WITHIN)
     }
 
     pub fn next_round_at(&self) -> Time {
@@ -134,8 +137,12 @@ impl Search {
     }
 
     fn offer(&mut self, now: Time, relays: Relays) {
-        if self.candidate.as_ref().is_none_or(|best| best.stage == Stage::Found && relays.len() < best.relays.len()) {
-            self.candidate = Some(Candidate { relays, found_at: now, stage: Stage::Found });
+        if self
+            .candidate
+            .as_ref()
+            .is_none_or(|best| best.state == SearchState::Found && relays.len() < best.relays.len())
+        {
+            self.candidate = Some(Candidate { relays, found_at: now, state: SearchState::Found });
         }
     }
 }

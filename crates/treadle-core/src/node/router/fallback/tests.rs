@@ -173,7 +173,7 @@ fn a_reader_reaches_a_holder_through_the_owners_node_although_it_needs_a_relay_t
     (network.neighbours, network.complaints) = (vec![(0, 1), (2, 3)], vec![(0, 2), (2, 4), (0, 4)]);
     network.run_for(GIVE_UP_AFTER);
     assert_eq!(network.relays(0, 4), None, "no neighbour of the reader has a path to the holder");
-    network.nodes[0].0.hint(network.now, node(4), node(2));
+    network.nodes[0].0.suggest_relay(network.now, node(4), node(2));
     network.run_for(4 * TICK);
     assert_eq!([network.relays(0, 4), network.relays(4, 0)], [Some(vec![1, 2, 3]), Some(vec![3, 2, 1])]);
 }
@@ -202,10 +202,10 @@ fn a_relay_that_reaches_both_ends_takes_the_place_of_a_longer_path_through_it() 
 }
 
 #[test]
-fn a_hint_is_spared_when_another_relay_will_do() {
+fn a_suggestion_is_spared_when_another_relay_will_do() {
     let mut network = Network::new(4, zero_and_one_are_partitioned);
     (network.neighbours, network.complaints) = (vec![(0, 2)], vec![(0, 1)]);
-    network.nodes[0].0.hint(network.now, node(1), node(3));
+    network.nodes[0].0.suggest_relay(network.now, node(1), node(3));
     network.run_for(GIVE_UP_AFTER);
     assert_eq!(network.relays(0, 1), Some(vec![2]));
 }

@@ -28,7 +28,7 @@ pub struct Task {
     dependencies: Option<Arc<Dependencies>>,
     /// The task's inputs, for as long as it has no input list. Such a task has no other dependencies.
     inline_inputs: Box<[ObjectId]>,
-    stage: Stage,
+    state: TaskState,
     /// The digest of the result that became the outcome. A rerun is accepted only if its result has the same digest.
     pub digest: u64,
     /// How many attempts have been sent.
@@ -53,7 +53,7 @@ pub struct Dependencies {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
+pub enum TaskState {
     /// The task waits for its inputs, or is blocked or parked.
     Waiting,
     /// The task waits for room on a node, or for its turn with its actor.
@@ -88,7 +88,7 @@ impl Task {
             arguments: Vec::from(arguments).into(),
             dependencies,
             inline_inputs,
-            stage: Stage::Waiting,
+            state: TaskState::Waiting,
             digest: 0,
             attempts: 0,
             depth,
@@ -98,18 +98,18 @@ impl Task {
         }
     }
 
-    pub fn stage(&self) -> Stage {
-        self.stage
+    pub fn state(&self) -> TaskState {
+        self.state
     }
 
     /// Moves an unfinished task to another unfinished state.
-    pub fn set_stage(&mut self, stage: Stage) {
-        debug_assert!(self.is_unfinished() && stage != Stage::Lineage, "only the table finishes or reopens a task");
-        self.stage = stage;
+    pub fn set_state(&mut self, state: TaskState) {
+        debug_assert!(self.is_unfinished() && state != TaskState::Lineage, "only the table finishes or reopens a task");
+        self.state = state;
     }
 
     pub fn is_unfinished(&self) -> bool {
-        self.stage != Stage::Lineage
+        self.state != TaskState::Lineage
     }
 
     pub fn dependencies(&self) -> Option<&Arc<Dependencies>> {
@@ -146,7 +146,7 @@ impl Task {
     pub fn begin_attempt(&mut self, serial: u64, may_spill_back: bool) -> TaskSpec {
         let attempt = Attempt(self.attempts);
         self.attempts += 1;
-        self.set_stage(Stage::Placed);
+        self.set_state(TaskState::Placed);
         let inputs = self.dependencies.as_ref().and_then(|dependencies| dependencies.inputs.clone());
         let arguments = self.arguments.clone().into();
         TaskSpec { serial, attempt, depth: self.depth, may_spill_back, arguments, inputs }
@@ -251,14 +251,14 @@ impl TaskTable {
     /// Moves the task from the backlog to the lineage. Returns its inline inputs, which the caller unpins.
     pub fn finish(&mut self, id: RecordId) -> Box<[ObjectId]> {
         self.update(id, |task| {
-            (task.stage, task.is_cancelled) = (Stage::Lineage, false);
+            (task.state, task.is_cancelled) = (TaskState::Lineage, false);
             mem::take(&mut task.inline_inputs)
         })
     }
 
     /// Moves a finished task back to the backlog.
     pub fn reopen(&mut self, id: RecordId) {
-        self.update(id, |task| task.stage = Stage::Waiting);
+        self.update(id, |task| task.state = TaskState::Waiting);
     }
 
     /// Gives a task an input list. Returns the inline inputs that the list replaces.

@@ -66,10 +66,10 @@ impl DriverLookups {
         if creator_died { &mut self.of_dead_creators } else { &mut self.of_living_creators }.push(id);
     }
 
-    pub fn send(&mut self, cx: &mut Context) {
+    pub fn send(&mut self, ctx: &mut Context) {
         for (creator_died, records) in [(false, &mut self.of_living_creators), (true, &mut self.of_dead_creators)] {
             for records in mem::take(records).chunks(LIST_LIMIT).map(IdRuns::of) {
-                cx.send_inheritance(cx.driver_id(), Inheritance::Lookup { creator_died, records });
+                ctx.send_inheritance(ctx.driver_id(), Inheritance::Lookup { creator_died, records });
             }
         }
     }

@@ -53,9 +53,9 @@ impl Streams {
         self.update(item.serial, |stream| stream.arrived += 1)
     }
 
-    pub fn close(&mut self, cx: &mut Context, serial: u64) -> Option<Stream> {
+    pub fn close(&mut self, ctx: &mut Context, serial: u64) -> Option<Stream> {
         for worker in self.subscribers.remove(&serial).unwrap_or_default() {
-            send_read_count(cx, worker, serial, u32::MAX);
+            send_read_count(ctx, worker, serial, u32::MAX);
         }
         self.update(serial, |stream| stream.is_closed = true)
     }
@@ -70,36 +70,36 @@ impl Streams {
         if stream.has_ended && stream.is_closed { self.all.remove(&serial) } else { Some(*stream) }
     }
 
-    pub fn check_invariants(&self, cx: &Context, table: &TaskTable) {
+    pub fn check_invariants(&self, ctx: &Context, table: &TaskTable) {
         let is_open = |serial: &u64| self.get(*serial).is_some_and(|stream| !stream.is_closed);
         assert!(self.subscribers.keys().all(is_open), "a generator waits for the reader of a closed stream");
         for (&serial, stream) in &self.all {
-            assert_eq!(stream.has_ended, table.get(cx.own_record(serial)).is_none(), "a stream ends with its task");
+            assert_eq!(stream.has_ended, table.get(ctx.own_record(serial)).is_none(), "a stream ends with its task");
         }
     }
 }
 
 /// These methods report how many items have been read, to the generators that have backpressure.
 impl Streams {
-    pub fn subscribe(&mut self, cx: &mut Context, worker: OwnerId, serial: u64) {
+    pub fn subscribe(&mut self, ctx: &mut Context, worker: OwnerId, serial: u64) {
         let Some(stream) = self.get(serial).filter(|stream| !stream.is_closed) else {
-            return send_read_count(cx, worker, serial, u32::MAX);
+            return send_read_count(ctx, worker, serial, u32::MAX);
         };
         let subscribers = self.subscribers.entry(serial).or_default();
-        subscribers.retain(|&other| other != worker && !cx.is_dead(other));
+        subscribers.retain(|&other| other != worker && !ctx.is_dead(other));
         subscribers.push(worker);
-        send_read_count(cx, worker, serial, stream.read);
+        send_read_count(ctx, worker, serial, stream.read);
     }
 
     /// Counts an item that the program has read, and returns whether any worker wants to be told of that.
-    pub fn mark_item_read(&mut self, cx: &mut Context, serial: u64) -> bool {
+    pub fn mark_item_read(&mut self, ctx: &mut Context, serial: u64) -> bool {
         let stream = self.update(serial, |stream| stream.read += 1).expect("the stream is open");
         let Some(subscribers) = self.subscribers.get(&serial) else { return false };
-        subscribers.iter().for_each(|&worker| send_read_count(cx, worker, serial, stream.read));
+        subscribers.iter().for_each(|&worker| send_read_count(ctx, worker, serial, stream.read));
         true
     }
 }
 
-fn send_read_count(cx: &mut Context, worker: OwnerId, serial: u64, count: u32) {
-    cx.send_to_owner(worker, OwnerToOwner::ItemsRead { task: cx.own_record(serial), count });
+fn send_read_count(ctx: &mut Context, worker: OwnerId, serial: u64, count: u32) {
+    ctx.send_to_owner(worker, OwnerToOwner::ItemsRead { task: ctx.own_record(serial), count });
 }

@@ -38,9 +38,9 @@ impl Permit {
         Some(RecordId { owner: self.owner, serial, item: 0 })
     }
 
-    pub(crate) fn refill(&mut self, cx: &mut Context) {
+    pub(crate) fn refill(&mut self, ctx: &mut Context) {
         if self.serials.is_empty() {
-            self.serials = cx.reserve_serials(PERMIT_TASKS);
+            self.serials = ctx.reserve_serials(PERMIT_TASKS);
         }
         self.bytes = PERMIT_BYTES;
     }

@@ -133,10 +133,10 @@ impl ParkedTasks {
         self.queue.push_back(serial);
     }
 
-    pub fn check_invariants(&self, cx: &Context, table: &TaskTable) {
+    pub fn check_invariants(&self, ctx: &Context, table: &TaskTable) {
         let queued: Set<u64> = self.queue.iter().copied().collect();
         for (serial, entry) in &self.all {
-            assert!(table.get(cx.own_record(*serial)).is_some_and(Task::is_unfinished), "a finished task is parked");
+            assert!(table.get(ctx.own_record(*serial)).is_some_and(Task::is_unfinished), "a finished task is parked");
             assert!(entry.parking.is_none() || queued.contains(serial), "a parked task would never be checked");
         }
     }

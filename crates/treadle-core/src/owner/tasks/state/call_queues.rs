@@ -134,9 +134,9 @@ impl CallQueues {
     }
 
     /// Returns the actor's queue. For a new queue, the actor's owner is asked to report the actor's state from now on.
-    pub fn subscribe(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId) -> &mut CallQueue {
+    pub fn subscribe(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId) -> &mut CallQueue {
         self.by_actor.entry(actor).or_insert_with(|| {
-            cx.send_to_owner(actor.owner, OwnerToOwner::SubscribeToActor(actor));
+            ctx.send_to_owner(actor.owner, OwnerToOwner::SubscribeToActor(actor));
             objects.report_removal_of_handle(actor);
             CallQueue::new(self.fresh_round)
         })
@@ -155,8 +155,8 @@ impl CallQueues {
     }
 
     /// This process has asked for the actor to be killed, so its later calls must not reach the running instance.
-    pub fn expect_death(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId, restart: bool) {
-        let queue = self.subscribe(cx, objects, actor);
+    pub fn expect_death(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId, restart: bool) {
+        let queue = self.subscribe(ctx, objects, actor);
         match queue.actor_state {
             ActorState::At { epoch, .. } if restart => queue.ended_epoch = Some(epoch),
             _ if restart => {}
@@ -186,23 +186,23 @@ impl CallQueues {
         to_advance.extend(sent.iter().chain(in_doubt.iter().map(|(serial, _)| serial)).chain(set_aside).chain(unsent));
     }
 
-    pub fn add_call(&mut self, cx: &mut Context, objects: &mut Objects, actor: RecordId, serial: u64) {
-        let queue = self.subscribe(cx, objects, actor);
+    pub fn add_call(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId, serial: u64) {
+        let queue = self.subscribe(ctx, objects, actor);
         queue.unsent.push_back(serial);
         queue.unfinished += 1;
         if queue.unfinished == 1 {
-            objects.add_refs(cx, &[actor.span(0..1)]);
+            objects.add_refs(ctx, &[actor.span(0..1)]);
         }
     }
 
-    pub fn on_call_finished(&mut self, cx: &Context, objects: &mut Objects, actor: RecordId, serial: u64) {
+    pub fn on_call_finished(&mut self, ctx: &Context, objects: &mut Objects, actor: RecordId, serial: u64) {
         let queue = self.dirty_queue(actor);
         queue.set_aside.remove(&serial);
         queue.unfinished -= 1;
         if queue.unfinished == 0 {
             queue.interrupted_at = None;
             self.blockers.remove(&actor);
-            objects.release(cx, actor.span(0..1));
+            objects.release(ctx, actor.span(0..1));
         }
     }
 
@@ -267,7 +267,7 @@ impl CallQueues {
         later
     }
 
-    pub fn check_invariants(&self, cx: &Context, table: &TaskTable, in_flight: &InFlight) {
+    pub fn check_invariants(&self, ctx: &Context, table: &TaskTable, in_flight: &InFlight) {
         let mut counts = Map::<RecordId, (usize, usize)>::default();
         for (id, actor) in table.iter().filter_map(|(id, task)| Some((id, task.target.actor()?))) {
             let (unfinished, sent) = counts.entry(actor).or_default();
@@ -277,7 +277,7 @@ impl CallQueues {
             let expected = counts.remove(actor).unwrap_or_default();
             assert_eq!((queue.unfinished, queue.in_flight), expected, "the calls to {actor:?} are miscounted");
             assert!(queue.unsent.iter().is_sorted(), "the calls to {actor:?} are out of order");
-            assert!(queue.set_aside.iter().all(|&it| table.get(cx.own_record(it)).is_some()), "a finished call waits");
+            assert!(queue.set_aside.iter().all(|&it| table.get(ctx.own_record(it)).is_some()), "a finished call waits");
         }
         assert!(counts.is_empty(), "a call has no queue");
     }
@@ -309,16 +309,16 @@ impl CallQueue {
         if let ActorState::At { node, .. } = self.actor_state { Some(node) } else { None }
     }
 
-    pub fn next_action(&self, cx: &Context, actor: RecordId) -> NextAction {
+    pub fn next_action(&self, ctx: &Context, actor: RecordId) -> NextAction {
         let block = |cause| NextAction::Block(lost(actor.object(0), cause));
-        match (&self.actor_state, cx.health(actor.owner)) {
+        match (&self.actor_state, ctx.health(actor.owner)) {
             (ActorState::Dead(failure), _) => NextAction::Fail(failure.clone()),
             (_, Health::Dead) => NextAction::Fail(actor_died(actor, "the process that created it died")),
             (_, Health::GivenUp) => block(Loss::ActorOwnerSilent),
             (ActorState::Unavailable(loss), _) => NextAction::Block(loss.clone()),
             (ActorState::Starting, _) => NextAction::AwaitStart,
-            (&ActorState::At { node, .. }, _) if cx.health(node) >= Health::GivenUp => {
-                let has_waited = self.interrupted_at.is_some_and(|at| cx.now() - at >= LATE_ANSWERS_WITHIN);
+            (&ActorState::At { node, .. }, _) if ctx.health(node) >= Health::GivenUp => {
+                let has_waited = self.interrupted_at.is_some_and(|at| ctx.now() - at >= LATE_ANSWERS_WITHIN);
                 if has_waited { block(Loss::ActorSilent) } else { NextAction::AwaitNews }
             }
             (&ActorState::At { epoch, .. }, _) if self.ended_epoch >= Some(epoch) => NextAction::AwaitNews,
@@ -327,7 +327,12 @@ impl CallQueue {
     }
 
     /// If calls are in flight to an instance that is no longer the one to call, returns whether they may yet be answered.
-    pub fn may_old_instance_answer(&mut self, cx: &Context, in_flight: &InFlight, action: &NextAction) -> Option<bool> {
+    pub fn may_old_instance_answer(
+        &mut self,
+        ctx: &Context,
+        in_flight: &InFlight,
+        action: &NextAction,
+    ) -> Option<bool> {
         let is_unanswered = |serial: &u64| in_flight.has_any(*serial) || self.withdrawn.contains_key(serial);
         while self.sent.pop_front_if(|serial| !is_unanswered(serial)).is_some() {}
         if self.sent.len() > 2 * (self.in_flight + self.withdrawn.len()) + BUDGET {
@@ -342,11 +347,11 @@ impl CallQueue {
             self.interrupted_at = None;
             return None;
         }
-        let has_waited = cx.now() - *self.interrupted_at.get_or_insert(cx.now()) >= LATE_ANSWERS_WITHIN;
+        let has_waited = ctx.now() - *self.interrupted_at.get_or_insert(ctx.now()) >= LATE_ANSWERS_WITHIN;
         let node = self.sent.iter().find_map(|&serial| Some(in_flight.of(serial).last()?.node))?;
         Some(match action {
-            NextAction::AwaitNews | NextAction::Block(_) => cx.health(node) < Health::Dead,
-            _ => !has_waited && cx.health(node) < Health::GivenUp,
+            NextAction::AwaitNews | NextAction::Block(_) => ctx.health(node) < Health::Dead,
+            _ => !has_waited && ctx.health(node) < Health::GivenUp,
         })
     }
 

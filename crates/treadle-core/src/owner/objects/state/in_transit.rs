@@ -57,14 +57,15 @@ impl InTransitPins {
     }
 
     /// Starts or stops each grace period according to the receiver's health. Returns the entries that have expired.
-    pub fn find_expired(&mut self, cx: &Context, barrier: &BorrowBarrier) -> Vec<Carrier> {
+    pub fn find_expired(&mut self, ctx: &Context, barrier: &BorrowBarrier) -> Vec<Carrier> {
         let mut expired = Vec::new();
         for (carrier, (RefsInTransit { to, .. }, grace_since)) in &mut self.all {
             // A worker on a silent node cannot register anything and may yet come back, so its grace period does not run.
-            let is_in_grace = matches!((*to, cx.health(*to)), (_, Health::Dead) | (Endpoint::Node(_), Health::Healthy));
-            *grace_since = is_in_grace.then(|| grace_since.unwrap_or(cx.now()));
-            let is_over = grace_since.is_some_and(|since| barrier.is_grace_over(cx.now(), since));
-            expired.extend((is_over || cx.is_long_silent(*to)).then_some(*carrier));
+            let is_in_grace =
+                matches!((*to, ctx.health(*to)), (_, Health::Dead) | (Endpoint::Node(_), Health::Healthy));
+            *grace_since = is_in_grace.then(|| grace_since.unwrap_or(ctx.now()));
+            let is_over = grace_since.is_some_and(|since| barrier.is_grace_over(ctx.now(), since));
+            expired.extend((is_over || ctx.is_long_silent(*to)).then_some(*carrier));
         }
         expired
     }

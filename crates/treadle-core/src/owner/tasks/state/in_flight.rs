@@ -109,11 +109,11 @@ impl InFlight {
         self.speculative_attempts += 1;
     }
 
-    pub fn check_invariants(&self, cx: &Context, table: &TaskTable) {
+    pub fn check_invariants(&self, ctx: &Context, table: &TaskTable) {
         let mut count_by_node = Map::default();
         for (serial, attempt) in self.iter() {
             *count_by_node.entry(attempt.node).or_default() += 1;
-            let task = table.get(cx.own_record(serial));
+            let task = table.get(ctx.own_record(serial));
             assert!(task.is_some_and(Task::is_unfinished), "an attempt has outlasted its task: {attempt:?}");
         }
         assert_eq!(self.count_by_node, count_by_node, "the attempts on each node are miscounted");

@@ -56,8 +56,8 @@ impl Puts {
         if self.storing.is_empty() { None } else { self.storing.get(&id).map(|put| put.attempt) }
     }
 
-    pub fn next_id(&self, cx: &Context, table: &ObjectTable, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
-        let new = cx.own_record(cx.next_serial());
+    pub fn next_id(&self, ctx: &Context, table: &ObjectTable, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
+        let new = ctx.own_record(ctx.next_serial());
         // A value with refs inside has a record to itself, so that a neighbour never keeps those refs alive.
         if has_refs_inside || !may_keep_in_memory(table, piece_bytes) {
             return new.object(0);
@@ -87,7 +87,7 @@ impl Puts {
     /// Saves a value under the id that [`Self::next_id`] has just returned, or begins to store it.
     pub fn put(
         &mut self,
-        cx: &mut Context,
+        ctx: &mut Context,
         table: &mut ObjectTable,
         object: ObjectId,
         piece: Bytes,
@@ -98,17 +98,17 @@ impl Puts {
             *run_bytes += piece.len();
             return table.append_piece(object, piece);
         }
-        cx.reserve_serials(1);
+        ctx.reserve_serials(1);
         table.create(id, 1);
         if id.is_run_of_puts() {
             (self.open_run, self.rest_of_block) = (Some((id, piece.len())), BytesMut::new());
-            table.set_state(cx, id, RecordState::Pieces(vec![piece]));
+            table.set_state(ctx, id, RecordState::Pieces(vec![piece]));
         } else if may_keep_in_memory(table, piece.len()) {
-            table.set_state(cx, id, RecordState::Value(piece));
+            table.set_state(ctx, id, RecordState::Value(piece));
         } else {
             table[id].set_wants_one_replica(!second_copy);
-            cx.subscribe_to_membership();
-            self.store(cx, id, LargePut { attempt: Attempt::default(), piece, second_copy });
+            ctx.subscribe_to_membership();
+            self.store(ctx, id, LargePut { attempt: Attempt::default(), piece, second_copy });
         }
     }
 
@@ -117,16 +117,16 @@ impl Puts {
         self.open_run.take_if(|(open, _)| *open == id);
     }
 
-    fn store(&mut self, cx: &mut Context, record: RecordId, put: LargePut) {
+    fn store(&mut self, ctx: &mut Context, record: RecordId, put: LargePut) {
         let (attempt_id, segment) = (AttemptId { record, attempt: put.attempt }, Segment::single(put.piece.clone()));
-        cx.send_to_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: put.second_copy });
+        ctx.send_to_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: put.second_copy });
         self.storing.insert(record, put);
     }
 
     /// Sends the unstored values to a driver's new node, because the old node may never answer.
-    pub fn store_again(&mut self, cx: &mut Context) {
+    pub fn store_again(&mut self, ctx: &mut Context) {
         for (record, put) in mem::take(&mut self.storing) {
-            self.store(cx, record, LargePut { attempt: Attempt(put.attempt.0 + 1), ..put });
+            self.store(ctx, record, LargePut { attempt: Attempt(put.attempt.0 + 1), ..put });
         }
     }
 

@@ -158,7 +158,7 @@ impl ObjectTable {
     }
 
     /// The one place where an owned record takes on or gives up a value or a set of replicas.
-    pub fn set_state(&mut self, cx: &mut Context, id: RecordId, state: RecordState) {
+    pub fn set_state(&mut self, ctx: &mut Context, id: RecordId, state: RecordState) {
         self.value_bytes += state.bytes();
         if let RecordState::Stored(locations) = &state {
             self.replicas.add(locations);
@@ -168,7 +168,7 @@ impl ObjectTable {
         if let RecordState::Stored(locations) = old {
             self[id].set_search_result(None);
             self.replicas.remove(&locations);
-            self.replicas.delete(cx, id, locations);
+            self.replicas.delete(ctx, id, locations);
         }
     }
 
@@ -197,16 +197,16 @@ impl ObjectTable {
     }
 
     /// Has the replicas of an attempt that does not count deleted.
-    pub fn delete_replicas(&mut self, cx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
-        self.replicas.delete(cx, id, locations);
+    pub fn delete_replicas(&mut self, ctx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
+        self.replicas.delete(ctx, id, locations);
     }
 
     pub fn make_deletions_due(&mut self) {
         self.replicas.make_deletions_due();
     }
 
-    pub fn send_one_deletion(&mut self, cx: &mut Context) {
-        self.replicas.send_one_deletion(cx);
+    pub fn send_one_deletion(&mut self, ctx: &mut Context) {
+        self.replicas.send_one_deletion(ctx);
     }
 }
 
@@ -345,7 +345,7 @@ impl ObjectTable {
 
     /// Frees the value or the replicas of an owned record that has no refs. Returns whether the record can be removed,
     /// which it cannot while the lineage of another record names it.
-    pub fn free(&mut self, cx: &mut Context, id: RecordId) -> bool {
+    pub fn free(&mut self, ctx: &mut Context, id: RecordId) -> bool {
         let record = &mut self[id];
         let nested = record.rare.as_mut().map(|rare| mem::take(&mut rare.nested)).unwrap_or_default();
         let (is_in_lineage, is_plain_value) =
@@ -353,7 +353,7 @@ impl ObjectTable {
         self.release_later(nested.into_iter().flat_map(|(_, spans)| spans));
         // A small value with no refs inside is kept for reruns, in place of the task that made it.
         if !(is_plain_value && is_in_lineage) {
-            self.set_state(cx, id, RecordState::Freed);
+            self.set_state(ctx, id, RecordState::Freed);
         }
         !is_in_lineage
     }
@@ -368,7 +368,7 @@ impl ObjectTable {
 
     /// Frees the pieces that nobody refers to, in an owned record that still has some refs. Returns whether that released
     /// any refs inside those pieces.
-    pub fn trim(&mut self, cx: &mut Context, id: RecordId) -> bool {
+    pub fn trim(&mut self, ctx: &mut Context, id: RecordId) -> bool {
         let Record { refs, state, lineage_refs, rare, .. } = self.records.get_mut(id).expect("the caller has seen it");
         let is_unreferenced = |(index, _): &mut (u32, Vec<Span>)| !refs.contains(*index);
         let nested: Vec<_> = rare.iter_mut().flat_map(|rare| rare.nested.extract_if(.., is_unreferenced)).collect();
@@ -384,7 +384,7 @@ impl ObjectTable {
                 live.iter().for_each(|indices| trimmed.subtract(indices.clone(), 1));
                 for node in locations.all_holders() {
                     let (live, must_delete) = (live.clone(), has_nested);
-                    cx.send_to_node(node, OwnerToNode::CompactReplicas { attempt_id, live, must_delete });
+                    ctx.send_to_node(node, OwnerToNode::CompactReplicas { attempt_id, live, must_delete });
                 }
             }
             _ => {}

@@ -15,16 +15,16 @@ pub struct SentFunctions(Map<FunctionId, (Arc<Function>, Set<NodeId>)>);
 
 impl SentFunctions {
     /// Sends the function to the node, unless the node has it already.
-    pub fn send(&mut self, cx: &mut Context, function: &Arc<Function>, node: NodeId) {
+    pub fn send(&mut self, ctx: &mut Context, function: &Arc<Function>, node: NodeId) {
         let (_, nodes) = self.0.entry(function.id).or_insert_with(|| (function.clone(), Set::default()));
         if nodes.insert(node) {
-            cx.send_to_node(node, OwnerToNode::DefineFunction(function.id, DeduplicatedBlob(function.code.clone())));
+            ctx.send_to_node(node, OwnerToNode::DefineFunction(function.id, DeduplicatedBlob(function.code.clone())));
         }
     }
 
-    pub fn forget_unused(&mut self, cx: &mut Context) {
+    pub fn forget_unused(&mut self, ctx: &mut Context) {
         for (id, (_, nodes)) in self.0.extract_if(|_, (function, _)| Arc::strong_count(function) == 1) {
-            nodes.into_iter().for_each(|node| cx.send_to_node(node, OwnerToNode::ForgetFunction(id)));
+            nodes.into_iter().for_each(|node| ctx.send_to_node(node, OwnerToNode::ForgetFunction(id)));
         }
     }
 }

@@ -40,9 +40,9 @@ impl Subscriptions {
         !self.unsent.is_empty()
     }
 
-    pub fn send_subscriptions(&mut self, cx: &mut Context) {
+    pub fn send_subscriptions(&mut self, ctx: &mut Context) {
         for records in mem::take(&mut self.unsent).chunks(LIST_LIMIT) {
-            cx.send_to_own_node(OwnerToNode::WatchRecords(IdRuns::of(records)));
+            ctx.send_to_own_node(OwnerToNode::WatchRecords(IdRuns::of(records)));
         }
     }
 
@@ -60,18 +60,18 @@ impl Subscriptions {
         self.owed.remove(&node);
     }
 
-    pub fn can_send_notifications(&self, cx: &Context) -> bool {
-        self.owed.keys().any(|&node| cx.has_credit(node))
+    pub fn can_send_notifications(&self, ctx: &Context) -> bool {
+        self.owed.keys().any(|&node| ctx.has_credit(node))
     }
 
-    pub fn send_notifications(&mut self, cx: &mut Context, table: &ObjectTable) {
+    pub fn send_notifications(&mut self, ctx: &mut Context, table: &ObjectTable) {
         let mut budget = 2 * BUDGET;
         for (node, mut owed) in mem::take(&mut self.owed) {
-            while !owed.is_empty() && budget > 0 && cx.has_credit(node) {
+            while !owed.is_empty() && budget > 0 && ctx.has_credit(node) {
                 let ids = owed.drain(..owed.len().min(OUTCOMES_PER_MESSAGE));
                 let outcomes: Vec<_> = ids.map(|id| (id, outcome_for_borrower(table, id))).collect();
                 budget = budget.saturating_sub(outcomes.len());
-                cx.send_to_node(node, OwnerToNode::Outcomes(Sources(outcomes)));
+                ctx.send_to_node(node, OwnerToNode::Outcomes(Sources(outcomes)));
             }
             if !owed.is_empty() {
                 self.owed.insert(node, owed);

@@ -45,10 +45,10 @@ impl BorrowBarrier {
     }
 
     /// Ends a round whose time is up, and begins one if any of these grace periods needs it.
-    pub fn tick(&mut self, cx: &mut Context, mut grace_period_starts: impl Iterator<Item = Time>) {
-        let now = cx.now();
+    pub fn tick(&mut self, ctx: &mut Context, mut grace_period_starts: impl Iterator<Item = Time>) {
+        let now = ctx.now();
         if let Some(round) = self.round.take_if(|round| now - round.began >= BORROW_BARRIER_LASTS) {
-            if !round.awaited.iter().all(|&endpoint| cx.is_dead(endpoint)) {
+            if !round.awaited.iter().all(|&endpoint| ctx.is_dead(endpoint)) {
                 (self.last_complete_round, self.next_round_from) = (None, now + RETRY_BORROW_BARRIER_AFTER);
             } else if let Some(began) = self.last_complete_round.replace(round.began) {
                 self.cleared_until = began;
@@ -56,8 +56,8 @@ impl BorrowBarrier {
         }
         let needs_round = |since: Time| now - since >= BORROW_BARRIER_AFTER && !self.has_cleared(since);
         if self.round.is_none() && now >= self.next_round_from && grace_period_starts.any(needs_round) {
-            self.round = Some(BarrierRound { id: cx.new_request(), began: now, awaited: Set::default() });
-            self.ask(cx, cx.node().id.into(), true);
+            self.round = Some(BarrierRound { id: ctx.new_request(), began: now, awaited: Set::default() });
+            self.ask(ctx, ctx.node().id.into(), true);
         }
     }
 
@@ -66,19 +66,19 @@ impl BorrowBarrier {
         self.round.as_mut().is_some_and(|round| round.id == id && round.awaited.remove(&from))
     }
 
-    pub fn on_participants(&mut self, cx: &mut Context, node: NodeId, id: RequestId, endpoints: Vec<Endpoint>) {
+    pub fn on_participants(&mut self, ctx: &mut Context, node: NodeId, id: RequestId, endpoints: Vec<Endpoint>) {
         if self.on_answer(id, node.into()) {
-            endpoints.into_iter().for_each(|endpoint| self.ask(cx, endpoint, false));
+            endpoints.into_iter().for_each(|endpoint| self.ask(ctx, endpoint, false));
         }
     }
 
-    fn ask(&mut self, cx: &mut Context, endpoint: Endpoint, first: bool) {
-        let (Some(round), Some(job)) = (&mut self.round, cx.job()) else { return };
+    fn ask(&mut self, ctx: &mut Context, endpoint: Endpoint, first: bool) {
+        let (Some(round), Some(job)) = (&mut self.round, ctx.job()) else { return };
         let (id, job) = (round.id, job.id);
         round.awaited.insert(endpoint);
         match endpoint {
-            Endpoint::Node(node) => cx.send_to_node(node, OwnerToNode::ListBarrierParticipants { id, job, first }),
-            Endpoint::Owner(owner) => cx.send_to_owner(owner, OwnerToOwner::BorrowBarrier(id)),
+            Endpoint::Node(node) => ctx.send_to_node(node, OwnerToNode::ListBarrierParticipants { id, job, first }),
+            Endpoint::Owner(owner) => ctx.send_to_owner(owner, OwnerToOwner::BorrowBarrier(id)),
         }
     }
 }
@@ -93,18 +93,18 @@ mod tests {
 
     /// Returns how long the grace period lasts if one worker takes part in the barrier.
     fn grace_period(worker_answers: bool) -> Duration {
-        let (mut cx, mut barrier) = (Context::sample_driver(), BorrowBarrier::default());
-        let died_at = cx.now();
-        while !barrier.is_grace_over(cx.now(), died_at) {
-            cx.pass_time(Duration::from_secs(1));
-            barrier.tick(&mut cx, iter::once(died_at));
-            let id = cx.last_request();
-            barrier.on_participants(&mut cx, sample_node(1), id, vec![other_worker(1).into()]);
+        let (mut ctx, mut barrier) = (Context::sample_driver(), BorrowBarrier::default());
+        let died_at = ctx.now();
+        while !barrier.is_grace_over(ctx.now(), died_at) {
+            ctx.pass_time(Duration::from_secs(1));
+            barrier.tick(&mut ctx, iter::once(died_at));
+            let id = ctx.last_request();
+            barrier.on_participants(&mut ctx, sample_node(1), id, vec![other_worker(1).into()]);
             if worker_answers {
                 barrier.on_answer(id, other_worker(1).into());
             }
         }
-        cx.now() - died_at
+        ctx.now() - died_at
     }
 
     #[test]

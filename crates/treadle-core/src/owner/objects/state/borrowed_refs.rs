@@ -45,8 +45,8 @@ pub struct BorrowedRefs {
 }
 
 /// The process that counts this process's refs to a borrowed record.
-pub fn counting_process(cx: &Context, id: RecordId, record: &Record) -> OwnerId {
-    if record.counted_by() == CountedBy::Driver { cx.driver_id() } else { id.owner }
+pub fn counting_process(ctx: &Context, id: RecordId, record: &Record) -> OwnerId {
+    if record.counted_by() == CountedBy::Driver { ctx.driver_id() } else { id.owner }
 }
 
 impl BorrowedRefs {
@@ -130,10 +130,10 @@ impl BorrowedRefs {
     }
 
     /// Whether the creator of these borrowed objects can no longer free them without hearing from this process.
-    pub fn is_confirmed(&self, cx: &Context, table: &ObjectTable, span: Span) -> bool {
+    pub fn is_confirmed(&self, ctx: &Context, table: &ObjectTable, span: Span) -> bool {
         let creator = span.record.owner;
         (table[span.record].is_registered(span.indices()) && !self.awaits_confirmation_from(creator))
-            || cx.is_dead(creator)
+            || ctx.is_dead(creator)
     }
 
     /// Whether this process has refs that their owners may not know of. If it has, a round is started for them.
@@ -165,44 +165,44 @@ impl BorrowedRefs {
     }
 
     /// A registration protects nothing once its owner is dead, or once this process has dropped all of that owner's refs.
-    pub fn stop_awaiting_needless_confirmations(&mut self, cx: &Context) {
-        self.unconfirmed.retain(|_, owner| self.records_by_owner.contains_key(owner) && !cx.is_dead(*owner));
+    pub fn stop_awaiting_needless_confirmations(&mut self, ctx: &Context) {
+        self.unconfirmed.retain(|_, owner| self.records_by_owner.contains_key(owner) && !ctx.is_dead(*owner));
     }
 
     /// Registers part of the current round, and sends the releases that need wait no longer. Returns the records that now
     /// have no refs, pins or registrations, which the caller removes. A record may be listed twice.
-    pub fn advance_round(&mut self, cx: &mut Context, table: &mut ObjectTable) -> Vec<RecordId> {
+    pub fn advance_round(&mut self, ctx: &mut Context, table: &mut ObjectTable) -> Vec<RecordId> {
         if self.round.is_none() && mem::take(&mut self.is_round_due) {
             self.round = Some((mem::take(&mut self.changed), mem::take(&mut self.next_releases)));
             self.has_released = false;
         }
         let mut unused = Vec::new();
         if let Some((mut records, releases)) = self.round.take() {
-            unused = self.register(cx, table, records.split_off(records.len().saturating_sub(BUDGET)));
+            unused = self.register(ctx, table, records.split_off(records.len().saturating_sub(BUDGET)));
             if !records.is_empty() {
                 self.round = Some((records, releases));
             } else if !releases.is_empty() {
-                self.delayed_releases.push_back((cx.last_request(), releases));
+                self.delayed_releases.push_back((ctx.last_request(), releases));
             }
         }
         let oldest = self.unconfirmed.keys().next().into_iter().chain(self.other_unconfirmed.first()).min().copied();
         let is_clear = |(last, _): &mut (RequestId, Vec<Release>)| oldest.is_none_or(|id| id > *last);
         while let Some((_, releases)) = self.delayed_releases.pop_front_if(is_clear) {
-            releases.into_iter().for_each(|(to, message)| cx.send_to_owner(to, message));
+            releases.into_iter().for_each(|(to, message)| ctx.send_to_owner(to, message));
         }
         unused
     }
 
     /// Tells a record's owner which objects this process now borrows. Owners count registrations, so a new one may
     /// safely overtake an earlier release of the same object.
-    fn register(&mut self, cx: &mut Context, table: &mut ObjectTable, records: Vec<RecordId>) -> Vec<RecordId> {
+    fn register(&mut self, ctx: &mut Context, table: &mut ObjectTable, records: Vec<RecordId>) -> Vec<RecordId> {
         let (mut changes, mut unused) = (Map::<OwnerId, (Vec<Span>, Vec<Span>)>::default(), Vec::new());
         for id in records {
             if !table.borrows(id) {
                 continue;
             }
             let record = &mut table[id];
-            let (all_added, all_removed) = changes.entry(counting_process(cx, id, record)).or_default();
+            let (all_added, all_removed) = changes.entry(counting_process(ctx, id, record)).or_default();
             let (added, removed) = record.update_registered();
             all_added.extend(added.into_iter().map(|indices| id.span(indices)));
             all_removed.extend(removed.into_iter().map(|indices| id.span(indices)));
@@ -210,9 +210,9 @@ impl BorrowedRefs {
         }
         for (owner, (added, removed)) in changes {
             if !added.is_empty() {
-                let id = cx.new_request();
+                let id = ctx.new_request();
                 self.unconfirmed.insert(id, owner);
-                cx.send_to_owner(owner, OwnerToOwner::AddBorrows { id, spans: IdRuns::of(&added) });
+                ctx.send_to_owner(owner, OwnerToOwner::AddBorrows { id, spans: IdRuns::of(&added) });
             }
             if !removed.is_empty() {
                 self.send_once_registered(owner, OwnerToOwner::RemoveBorrows(IdRuns::of(&removed)));
@@ -223,11 +223,11 @@ impl BorrowedRefs {
 
     /// Releases everything at once, for a process that is exiting and has no refs in transit. Its owners then need not
     /// wait out the grace period of a dead borrower.
-    pub fn release_everything(&mut self, cx: &mut Context, table: &mut ObjectTable) {
+    pub fn release_everything(&mut self, ctx: &mut Context, table: &mut ObjectTable) {
         let mut registered = Map::<OwnerId, Vec<Span>>::default();
         for (id, record) in table.iter_mut() {
             for indices in record.take_registered().support() {
-                registered.entry(counting_process(cx, id, record)).or_default().push(id.span(indices));
+                registered.entry(counting_process(ctx, id, record)).or_default().push(id.span(indices));
             }
         }
         self.changed.clear();
@@ -236,7 +236,7 @@ impl BorrowedRefs {
         let last =
             registered.into_iter().map(|(owner, spans)| (owner, OwnerToOwner::RemoveBorrows(IdRuns::of(&spans))));
         for (to, message) in delayed.chain(in_round).chain(self.next_releases.drain(..)).chain(last) {
-            cx.send_to_owner(to, message);
+            ctx.send_to_owner(to, message);
         }
     }
 
@@ -253,16 +253,16 @@ impl BorrowedRefs {
 /// Registers those refs in a result that the result's own worker created. The worker keeps them alive until it is sent
 /// `UnpinResultRefs`, which follows on the same channel, so nothing waits for the worker's confirmation. If anything did, a
 /// worker that vanished just after its result would keep this process from ever releasing anything.
-pub fn register_with_result_worker(cx: &mut Context, table: &mut ObjectTable, worker: OwnerId, spans: &[Span]) {
+pub fn register_with_result_worker(ctx: &mut Context, table: &mut ObjectTable, worker: OwnerId, spans: &[Span]) {
     let mut added = Vec::new();
-    for span in spans.iter().filter(|span| span.record.owner == worker && worker != cx.id()) {
+    for span in spans.iter().filter(|span| span.record.owner == worker && worker != ctx.id()) {
         let record = &mut table[span.record];
         if record.counted_by() == CountedBy::Creator {
             added.extend(record.register(span.indices()).into_iter().map(|indices| span.record.span(indices)));
         }
     }
     if !added.is_empty() {
-        let id = cx.new_request();
-        cx.send_to_owner(worker, OwnerToOwner::AddBorrows { id, spans: IdRuns::of(&added) });
+        let id = ctx.new_request();
+        ctx.send_to_owner(worker, OwnerToOwner::AddBorrows { id, spans: IdRuns::of(&added) });
     }
 }

@@ -71,10 +71,10 @@ impl OwnedReplicas {
 
     /// Tells the holders to delete an attempt's replicas. No later attempt has the same id, so it does not matter what
     /// overtakes a deletion.
-    pub(super) fn delete(&mut self, cx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
+    pub(super) fn delete(&mut self, ctx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
         let deletion = (locations.attempt_id(id), locations);
         if deletion.1.stripes() < BATCH_DELETIONS_FROM_STRIPES {
-            send_deletion(cx, deletion);
+            send_deletion(ctx, deletion);
         } else {
             self.deletions_for_next_tick.push(deletion);
         }
@@ -84,9 +84,9 @@ impl OwnedReplicas {
         self.due_deletions.append(&mut self.deletions_for_next_tick);
     }
 
-    pub(super) fn send_one_deletion(&mut self, cx: &mut Context) {
+    pub(super) fn send_one_deletion(&mut self, ctx: &mut Context) {
         if let Some(deletion) = self.due_deletions.pop() {
-            send_deletion(cx, deletion);
+            send_deletion(ctx, deletion);
         }
     }
 
@@ -101,6 +101,9 @@ impl OwnedReplicas {
     }
 }
 
-fn send_deletion(cx: &mut Context, (attempt_id, locations): Deletion) {
-    locations.all_holders().into_iter().for_each(|node| cx.send_to_node(node, OwnerToNode::DeleteReplicas(attempt_id)));
+fn send_deletion(ctx: &mut Context, (attempt_id, locations): Deletion) {
+    locations
+        .all_holders()
+        .into_iter()
+        .for_each(|node| ctx.send_to_node(node, OwnerToNode::DeleteReplicas(attempt_id)));
 }

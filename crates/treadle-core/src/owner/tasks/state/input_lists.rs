@@ -142,18 +142,18 @@ impl InputLists {
     }
 
     /// Finds or makes the list of these inputs, and adds a ref to it.
-    pub fn intern(&mut self, cx: &Context, objects: &mut Objects, inputs: &[ObjectId]) -> (InputListId, InputIndices) {
+    pub fn intern(&mut self, ctx: &Context, objects: &mut Objects, inputs: &[ObjectId]) -> (InputListId, InputIndices) {
         let id = self.latest_matching(inputs).unwrap_or_else(|| {
             let records: Vec<RecordId> = inputs.iter().map(|input| input.record).collect();
-            self.by_records.get(&records[..]).copied().unwrap_or_else(|| self.insert(cx, objects, records.into()))
+            self.by_records.get(&records[..]).copied().unwrap_or_else(|| self.insert(ctx, objects, records.into()))
         });
         self.latest = Some(id);
         self.list(id).refs += 1;
         (id, InputIndices::of(inputs.iter().map(|input| input.index)))
     }
 
-    fn insert(&mut self, cx: &Context, objects: &mut Objects, records: Arc<[RecordId]>) -> InputListId {
-        records.iter().filter(|record| record.owner == cx.id()).for_each(|&record| objects.add_lineage_ref(record));
+    fn insert(&mut self, ctx: &Context, objects: &mut Objects, records: Arc<[RecordId]>) -> InputListId {
+        records.iter().filter(|record| record.owner == ctx.id()).for_each(|&record| objects.add_lineage_ref(record));
         self.last_id += 1;
         self.bytes += bytes_of(&records);
         let id = InputListId(self.last_id);
@@ -162,18 +162,18 @@ impl InputLists {
         id
     }
 
-    pub fn release(&mut self, cx: &Context, objects: &mut Objects, id: InputListId) {
+    pub fn release(&mut self, ctx: &Context, objects: &mut Objects, id: InputListId) {
         let list = self.list(id);
         list.refs -= 1;
         if list.refs == 0 {
             let records = self.all.remove(&id).expect("the list was just counted").records;
             self.by_records.remove(&records);
             self.bytes -= bytes_of(&records);
-            records.iter().filter(|it| it.owner == cx.id()).for_each(|&record| objects.release_lineage_ref(record));
+            records.iter().filter(|it| it.owner == ctx.id()).for_each(|&record| objects.release_lineage_ref(record));
         }
     }
 
-    pub fn add_user(&mut self, cx: &Context, objects: &mut Objects, id: InputListId) {
+    pub fn add_user(&mut self, ctx: &Context, objects: &mut Objects, id: InputListId) {
         let list = self.list(id);
         list.refs += 1;
         list.users += 1;
@@ -183,36 +183,36 @@ impl InputLists {
         for &record in list.records.iter() {
             objects.pin(record);
             if objects[record].is_pending() {
-                objects.watch(cx, record, Watcher::InputList(id));
+                objects.watch(ctx, record, Watcher::InputList(id));
             }
         }
         self.restart_walk(id);
     }
 
-    pub fn remove_user(&mut self, cx: &mut Context, objects: &mut Objects, id: InputListId) {
+    pub fn remove_user(&mut self, ctx: &mut Context, objects: &mut Objects, id: InputListId) {
         let list = self.list(id);
         list.users -= 1;
         if list.users == 0 {
             (list.tasks, list.encoded, list.watched, list.transient_losses) = Default::default();
             list.stale_on.extend(mem::take(&mut list.current_on));
             for node in mem::take(&mut list.stale_on) {
-                cx.send_to_node(node, OwnerToNode::ForgetInputList(id));
+                ctx.send_to_node(node, OwnerToNode::ForgetInputList(id));
             }
             list.records.iter().for_each(|&record| objects.unpin(record));
         }
-        self.release(cx, objects, id);
+        self.release(ctx, objects, id);
     }
 
     /// Adds an unfinished task as a user. The task is advanced whenever the state of the list changes.
-    pub fn add_task(&mut self, cx: &Context, objects: &mut Objects, table: &TaskTable, id: InputListId, serial: u64) {
-        self.add_user(cx, objects, id);
+    pub fn add_task(&mut self, ctx: &Context, objects: &mut Objects, table: &TaskTable, id: InputListId, serial: u64) {
+        self.add_user(ctx, objects, id);
         // An input that was freed may have been computed again since the list last looked at it.
         if matches!(self.state(id), InputState::Failed(_, failure) if failure.is_loss()) {
             self.restart_walk(id);
         }
         let list = self.list(id);
         if list.tasks.len() > 2 * list.users + 16 {
-            list.tasks.retain(|&other| table.get(cx.own_record(other)).is_some_and(Task::is_unfinished));
+            list.tasks.retain(|&other| table.get(ctx.own_record(other)).is_some_and(Task::is_unfinished));
         }
         list.tasks.push(serial);
     }
@@ -223,14 +223,14 @@ impl InputLists {
     }
 
     /// Sends a list whose records are all ready to a node, unless the node has its present version.
-    pub fn send(&mut self, cx: &mut Context, objects: &Objects, id: InputListId, node: NodeId) {
+    pub fn send(&mut self, ctx: &mut Context, objects: &Objects, id: InputListId, node: NodeId) {
         let InputList { records, encoded, current_on, .. } = self.list(id);
         if current_on.insert(node) {
             let sources = encoded.get_or_insert_with(|| {
                 let sources = Sources(records.iter().map(|&record| (record, objects.outcome_of(record))).collect());
                 DeduplicatedBlob(wire::to_bytes(&sources).into())
             });
-            cx.send_to_node(node, OwnerToNode::DefineInputList { id, sources: sources.clone() });
+            ctx.send_to_node(node, OwnerToNode::DefineInputList { id, sources: sources.clone() });
         }
     }
 
@@ -299,16 +299,16 @@ impl InputLists {
 
     pub fn on_record_changed(
         &mut self,
-        cx: &Context,
+        ctx: &Context,
         objects: &mut Objects,
         id: InputListId,
         record: RecordId,
         to_advance: &mut VecDeque<u64>,
     ) {
         let Some(list) = self.all.get_mut(&id).filter(|list| list.users > 0) else { return };
-        list.note(record, objects.readability_as_input(cx, record.object(0)), to_advance);
+        list.note(record, objects.readability_as_input(ctx, record.object(0)), to_advance);
         if objects[record].is_pending() {
-            return objects.watch(cx, record, Watcher::InputList(id));
+            return objects.watch(ctx, record, Watcher::InputList(id));
         }
         list.watched.take_if(|watched| *watched == record);
         if list.records.get(list.progress.readable) == Some(&record) {
@@ -317,7 +317,7 @@ impl InputLists {
     }
 
     /// Continues the walk over a list.
-    pub fn examine(&mut self, cx: &Context, objects: &mut Objects, id: InputListId, to_advance: &mut VecDeque<u64>) {
+    pub fn examine(&mut self, ctx: &Context, objects: &mut Objects, id: InputListId, to_advance: &mut VecDeque<u64>) {
         let Some(list) = self.all.get_mut(&id) else { return };
         list.is_examination_due = false;
         if list.users == 0 || list.progress.is_complete {
@@ -326,7 +326,7 @@ impl InputLists {
         let (from, mut first_unreadable) = (list.progress.readable, None);
         for position in from..list.records.len() {
             let record = list.records[position];
-            let readability = objects.readability_as_input(cx, record.object(0));
+            let readability = objects.readability_as_input(ctx, record.object(0));
             let is_readable = matches!(readability, Readability::Readable);
             if !list.transient_losses.is_empty() || matches!(readability, Readability::Failed(_)) {
                 list.note(record, readability, to_advance);
@@ -344,7 +344,7 @@ impl InputLists {
             Some(record) if objects[record].is_pending() => {}
             Some(record) => {
                 if list.watched.replace(record) != Some(record) {
-                    objects.watch(cx, record, Watcher::InputList(id));
+                    objects.watch(ctx, record, Watcher::InputList(id));
                 }
             }
             None => {

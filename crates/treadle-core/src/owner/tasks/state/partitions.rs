@@ -52,7 +52,7 @@ impl Partitions {
     }
 
     /// Returns whether the input's owner has yet to be asked where the input is, and counts it as asked.
-    pub fn take_turn_to_locate(&mut self, input: RecordId) -> bool {
+    pub fn should_ask_owner_to_locate(&mut self, input: RecordId) -> bool {
         self.located_inputs.insert(input)
     }
 
