@@ -3,7 +3,7 @@
 import pytest
 
 import treadle
-from support import command, eventually
+from support import command, eventually, living_node_ids
 from support.tasks import Keeper, after, stays_pending, where
 from treadle.exceptions import ActorUnschedulableError, TaskUnschedulableError
 from treadle.util.accelerators import NVIDIA_A100
@@ -29,6 +29,7 @@ def test_work_waits_for_a_matching_node_and_is_retried_only_on_another(cluster, 
     first = cluster.add_node(labels={"zone": "a"})
     assert treadle.get(first_call) == "a"
     cluster.remove_node(first, allow_graceful=False)
+    eventually(lambda: first.node_id not in living_node_ids())
     gate.open()
     second_call = keeper.call.remote(own_zone)
     assert stays_pending(second_call, held)
