@@ -6,12 +6,10 @@ from collections.abc import Callable, Iterator
 
 from check.actors import may_have_died
 from check.history import HEAL_S, Fault, Findings, History, Request, process_of
-from check.reachability import RELAY_AFTER_S
+from check.reachability import BYPASS_S, RELAY_AFTER_S
 
 # A first read that is relayed around a partition takes 3 s longer, and 10 s more if only large packets are lost.
 _FIRST_READ_S = 18
-# A partition is bypassed after this long, so a quicker read may not have met it.
-_BYPASS_S = 3
 
 
 def reads_bypass_partitions(history: History) -> Findings:
@@ -26,7 +24,7 @@ def reads_bypass_partitions(history: History) -> Findings:
             known = history.objects[name]["copies"] == 1 and all(history.node_counts[host] == 1 for host in route)
             later = known and opened.get(route, math.inf) < request.start
             # A quick read proves no relay, since it may have found a copy that an earlier read left on this side.
-            if known and took >= _BYPASS_S:
+            if known and took >= BYPASS_S:
                 opened.setdefault(route, request.end)
             if "ObjectLostError" in request.error or took > (RELAY_AFTER_S if later else _FIRST_READ_S):
                 yield f"{'A later' if later else 'A first'} read did not bypass a partition in time: {request}"
@@ -45,7 +43,7 @@ def coverage(history: History) -> Counter[str]:
     """Counts the cases that these rules had to judge, for the report."""
     reads = [each for partition in history.faults for each in _reads_across(history, partition) if each.confirmed]
     twice = [each for each in reads if history.objects[each.ask["names"][0]]["copies"] > 1]
-    delayed = [each for each in twice if each.end - each.start >= _BYPASS_S]
+    delayed = [each for each in twice if each.end - each.start >= BYPASS_S]
     calls = _calls(history)
     told = {
         event["actor"]: request.end

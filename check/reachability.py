@@ -12,6 +12,8 @@ COPIES = "not final: every copy may have been out of reach"
 LATE_HEAL = "not final: the probe found the network still partitioned"
 # A reader that has heard from no holder for this long must have found a relay.
 RELAY_AFTER_S = 10
+# A partition is bypassed after this long, so a quicker read may not have met it.
+BYPASS_S = 3
 
 
 def out_of_reach(history: History, request: Request, name: str, source: str) -> str | None:
@@ -60,11 +62,11 @@ def are_partitioned(history: History, partition: Fault, endpoints: set[Process],
 
 def was_relayed(history: History, request: Request) -> bool:
     """Whether a borrower's `get` seems to have been relayed. This is only counted, and allows no error."""
-    if request.end - request.start < RELAY_AFTER_S:
+    if request.end - request.start < BYPASS_S:
         return False
     return any(
-        partition.start + RELAY_AFTER_S < request.end < partition.end
-        and history.made_at(name) < request.end - RELAY_AFTER_S
+        partition.start + BYPASS_S < request.end < partition.end
+        and history.made_at(name) < request.end - BYPASS_S
         and set() < history.makers(name) <= partition.beyond(request.ask["host"])
         and not history.nodes_of(process_of(history.objects[name]), request.start, request.end) & partition.nodes
         for name in request.answer.get("digests", [])

@@ -238,3 +238,23 @@ fn a_retry_that_is_sent_to_a_node_that_died_with_the_first_costs_nothing() {
         assert_eq!(fixture.at(20).allows(task.object(0), Failure::NodeDied(node(2))), !dies_with_the_first);
     }
 }
+
+#[test]
+fn damage_to_the_first_replica_during_a_commit_allows_a_loss_only_if_the_second_was_damaged_too() {
+    for is_second_damaged in [false, true] {
+        let mut fixture = Fixture::new();
+        let id = fixture.at(100).function(driver());
+        let (row, moved) = Default::default();
+        let locations = ReplicaLocations { attempt: Attempt(0), pieces: 1, bytes: 1, home: node(1), row, moved };
+        let attempt_id = locations.attempt_id(id);
+        for intact in [true, false] {
+            let replica = Replica { node: node(1), listed: true, on_disk: true, intact };
+            fixture.oracle.take_inventory(Inventory::from_iter([((attempt_id, 0), vec![replica])]));
+        }
+        if is_second_damaged {
+            fixture.at(101).oracle.pushed_replica_was_corrupted(attempt_id, 0..1);
+        }
+        fixture.at(102).oracle.owner_has_recorded(id, &Outcome::Stored(Arc::new(locations)));
+        assert_eq!(fixture.oracle.allowed_destruction(id.object(0), fixture.oracle.now).is_some(), is_second_damaged);
+    }
+}
