@@ -185,6 +185,14 @@ def test_of_several_nodes_to_join_one_that_answers_is_enough(home):
     assert len(alive()) == 2
 
 
+def test_nodes_that_joined_each_other_also_find_the_running_cluster_on_their_list(tmp_path):
+    key = tmp_path / "cluster.key"
+    run("key", key)
+    running, started_together = up("--nodes=2", "--key-file", key), up("--key-file", key)
+    up("--join", f"{started_together},{running}", "--key-file", key)
+    eventually(lambda: len(alive(running)) == len(alive(started_together)) == 4)
+
+
 def test_status_says_which_node_does_not_answer():
     asked, frozen = alive(up("--nodes=2"))
     os.kill(frozen["pid"], signal.SIGSTOP)

@@ -7,6 +7,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::Lane;
+use treadle_core::protocol::member::Member;
 use treadle_net::Hello;
 
 use super::accept::with_handshake_timeout;
@@ -17,6 +18,8 @@ use super::{Context, Error};
 const KEEP_TRYING_FOR: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(200);
 const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(30);
+/// A list may name every machine of a large cluster, and a node must not keep a link to each of them.
+const MOST_GREETINGS: usize = 8;
 
 pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot::Receiver<()>) -> Result<(), Error> {
     let reached = tokio::select! {
@@ -31,26 +34,30 @@ pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot
     }
 }
 
+/// Dials, once each, the listed addresses that belong to no running member that this node knows of.
+///
+/// Two nodes that start together may join each other, while a third address on their lists belongs to a cluster that is
+/// already running. A handshake adds each end to the other's membership, and gossip then merges the two parts.
+pub async fn greet_the_rest(mut addresses: Vec<String>, context: Arc<Context>) -> Option<()> {
+    let membership = context.inbox.membership().await?;
+    let running: Vec<String> =
+        membership.iter().filter(|state| state.status.is_running()).map(|state| state.member.address()).collect();
+    addresses.retain(|address| !running.contains(address));
+    for address in addresses.iter().take(MOST_GREETINGS) {
+        _ = open_link(address, &context).await;
+    }
+    Some(())
+}
+
 /// Returns the address that answered, or `None` if the list has no address other than this node's own.
 async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Option<String>, Error> {
-    let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
     let give_up = Instant::now() + KEEP_TRYING_FOR;
     let mut failure = None;
     while !addresses.is_empty() {
         let address = addresses.remove(0);
-        match with_handshake_timeout(context.connector.dial(&address, &hello)).await {
-            Ok((_, welcome)) if welcome.member.id == context.member.id => {}
-            Ok((link, welcome)) => {
-                let (member, link) = (Arc::new(welcome.member), Box::new(link));
-                context
-                    .inbox
-                    .send(Input::PeerLinked {
-                        member: member.clone(),
-                        lane: Lane::Main,
-                        called_at: Instant::now(),
-                        link,
-                    })
-                    .await;
+        match open_link(&address, context).await {
+            Ok(None) => {}
+            Ok(Some(member)) => {
                 context.inbox.send(Event::JoinThrough(member)).await;
                 return Ok(Some(address));
             }
@@ -64,4 +71,16 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
         }
     }
     failure.map_or(Ok(None), Err)
+}
+
+/// Opens a link to whichever node is at the address, and returns that node. Returns `None` if it is this node.
+async fn open_link(address: &str, context: &Context) -> Result<Option<Arc<Member>>, treadle_net::Error> {
+    let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
+    let (link, welcome) = with_handshake_timeout(context.connector.dial(address, &hello)).await?;
+    if welcome.member.id == context.member.id {
+        return Ok(None);
+    }
+    let (member, link, called_at) = (Arc::new(welcome.member), Box::new(link), Instant::now());
+    context.inbox.send(Input::PeerLinked { member: member.clone(), lane: Lane::Main, called_at, link }).await;
+    Ok(Some(member))
 }

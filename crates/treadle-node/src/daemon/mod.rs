@@ -134,7 +134,10 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     Jobs::start(&config, &context);
     accept::start(sockets.tcp, sockets.unix, context.clone());
     tokio::spawn(http::serve(sockets.http, context.clone()));
-    join::join(config.join, &context, joined).await?;
+    join::join(config.join.clone(), &context, joined).await?;
+    if config.join.len() > 1 {
+        tokio::spawn(join::greet_the_rest(config.join, context.clone()));
+    }
     context.has_joined.store(true, Ordering::Release);
     tokio::spawn(readiness::notify_systemd(context.clone()));
     tracing::info!(node_id = %context.member.id, address = context.member.address(), "started");
