@@ -334,9 +334,21 @@ impl Cluster {
     }
 
     pub fn submit(&mut self, caller: OwnerId, template: Template) -> RecordId {
+        self.submit_with_arguments(caller, template, &[], &[])
+    }
+
+    /// The task is given the values of `inputs`, and has `refs` inside its arguments.
+    pub fn submit_with_arguments(
+        &mut self,
+        caller: OwnerId,
+        template: Template,
+        inputs: &[ObjectId],
+        refs: &[ObjectId],
+    ) -> RecordId {
         let (owner, permit) = self.processes.get_mut(&caller).expect("the caller is alive");
         let target = Target::Function(Arc::new(Function { id: template.function, code: Default::default() }));
-        let (arguments, inputs, nested) = Default::default();
+        let (arguments, inputs) = (Bytes::new(), inputs.into());
+        let nested = refs.iter().map(|object| object.span()).collect();
         let submission =
             Submission { template: template.into(), target, arguments, inputs, put_bytes: 0, nested, parent: None };
         owner.renew(permit).expect("the backlog is empty");

@@ -8,3 +8,4 @@ mod damaged_replicas;
 mod deadlines;
 mod dying_workers;
 mod passing_errors;
+mod reruns;

@@ -33,6 +33,18 @@ impl Objects {
         }
     }
 
+    /// Counts one more ref to each input of a task that is run again. The task has had no refs since it ended, so the
+    /// owner of a borrowed input may have freed that input already.
+    pub fn add_refs_for_rerun(&mut self, ctx: &Context, inputs: &[Span]) {
+        for &input in inputs {
+            let was_kept = self.get(input.record).is_some_and(|record| record.refs().covers(input.indices()));
+            self.add_refs(ctx, &[input]);
+            if !was_kept && !self.owns(input.record) {
+                self.table[input.record].mark_possibly_freed(input.indices());
+            }
+        }
+    }
+
     pub fn release(&mut self, ctx: &Context, span: Span) {
         // A borrowed record is removed at once, so that a task that has dropped its arguments is seen to have kept nothing.
         if self.table.release(span) {

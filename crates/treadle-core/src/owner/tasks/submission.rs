@@ -110,12 +110,7 @@ impl Tasks {
     /// A finished task does not keep the refs inside its arguments alive. If this process has released one of those refs
     /// since, its object may no longer exist, and so the task cannot be run again.
     pub fn forget_if_its_refs_are_gone(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
-        // Another rerun may have a ref to an object that has been freed, in the hope of computing that object again.
-        let is_alive = |span: &Span| {
-            objects.get(span.record).filter(|record| !record.is_freed()).is_some_and(|record| {
-                record.refs().covers(span.indices()) && !span.indices().any(|index| record.has_freed_piece(index))
-            })
-        };
+        let is_alive = |span: &Span| objects.get(span.record).is_some_and(|record| record.keeps_alive(span.indices()));
         if self.table.get(id).is_some_and(|task| !task.is_unfinished() && !task.nested_refs().iter().all(is_alive)) {
             self.forget(ctx, objects, id);
         }
@@ -126,7 +121,7 @@ impl Tasks {
         let task = &self.table[id];
         let inputs: Vec<Span> = self.inputs(task).map(ObjectId::span).collect();
         // A pin keeps only the objects that have refs, and the task has had no refs since it ended.
-        objects.add_refs(ctx, &inputs);
+        objects.add_refs_for_rerun(ctx, &inputs);
         inputs.iter().for_each(|span| objects.recompute_if_freed(ctx.now(), span.first()));
         if let Some(list) = task.input_list() {
             self.input_lists.restart_walk(list);

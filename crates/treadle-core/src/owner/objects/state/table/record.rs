@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::protocol::failure::Failure;
+use crate::protocol::failure::{Failure, Loss};
 use crate::protocol::ids::{InputListId, NodeId, OperationId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::RefsByPiece;
@@ -46,6 +46,8 @@ pub(super) struct RareFields {
     pub trimmed: RefCounts,
     /// For a borrowed record, the objects that this process has registered as borrowed.
     pub registered: RefCounts,
+    /// For a borrowed record, the objects that a rerun has borrowed again after this process had released them.
+    pub possibly_freed: RefCounts,
     pub wants_one_replica: bool,
     /// The record has been recomputed, or has released some of the refs inside it, so an heir's copy may be out of date.
     pub has_changed_since_saved: bool,
@@ -245,6 +247,16 @@ impl Record {
             || (matches!(self.state, RecordState::Pieces(_)) && self.piece(index).is_none())
     }
 
+    /// Whether these objects have refs, and are known not to have been freed. Refs alone do not prove that, because a
+    /// rerun in any process takes refs to its inputs whether or not they still exist.
+    pub fn keeps_alive(&self, indices: Range<u32>) -> bool {
+        let is_gone = match &self.state {
+            RecordState::Failed(failure) => matches!(**failure, Failure::Lost { cause: Loss::Freed, .. }),
+            _ => self.is_freed() || indices.clone().any(|index| self.has_freed_piece(index)),
+        };
+        !is_gone && self.refs.covers(indices.clone()) && !self.rare_is(|rare| rare.possibly_freed.overlaps(indices))
+    }
+
     /// Whether a rerun would bring back the freed pieces. A task is rerun only for pieces that were in replicas.
     pub fn can_recompute_pieces(&self) -> bool {
         self.has_task && !matches!(self.state, RecordState::Pieces(_))
@@ -363,6 +375,10 @@ impl Record {
 
     pub fn mark_trimmed(&mut self, index: u32) {
         self.rare().trimmed.add(index..index + 1);
+    }
+
+    pub fn mark_possibly_freed(&mut self, indices: Range<u32>) {
+        self.rare().possibly_freed.add(indices);
     }
 
     pub fn clear_trimmed(&mut self) {
