@@ -9,3 +9,4 @@ mod deadlines;
 mod dying_workers;
 mod passing_errors;
 mod reruns;
+mod vanished_owners;

@@ -165,8 +165,11 @@ impl BorrowedRefs {
     }
 
     /// A registration protects nothing once its owner is dead, or once this process has dropped all of that owner's refs.
+    /// An owner that has been silent for an hour is not waited for either. The last refs to its objects may be pins
+    /// that wait for the delayed releases, so dropping every ref in the program need not end the wait.
     pub fn stop_awaiting_needless_confirmations(&mut self, ctx: &Context) {
-        self.unconfirmed.retain(|_, owner| self.records_by_owner.contains_key(owner) && !ctx.is_dead(*owner));
+        let is_gone = |owner| ctx.is_dead(owner) || ctx.is_long_silent(owner);
+        self.unconfirmed.retain(|_, owner| self.records_by_owner.contains_key(owner) && !is_gone(*owner));
     }
 
     /// Registers part of the current round, and sends the releases that need wait no longer. Returns the records that now
