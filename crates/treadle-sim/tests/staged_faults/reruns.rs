@@ -1,4 +1,4 @@
-//! A task is never run again with a ref inside its arguments whose object has been freed.
+//! A task is never run again with a ref, inside its arguments or inputs, whose object has been freed.
 //!
 //! A rerun takes new refs to its inputs in the hope that they still exist. Such a ref must not be taken for proof that
 //! its object is alive.
@@ -8,7 +8,7 @@ use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::ids::{ObjectId, OwnerId};
 use treadle_core::protocol::task::{Returns, Template};
 
-use crate::cluster::{Cluster, LARGE, output, seconds};
+use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
 /// Starts four nodes, and returns them with a worker and one of the driver's objects, to which both have a ref.
 fn start_with_a_borrowed_object() -> (Cluster, OwnerId, ObjectId) {
@@ -83,4 +83,21 @@ fn a_borrower_does_not_take_a_freed_object_for_alive_because_it_borrows_it_for_a
     destroy(&mut cluster, 2);
     destroy(&mut cluster, 3);
     assert_is_lost_without_a_rerun(&mut cluster, worker, result);
+}
+
+#[test]
+fn a_task_is_not_run_again_on_a_piece_that_was_freed_with_the_refs_inside_it() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let producer = cluster.submit(driver, cluster.template(1, Returns::Fixed(2)));
+    let worker = cluster.start_attempt(producer);
+    let inside = cluster.put(driver, LARGE);
+    cluster.owner(worker).acquire(&[inside.span()], Default::default());
+    cluster.finish(worker, producer, Ending::Returned(output(producer, 2, SMALL, &[inside])));
+    let result = run_task(&mut cluster, driver, 2, &[producer.object(0)], &[]);
+    cluster.owner(driver).release(producer.object(0).span());
+    free(&mut cluster, worker, inside);
+
+    destroy(&mut cluster, 2);
+    assert_is_lost_without_a_rerun(&mut cluster, driver, result);
 }

@@ -108,10 +108,16 @@ impl Tasks {
     }
 
     /// A finished task does not keep the refs inside its arguments alive. If this process has released one of those refs
-    /// since, its object may no longer exist, and so the task cannot be run again.
+    /// since, its object may no longer exist, and so the task cannot be run again. The same goes for the refs inside an
+    /// input that this process has freed from its memory, because a node may still have that input in its cache.
     pub fn forget_if_its_refs_are_gone(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
         let is_alive = |span: &Span| objects.get(span.record).is_some_and(|record| record.keeps_alive(span.indices()));
-        if self.table.get(id).is_some_and(|task| !task.is_unfinished() && !task.nested_refs().iter().all(is_alive)) {
+        let is_freed_from_memory = |input: ObjectId| {
+            objects.get(input.record).is_some_and(|record| record.is_in_memory() && record.has_freed_piece(input.index))
+        };
+        let has_lost_refs =
+            |task: &Task| !task.nested_refs().iter().all(is_alive) || self.inputs(task).any(is_freed_from_memory);
+        if self.table.get(id).is_some_and(|task| !task.is_unfinished() && has_lost_refs(task)) {
             self.forget(ctx, objects, id);
         }
     }
