@@ -29,7 +29,7 @@ const DRIVER_CRASHED: &str = "The driver's process ended without shutting down. 
 pub enum Query {
     /// Selects this many of the most recent records, without their output and their tasks' failures.
     Latest(usize),
-    /// Selects the whole records of one job, including those of the drivers that its command started.
+    /// Selects one job's unabridged `JobRecord`s, including those of the drivers that its command started.
     Job(JobId),
 }
 

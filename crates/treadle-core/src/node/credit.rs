@@ -26,8 +26,8 @@ use crate::transport::{Receipt, Transport};
 const LARGE_LIMIT_BYTES: u64 = 48 << 20;
 const SMALL_LIMIT_BYTES: u64 = 12 << 20;
 const SMALL_ITEM_BYTES: u64 = 256 << 10;
-/// One consumer may hold this fraction of a limit, or one item if that is more.
-const SHARES: u64 = 6;
+/// One consumer may hold a limit divided by this number, or one item if that is more.
+const CONSUMER_LIMIT_DIVISOR: u64 = 6;
 
 /// Says whom the bytes are for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -239,7 +239,7 @@ impl<T> Pool<T> {
     /// The second half of the limit is kept for consumers that hold nothing, so that it takes many slow consumers to
     /// use up the limit.
     fn may_take_more(&self, account: &Account<T>) -> bool {
-        let is_within_share = account.held + account.waiting[0].0 <= self.limit / SHARES;
+        let is_within_share = account.held + account.waiting[0].0 <= self.limit / CONSUMER_LIMIT_DIVISOR;
         !account.is_silent && (account.held == 0 || (is_within_share && self.held < self.limit / 2))
     }
 }
@@ -283,7 +283,7 @@ mod tests {
 
     #[test]
     fn one_reader_gets_only_its_share() {
-        assert_eq!(grant_all(&mut asked_by(1)).len() as u64, LARGE_LIMIT_BYTES / SHARES / ITEM);
+        assert_eq!(grant_all(&mut asked_by(1)).len() as u64, LARGE_LIMIT_BYTES / CONSUMER_LIMIT_DIVISOR / ITEM);
     }
 
     #[test]

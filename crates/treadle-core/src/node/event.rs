@@ -144,7 +144,7 @@ impl MemorySample {
         self.available < 2 * (self.used() / Self::MARGIN_DIVISOR)
     }
 
-    /// Returns what the workers may use in all, given that the kernel is about to free `bytes` that the sample missed.
+    /// Returns the memory that all workers together may use, if `bytes` more become available than this sample shows.
     pub(crate) fn limit_after_freeing(&self, bytes: u64) -> u64 {
         let reachable = (self.used() + bytes).saturating_add(self.available);
         (reachable - reachable / Self::MARGIN_DIVISOR).min(self.allowance.unwrap_or(u64::MAX))

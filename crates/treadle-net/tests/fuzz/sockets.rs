@@ -14,12 +14,11 @@ use fastrand::Rng;
 use rustix::fs::{self, MemfdFlags, SealFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::runtime::Runtime;
-use treadle_core::PROTOCOL_VERSION;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::wire::{self, Blob};
 use treadle_net::heartbeat::{Heartbeats, Metrics};
-use treadle_net::{AuthenticatedCaller, ClusterKey, Connector, Hello, Result};
+use treadle_net::{AuthenticatedCaller, ClusterKey, Connector, Hello, Result, Version};
 
 use crate::allocations::in_proportion_to;
 use crate::fuzz;
@@ -41,7 +40,7 @@ fn proof(purpose: u8, subject: &[u8]) -> Vec<u8> {
 }
 
 fn greeting() -> Vec<u8> {
-    [&b"treadle\n"[..], &PROTOCOL_VERSION.to_le_bytes(), &proof(CALLER_PURPOSE, &[0; 32])].concat()
+    [&b"treadle\n"[..], &Version::OURS.0.to_le_bytes(), &proof(CALLER_PURPOSE, &[0; 32])].concat()
 }
 
 fn handshake_of(hello: &Hello) -> Vec<u8> {

@@ -114,10 +114,10 @@ impl Committer {
         attempt_id: AttemptId,
         is_admitted: bool,
     ) {
-        let commit = self.commit(attempt_id);
+        let commit = self.commit_mut(attempt_id);
         commit.is_awaiting_store = false;
         commit.unplaced_first_replica.take_if(|_| is_admitted);
-        self.count_answer(ctx, peers, store, pusher, attempt_id);
+        self.on_push_or_store_ended(ctx, peers, store, pusher, attempt_id);
     }
 
     pub fn on_push_ended(
@@ -129,7 +129,7 @@ impl Committer {
         ended: EndedPush,
     ) {
         let (attempt_id, holder) = (ended.stripe.attempt_id, ended.holder);
-        let Commit { locations, lacked_room, .. } = self.commit(attempt_id);
+        let Commit { locations, lacked_room, .. } = self.commit_mut(attempt_id);
         match ended.reason {
             PushReason::SecondReplica { stripe, is_optional, .. } => {
                 if holder != locations.second_holder(stripe) {
@@ -145,16 +145,16 @@ impl Committer {
             }
             PushReason::Repair(_) => unreachable!("a repair belongs to no commit"),
         }
-        self.count_answer(ctx, peers, store, pusher, attempt_id);
+        self.on_push_or_store_ended(ctx, peers, store, pusher, attempt_id);
     }
 
-    fn commit(&mut self, attempt_id: AttemptId) -> &mut Commit {
+    fn commit_mut(&mut self, attempt_id: AttemptId) -> &mut Commit {
         self.under_way.get_mut(&attempt_id).expect("a commit lasts until all its answers have come")
     }
 
     /// Notes that one of a commit's pushes, or the store's decision, has ended. The commit ends with the last of them,
     /// unless its first replica was refused and must now be pushed too.
-    fn count_answer(
+    fn on_push_or_store_ended(
         &mut self,
         ctx: &mut Context,
         peers: &mut Peers,
@@ -162,7 +162,7 @@ impl Committer {
         pusher: &mut Pusher,
         attempt_id: AttemptId,
     ) {
-        let commit = self.commit(attempt_id);
+        let commit = self.commit_mut(attempt_id);
         commit.answers_awaited -= 1;
         if commit.answers_awaited > 0 {
             return;

@@ -138,8 +138,8 @@ impl Store {
         self.parts.remove(attempt_id);
     }
 
-    /// Acts on an owner's answer to a replica report. A part that was stored after `reported_up_to` was not in that
-    /// report, so it is kept.
+    /// Deletes the parts of these attempts, which their owner does not want. `reported_up_to` is the last part that the
+    /// owner had been told of when it decided that, so a part that was stored later is kept.
     pub fn remove_orphans(&mut self, reported_up_to: PartId, attempt_ids: &[AttemptId]) {
         attempt_ids.iter().for_each(|&attempt_id| self.parts.remove_up_to(attempt_id, reported_up_to));
     }

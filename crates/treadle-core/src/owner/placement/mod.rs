@@ -17,7 +17,8 @@
 //!
 //! **What a rule can see.** A class mixes the tasks of many functions, and its queues hold only serials. A round
 //! chooses the node before it learns which task is next, so a rule that depends on the function must act in `enqueue`,
-//! or become part of `ClassKey`. Every count here covers only this owner's tasks.
+//! or become part of `ClassKey`. Every count here covers only this owner's tasks. Of a node, a rule sees only its
+//! `MemberState` and its health. Any other fact, such as how full its store is, must first be added to the protocol.
 //!
 //! **Where a new rule goes.**
 //!

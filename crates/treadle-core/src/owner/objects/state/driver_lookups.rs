@@ -107,7 +107,8 @@ impl DriverLookups {
         !self.deadlines.is_empty() && self.deadlines.get(&id) == Some(&None)
     }
 
-    /// Drops the deadlines of the records that are no longer in doubt, and returns the records whose deadlines have just passed.
+    /// Returns the records whose deadlines have just passed. A record's deadline is dropped first if `is_in_doubt` is false
+    /// for it, which means that the record's readers no longer wait for the driver to say where it is.
     pub fn tick_deadlines(&mut self, now: Time, is_in_doubt: impl Fn(RecordId) -> bool) -> Vec<RecordId> {
         self.deadlines.retain(|&id, _| is_in_doubt(id));
         self.deadlines.iter_mut().filter_map(|(&id, deadline)| deadline.take_if(|at| *at <= now).map(|_| id)).collect()
