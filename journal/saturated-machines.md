@@ -57,7 +57,11 @@ The changes for small tasks were measured on six machines, with about 1,000 task
 
 **The price.** A function that was short and turns long has up to 16 of its tasks wait for 100 to 350 ms before they spread. On a machine that
 other programs keep busy, a worker with large results gets a third of its former share. On 32 local nodes, `micro.py` ran 241,000 empty tasks
-a second from one driver (233,000 to 256,000 in three runs), against 270,000 (259,000 to 284,000) before these changes. We have not found out why.
+a second from one driver (233,000 to 256,000 in three runs), against 270,000 (259,000 to 284,000) before these changes.
+
+The rule for short tasks was then narrowed twice. A node stops keeping its tasks once their stream proves to be dense (7ed2c37), and only a
+driver's tasks wait for warm workers (854e56d). Afterwards empty tasks were as fast as before, although the runs were too noisy to show which
+change did it ([everyday-operations](runs/everyday-operations.md)). The small tasks' p99 has not been measured on separate machines since.
 
 ## Wrong guesses
 

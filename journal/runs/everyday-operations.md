@@ -72,6 +72,30 @@ the shared-memory arena and the node's new allocator.
 A `get` of a ready object became a fifth slower, because it now checks the submission queue first. Round trips to an
 actor still miss their limit on a crowded machine: one run made 3,670 a second at a load of 51.
 
+## After the split into components
+
+These are the medians and ranges of three alternating runs of release builds on 32 cores, whose host was busy with other
+machines. A row marked with \* has two samples from each run. The operations that are not listed were inside the earlier
+range, or better.
+
+| | 9abb6fe | 7d5487a |
+|---|---|---|
+| Main job on 32 nodes, seconds \* | 3.43 (2.63 to 6.66) | 3.09 (2.87 to 3.21) |
+| The neighbours' p99 beside it, ms | 48 (41 to 64) | 43 (39 to 82) |
+| One node: thousands of tasks a second from one driver | 272 (270 to 272) | 272 (227 to 284) |
+| One node: the same from 16 owners | 486 (442 to 489) | 459 (421 to 467) |
+| One node: thousands of actor calls a second | 369 (318 to 377) | 310 (290 to 411) |
+| 32 nodes: thousands of tasks a second from one driver \* | 207 (191 to 219) | 221 (169 to 273) |
+| 32 nodes: the same from 16 owners \* | 1,062 (976 to 1,222) | 1,194 (1,096 to 1,256) |
+| 32 nodes: thousands of hops of a chain a second | 16.4 (15.5 to 17.3) | 14.8 (11.3 to 16.3) |
+| 32 nodes: the `tree` shape, seconds | 0.43 (0.38 to 0.43) | 0.48 (0.45 to 0.57) |
+| 32 nodes: the `streams` shape, seconds | 0.60 (0.54 to 0.62) | 0.70 (0.65 to 0.77) |
+| 32 nodes: the `iterations` shape, seconds | 2.44 (2.20 to 2.58) | 2.69 (2.40 to 2.78) |
+
+An earlier comparison, on a quieter host, also found `tree`, `streams` and `iterations` slower, by 31%, 15% and 8%. We take
+those three to be real, and have not found their causes. It did not find actor calls on one node or chains to be slower.
+It found a task's round trip about 20% slower, which the comparison above did not.
+
 ## Measuring it again
 
 ```sh
