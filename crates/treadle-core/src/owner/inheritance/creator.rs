@@ -226,7 +226,11 @@ impl Creator {
                     ctx.send_to_own_node(OwnerToNode::StandbyRecords { attempt_id, records });
                 }
                 Recipient::Heir(heir) => self.queue_for_heir(heir, batch),
-                Recipient::Handover => handover = Some(batch.saved),
+                Recipient::Handover => {
+                    // This process is about to exit, so a value that found no room travels in the batch, however large.
+                    let unstored = batch.declined.iter().filter_map(|&id| with_value_inline(objects, id));
+                    handover = Some(batch.saved.into_iter().chain(unstored).collect());
+                }
             }
         }
         handover
@@ -366,6 +370,12 @@ impl Creator {
     }
 }
 
+/// A standby record that carries the record's value. Only a record of one piece, in this process's memory, has one.
+fn with_value_inline(objects: &Objects, id: RecordId) -> Option<SavedRecord> {
+    let value = inheritable(objects, id).filter(|record| record.piece_count() == 1)?.piece(0)?;
+    Some(SavedRecord { outcome: Outcome::Value(value.clone().into()), ..objects.to_saved_record(id)? })
+}
+
 /// Puts the pieces that are in this process into one buffer. The pieces that have been freed are left out.
 fn pack(state: &RecordState) -> Segment {
     let pieces = match state {
@@ -415,6 +425,19 @@ mod tests {
         let expected = StandbyBatch { declined: vec![id], failure: Some(no_room.clone()), ..for_heir(2) };
         assert_eq!(creator.complete_batches(id, &Err(Some(no_room))), [expected]);
         assert_ne!(creator.wait_for_stores(for_heir(2), &[id]), first);
+    }
+
+    #[test]
+    fn a_value_that_finds_no_room_during_a_handover_goes_to_the_driver_in_the_message() {
+        let (mut ctx, mut creator) = (Context::sample_worker(), Creator::default());
+        let (mut objects, value) = (Objects::new(ctx.id()), Bytes::from(vec![7; 60 << 10]));
+        let span = objects.put(&mut ctx, value.clone(), Vec::new(), true).span();
+        objects.add_borrows(&ctx, other_worker(2), &[span]);
+        assert_eq!(creator.collect_for_handover(&mut ctx, &mut objects), None);
+        let attempt_id = AttemptId { record: span.record, attempt: creator.storing[&span.record].0 };
+        let no_room = AttemptResult::failed(Failure::NoRoom { node: sample_node(1) });
+        let saved = creator.on_stored(&mut ctx, &mut objects, attempt_id, no_room).expect("the batch is complete");
+        assert_eq!(saved.into_iter().map(|record| record.outcome).collect::<Vec<_>>(), [Outcome::Value(value.into())]);
     }
 
     #[test]
