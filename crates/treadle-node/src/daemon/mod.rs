@@ -138,6 +138,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     if config.join.len() > 1 {
         tokio::spawn(join::greet_the_rest(config.join, context.clone()));
     }
+    Jobs::publish_old_records(&context).await;
     context.has_joined.store(true, Ordering::Release);
     tokio::spawn(readiness::notify_systemd(context.clone()));
     tracing::info!(node_id = %context.member.id, address = context.member.address(), "started");

@@ -81,6 +81,20 @@ impl Jobs {
         tokio::spawn(checkpoint_active_jobs(context.clone()));
     }
 
+    /// Sends the records from this node's old disk to the replicas. A node that has just joined does this before it says
+    /// that it has started, because it may have the only good copy of some records, and readers ask only the replicas.
+    pub async fn publish_old_records(context: &Arc<Context>) {
+        context.jobs.await_loaded().await;
+        if context.jobs.recorder.borrow().table().generation() > 0 {
+            replication::push_with_timeout(context, None).await;
+        }
+    }
+
+    /// Waits until the records on the disk have been read, or until the disk has proved too slow.
+    async fn await_loaded(&self) {
+        let _ = timeout(LONGEST_WAIT_FOR_DISK, self.saved.subscribe().wait_for(Option::is_some)).await;
+    }
+
     pub fn on_event(&self, job: JobId, event: JobEvent) {
         match event {
             JobEvent::Reported(report) => self.update(|recorder| recorder.on_driver_report(now_ms(), job, *report)),
@@ -125,7 +139,7 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
         JobRequest::Submit(submission) => JobReply::Submitted(submitted::start(context, submission).await),
         JobRequest::Output(job, from) => JobReply::Output(jobs.submitted.output(job, from).await),
         JobRequest::Records(query) => {
-            let _ = timeout(LONGEST_WAIT_FOR_DISK, jobs.saved.subscribe().wait_for(Option::is_some)).await;
+            jobs.await_loaded().await;
             JobReply::Records(jobs.recorder.borrow().query(query))
         }
         JobRequest::Offer(offered) => {

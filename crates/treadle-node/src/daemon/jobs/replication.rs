@@ -22,6 +22,7 @@ const CHECK_MEMBERSHIP_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const CLOSE_IDLE_LINK_AFTER: Duration = Duration::from_secs(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const LONGEST_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A request of this many records holds at most a few megabytes.
 const RECORDS_IN_A_REQUEST: usize = 32;
@@ -50,6 +51,12 @@ pub async fn push_now(context: &Arc<Context>, membership: &[MemberState], only: 
         async move { peer.push(only).await }
     };
     other_replicas(context, membership).into_iter().map(push).collect::<JoinSet<_>>().join_all().await;
+}
+
+/// Does what [`push_now`] does for the current membership, and stops waiting for replicas that prove too slow.
+pub async fn push_with_timeout(context: &Arc<Context>, only: Option<JobId>) {
+    let Some(membership) = context.inbox.membership().await else { return };
+    let _ = timeout(LONGEST_WAIT_FOR_REPLICAS, push_now(context, &membership, only)).await;
 }
 
 /// Collects the copies that this node and the replicas have. For one job, it also asks the nodes that are still writing

@@ -40,7 +40,6 @@ const LONGEST_WAIT_FOR_OUTPUT: Duration = Duration::from_secs(1);
 const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
 /// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
 const TIME_TO_STOP: Duration = Duration::from_millis(3500);
-const LONGEST_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(2);
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
 const TRACEBACK_HEADING: &str = "Traceback (most recent call last):\n";
 
@@ -169,9 +168,7 @@ pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<Job
 
 /// Waits until the job's records are on this node's disk and at the replicas, or until those have proved too slow.
 async fn await_durable(context: &Arc<Context>, job: JobId) {
-    let Some(membership) = context.inbox.membership().await else { return };
-    let push = timeout(LONGEST_WAIT_FOR_REPLICAS, replication::push_now(context, &membership, Some(job)));
-    let _ = tokio::join!(push, context.jobs.await_saved());
+    tokio::join!(replication::push_with_timeout(context, Some(job)), context.jobs.await_saved());
 }
 
 struct Supervisor {
