@@ -1,8 +1,9 @@
 //! What a worker leaves behind when it dies or is interrupted.
 
+use treadle_core::node::Event;
 use treadle_core::owner::Ending;
 use treadle_core::protocol::task::Returns;
-use treadle_core::protocol::timing::GIVE_UP_AFTER;
+use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, GIVE_UP_AFTER};
 
 use crate::cluster::{Cluster, SMALL, output, seconds};
 
@@ -46,4 +47,21 @@ fn a_worker_whose_task_was_interrupted_though_nobody_cancelled_it_runs_no_other_
         let (_, next_worker) = cluster.start_task(cluster.driver, 1);
         assert_eq!((next_worker.home, next_worker == worker), (worker.home, is_cancelled_by_user));
     }
+}
+
+#[test]
+fn a_drain_neither_waits_for_nor_loses_a_ref_that_was_returned_to_a_worker_that_has_died() {
+    let mut cluster = Cluster::start(3);
+    let (_, caller) = cluster.start_task(cluster.driver, 1);
+    let (child, creator) = cluster.start_task(caller, 2);
+    let object = cluster.put(creator, SMALL);
+    cluster.paused.insert(caller.into());
+    cluster.finish(creator, child, Ending::Returned(output(child, 1, SMALL, &[object])));
+    cluster.kill_worker(caller);
+
+    cluster.tell(cluster.node_id(2), Event::DrainWithin(DEFAULT_DRAIN_TIMEOUT));
+    cluster.run_for(seconds(5));
+    assert!(cluster.node(2).is_none(), "the node is waiting out the dead caller's grace period");
+    // The caller could have passed the ref on just before it died, to a process that has not registered it yet.
+    assert_eq!(cluster.get(cluster.driver, object), Ok(()));
 }

@@ -101,7 +101,7 @@ impl Creator {
     /// Collects the standby records that an exiting worker leaves to the driver. Returns the records if none of their
     /// values must be stored first. Otherwise [`Self::on_stored`] returns them later.
     pub fn collect_for_handover(&mut self, ctx: &mut Context, objects: &mut Objects) -> Option<Vec<SavedRecord>> {
-        let records = objects.borrowers().records().collect();
+        let records = objects.borrowers().records().chain(objects.records_pinned_for_grace_period()).collect();
         Some(self.collect(ctx, objects, Recipient::Handover, records, inline_limit(0))?.saved)
     }
 

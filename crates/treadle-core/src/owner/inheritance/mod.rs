@@ -166,10 +166,12 @@ impl InheritanceProtocol {
         self.handover != Handover::NotBegun
     }
 
-    /// Leaves to the driver every saved record that another process borrows from this worker, and every standby record
-    /// that this worker has. `may_lend_more` says whether the worker's tasks, or refs in transit, can add a borrower.
+    /// Leaves to the driver every saved record that another process borrows from this worker or that is pinned for a
+    /// grace period, and every standby record that this worker has. `may_lend_more` says whether the worker's tasks, or
+    /// refs in transit, can add a borrower.
     pub fn begin_handover(&mut self, ctx: &mut Context, objects: &mut Objects, may_lend_more: bool) {
         if objects.borrowers().is_empty()
+            && objects.records_pinned_for_grace_period().next().is_none()
             && objects.standby().is_empty()
             && self.heir.is_idle()
             && !self.creator.has_heirs()

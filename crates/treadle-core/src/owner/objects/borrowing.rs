@@ -8,7 +8,7 @@ use super::state::borrowers::Borrowers;
 use super::state::in_transit::{Carrier, InTransitPins, RefsInTransit};
 use super::{ObjectEvent, Objects};
 use crate::owner::session::Context;
-use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, OwnerId, Span};
+use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, OwnerId, RecordId, Span};
 use crate::protocol::message::{OwnerToOwner, RequestId};
 use crate::protocol::time::Time;
 
@@ -137,6 +137,15 @@ impl Objects {
 impl Objects {
     pub fn in_transit(&self) -> &InTransitPins {
         &self.in_transit
+    }
+
+    /// The records that are pinned until a grace period ends, because a process may have refs to them that it has yet to
+    /// register. A pin does not list the refs inside an attempt's inputs, so all refs inside values stand in for those.
+    pub fn records_pinned_for_grace_period(&self) -> impl Iterator<Item = RecordId> {
+        let has_inputs = self.in_transit.in_grace_period().any(|refs| refs.input_list.is_some());
+        let values = has_inputs.then(|| self.table.iter()).into_iter().flatten();
+        let inside_values = values.flat_map(|(_, record)| record.nested_refs()).flat_map(|(_, spans)| spans);
+        self.in_transit.in_grace_period().flat_map(|refs| &refs.spans).chain(inside_values).map(|span| span.record)
     }
 
     /// Keeps the refs that an attempt was given alive beyond the attempt's end, until `to` has registered those that it

@@ -43,7 +43,10 @@ impl Retirement {
             // A worker that has begun its handover confirms no more borrows, so it must not stay on for a late borrower.
             _ if inheritance.has_handover_begun() => true,
             RetirePolicy::WhenUnneeded => !may_lend_more && objects.borrowers().is_empty(),
-            RetirePolicy::WhenItsTasksEnd | RetirePolicy::BeforeItsNodeLeaves => !may_lend_more,
+            RetirePolicy::WhenItsTasksEnd => !may_lend_more,
+            // A grace period can outlast a drain. The records that are pinned for one are handed over, and the driver
+            // keeps them for a grace period of its own.
+            RetirePolicy::BeforeItsNodeLeaves => !has_active_tasks && !objects.in_transit().awaits_any_receiver(),
             RetirePolicy::WhenIdle => true,
         };
         if !may_exit || objects.has_unstored_puts() || inheritance.is_storing_any() {

@@ -4,9 +4,9 @@ use super::Worker;
 use super::retirement::Retirement;
 use crate::owner::inheritance::InheritanceProtocol;
 use crate::owner::objects::Objects;
-use crate::owner::samples::other_worker;
+use crate::owner::samples::{other_worker, sample_record};
 use crate::owner::session::Context;
-use crate::protocol::ids::Span;
+use crate::protocol::ids::{Attempt, AttemptId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{IdRuns, Inheritance, OwnerToOwner, RetirePolicy};
 
@@ -91,4 +91,26 @@ fn a_worker_whose_node_is_leaving_waits_for_a_silent_driver_only_if_the_driver_l
         idle.ctx.set_health(&[driver.into()], Health::GivenUp);
         assert_eq!(idle.retire(RetirePolicy::BeforeItsNodeLeaves), driver_is_heir);
     }
+}
+
+#[test]
+fn a_worker_whose_node_is_leaving_hands_over_the_refs_that_it_returned_to_a_caller_that_has_exited() {
+    let mut idle = IdleWorker::new();
+    let (caller, span) = (other_worker(1), idle.put(4));
+    let attempt_id = AttemptId { record: RecordId { owner: caller, ..sample_record(1) }, attempt: Attempt(0) };
+    idle.objects.pin_result_refs(&idle.ctx, attempt_id, vec![span]);
+    idle.objects.expire_in_transit_pins(&idle.ctx);
+    assert!(!idle.retire(RetirePolicy::BeforeItsNodeLeaves) && !idle.inheritance.has_handover_begun());
+
+    idle.ctx.set_health(&[caller.into()], Health::Dead);
+    idle.objects.expire_in_transit_pins(&idle.ctx);
+    assert!(!idle.retire(RetirePolicy::BeforeItsNodeLeaves));
+    let sent = idle.ctx.take_sent_to_owners();
+    let [(_, OwnerToOwner::Inheritance(Inheritance::HandOver { id, saved, no_other_borrowers }))] = &sent[..] else {
+        panic!("the worker has not begun its handover: {sent:?}");
+    };
+    assert!(saved.iter().map(|record| record.id).eq([span.record]));
+    assert!(!no_other_borrowers, "the caller may have passed the ref on before it exited");
+    idle.hear_from_driver(Inheritance::HandedOver(*id));
+    assert!(idle.retire(RetirePolicy::BeforeItsNodeLeaves));
 }

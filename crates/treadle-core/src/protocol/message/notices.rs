@@ -135,7 +135,7 @@ pub enum RetirePolicy {
     /// borrow from it.
     WhenItsTasksEnd,
     /// The worker exits as for `WhenItsTasksEnd`. Its node is leaving, so it cannot stay to serve its objects while the
-    /// driver is silent.
+    /// driver is silent, or until the grace period of a dead process has ended.
     BeforeItsNodeLeaves,
     /// The worker exits without waiting for the tasks that it submitted. The driver inherits those of its records that
     /// are saved.

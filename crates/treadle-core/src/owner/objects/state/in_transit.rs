@@ -48,6 +48,16 @@ impl InTransitPins {
         self.all.values().filter_map(|(_, since)| *since)
     }
 
+    /// The refs whose receivers will never answer, so that only the end of a grace period can unpin them.
+    pub fn in_grace_period(&self) -> impl Iterator<Item = &RefsInTransit> {
+        self.all.values().filter(|(_, since)| since.is_some()).map(|(refs, _)| refs)
+    }
+
+    /// Whether some receiver may yet say that it has registered its refs.
+    pub fn awaits_any_receiver(&self) -> bool {
+        self.in_grace_period().count() < self.len()
+    }
+
     pub fn insert(&mut self, carrier: Carrier, refs: RefsInTransit) {
         self.all.insert(carrier, (refs, None));
     }
