@@ -2,8 +2,9 @@
 
 use treadle_core::node::Event;
 use treadle_core::owner::Ending;
-use treadle_core::protocol::task::Returns;
-use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, GIVE_UP_AFTER};
+use treadle_core::protocol::resources::{CPU, Resources};
+use treadle_core::protocol::task::{Returns, Template};
+use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, GIVE_UP_AFTER, KEEP_SURPLUS_WORKER, TICK};
 
 use crate::cluster::{Cluster, SMALL, output, seconds};
 
@@ -64,4 +65,28 @@ fn a_drain_neither_waits_for_nor_loses_a_ref_that_was_returned_to_a_worker_that_
     assert!(cluster.node(2).is_none(), "the node is waiting out the dead caller's grace period");
     // The caller could have passed the ref on just before it died, to a process that has not registered it yet.
     assert_eq!(cluster.get(cluster.driver, object), Ok(()));
+}
+
+#[test]
+fn a_surplus_worker_that_is_retired_just_as_a_drain_begins_does_not_stay_for_its_borrowers() {
+    for ticks in 0..=KEEP_SURPLUS_WORKER.div_duration_f32(TICK) as u32 {
+        let mut cluster = Cluster::start(3);
+        let resources = Resources::from_amounts([(CPU, 0.5)]);
+        let template = Template { resources, ..cluster.template(1, Returns::Fixed(1)) };
+        let running = [(); 4].map(|()| {
+            let task = cluster.submit(cluster.driver, template.clone());
+            (task, cluster.start_attempt(task))
+        });
+        let objects = running.map(|(task, worker)| {
+            let object = cluster.put(worker, SMALL);
+            cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[object])));
+            object
+        });
+        cluster.run_for(TICK * ticks);
+
+        cluster.tell(cluster.node_id(1), Event::DrainWithin(DEFAULT_DRAIN_TIMEOUT));
+        cluster.run_for(seconds(5));
+        assert!(cluster.node(1).is_none(), "a drain that began after {ticks} ticks is waiting for an idle worker");
+        assert_eq!(objects.map(|object| cluster.get(cluster.driver, object)), [(); 4].map(Ok));
+    }
 }

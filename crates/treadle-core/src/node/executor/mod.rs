@@ -66,7 +66,7 @@ use crate::protocol::job::JobStats;
 use crate::protocol::member::Member;
 use crate::protocol::message::{
     AttemptReport, AttemptResult, ExplainTarget, Explanation, HistoryPage, InputIndices, InputPieces, NodeToOwner,
-    PendingReason, ReadMiss, RequestId, RetirePolicy, Sources,
+    PendingReason, ReadMiss, RequestId, Sources,
 };
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resources::Resources;
@@ -276,7 +276,7 @@ impl Executor {
         self.stop_accepting_tasks();
         self.hand_back_queued_tasks(ctx);
         self.installations.workers().for_each(|installer| self.workers.kill(ctx, installer));
-        self.workers.hurry_retiring_workers(ctx);
+        self.workers.begin_drain(ctx);
     }
 
     /// A task that may not run twice gets no speculative attempt, so handing it back is its only way to a better node.
@@ -288,8 +288,7 @@ impl Executor {
     }
 
     pub fn retire_idle_workers(&mut self, ctx: &mut Context) {
-        let policy = if self.is_leaving { RetirePolicy::BeforeItsNodeLeaves } else { RetirePolicy::WhenUnneeded };
-        self.workers.retire_all_idle(ctx, policy);
+        self.workers.retire_all_idle(ctx);
     }
 
     pub fn has_results_awaiting_commit(&self) -> bool {

@@ -46,6 +46,8 @@ pub(super) struct WorkerPool {
     on_last_task: Set<OwnerId>,
     /// When each worker that has a deadline is to be killed, soonest first.
     deadlines: BTreeSet<(Time, OwnerId)>,
+    /// The node has begun to drain, so no worker that is asked to exit may stay to serve its objects.
+    is_draining: bool,
 }
 
 #[derive(Debug)]
@@ -179,7 +181,7 @@ impl WorkerPool {
         // environment needs a new one.
         let mut surplus = self.idle.surplus(ctx.cpus());
         surplus.retain(|(id, _)| self.workers[id].job != job || self.workers[id].environment != environment);
-        self.retire_if_idle_for(ctx, surplus, Duration::ZERO, RetirePolicy::WhenUnneeded);
+        self.retire_if_idle_for(ctx, surplus, Duration::ZERO);
         if self.starting == 0 {
             self.start_progress_at = ctx.now();
         }
@@ -347,38 +349,34 @@ impl WorkerPool {
         }
     }
 
-    /// Asks a worker to exit when `policy` allows.
+    /// Asks a worker to exit when `policy` allows, or sooner if the node is draining.
     pub fn retire(&mut self, ctx: &mut Context, id: OwnerId, policy: RetirePolicy) {
         self.stop_using(id);
+        let policy = if self.is_draining { policy.max(RetirePolicy::BeforeItsNodeLeaves) } else { policy };
         ctx.send_to_owner(id, NodeToOwner::Retire(policy));
     }
 
-    pub fn retire_all_idle(&mut self, ctx: &mut Context, policy: RetirePolicy) {
-        self.retire_if_idle_for(ctx, self.idle.all(), Duration::ZERO, policy);
+    pub fn retire_all_idle(&mut self, ctx: &mut Context) {
+        self.retire_if_idle_for(ctx, self.idle.all(), Duration::ZERO);
     }
 
     pub fn retire_long_idle(&mut self, ctx: &mut Context) {
-        self.retire_if_idle_for(ctx, self.idle.all(), KEEP_IDLE_WORKER, RetirePolicy::WhenUnneeded);
-        self.retire_if_idle_for(ctx, self.idle.surplus(ctx.cpus()), KEEP_SURPLUS_WORKER, RetirePolicy::WhenUnneeded);
+        self.retire_if_idle_for(ctx, self.idle.all(), KEEP_IDLE_WORKER);
+        self.retire_if_idle_for(ctx, self.idle.surplus(ctx.cpus()), KEEP_SURPLUS_WORKER);
     }
 
-    fn retire_if_idle_for(
-        &mut self,
-        ctx: &mut Context,
-        idle: Vec<(OwnerId, Time)>,
-        least: Duration,
-        policy: RetirePolicy,
-    ) {
+    fn retire_if_idle_for(&mut self, ctx: &mut Context, idle: Vec<(OwnerId, Time)>, least: Duration) {
         for (id, idle_since) in idle {
             if self.workers[&id].is_attached && ctx.now() - idle_since >= least {
-                self.retire(ctx, id, policy);
+                self.retire(ctx, id, RetirePolicy::WhenUnneeded);
             }
         }
     }
 
     /// Tells each worker that has already been asked to exit to do so as soon as it is idle. Such a worker may have
     /// stayed only to serve the objects that it owns, which it must not do once the node has begun to drain.
-    pub fn hurry_retiring_workers(&self, ctx: &mut Context) {
+    pub fn begin_drain(&mut self, ctx: &mut Context) {
+        self.is_draining = true;
         for (id, _) in self.iter().filter(|(_, worker)| worker.is_retiring && worker.is_attached) {
             ctx.send_to_owner(id, NodeToOwner::Retire(RetirePolicy::BeforeItsNodeLeaves));
         }
