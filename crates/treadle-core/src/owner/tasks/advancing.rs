@@ -9,8 +9,8 @@ use super::state::table::{Task, TaskState};
 use crate::owner::objects::{Objects, Readability, Recheck, Record, RecordScan, Watcher};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
-use crate::protocol::failure::{Failure, lost};
-use crate::protocol::ids::{InputListId, RecordId};
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{InputListId, ObjectId, RecordId};
 use crate::protocol::message::OwnerToNode;
 
 pub(super) fn watch_inline_input(ctx: &Context, objects: &mut Objects, task: RecordId, input: RecordId) {
@@ -40,6 +40,9 @@ impl Tasks {
             self.replace_inline_inputs_with_list(ctx, objects, id);
             return self.advance(ctx, objects, placement, id);
         };
+        if let Some(input) = self.freed_input(objects, task).filter(|_| matches!(state, InputState::Ready)) {
+            return self.fail(ctx, objects, placement, id, lost(input, Loss::Freed));
+        }
         let (may_start, loss) = match (state, self.lost_piece_among_inputs(objects, task)) {
             _ if task.is_cancelled => return self.fail_as_cancelled(ctx, objects, placement, id),
             (InputState::Failed(record, failure), _) => {
@@ -119,6 +122,13 @@ impl Tasks {
         let inputs = objects.unavailable().has_partial_losses().then(|| self.inputs(task))?;
         let losses = inputs.flat_map(|input| objects.lost_parts(input.span())).map(|(_, loss)| loss);
         losses.min_by_key(|loss| loss.is_transient())
+    }
+
+    /// An input of a rerun that has been freed and cannot be computed again. Such a rerun must not be sent, because a node
+    /// may still have the input's bytes, while the objects that the refs inside those bytes name have been freed.
+    fn freed_input(&self, objects: &Objects, task: &Task) -> Option<ObjectId> {
+        let mut inputs = (task.attempts > 0).then(|| self.inputs(task))?;
+        inputs.find(|&input| objects.is_piece_freed(input))
     }
 
     /// An input list knows only which record failed, but a loss must name the object of that record which this task wanted.
