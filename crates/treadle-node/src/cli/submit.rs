@@ -67,7 +67,7 @@ impl Submit {
         if self.no_wait {
             return say(job);
         }
-        match (Follower { job, node_id, history, position: 0 }).follow(node)? {
+        match (OutputStreamer { job, node_id, history, position: 0 }).follow(node)? {
             (JobState::Succeeded, _) => Ok(()),
             (JobState::Failed, status) => Err(Error::JobFailed { job, status: status.unwrap_or(1) as u8 }),
             (JobState::Stopped, _) => Err(Error::JobStopped(job)),
@@ -111,7 +111,7 @@ fn user_name() -> String {
 }
 
 #[derive(Debug)]
-struct Follower {
+struct OutputStreamer {
     job: JobId,
     node_id: NodeId,
     history: History,
@@ -119,7 +119,7 @@ struct Follower {
     position: u64,
 }
 
-impl Follower {
+impl OutputStreamer {
     /// Prints the job's output, and returns the job's last state and its exit status. While the job's own node does not
     /// answer, the other nodes are asked what has become of the job.
     fn follow(mut self, node: Admin) -> Result<(JobState, Option<i32>), Error> {

@@ -80,7 +80,7 @@ impl Expiry {
 
 /// What one review found.
 #[derive(Debug)]
-pub(super) struct Review {
+pub(super) struct ExpiryResult {
     pub silent_drivers: Set<OwnerId>,
     /// The silent drivers are not the same as at the previous review.
     pub has_changed: bool,
@@ -109,7 +109,7 @@ impl Expiry {
     }
 
     /// Finds the nodes and the drivers that have now been silent for long enough to expire.
-    pub fn review(&mut self, ctx: &Context, peers: &Peers, jobs: impl Iterator<Item = JobId>) -> Review {
+    pub fn review(&mut self, ctx: &Context, peers: &Peers, jobs: impl Iterator<Item = JobId>) -> ExpiryResult {
         let drivers = silent_drivers(ctx, peers, jobs);
         let has_changed = drivers.len() != self.silent_drivers.len()
             || !drivers.keys().all(|it| self.silent_drivers.contains_key(it));
@@ -117,7 +117,7 @@ impl Expiry {
         let nodes: Vec<NodeId> = silent.map(|state| state.member.id).collect();
         let running = peers.membership.member_states().filter(|state| state.status.is_running()).count();
         let is_accounted_for = |node| peers.status(node).is_running() || ctx.is_dead(node);
-        Review {
+        ExpiryResult {
             ended_drivers: self.review_drivers(ctx.now(), &drivers, &nodes, is_accounted_for),
             expired_nodes: self.review_nodes(ctx.now(), &nodes, running),
             silent_drivers: drivers.into_keys().collect(),

@@ -42,7 +42,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::cluster_merge::ClusterMerge;
-use self::expiry::{Expiry, Review};
+use self::expiry::{Expiry, ExpiryResult};
 pub(super) use self::failure_detector::RelayRoute;
 use self::gossip::Gossip;
 pub(super) use self::grid::{Grid, Relays};
@@ -365,7 +365,7 @@ impl Cluster {
         for state in Expiry::changed_states_of_local_drivers(ctx, &self.peers) {
             self.merge(ctx, GossipUpdate::Driver(state), None);
         }
-        let Review { silent_drivers: silent, has_changed, ended_drivers, expired_nodes } =
+        let ExpiryResult { silent_drivers: silent, has_changed, ended_drivers, expired_nodes } =
             self.expiry.review(ctx, &self.peers, jobs);
         self.events.push_back(ClusterEvent::SilentDriversReviewed { silent, has_changed });
         ended_drivers.into_iter().for_each(|driver| self.end_job(ctx, JobId { driver }));

@@ -62,11 +62,11 @@ pub(super) struct ReadyCalls {
     pub worker: OwnerId,
     pub calls: Vec<AttemptId>,
     /// What holds up the caller's next call, if the caller has more calls queued.
-    pub obstacle: Option<Obstacle>,
+    pub obstacle: Option<CallBlockedBy>,
 }
 
 #[derive(Debug)]
-pub(super) enum Obstacle {
+pub(super) enum CallBlockedBy {
     AwaitsInputs(AttemptId),
     /// An input of `call` is missing. Later calls must not overtake that call, so they have been `dropped` from the
     /// queue, and their caller sends them again in a new round.
@@ -180,7 +180,7 @@ impl ActorHost {
 }
 
 impl CallQueue {
-    fn take_ready(&mut self, tasks: &TaskTable) -> (Vec<AttemptId>, Option<Obstacle>) {
+    fn take_ready(&mut self, tasks: &TaskTable) -> (Vec<AttemptId>, Option<CallBlockedBy>) {
         let mut ready = Vec::new();
         while let Some(call) = self.calls.pop_front() {
             let Some(task) = tasks.get(call) else { continue };
@@ -188,10 +188,10 @@ impl CallQueue {
                 ready.push(call);
             } else if let (&Inputs::Missing(miss), Some(ActorCall { round, .. })) = (&task.inputs, task.batch.call) {
                 self.first_valid_round = self.first_valid_round.max(round) + 1;
-                return (ready, Some(Obstacle::InputMissing { call, miss, dropped: mem::take(&mut self.calls) }));
+                return (ready, Some(CallBlockedBy::InputMissing { call, miss, dropped: mem::take(&mut self.calls) }));
             } else {
                 self.calls.push_front(call);
-                return (ready, Some(Obstacle::AwaitsInputs(call)));
+                return (ready, Some(CallBlockedBy::AwaitsInputs(call)));
             }
         }
         (ready, None)

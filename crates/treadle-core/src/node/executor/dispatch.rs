@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::actor_host::{Obstacle, ReadyCalls};
+use super::actor_host::{CallBlockedBy, ReadyCalls};
 use super::clients::Client;
 use super::tasks::Task;
 use super::{Executor, ExecutorEvent};
@@ -148,8 +148,8 @@ impl Executor {
     pub fn feed_actors(&mut self, ctx: &mut Context) {
         while let Some(ReadyCalls { worker, calls, obstacle }) = self.actors.next_ready(&self.tasks) {
             match obstacle {
-                Some(Obstacle::AwaitsInputs(call)) => self.fetch_inputs(call),
-                Some(Obstacle::InputMissing { call, miss, dropped }) => {
+                Some(CallBlockedBy::AwaitsInputs(call)) => self.fetch_inputs(call),
+                Some(CallBlockedBy::InputMissing { call, miss, dropped }) => {
                     self.end_task(ctx, call, AttemptResult::InputMissing(miss));
                     dropped.into_iter().for_each(|call| _ = self.remove_task(ctx, call));
                 }

@@ -43,7 +43,7 @@ struct Leaving {
 
 /// What the executor must do about a shortage.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct Relief {
+pub(super) struct WorkersToKill {
     pub idle_workers: Vec<OwnerId>,
     pub victim: Option<(OwnerId, MemoryKill)>,
 }
@@ -95,7 +95,7 @@ impl MemoryMonitor {
         workers: &WorkerPool,
         tasks: &TaskTable,
         resources_of: impl Fn(OwnerId) -> Option<&'d Resources>,
-    ) -> Option<Relief> {
+    ) -> Option<WorkersToKill> {
         let previous = std::mem::replace(&mut self.used, sample.workers.iter().copied().collect());
         self.leaving.retain(|id, it| self.used.contains_key(id) && it.expected_by.is_none_or(|at| now < at));
         let being_freed = self.leaving.iter().map(|(id, it)| it.bytes.saturating_sub(self.used[id])).sum();
@@ -135,7 +135,7 @@ impl MemoryMonitor {
             self.leaving.insert(victim.id, Leaving { bytes: kill.bytes, expected_by: None, kill: Some(kill.clone()) });
             (victim.id, kill)
         });
-        Some(Relief { idle_workers, victim })
+        Some(WorkersToKill { idle_workers, victim })
     }
 
     /// Returns why a worker that has exited was killed, if it was killed for its memory.

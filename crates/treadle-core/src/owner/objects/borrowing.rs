@@ -5,7 +5,7 @@
 //! first.
 
 use super::state::borrowers::Borrowers;
-use super::state::in_transit::{Carrier, InTransitPins, RefsInTransit};
+use super::state::in_transit::{ContainingMessage, InTransitPins, RefsInTransit};
 use super::{ObjectEvent, Objects};
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, OwnerId, RecordId, Span};
@@ -158,33 +158,33 @@ impl Objects {
         spans: Vec<Span>,
         input_list: Option<InputListId>,
     ) {
-        self.pin_in_transit(ctx, Carrier::Arguments(attempt_id), RefsInTransit { to, spans, input_list });
+        self.pin_in_transit(ctx, ContainingMessage::Arguments(attempt_id), RefsInTransit { to, spans, input_list });
         if let Endpoint::Owner(worker) = to {
             ctx.send_to_owner(worker, OwnerToOwner::FlushBorrows(attempt_id));
         }
     }
 
     pub fn unpin_arguments(&mut self, ctx: &Context, attempt_id: AttemptId) {
-        self.unpin_in_transit(ctx, Carrier::Arguments(attempt_id));
+        self.unpin_in_transit(ctx, ContainingMessage::Arguments(attempt_id));
     }
 
     /// Keeps the refs inside a result that this worker made alive, until the task's owner has registered them.
     pub fn pin_result_refs(&mut self, ctx: &Context, attempt_id: AttemptId, spans: Vec<Span>) {
         let refs = RefsInTransit { to: attempt_id.record.owner.into(), spans, input_list: None };
-        self.pin_in_transit(ctx, Carrier::Result(attempt_id), refs);
+        self.pin_in_transit(ctx, ContainingMessage::Result(attempt_id), refs);
     }
 
     pub fn unpin_result_refs(&mut self, ctx: &Context, attempt_id: AttemptId) {
-        self.unpin_in_transit(ctx, Carrier::Result(attempt_id));
+        self.unpin_in_transit(ctx, ContainingMessage::Result(attempt_id));
     }
 
-    fn pin_in_transit(&mut self, ctx: &Context, carrier: Carrier, refs: RefsInTransit) {
+    fn pin_in_transit(&mut self, ctx: &Context, carrier: ContainingMessage, refs: RefsInTransit) {
         self.keep_alive(ctx, &refs.spans);
         self.unpin_in_transit(ctx, carrier);
         self.in_transit.insert(carrier, refs);
     }
 
-    fn unpin_in_transit(&mut self, ctx: &Context, carrier: Carrier) {
+    fn unpin_in_transit(&mut self, ctx: &Context, carrier: ContainingMessage) {
         if let Some(refs) = self.in_transit.remove(carrier) {
             self.stop_keeping_alive(ctx, &refs.spans);
             self.events.extend(refs.input_list.map(ObjectEvent::InputListReleased));

@@ -54,7 +54,7 @@ fn is_last_resort(ctx: &Context, node: NodeId) -> bool {
 }
 
 /// What to do about queued tasks that no node can take just now.
-enum Stuck {
+enum InfeasibleAction {
     Wait,
     Warn(String),
     Fail(String),
@@ -70,34 +70,34 @@ fn selects_only_absent_nodes(ctx: &Context, selector: &LabelSelector) -> bool {
     ctx.cluster().has_membership() && selector.named_nodes().is_some_and(|ids| ids.into_iter().all(is_absent))
 }
 
-fn judge_stuck_class(ctx: &Context, key: &ClassKey, class: &SchedulingClass, waited: Duration) -> Stuck {
+fn judge_stuck_class(ctx: &Context, key: &ClassKey, class: &SchedulingClass, waited: Duration) -> InfeasibleAction {
     let needs = || match &key.label_selector {
         selector if selector.is_empty() => key.resources.to_string(),
         selector if key.resources == Resources::default() => format!("labels that match {selector}"),
         selector => format!("{} with labels that match {selector}", key.resources),
     };
     match key.strategy {
-        _ if ctx.has_no_node() => Stuck::Wait,
+        _ if ctx.has_no_node() => InfeasibleAction::Wait,
         Strategy::OnNode { node, soft: false } => match ctx.cluster().status(node) {
-            Some(MemberStatus::Dead) => Stuck::Fail(format!("node {node} is dead")),
-            Some(MemberStatus::Draining) => Stuck::Fail(format!("node {node} is leaving the cluster")),
-            Some(_) if ctx.health(node) == Health::Dead => Stuck::Fail(format!("node {node} is dead")),
+            Some(MemberStatus::Dead) => InfeasibleAction::Fail(format!("node {node} is dead")),
+            Some(MemberStatus::Draining) => InfeasibleAction::Fail(format!("node {node} is leaving the cluster")),
+            Some(_) if ctx.health(node) == Health::Dead => InfeasibleAction::Fail(format!("node {node} is dead")),
             // Silence may end, so it fails no task.
-            Some(_) if ctx.is_given_up(node) => Stuck::Warn(format!(
+            Some(_) if ctx.is_given_up(node) => InfeasibleAction::Warn(format!(
                 "Node {node} does not answer, so work that is tied to it is waiting. Bring the node back, or cancel the \
                  work and submit it with soft=True."
             )),
             Some(_) if !class.is_feasible() && ctx.cluster().has_membership() => {
-                Stuck::Fail(format!("node {node} lacks {}", needs()))
+                InfeasibleAction::Fail(format!("node {node} lacks {}", needs()))
             }
-            None if waited >= MEMBERSHIP_LAG => Stuck::Fail(format!("node {node} is not in this cluster")),
-            _ => Stuck::Wait,
+            None if waited >= MEMBERSHIP_LAG => InfeasibleAction::Fail(format!("node {node} is not in this cluster")),
+            _ => InfeasibleAction::Wait,
         },
-        _ if waited >= MEMBERSHIP_LAG && selects_only_absent_nodes(ctx, &key.label_selector) => {
-            Stuck::Fail(format!("every node that {} names is dead, or is not in this cluster", key.label_selector))
-        }
-        _ if class.has_warned || class.is_feasible() || waited < MEMBERSHIP_LAG / 2 => Stuck::Wait,
-        _ => Stuck::Warn(format!(
+        _ if waited >= MEMBERSHIP_LAG && selects_only_absent_nodes(ctx, &key.label_selector) => InfeasibleAction::Fail(
+            format!("every node that {} names is dead, or is not in this cluster", key.label_selector),
+        ),
+        _ if class.has_warned || class.is_feasible() || waited < MEMBERSHIP_LAG / 2 => InfeasibleAction::Wait,
+        _ => InfeasibleAction::Warn(format!(
             "No node has {}, so work that needs it is waiting. Add such a node, or ask for less.",
             needs()
         )),
@@ -160,15 +160,15 @@ impl Placement {
             }
             let waited = now - *class.stuck_since.get_or_insert(now);
             match judge_stuck_class(ctx, key, class, waited) {
-                Stuck::Warn(warning) if !class.has_warned => {
+                InfeasibleAction::Warn(warning) if !class.has_warned => {
                     class.has_warned = true;
                     ctx.warn(warning);
                 }
-                Stuck::Fail(reason) => {
+                InfeasibleAction::Fail(reason) => {
                     let failure = Arc::new(Failure::Unschedulable { actor: None, reason });
                     self.unschedulable.push((class.take_all(), failure));
                 }
-                Stuck::Wait | Stuck::Warn(_) => {}
+                InfeasibleAction::Wait | InfeasibleAction::Warn(_) => {}
             }
         }
     }

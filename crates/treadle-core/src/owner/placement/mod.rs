@@ -50,7 +50,7 @@ use self::class::{ClassKey, SchedulingClass};
 use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 use self::locality::{preference_by_inputs, sample_inputs};
-pub use self::round::Terms;
+pub use self::round::DispatchOptions;
 use super::objects::Objects;
 use super::session::Context;
 use crate::protocol::failure::Failure;

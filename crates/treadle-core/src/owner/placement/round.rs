@@ -32,7 +32,7 @@ const MOST_SPILLBACKS: u8 = 2;
 
 /// The terms on which a task is sent to a node.
 #[derive(Clone, Copy, Debug)]
-pub struct Terms {
+pub struct DispatchOptions {
     /// The room that the task takes up on the node. Pass it to [`Placement::vacate`] when the attempt ends.
     pub work: Duration,
     /// Whether the node should hand the task back if it cannot start the task soon.
@@ -159,7 +159,7 @@ impl Placement {
     }
 
     /// Counts the task of the latest offer against its node's room.
-    pub fn accept_offer(&mut self, ctx: &Context, round: &Round, task: ReadyTask) -> Terms {
+    pub fn accept_offer(&mut self, ctx: &Context, round: &Round, task: ReadyTask) -> DispatchOptions {
         let (key, class) = self.classes.get_index_mut(round.class).expect("the index is in range");
         let (position, function) = (round.offered.expect("an offer was made"), task.template.function);
         let estimate = self.estimates.usual(function);
@@ -174,7 +174,7 @@ impl Placement {
             class.first_node = (position + 1) % class.nodes.len();
         }
         self.demand.note_launch();
-        Terms { work, may_spill_back }
+        DispatchOptions { work, may_spill_back }
     }
 
     fn recall_waiting_tasks(&mut self, ctx: &mut Context, index: usize) {

@@ -16,14 +16,14 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::{LATE_AFTER, PROMISED_LIMIT, SUSPECT_AT_THE_LATEST};
 
 #[derive(Debug, Default)]
-pub(super) struct Blackouts {
+pub(super) struct HealthReportGaps {
     /// The blackouts that ended within `PROMISED_LIMIT` of the latest one, oldest first.
     recent: VecDeque<Range<Time>>,
     /// The endpoints that were unhealthy when the latest blackouts ended, each with when it was last known to be good.
     already_silent: Map<Endpoint, Time>,
 }
 
-impl Blackouts {
+impl HealthReportGaps {
     /// The node answers again, or the driver has moved. `unhealthy` comes from the last report before that.
     pub fn add(&mut self, blackout: Range<Time>, unhealthy: impl Iterator<Item = (Endpoint, Time)>) {
         // A driver may move on again before its node has had time to suspect anybody.
@@ -62,7 +62,8 @@ mod tests {
 
     #[test]
     fn only_an_endpoint_that_has_not_answered_since_a_blackout_is_dated_from_before_it() {
-        let (mut blackouts, [silent, other]) = (Blackouts::default(), [1, 2].map(|it| NodeId::from_bits(it).into()));
+        let (mut blackouts, [silent, other]) =
+            (HealthReportGaps::default(), [1, 2].map(|it| NodeId::from_bits(it).into()));
         blackouts.add(at(10)..at(20), [(silent, at(3))].into_iter());
         assert_eq!([silent, other].map(|it| blackouts.last_good(it, at(20))), [at(3), at(10)]);
         assert_eq!([silent, other].map(|it| blackouts.last_good(it, at(23))), [at(23); 2]);

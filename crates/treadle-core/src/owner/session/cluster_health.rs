@@ -7,7 +7,7 @@
 use std::mem;
 use std::sync::Arc;
 
-use super::blackouts::Blackouts;
+use super::blackouts::HealthReportGaps;
 use crate::protocol::frame::HealthReport;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
@@ -48,7 +48,7 @@ pub struct ClusterHealth {
     newly_accused: Map<NodeId, Time>,
     /// The nodes that this process's node reaches only through relays, because of a partition.
     partitioned: Set<NodeId>,
-    blackouts: Blackouts,
+    blackouts: HealthReportGaps,
     /// When this process last looked for owners whose silence has outlasted `LOSS_DEADLINE`.
     ticked_at: Time,
     changes: HealthChanges,
@@ -68,7 +68,7 @@ impl ClusterHealth {
             just_left: Map::default(),
             newly_accused: Map::default(),
             partitioned: Set::default(),
-            blackouts: Blackouts::default(),
+            blackouts: HealthReportGaps::default(),
             ticked_at: Time(0),
             changes: HealthChanges::default(),
         }

@@ -8,7 +8,7 @@ use super::state::in_flight::AttemptInFlight;
 use super::state::input_lists::InputState;
 use super::state::table::{Task, TaskState};
 use crate::owner::objects::{Objects, inline_limit};
-use crate::owner::placement::{Placement, ReadyTask, Terms};
+use crate::owner::placement::{DispatchOptions, Placement, ReadyTask};
 use crate::owner::session::{Context, OutgoingTask};
 use crate::owner::types::Target;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, RecordId};
@@ -89,7 +89,7 @@ impl Tasks {
             self.input_lists.send(ctx, objects, list, node);
         }
         let (work, may_spill_back, call) = match destination {
-            Destination::Slot(Terms { work, may_spill_back }) => (Some(work), may_spill_back, None),
+            Destination::Slot(DispatchOptions { work, may_spill_back }) => (Some(work), may_spill_back, None),
             Destination::Actor(call) => (None, false, Some(call)),
         };
         // The purpose of a rerun is to replace replicas, so its result is stored however small it is.
@@ -182,6 +182,6 @@ impl Tasks {
 
 /// Where on a node an attempt runs.
 pub(super) enum Destination {
-    Slot(Terms),
+    Slot(DispatchOptions),
     Actor(ActorCall),
 }

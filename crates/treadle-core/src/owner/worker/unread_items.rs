@@ -13,13 +13,13 @@ use crate::protocol::message::OwnerToOwner;
 #[derive(Debug, Default)]
 pub(super) struct UnreadItems {
     /// Every stream here is running, or has unread items that count towards an actor's limit.
-    streams: Map<RecordId, Counts>,
+    streams: Map<RecordId, ItemCounts>,
     /// The operations of the generators that are waiting for room. Some of them may have been forgotten.
     waiting: Vec<OperationId>,
 }
 
 #[derive(Debug, Default)]
-struct Counts {
+struct ItemCounts {
     /// The items that the latest attempt has yielded, and the one that it has reserved room for.
     produced: u32,
     /// This may exceed `produced`, because the caller may have read the items of an earlier attempt.
@@ -28,7 +28,7 @@ struct Counts {
     counts_for_actor: bool,
 }
 
-impl Counts {
+impl ItemCounts {
     fn unread(&self) -> u32 {
         self.produced.saturating_sub(self.read)
     }
@@ -61,7 +61,7 @@ impl UnreadItems {
             0
         });
         let mut counts =
-            Counts { produced: yielded, read, is_running: true, counts_for_actor: limits.of_actor.is_some() };
+            ItemCounts { produced: yielded, read, is_running: true, counts_for_actor: limits.of_actor.is_some() };
         let unread_in_actor = || self.streams.values().chain([&counts]).map(|it| u64::from(it.unread())).sum::<u64>();
         let has_room = read > yielded
             || (limits.of_task.is_none_or(|limit| counts.unread() < limit)
@@ -99,7 +99,7 @@ impl UnreadItems {
         self.waiting.drain(..).for_each(|operation| ctx.wake_and_close(operation));
     }
 
-    fn update(&mut self, ctx: &mut Context, task: RecordId, change: impl FnOnce(&mut Counts)) {
+    fn update(&mut self, ctx: &mut Context, task: RecordId, change: impl FnOnce(&mut ItemCounts)) {
         let Some(counts) = self.streams.get_mut(&task) else { return };
         change(counts);
         if !counts.is_needed() {

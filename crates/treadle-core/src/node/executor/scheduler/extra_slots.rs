@@ -58,7 +58,7 @@ pub(super) struct ExtraSlotRequest<'t> {
 }
 
 #[derive(Debug)]
-struct Occupant {
+struct ExtraSlotTask {
     worker: OwnerId,
     job: JobId,
     template: Arc<Template>,
@@ -70,7 +70,7 @@ struct Occupant {
 pub(super) struct ExtraSlots {
     limit: usize,
     /// The occupants, oldest first.
-    occupants: Vec<Occupant>,
+    occupants: Vec<ExtraSlotTask>,
     regular_slot_granted_at: Time,
 }
 
@@ -126,7 +126,7 @@ impl ExtraSlots {
 
     pub fn take(&mut self, now: Time, worker: OwnerId, job: JobId, template: Arc<Template>, length: ExpectedRunTime) {
         assert!(self.occupants.len() < self.limit, "the caller checked that an extra slot is available");
-        self.occupants.push(Occupant { worker, job, template, length, since: now });
+        self.occupants.push(ExtraSlotTask { worker, job, template, length, since: now });
     }
 
     pub fn release(&mut self, worker: OwnerId) {

@@ -53,7 +53,7 @@ impl NetworkView for View {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Treatment {
+enum FrameDelivery {
     Delivered,
     Delayed,
     Lost,
@@ -64,7 +64,7 @@ struct Network {
     now: Time,
     nodes: Vec<(FallbackPaths, View)>,
     /// Decides by the sender, the receiver and the frame.
-    treatment: fn(usize, usize, &SourceRouted) -> Treatment,
+    treatment: fn(usize, usize, &SourceRouted) -> FrameDelivery,
     /// The pairs whose first node hears from its second at every tick.
     neighbours: Vec<(usize, usize)>,
     /// The pairs whose first node finds its path to the second failing, for as long as it has no fallback path.
@@ -75,23 +75,23 @@ struct Network {
     checks_sent: usize,
 }
 
-fn lost_if(is_lost: bool) -> Treatment {
-    if is_lost { Treatment::Lost } else { Treatment::Delivered }
+fn lost_if(is_lost: bool) -> FrameDelivery {
+    if is_lost { FrameDelivery::Lost } else { FrameDelivery::Delivered }
 }
 
-fn zero_and_one_are_partitioned(from: usize, to: usize, _: &SourceRouted) -> Treatment {
+fn zero_and_one_are_partitioned(from: usize, to: usize, _: &SourceRouted) -> FrameDelivery {
     lost_if(from + to == 1)
 }
 
 impl Network {
-    fn new(count: usize, treatment: fn(usize, usize, &SourceRouted) -> Treatment) -> Self {
+    fn new(count: usize, treatment: fn(usize, usize, &SourceRouted) -> FrameDelivery) -> Self {
         let nodes = (0..count).map(|number| (FallbackPaths::new(node(number), 0), View::default())).collect();
         let (neighbours, complaints, delayed, arrived) = Default::default();
         Self { now: Time(0), nodes, treatment, neighbours, complaints, delayed, arrived, checks_sent: 0 }
     }
 
     /// Node 0 hears node 2, and complains of its path to node 1.
-    fn triangle(treatment: fn(usize, usize, &SourceRouted) -> Treatment) -> Self {
+    fn triangle(treatment: fn(usize, usize, &SourceRouted) -> FrameDelivery) -> Self {
         Self { neighbours: vec![(0, 2)], complaints: vec![(0, 1)], ..Self::new(3, treatment) }
     }
 
@@ -135,9 +135,9 @@ impl Network {
             // No two requests for credit are made in the same microsecond on a real network either.
             self.now = self.now + Duration::from_micros(1);
             match (self.treatment)(from, to, &frame) {
-                Treatment::Lost => {}
-                Treatment::Delayed => self.delayed.push_back((from, to, frame)),
-                Treatment::Delivered => {
+                FrameDelivery::Lost => {}
+                FrameDelivery::Delayed => self.delayed.push_back((from, to, frame)),
+                FrameDelivery::Delivered => {
                     let (origin, (paths, view)) = (frame.path[0].machine() as usize, &mut self.nodes[to]);
                     if let Some(Arrival::Frame(RoutedFrame::Packet(packet))) = paths.receive(self.now, frame, view) {
                         self.arrived.push((origin, packet.sequence));
@@ -160,7 +160,7 @@ fn both_ends_take_a_relay_although_only_one_complained_and_both_leave_it_when_th
     let mut network = Network::triangle(zero_and_one_are_partitioned);
     network.run_for(4 * TICK);
     assert_eq!([network.relays(0, 1), network.relays(1, 0)], [Some(vec![2]), Some(vec![2])]);
-    network.treatment = |_, _, _| Treatment::Delivered;
+    network.treatment = |_, _, _| FrameDelivery::Delivered;
     network.complaints.clear();
     network.run_for(HEARTBEAT_INTERVAL + TICK);
     assert!(network.nodes.iter().all(|(paths, _)| paths.is_idle()));
@@ -187,7 +187,7 @@ fn a_relay_that_reaches_both_ends_takes_the_place_of_a_longer_path_through_it() 
     (network.neighbours, network.complaints) = (vec![(0, 3)], vec![(0, 1)]);
     network.treatment = |from, to, _| {
         if (from, to) == (3, 0) {
-            Treatment::Delayed
+            FrameDelivery::Delayed
         } else {
             lost_if(from.min(to) <= 1 && [1, 4].contains(&(from + to)))
         }
@@ -213,12 +213,14 @@ fn a_suggestion_is_spared_when_another_relay_will_do() {
 #[test]
 fn a_slow_node_gets_no_fallback_path_although_it_answers_the_relay_first() {
     for pause in [1, 2, 3, 8, 40].map(|ticks| TICK * ticks) {
-        let mut network = Network::triangle(|_, to, _| if to == 1 { Treatment::Delayed } else { Treatment::Delivered });
+        let mut network =
+            Network::triangle(|_, to, _| if to == 1 { FrameDelivery::Delayed } else { FrameDelivery::Delivered });
         network.run_for(pause);
-        network.treatment = |from, to, _| if (from, to) == (0, 1) { Treatment::Delayed } else { Treatment::Delivered };
+        network.treatment =
+            |from, to, _| if (from, to) == (0, 1) { FrameDelivery::Delayed } else { FrameDelivery::Delivered };
         network.exchange_frames();
         network.run_for(TICK);
-        network.treatment = |_, _, _| Treatment::Delivered;
+        network.treatment = |_, _, _| FrameDelivery::Delivered;
         network.exchange_frames();
         network.run_for(GIVE_UP_AFTER);
         assert!(network.nodes.iter_mut().all(|(paths, _)| paths.take_changes().is_empty()), "{pause:?}");
@@ -228,7 +230,7 @@ fn a_slow_node_gets_no_fallback_path_although_it_answers_the_relay_first() {
 #[test]
 fn a_relay_that_suspects_the_destination_sends_it_nothing() {
     let mut network =
-        Network::triangle(|from, to, _| if to == 1 && from == 2 { Treatment::Delayed } else { lost_if(to == 1) });
+        Network::triangle(|from, to, _| if to == 1 && from == 2 { FrameDelivery::Delayed } else { lost_if(to == 1) });
     network.nodes[2].1.suspects.insert(node(1));
     network.run_for(GIVE_UP_AFTER);
     assert!(network.delayed.is_empty());
@@ -267,8 +269,8 @@ fn a_relay_in_front_of_a_stuck_link_holds_no_more_than_its_limit_and_every_flow_
     // Each flow's first request gets through. After that the link from the relay to node 0 is stuck.
     SENDERS.for_each(|from| (0..16).for_each(|sequence| network.send(from, 0, sequence, MIB)));
     network.treatment = |from, to, frame| match frame.body {
-        Body::CreditRequest(request) if request.bytes < 2 * MIB as u64 => Treatment::Delivered,
-        _ if (from, to) == (1, 0) => Treatment::Delayed,
+        Body::CreditRequest(request) if request.bytes < 2 * MIB as u64 => FrameDelivery::Delivered,
+        _ if (from, to) == (1, 0) => FrameDelivery::Delayed,
         _ => lost_if(from.min(to) == 0 && from.max(to) > 1),
     };
     network.run_for(2 * GIVE_UP_AFTER);

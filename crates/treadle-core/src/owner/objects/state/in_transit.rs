@@ -11,7 +11,7 @@ use crate::protocol::time::Time;
 
 /// The message in which the refs travelled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Carrier {
+pub enum ContainingMessage {
     Arguments(AttemptId),
     Result(AttemptId),
 }
@@ -28,7 +28,7 @@ pub struct RefsInTransit {
 #[derive(Debug, Default)]
 pub struct InTransitPins {
     /// Each entry has the time at which its grace period began, if it has begun.
-    all: Map<Carrier, (RefsInTransit, Option<Time>)>,
+    all: Map<ContainingMessage, (RefsInTransit, Option<Time>)>,
 }
 
 impl InTransitPins {
@@ -58,16 +58,16 @@ impl InTransitPins {
         self.in_grace_period().count() < self.len()
     }
 
-    pub fn insert(&mut self, carrier: Carrier, refs: RefsInTransit) {
+    pub fn insert(&mut self, carrier: ContainingMessage, refs: RefsInTransit) {
         self.all.insert(carrier, (refs, None));
     }
 
-    pub fn remove(&mut self, carrier: Carrier) -> Option<RefsInTransit> {
+    pub fn remove(&mut self, carrier: ContainingMessage) -> Option<RefsInTransit> {
         self.all.remove(&carrier).map(|(refs, _)| refs)
     }
 
     /// Starts or stops each grace period according to the receiver's health. Returns the entries that have expired.
-    pub fn find_expired(&mut self, ctx: &Context, barrier: &BorrowBarrier) -> Vec<Carrier> {
+    pub fn find_expired(&mut self, ctx: &Context, barrier: &BorrowBarrier) -> Vec<ContainingMessage> {
         let mut expired = Vec::new();
         for (carrier, (RefsInTransit { to, .. }, grace_since)) in &mut self.all {
             // A worker on a silent node cannot register anything and may yet come back, so its grace period does not run.
