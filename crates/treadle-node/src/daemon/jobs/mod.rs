@@ -143,9 +143,14 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
             JobReply::Records(jobs.recorder.borrow().query(query))
         }
         JobRequest::Offer(offered) => {
-            let recorder = jobs.recorder.borrow();
-            let wanted = offered.into_iter().filter(|&(job, version)| recorder.table().lacks(job, version));
-            JobReply::Wanted(wanted.map(|(job, _)| job).collect())
+            let lacks = |&(job, version): &(JobId, Version)| jobs.recorder.borrow().table().lacks(job, version);
+            let wanted: Vec<JobId> = offered.into_iter().filter(lacks).map(|(job, _)| job).collect();
+            // The sender takes a refused offer as proof that this node has the records. They may have only just arrived
+            // over another link, so they must reach the disk first, as they must before `Stored`.
+            if wanted.is_empty() {
+                jobs.await_saved().await;
+            }
+            JobReply::Wanted(wanted)
         }
         JobRequest::Store(records) => {
             jobs.update(|recorder| recorder.merge(records));
