@@ -1,5 +1,6 @@
 # make build   builds the daemon and the extension into python/treadle, for use through .venv
 # make test    checks both languages: format, lints, types, tests
+# make test-known-issues  runs the script of each open bug, and expects it to fail; needs root
 # make demo    runs the main job on a few local nodes
 # make docs    builds the documents as a site, in site/
 # make check-promises  deals faults to CLUSTERS clusters of NODES for DURATION, from SEED, and checks what their clients saw
@@ -26,7 +27,7 @@ OLDER ?= 73a7cff
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
 
-.PHONY: build test lint test-rust test-python check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
+.PHONY: build test lint test-rust test-python test-known-issues check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -52,7 +53,11 @@ test-rust:
 	cargo test --profile checked --workspace --exclude treadle-py
 
 test-python: build
-	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal
+	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal -m "not disruptive and not known_issue"
+	$(BIN)/pytest --numprocesses $$(( $(TEST_JOBS) / 2 )) --dist worksteal -m disruptive
+
+test-known-issues: build
+	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal tests/known_issues
 
 check-promises: build
 	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --nodes $(NODES) --seconds $(DURATION) --seed $(SEED)

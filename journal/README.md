@@ -5,6 +5,8 @@ how we knew of it, the options with their numbers and commits, the choice, our w
 again. An entry describes the system as it was at the commits that it names, and says at its top if a later decision
 replaced it. [Logs of runs](#logs-of-runs) keep the measurements and failures that belong to no single decision.
 
+The folder `bugs` has one short file for each bug: how it showed, its cause, its fix, what that cost, and its test.
+
 To add an entry, copy those headings, keep to 150 lines, and add a row below. Say so if only one design was built, if a
 losing design has no commit, or if a comparison had fewer than three alternating runs.
 

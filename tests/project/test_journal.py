@@ -11,6 +11,8 @@ ROOT = Path(__file__).parents[2]
 JOURNAL = ROOT / "journal"
 INDEX = JOURNAL / "README.md"
 PAGES = sorted(JOURNAL.rglob("*.md"))
+BUGS = sorted(JOURNAL.glob("bugs/*.md"))
+HEADINGS_OF_A_BUG = ["How it showed", "The cause", "The fix", "The cost", "The test"]
 LONGEST_ENTRY_LINES = 150
 # A command may run a script from the repository's root, or after changing to one of the other folders.
 SCRIPT_FOLDERS = [ROOT, ROOT / "bench", ROOT / "bench/night", ROOT / "bench/storms"]
@@ -37,7 +39,12 @@ def scripts_in(page):
 
 def test_the_index_lists_every_entry_and_log():
     listed = {path for path, _ in links_in(INDEX)}
-    assert [page.name for page in PAGES if page != INDEX and page.resolve() not in listed] == []
+    assert [page.name for page in PAGES if page not in [INDEX, *BUGS] and page.resolve() not in listed] == []
+
+
+def test_every_bug_has_a_whole_account():
+    headings = {page.name: re.findall(r"^## (.*)$", page.read_text(), re.MULTILINE) for page in BUGS}
+    assert [name for name, found in headings.items() if found != HEADINGS_OF_A_BUG] == []
 
 
 def test_no_entry_is_too_long():

@@ -1,0 +1,77 @@
+"""A deterministic task is given a list that holds a ref, as in `f.remote([g.remote()])`. The two nodes that hold its result are killed.
+
+Promise 7 of docs/promises.md says that Treadle computes again whatever can be computed again, so `get` must give the value.
+docs/ray.md admits the gap, but it is not among the exceptions. With --control the driver keeps the inner ref in a variable.
+"""
+
+import os
+import random
+import sys
+import time
+import traceback
+
+import treadle
+from faultkit import Fleet
+from treadle.exceptions import ObjectLostError
+
+CONTROL = "--control" in sys.argv
+
+
+def table(seed):
+    return random.Random(seed).randbytes(300_000)
+
+
+@treadle.remote
+def seed():
+    return 7
+
+
+@treadle.remote
+def build(refs):
+    return table(treadle.get(refs[0]))
+
+
+def submit():
+    inner = seed.remote()
+    return build.remote([inner]), inner if CONTROL else None
+
+
+def run(fleet):
+    (home,) = fleet.start(1, cpus=0)
+    workers = fleet.start(3)
+    treadle.init(home.address)
+    ref, kept = submit()
+    assert treadle.wait([ref], timeout=30)[0]
+    time.sleep(1)
+
+    # Only the result is this large, so this finds the nodes that hold it.
+    holders = [node for node in [home, *workers] if node.metrics()["store_memory_bytes"] >= 300_000]
+    assert len(holders) == 2
+    fleet.kill(*holders)
+    fleet.start(2)
+    deadline = time.monotonic() + 40
+    try:
+        while True:
+            try:
+                is_right = treadle.get(ref, timeout=40) == table(7)
+                return (0, "ok: it was computed again") if is_right else (1, "BUG: the value is wrong")
+            except ObjectLostError as error:
+                if error.is_final or time.monotonic() > deadline:
+                    return (
+                        1,
+                        f"BUG: the result was not computed again: {type(error).__name__}, is_final={error.is_final}",
+                    )
+                time.sleep(1)
+    finally:
+        treadle.shutdown()
+
+
+if __name__ == "__main__":
+    code, line = 2, "the set-up failed"
+    try:
+        with Fleet(cpus=2, object_store_memory="64MiB") as fleet:
+            code, line = run(fleet)
+    except Exception:
+        traceback.print_exc()
+    print(line, flush=True)
+    os._exit(code)
