@@ -1,7 +1,7 @@
 """Runs the script of each open bug, and expects it to fail. The README's known issues describe these bugs.
 
-A script prints `BUG:` and exits with 1, or prints `ok:` and exits with 0. With `--control` it leaves out its trigger, and
-passes. When its bug is fixed, a test in another folder takes its place. These lines may stand at the top of a script:
+A script prints `BUG:` and exits with 1, or prints `ok:` and exits with 0. With `--control` it leaves out its trigger,
+and passes. When its bug is fixed, a test in another folder takes its place. A script may begin with these lines:
 
     # also: FLAG          It is run a second time, with this flag.
     # needs: REQUIREMENT  It is run with this release of a package.

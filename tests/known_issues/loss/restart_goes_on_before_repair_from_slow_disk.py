@@ -6,7 +6,6 @@ holder only once `treadle status` lists the new node as alive and no longer as c
 
 import subprocess
 import sys
-import threading
 import time
 
 import treadle
