@@ -44,6 +44,14 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: treadle}
+      # Anyone may write to the top of an emptyDir, and a node refuses a folder that another user could replace.
+      initContainers:
+        - name: private-state
+          image: treadle
+          command: [mkdir, --parents, --mode=700, /volume/private]
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          volumeMounts:
+            - {name: state, mountPath: /volume}
       containers:
         - name: node
           image: treadle # Built from deploy/Containerfile, and pushed to your registry.
@@ -73,7 +81,7 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: key, mountPath: /key, readOnly: true}
-            - {name: state, mountPath: /state}
+            - {name: state, mountPath: /state, subPath: private}
       volumes:
         - {name: key, secret: {secretName: treadle, defaultMode: 0440}}
         # The job history is copied between nodes, so the volume need not outlive its pod. Use a persistent volume if

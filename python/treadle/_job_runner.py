@@ -2,16 +2,17 @@
 
 `python -m treadle._job_runner pack FOLDER` writes an archive of a job's working folder to standard output.
 
-`python -m treadle._job_runner run SCRATCH ARCHIVE_BYTES CLIENT_FOLDER COMMAND...` is how a node runs a submitted job.
-The runner reads the archive from its standard input, runs the command, and exits with the command's status. If its
-standard input closes first, because the job was stopped or the node is gone, it ends the command. In both cases it also
-ends every process that the command has started, and removes the folder SCRATCH.
+`python -m treadle._job_runner run SCRATCH` is how a node runs a submitted job. The runner reads a `Submission` and
+the archive from its standard input, runs the command, and exits with the command's status. If its standard input closes
+first, because the job was stopped or the node is gone, it ends the command. In both cases it also ends every process
+that the command has started, and removes the folder SCRATCH.
 """
 
 from __future__ import annotations
 
 import contextlib
 import ctypes
+import json
 import os
 import select
 import shutil
@@ -19,8 +20,10 @@ import signal
 import sys
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from treadle._runtime_env import archives
+from treadle._runtime_env.places import Places
 from treadle.exceptions import RuntimeEnvSetupError
 
 _PR_SET_CHILD_SUBREAPER = 36
@@ -28,6 +31,16 @@ _SECONDS_BEFORE_KILL = 3.0
 _POLL_SECONDS = 0.02
 # These are the statuses that a shell gives.
 _CANNOT_RUN, _NOT_FOUND, _SIGNAL_BASE = 126, 127, 128
+
+
+class Submission(NamedTuple):
+    """What to run. It arrives as one line of JSON, because every user of the machine can read a process's arguments."""
+
+    command: list[str]
+    archive_bytes: int
+    client_folder: str
+    client_folder_identity: str | None
+    client_user: str | None
 
 
 def pack(folder: str) -> None:
@@ -39,7 +52,8 @@ def pack(folder: str) -> None:
         sys.exit(str(error))
 
 
-def run(scratch: str, archive_bytes: int, client_folder: str, command: list[str]) -> int:
+def run(scratch: str, submission: Submission) -> int:
+    command = submission.command
     # Orphaned descendants become this process's children, so not even a daemon that the command starts can escape.
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
     woken, wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -48,7 +62,7 @@ def run(scratch: str, archive_bytes: int, client_folder: str, command: list[str]
     for number in (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda _number, _frame: None)
     try:
-        variables = _enter_folder(scratch, sys.stdin.buffer.read(archive_bytes), client_folder)
+        variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission)
         return _wait(_spawn(command, variables), woken)
     except (OSError, RuntimeEnvSetupError) as error:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
@@ -58,14 +72,20 @@ def run(scratch: str, archive_bytes: int, client_folder: str, command: list[str]
         shutil.rmtree(scratch, ignore_errors=True)
 
 
-def _enter_folder(scratch: str, archive: bytes, client_folder: str) -> dict[str, str]:
+def _enter_folder(scratch: str, archive: bytes, submission: Submission) -> dict[str, str]:
     """Changes to the folder in which the command is to run, and returns the variables that describe that folder."""
     if archive:
         archives.unpack(archive, scratch)
         os.chdir(scratch)
         return {"PWD": scratch, "TREADLE_WORKING_DIR": scratch}
+    folder = submission.client_folder
+    spot = Places(submission.client_user, {folder: submission.client_folder_identity}).weak_spot(folder)
+    if spot is not None and os.path.exists(folder):
+        print(
+            f"treadle: not running in {folder}, as another user can change {spot}. Use --working-dir", file=sys.stderr
+        )
     try:
-        os.chdir(client_folder)
+        os.chdir(folder if spot is None else scratch)
     except OSError:
         os.makedirs(scratch)
         os.chdir(scratch)
@@ -137,5 +157,8 @@ if __name__ == "__main__":
     match sys.argv[1:]:
         case ["pack", folder]:
             pack(folder)
-        case ["run", scratch, archive_bytes, client_folder, *command]:
-            sys.exit(run(scratch, int(archive_bytes), client_folder, command))
+        case ["run", scratch]:
+            line = sys.stdin.buffer.readline()
+            if not line.endswith(b"\n"):  # The job was stopped before it had arrived.
+                sys.exit(_SIGNAL_BASE + signal.SIGTERM)
+            sys.exit(run(scratch, Submission(**json.loads(line))))

@@ -497,6 +497,21 @@ class PrintedLinesReceiver:
         This call cannot be interrupted, so give it a thread of its own.
         """
 
+# ---- Other users of this machine
+
+def weak_spot(path: str, job_user: str | None, *, trust_owners: bool = False) -> str | None:
+    """Returns the first place on the way to `path` through which an untrusted user could change what is there.
+
+    Root, this process's user and `job_user` are trusted. With `trust_owners`, so are the owners and groups of the
+    places on the way, except where anyone could have been first to make them.
+    """
+
+def this_user() -> str | None:
+    """Describes this process's user, for `weak_spot` on another machine."""
+
+def path_identity(path: str) -> str | None:
+    """Returns a text that is equal in two processes if `path` leads both to the very same file or folder."""
+
 # ---- Looking at the cluster
 
 def membership() -> list[MemberState]:

@@ -91,6 +91,17 @@ def test_what_is_excluded_ignored_or_circular_stays_behind(shared_cluster, tmp_p
     assert treadle.get(listing.remote()) == set(kept)
 
 
+def test_what_a_rayignore_names_stays_behind_and_an_empty_folder_is_sent(shared_cluster, tmp_path):
+    kept = {".rayignore": "credentials.env", "sub/.rayignore": "*.key", "top.key": ""}
+    project = write(
+        tmp_path / "project", dict.fromkeys(["credentials.env", "sub/credentials.env", "sub/a.key"], "") | kept
+    )
+    (project / "output").mkdir()
+    treadle.init(address=shared_cluster.address, runtime_env={"working_dir": project})
+    listing = treadle.remote(lambda: {str(path) for path in Path().rglob("*")})
+    assert treadle.get(listing.remote()) == {*kept, "sub", "output"}
+
+
 def test_code_crosses_to_a_node_once_however_many_workers_and_jobs_use_it(shared_cluster, tmp_path):
     project = write(tmp_path / "project", {"mine.py": "ANSWER = 42"})
     (project / "ballast").write_bytes(os.urandom(4 * MIB))

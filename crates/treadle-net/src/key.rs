@@ -8,6 +8,7 @@ use std::path::Path;
 use aws_lc_rs::{constant_time, hmac};
 
 use crate::error::{Error, Result};
+use crate::trust::{self, Trust};
 
 const SHORTEST_SECRET: usize = 16;
 
@@ -40,12 +41,23 @@ impl ClusterKey {
         Ok(Self::from_secret(secret.as_bytes()))
     }
 
-    /// Loads a key from any file that has enough random bytes. White space around the bytes is ignored.
+    /// Loads a key from any file that has enough random bytes. White space around the bytes is ignored. The file may be
+    /// shared with a group, whose members then hold the key, but not with every user of the machine.
     pub fn load(path: &Path) -> Result<Self> {
         let contents = fs::read(path).map_err(|cause| bad_file(path, cause))?;
         let secret = contents.trim_ascii();
         if secret.len() < SHORTEST_SECRET {
             return Err(bad_file(path, io::Error::other(format!("it must hold {SHORTEST_SECRET} bytes or more"))));
+        }
+        if let Some(spot) = trust::weak_spot(path, Trust::ItsOwners, None) {
+            let cause = format!("another user may have put it there, through {}. Use a private folder", spot.display());
+            return Err(bad_file(path, io::Error::other(cause)));
+        }
+        if trust::is_public(path) {
+            return Err(bad_file(
+                path,
+                io::Error::other("every user of this machine can read it. Run `chmod 600` on it"),
+            ));
         }
         Ok(Self::from_secret(secret))
     }

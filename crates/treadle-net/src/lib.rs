@@ -20,6 +20,7 @@ mod spin;
 mod system;
 mod tls;
 pub mod token;
+pub mod trust;
 mod version;
 
 pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_unix};

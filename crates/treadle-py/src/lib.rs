@@ -47,6 +47,7 @@ mod _native {
         printed_lines::PrintedLinesReceiver,
         stream::Stream,
         template::{Function, Template},
+        trust::{path_identity, this_user, weak_spot},
         wait::wait,
     };
     #[pymodule_export]

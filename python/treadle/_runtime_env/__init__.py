@@ -6,11 +6,14 @@ A worker either gets all that the `runtime_env` of its job and its task ask for,
 | Module | What it is for |
 |---|---|
 | `job_setup` | The settings that a driver sends to its workers, and how a worker applies them. |
+| `places` | Which of a job's paths may be used on this machine, whose other users could have made them. |
 | `task_environment` | The `runtime_env` of a task or an actor, and how its children inherit it. |
 | `packages` | Stores `working_dir` and `py_modules` as objects, and fetches them on each node. |
 | `archives` | Packs folders as reproducible zip archives, and unpacks archives safely. |
 | `code_cache` | A node's cache of unpacked archives, which its workers share. |
 | `requirements` | Reads the `pip` and `uv` fields. |
+| `local_files` | Finds the files on a node that requirements name, and describes their contents. |
+| `uv_inputs` | What uv is given and may read, and the digest by which an environment is used again. |
 | `installer` | Builds virtual environments with uv, in a cache that the nodes of a machine share. |
 | `folder_cache` | The locking that both caches use. |
 | `package_versions` | Warns when a worker imports another version of a package than its driver has. |

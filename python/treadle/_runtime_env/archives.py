@@ -13,18 +13,21 @@ import stat
 import zipfile
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
-
-from pathspec import GitIgnoreSpec
+from typing import TYPE_CHECKING
 
 from treadle.exceptions import RuntimeEnvSetupError
+
+if TYPE_CHECKING:
+    from pathspec import GitIgnoreSpec
 
 MOST_BYTES = 256 << 20
 MOST_FILES = 50_000
 _NEVER_WANTED = (".git", "__pycache__")
+_IGNORE_FILES = (".gitignore", ".rayignore")
 _LARGEST_NAMED = 3
 
 # Each rule is a folder, with the gitignore patterns that apply under that folder.
-_Rules = Sequence[tuple[Path, GitIgnoreSpec]]
+_Rules = Sequence[tuple[Path, "GitIgnoreSpec"]]
 
 
 def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
@@ -35,7 +38,7 @@ def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
     """
     try:
         if path.is_dir():
-            found = _walk(path, [(path, GitIgnoreSpec.from_lines([*_NEVER_WANTED, *excludes]))], above=())
+            found = _walk(path, [(path, _patterns([*_NEVER_WANTED, *excludes]))], above=())
             return _zip(path, ((Path(under, file.relative_to(path)).as_posix(), file) for file in found))
         if path.suffix == ".py":
             return _zip(path, [(under, path)])
@@ -60,14 +63,27 @@ def unpack(archive: bytes, folder: str) -> None:
                 target.chmod(_mode(entry.external_attr >> 16))
 
 
+def _patterns(lines: Iterable[str]) -> GitIgnoreSpec:
+    # A worker unpacks code before it has its job's packages, so until then it must import nothing that a job may pin.
+    from pathspec import GitIgnoreSpec
+
+    return GitIgnoreSpec.from_lines(lines)
+
+
 def _walk(folder: Path, rules: _Rules, above: tuple[Path, ...]) -> Iterator[Path]:
-    """Yields the files under `folder`. It follows links that form no cycle, and skips virtual environments."""
+    """Yields the files and the empty folders under `folder`.
+
+    It follows links that form no cycle, and skips virtual environments.
+    """
     real = folder.resolve()
     if real in above or (above and (folder / "pyvenv.cfg").exists()):
         return
-    if (ignore := folder / ".gitignore").is_file():
-        rules = [*rules, (folder, GitIgnoreSpec.from_lines(ignore.read_text(errors="replace").splitlines()))]
-    for path in sorted(folder.iterdir()):
+    for ignore in filter(Path.is_file, map(folder.joinpath, _IGNORE_FILES)):
+        rules = [*rules, (folder, _patterns(ignore.read_text("utf-8-sig", errors="replace").splitlines()))]
+    paths = sorted(folder.iterdir())
+    if above and not paths:
+        yield folder
+    for path in paths:
         slash = "/" if path.is_dir() else ""
         if any(spec.match_file(path.relative_to(base).as_posix() + slash) for base, spec in rules):
             continue
@@ -83,6 +99,9 @@ def _zip(source: Path, files: Iterable[tuple[str, Path]]) -> bytes:
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w") as archive:
         for name, file in listed:
+            if file.is_dir():
+                archive.writestr(zipfile.ZipInfo(f"{name}/"), b"")
+                continue
             entry = zipfile.ZipInfo(name)  # Every entry gets the same default date.
             entry.external_attr = (stat.S_IFREG | _mode(file.stat().st_mode)) << 16
             archive.writestr(entry, file.read_bytes(), zipfile.ZIP_DEFLATED, compresslevel=1)

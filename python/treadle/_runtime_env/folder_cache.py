@@ -65,7 +65,7 @@ class FolderCache:
     def names(self) -> list[str]:
         """Lists the folders, including those that are unfinished."""
         try:
-            return [name for name in os.listdir(self.path) if name != _LOCKS]
+            return [entry.name for entry in os.scandir(self.path) if entry.is_dir()]
         except OSError:
             return []  # The usual cause is that nothing has been cached yet.
 

@@ -9,11 +9,8 @@ holds a slot during a build.
 from __future__ import annotations
 
 import contextlib
-import hashlib
-import json
 import math
 import os
-import re
 import shutil
 import site
 import subprocess
@@ -26,22 +23,24 @@ from pathlib import Path
 from treadle import _native
 from treadle._runtime_env import package_versions
 from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
+from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
+from treadle._runtime_env.uv_inputs import UvInputs
 from treadle.exceptions import RuntimeEnvSetupError
 
 _DEFAULT_CACHE_GIB = "10"
 _LONGEST_MESSAGE = 4000
-# Requirements may name the worker's copy of the `working_dir` with this variable, as they do in Ray.
-_WORKING_DIR_VARIABLE = "RAY_RUNTIME_ENV_CREATE_WORKING_DIR"
 
 
 class Installer:
     """Reads the node's settings when it is made, so make it before the job's `env_vars` are applied."""
 
-    def __init__(self) -> None:
+    def __init__(self, places: Places) -> None:
+        self._places = places
         self._cache = FolderCache(os.path.join(os.environ["TREADLE_HOME"], "environments"))
         self._most_bytes = float(os.environ.get("TREADLE_ENVIRONMENT_CACHE_GIB", _DEFAULT_CACHE_GIB)) * 2**30
         self._uv = shutil.which("uv", path=os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()]))
+        self._nice = shutil.which("nice") or "/usr/bin/nice"
         self._node_site_folders = package_versions.site_folders(sys.path)
 
     def activate(self, requirements: Requirements, working_dir_digest: str | None) -> None:
@@ -57,11 +56,12 @@ class Installer:
 
         def build(folder: str) -> None:
             nonlocal built
-            self._build(requirements, Path(folder), deadline)
+            self._build(inputs, requirements.check, Path(folder), deadline)
             built = True
 
         try:
-            folder = self._cache.acquire(_digest(requirements, working_dir_digest), build, deadline)
+            inputs = UvInputs(requirements, working_dir_digest, self._places)
+            folder = self._cache.acquire(inputs.digest(), build, deadline)
             os.utime(folder)
         except (TimeoutError, subprocess.TimeoutExpired):
             raise RuntimeEnvSetupError(
@@ -76,26 +76,24 @@ class Installer:
             self._evict_least_recently_used()
         _use(folder)
 
-    def _build(self, requirements: Requirements, folder: Path, deadline: float) -> None:
+    def _build(self, inputs: UvInputs, check: bool, folder: Path, deadline: float) -> None:
         if self._uv is None:
             raise FileNotFoundError("uv is not installed. Run `pip install uv` in the node's Python environment.")
         print(f"Installing the runtime_env's packages in {self._cache.path}", file=sys.stderr, flush=True)
-        # Unless the operator has named a cache for uv, its downloads go with the build, so that they cannot pile up.
         scratch = folder / "scratch"
-        variables = {"UV_CACHE_DIR": str(scratch), **os.environ, _WORKING_DIR_VARIABLE: os.getcwd()}
+        variables = inputs.prepare(scratch)
         python = f"--python={folder}/bin/python"
-        options = [option.replace(f"${{{_WORKING_DIR_VARIABLE}}}", os.getcwd()) for option in requirements.options]
         commands = [
             ["venv", "--no-project", "--relocatable", "--allow-existing", f"--python={sys.executable}", str(folder)],
-            ["pip", "install", python, "--requirement=-", *options],
-            *([["pip", "check", python]] if requirements.check else []),
+            ["pip", "install", python, "--requirement=-", *inputs.install_options],
+            *([["pip", "check", python]] if check else []),
         ]
         with _process_group() as group:
             for arguments in commands:
                 # A build may compile on every core, so `nice` keeps it from starving the node and other jobs.
                 subprocess.run(
-                    ["nice", self._uv, *arguments],
-                    input="\n".join(requirements.lines),
+                    [self._nice, self._uv, *arguments, *inputs.common_options],
+                    input="\n".join(inputs.lines),
                     stdout=subprocess.PIPE,
                     stderr=subprocess.STDOUT,
                     errors="replace",
@@ -120,33 +118,6 @@ class Installer:
             if total > self._most_bytes or is_unfinished(name):
                 self._cache.remove(name)
                 total -= sizes[name]
-
-
-def _digest(requirements: Requirements, working_dir_digest: str | None) -> str:
-    """Returns a digest of everything on this machine that decides what the environment will hold."""
-    python = sys.executable, sys.version
-    # The files are not synced to disk, so an environment from before a loss of power may be damaged.
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text()
-    settings = sorted((name, value) for name, value in os.environ.items() if name.startswith("UV_"))
-    local = [_identity_of(path, working_dir_digest) for path in _local_paths(requirements)]
-    described = [python, boot, settings, local, requirements.lines, requirements.options, requirements.check]
-    return hashlib.sha256(json.dumps(described).encode()).hexdigest()[:32]
-
-
-def _local_paths(requirements: Requirements) -> Iterator[str]:
-    """Yields the wheels, projects and further requirements files on this machine that the requirements name."""
-    text = " ".join([*requirements.lines, *requirements.options])
-    for word in re.split(r"[\s=@\[]+|file://", text.replace(f"${{{_WORKING_DIR_VARIABLE}}}", os.getcwd())):
-        if ("/" in word or "." in word) and os.path.exists(word):
-            yield os.path.abspath(word)
-
-
-def _identity_of(path: str, working_dir_digest: str | None) -> object:
-    # Each node has its own copy of a `working_dir`, so the copies' paths and times differ although their files do not.
-    if working_dir_digest is not None and Path(path).is_relative_to(os.getcwd()):
-        return working_dir_digest
-    status = os.stat(path)
-    return path, status.st_size, status.st_mtime_ns
 
 
 @contextlib.contextmanager

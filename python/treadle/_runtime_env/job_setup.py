@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -13,6 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
 from treadle._runtime_env import package_versions
+from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -25,6 +27,12 @@ if TYPE_CHECKING:
 _READ_AT_START = ("LD_LIBRARY_PATH", "LD_PRELOAD", "PYTHONHASHSEED", "PYTHONOPTIMIZE", "PYTHONUTF8")
 # These fields of a `JobSetup` are the ones that a task's own `runtime_env` can change.
 _ENVIRONMENT = ("env_vars", "code_packages", "requirements")
+# These variables say where programs and modules are looked for.
+_SEARCH_PATHS = ("PATH", "PYTHONPATH")
+# The standard library's first entry in a module path. Its name is enough, as the driver's may be on another machine.
+_STANDARD_LIBRARY = re.compile(r"/python\d[\d.]*t?(\.zip)?$")
+# A driver shows a line with this label only if no earlier such line began with the same word.
+PATHS_LABEL = "treadle: paths"
 
 
 class CodePackage(NamedTuple):
@@ -49,13 +57,19 @@ class JobSetup(NamedTuple):
     code_packages: list[CodePackage]
     requirements: Requirements | None
     drivers_packages: str  # The driver's `package_versions.listing`.
+    places: Places  # What `folder` and `module_path` are on the driver's machine.
 
     @staticmethod
-    def of_this_process(env_vars: dict[str, str], namespace: str | None, log_to_driver: bool, as_ray: bool) -> JobSetup:
-        module_path = [os.path.abspath(entry) for entry in sys.path]
+    def of_this_process(
+        env_vars: dict[str, str], namespace: str | None, log_to_driver: bool, as_ray: bool, search_first: list[str]
+    ) -> JobSetup:
+        folder, module_path = os.getcwd(), [os.path.abspath(entry) for entry in (*search_first, *sys.path)]
         namespace = namespace or os.urandom(16).hex()
         python, listing = _python_version(), package_versions.listing()
-        return JobSetup(python, os.getcwd(), module_path, env_vars, namespace, log_to_driver, as_ray, [], None, listing)
+        places = Places.of_this_process([folder, *module_path])
+        return JobSetup(
+            python, folder, module_path, env_vars, namespace, log_to_driver, as_ray, [], None, listing, places
+        )
 
     @staticmethod
     def of_this_job() -> JobSetup:
@@ -71,6 +85,7 @@ class JobSetup(NamedTuple):
         return self._replace(
             code_packages=[CodePackage(*fields) for fields in self.code_packages],
             requirements=None if self.requirements is None else Requirements(*self.requirements),
+            places=Places(*self.places),
         )
 
     def encode(self) -> bytes:
@@ -106,53 +121,87 @@ class JobSetup(NamedTuple):
     def apply(self, code_cache: CodeCache) -> None:
         """Makes this worker import and open the same files as its driver would.
 
-        The worker uses the copies that the driver has shipped, and otherwise the driver's own paths on this machine.
+        The worker uses the copies that the driver has shipped, and otherwise the driver's own paths on this machine,
+        except those that another user of this machine could have prepared.
         """
         self._check_python(_native.identity()["address"], _python_version())
         self._check_start_up()
-        folder, shipped = self._receive(code_cache) if self.code_packages else (self.folder, [])
-        with contextlib.suppress(OSError):
-            os.chdir(folder)
+        copies = self._receive(code_cache)
+        working_dir = next((package for package in copies if package.is_working_dir), None)
+        self._warn_of_unsafe_paths(working_dir)
+        self._enter_folder(copies[working_dir] if working_dir else self.folder)
         if self.requirements is None:
-            self.set_environment(shipped)
+            self.set_environment(copies)
         else:
             from treadle._runtime_env.installer import Installer
 
-            installer = Installer()
-            self.set_environment(shipped)
-            working_dir = next((package.digest for package in self.code_packages if package.is_working_dir), None)
-            installer.activate(self.requirements, working_dir)
+            installer = Installer(self.places)
+            self.set_environment(copies)
+            installer.activate(self.requirements, working_dir.digest if working_dir else None)
         package_versions.warn_of_differences(self.drivers_packages)
 
-    def set_environment(self, shipped: list[str]) -> None:
-        """Sets this process's variables and its module path, which starts with the `shipped` folders."""
+    def set_environment(self, copies: Mapping[CodePackage, str]) -> None:
+        """Sets this process's variables and its module path. `copies` has the folder of each shipped package."""
         variables = _expanded(self.env_vars)
+        for name in variables.keys() & _SEARCH_PATHS:
+            entries = variables[name].split(os.pathsep)
+            variables[name] = os.pathsep.join(
+                each for each in entries if not self.places.weak_spot_of_named(each or ".")
+            )
         os.environ.update(variables)
         time.tzset()
+        own, installed = split_at_standard_library(self.module_path)
+        shipped = []
+        for package, copy in copies.items():
+            # A script in a subfolder imports its neighbours, and must find them in the copy too.
+            shipped += [*_copies_of(own, package, copy), copy]
         if shipped:  # Python programs that a task starts must find the shipped code too.
-            os.environ["PYTHONPATH"] = os.pathsep.join([*shipped, *_entries(os.environ.get("PYTHONPATH"))])
-        extra = _entries(variables.get("PYTHONPATH"))
-        sys.path[:] = dict.fromkeys([*shipped, *extra, *self.module_path, *sys.path])
+            os.environ["PYTHONPATH"] = os.pathsep.join(
+                dict.fromkeys([*shipped, *_entries(os.environ.get("PYTHONPATH"))])
+            )
+        # A folder that the driver searches only after the standard library keeps that place.
+        later = []
+        for entry in installed:
+            later += [path for package, copy in copies.items() for path in _copies_of([entry], package, copy)]
+            later += self._safe([entry])
+        if not any(map(os.path.isdir, package_versions.site_folders(later))):
+            later[:0] = sys.path  # The driver's installation is not on this machine, so the node's takes its place.
+        extra = map(os.path.abspath, _entries(variables.get("PYTHONPATH")))
+        sys.path[:] = dict.fromkeys([*shipped, *extra, *self._safe(own), *later, *sys.path])
 
-    def _receive(self, code_cache: CodeCache) -> tuple[str, list[str]]:
-        """Fetches the job's packages. Returns the working folder, and the folders to import from."""
+    def _safe(self, paths: Iterable[str]) -> list[str]:
+        return [path for path in paths if self.places.weak_spot(path) is None]
+
+    def _enter_folder(self, folder: str) -> None:
+        """Programs read configuration and code from the current folder, so that is never one that others control."""
+        for candidate in [*self._safe([folder]), *self._safe(["."]), "/"]:
+            with contextlib.suppress(OSError):
+                return os.chdir(candidate)
+
+    def _warn_of_unsafe_paths(self, working_dir: CodePackage | None) -> None:
+        for path in dict.fromkeys([self.folder, *self.module_path]):
+            is_shipped = working_dir is not None and f"{path}/".startswith(f"{working_dir.source}/")
+            if not is_shipped and os.path.exists(path) and (spot := self.places.weak_spot(path)) is not None:
+                _native.print_at_driver(
+                    PATHS_LABEL,
+                    f"{path} is not used on the node at {_native.identity()['address']}, where another user can change "
+                    f"{spot}. If tasks need its files, send them as the working_dir of the runtime_env.",
+                )
+
+    def _receive(self, code_cache: CodeCache) -> dict[CodePackage, str]:
+        """Fetches the job's packages, and returns their folders in the order in which they are searched."""
+        if not self.code_packages:
+            return {}
         from treadle._runtime_env import packages
 
-        working_folder = self.folder
-        module_path: list[str] = []
-        for package in sorted(self.code_packages, key=lambda package: package.is_working_dir):
-            folder = packages.receive(package, code_cache)
-            if package.is_working_dir:
-                working_folder = folder
-                # A script in a subfolder imports its neighbours, and must find them in the copy too.
-                inside = [entry for entry in self.module_path if entry.startswith(package.source + os.sep)]
-                module_path += filter(os.path.exists, (folder + entry.removeprefix(package.source) for entry in inside))
-            module_path.append(folder)
-        return working_folder, module_path
+        in_order = sorted(self.code_packages, key=lambda package: package.is_working_dir)
+        return {package: packages.receive(package, code_cache) for package in in_order}
 
     def _check_start_up(self) -> None:
         for name, value in self.start_up_variables().items():
-            if not set(_entries(value)) <= set(_entries(os.environ.get(name))):
+            # The node has made the relative entries of its search paths absolute, from this same current folder.
+            wanted, given = (set(map(os.path.abspath, _entries(each))) for each in (value, os.environ.get(name)))
+            if not wanted <= given:
                 raise RuntimeEnvSetupError(
                     f"{name} is read only as a process starts, and the node at {_native.identity()['address']} was "
                     f"started without {name}={value}. Set it where you start the nodes."
@@ -164,6 +213,18 @@ class JobSetup(NamedTuple):
                 f"The driver runs Python {self.python}, but the node at {address} runs {version}. "
                 f"Run the driver with Python {version}, or start the node with --python."
             )
+
+
+def split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[str]]:
+    """Splits a module path where the standard library starts. The script's folder and `PYTHONPATH` come before it."""
+    before = list(itertools.takewhile(lambda entry: not _STANDARD_LIBRARY.search(entry), module_path))
+    return before, module_path[len(before) :]
+
+
+def _copies_of(entries: Iterable[str], package: CodePackage, copy: str) -> list[str]:
+    """Returns where those of the driver's folders that lie in a `working_dir` are in its copy."""
+    inside = [entry for entry in entries if package.is_working_dir and f"{entry}/".startswith(f"{package.source}/")]
+    return list(filter(os.path.exists, (copy + entry.removeprefix(package.source) for entry in inside)))
 
 
 def _expanded(variables: Mapping[str, str]) -> dict[str, str]:

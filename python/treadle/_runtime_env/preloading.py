@@ -11,7 +11,6 @@ from __future__ import annotations
 import functools
 import importlib
 import importlib.util
-import itertools
 import os
 import sys
 from collections.abc import Iterable
@@ -19,7 +18,7 @@ from importlib.machinery import PathFinder
 from types import ModuleType
 
 from treadle import _native
-from treadle._runtime_env.job_setup import JobSetup
+from treadle._runtime_env.job_setup import JobSetup, split_at_standard_library
 
 # The node passes a request to its zygote in this environment variable, which the kernel limits to 128 KiB.
 _VARIABLE = "TREADLE_PRELOAD"
@@ -54,10 +53,10 @@ def encode_request(cpus: float) -> bytes:
 def _request_of(_job_id: str | None) -> bytes:
     """Leaves out the job's own folders, so that jobs with the same packages and variables share a zygote."""
     setup = JobSetup.of_this_job()
-    own_folders, installed = _split_at_standard_library(setup.module_path)
+    own_folders, installed = split_at_standard_library(setup.module_path)
     # A worker's own path is searched too. It has the copies of the shipped code, whose sources may be on another
     # machine.
-    own_folders_here, installed_here = _split_at_standard_library(sys.path)
+    own_folders_here, installed_here = split_at_standard_library(sys.path)
     shipped = [package.source for package in setup.code_packages]
     names = _modules_in([*own_folders, *own_folders_here, *shipped])
     names.update(os.path.basename(source).removesuffix(".py") for source in shipped)
@@ -68,14 +67,9 @@ def _request_of(_job_id: str | None) -> bytes:
     shared = setup._replace(
         module_path=installed, folder="", code_packages=[], namespace="", log_to_driver=False, as_ray=False
     )
-    encoded = shared._replace(drivers_packages="").encode()
+    places = setup.places._replace(identities={entry: setup.places.identities.get(entry) for entry in installed})
+    encoded = shared._replace(drivers_packages="", places=places).encode()
     return encoded if len(encoded) <= _LONGEST_REQUEST else b""
-
-
-def _split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[str]]:
-    """Splits a module path where the standard library starts. The script's folder and `PYTHONPATH` come before it."""
-    before = list(itertools.takewhile(lambda entry: not os.path.isfile(os.path.join(entry, "os.py")), module_path))
-    return before, module_path[len(before) :]
 
 
 def _modules_in(folders: list[str]) -> set[str]:
@@ -111,7 +105,7 @@ def preload() -> None:
 def _import_all(setup: JobSetup) -> None:
     """Imports the libraries under the job's variables, and then removes those variables from the environment."""
     variables, descriptors = dict(os.environ), os.listdir("/proc/self/fd")
-    setup.set_environment([])
+    setup.set_environment({})
     os.environ.update(_NO_THREADS | dict(os.environ))
     for module in _MODULES:
         if importlib.util.find_spec(module.partition(".")[0]) is not None:

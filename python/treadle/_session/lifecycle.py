@@ -136,8 +136,8 @@ def init(
     with _driver.lock:
         if not _native.is_connected():
             packed = PackedRuntimeEnv.of(runtime_env)
-            setup = JobSetup.of_this_process(packed.env_vars, namespace, bool(log_to_driver), _as_ray)
-            setup.module_path[:0] = map(os.path.abspath, job_config.code_search_path)
+            search_first = list(job_config.code_search_path)
+            setup = JobSetup.of_this_process(packed.env_vars, namespace, bool(log_to_driver), _as_ray, search_first)
             key_path = None if key_file is None else os.fspath(key_file)
             _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
             _begin_job(setup, packed)

@@ -7,7 +7,7 @@ import sys
 import threading
 
 from treadle import _native
-from treadle._runtime_env import package_versions
+from treadle._runtime_env import job_setup, package_versions
 from treadle._terminal import escape_for_terminal
 
 _FINISH_SECONDS = 2.0
@@ -28,14 +28,14 @@ class OutputPrinter:
 
 
 def _run(receiver: _native.PrintedLinesReceiver) -> None:
-    warned_packages: set[str] = set()
+    warned_of: set[str] = set()
     while batch := receiver.take():
         for label, is_stderr, lines, omitted in batch:
-            if label == package_versions.WARNING_LABEL and lines:
-                package = lines[0].partition(" ")[0]
-                if package in warned_packages:
+            if label in (package_versions.WARNING_LABEL, job_setup.PATHS_LABEL) and lines:
+                subject = lines[0].partition(" ")[0]
+                if subject in warned_of:
                     continue
-                warned_packages.add(package)
+                warned_of.add(subject)
             _show(label, is_stderr, lines)
             if omitted:
                 _show(label, True, [f"... {omitted:,} more lines are only in the nodes' logs"])

@@ -1,4 +1,4 @@
-"""The process that workers are forked from: `python -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
+"""The process that workers are forked from: `python -P -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
 
 The node writes `fork N` and `kill N` to the zygote's standard input, and reads `exit N REASON` and `stopped N` from the
 zygote's descriptor 3. The zygote never starts a thread, so a child never inherits a lock that is held. A node may have

@@ -11,6 +11,13 @@ pub enum DiscoveryError {
     NotOurs(PathBuf),
     #[error("anyone can write to {}. Set TREADLE_HOME, or --dir, to a new folder inside it", .0.display())]
     Shared(PathBuf),
+    #[error(
+        "another user can change {}, and so could replace {}. Choose a folder that only you and root can move, \
+         with TREADLE_HOME, --dir or --history-dir",
+        spot.display(),
+        path.display()
+    )]
+    Replaceable { path: PathBuf, spot: PathBuf },
     #[error("no cluster is running on this machine. Start one with `treadle up`, or give the address of a node")]
     NoCluster,
     #[error("{0:?} is not an address. Give HOST:PORT, as `treadle up` prints it, or \"auto\"")]

@@ -5,6 +5,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use super::error::{DiscoveryError, unusable};
+use crate::trust::{Trust, user_id, weak_spot};
 
 /// Makes the folder if need be, closes it to other users, and returns its absolute path.
 pub fn private_folder(path: &Path) -> Result<PathBuf, DiscoveryError> {
@@ -19,10 +20,11 @@ pub fn private_folder(path: &Path) -> Result<PathBuf, DiscoveryError> {
     if folder.mode() & libc::S_IWOTH != 0 {
         return Err(DiscoveryError::Shared(path.to_owned()));
     }
+    // Whoever can change a folder further up can move this one aside, and put one of their own in its place.
+    let real = path.canonicalize().map_err(unusable(path))?;
+    if let Some(spot) = weak_spot(path, Trust::Ourselves, None).filter(|spot| *spot != real) {
+        return Err(DiscoveryError::Replaceable { path: path.to_owned(), spot });
+    }
     fs::set_permissions(path, fs::Permissions::from_mode(0o700)).map_err(unusable(path))?;
     std::path::absolute(path).map_err(unusable(path))
-}
-
-pub(super) fn user_id() -> u32 {
-    rustix::process::geteuid().as_raw()
 }

@@ -15,7 +15,7 @@ pub use self::entry::{Entry, split_address};
 pub use self::error::DiscoveryError;
 use self::error::unusable;
 pub use self::folder::private_folder;
-use self::folder::user_id;
+use crate::trust::user_id;
 
 /// The address that stands for the cluster that was started last on this machine.
 pub const AUTO: &str = "auto";

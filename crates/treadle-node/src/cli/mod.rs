@@ -16,6 +16,7 @@ mod monitoring;
 mod node;
 mod options;
 mod processes;
+mod search_paths;
 mod status;
 mod submit;
 mod text;

@@ -16,7 +16,7 @@ use super::folder::{self, Folder};
 use super::launcher_socket::LauncherSocket;
 use super::logging::{self, Logging};
 use super::options::NodeOptions;
-use super::{Error, say};
+use super::{Error, say, search_paths};
 
 #[derive(Debug, clap::Args)]
 pub struct Node {
@@ -124,6 +124,10 @@ impl Node {
         };
         let source = options.key_file.clone().or(seed_key).or_else(discovery::key_file_from_env);
         install_key(source.as_deref(), &key_file)?;
+        let mut environment = search_paths::safe_variables();
+        let python = search_paths::find_program(&options.python, &environment);
+        environment.push((folder::MARK.to_owned(), folder.to_owned()));
+        environment.push(("TREADLE_HOME".to_owned(), home.path().to_owned()));
         Ok(Config {
             listen: (options.listen(), options.port.unwrap_or(0)).into(),
             http_port: options.http_port.unwrap_or(0),
@@ -139,11 +143,8 @@ impl Node {
             logs: folder.to_owned(),
             history: self.history_dir(folder),
             submitted: folder.join(folder::SUBMITTED),
-            python: which::which(&options.python).map_err(|_| Error::NoPython(options.python.clone()))?,
-            environment: vec![
-                (folder::MARK.to_owned(), folder.to_owned()),
-                ("TREADLE_HOME".to_owned(), home.path().to_owned()),
-            ],
+            python: python.ok_or_else(|| Error::NoPython(options.python.clone()))?,
+            environment,
         })
     }
 

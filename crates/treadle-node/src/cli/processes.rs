@@ -1,4 +1,4 @@
-//! Finds, signals and waits for processes that are not children of this one.
+//! Finds, signals and waits for processes that are not children of this one, and hides this one's arguments.
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
@@ -40,6 +40,17 @@ impl Process {
     fn is_running(self) -> bool {
         Self::running(self.pid) == Some(self)
     }
+}
+
+/// Blanks the arguments that follow `word` in this process's command line, which every user of the machine can read.
+pub fn hide_arguments_after(word: &str) {
+    let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) else { return };
+    let (Some(start @ 1..), Some(end)) = (stat.arg_start, stat.arg_end) else { return };
+    // SAFETY: the kernel says that the arguments are here, on the main thread's stack. They have been parsed into
+    // strings of their own, and no other thread has started.
+    let line = unsafe { std::slice::from_raw_parts_mut(start as *mut u8, (end - start) as usize) };
+    let hidden = line.split_mut(|&byte| byte == 0).skip_while(|argument| *argument != word.as_bytes()).skip(1);
+    hidden.for_each(|argument| argument.fill(0));
 }
 
 /// Sends `signal` to the processes, and returns those that are still running after `time_limit`.

@@ -13,11 +13,12 @@ use treadle_core::job_history::JobState;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::output_tail::OutputTail;
+use treadle_net::trust;
 use treadle_node::daemon::admin::Submission;
 
 use super::cluster::{Admin, ClusterOptions};
 use super::history::History;
-use super::{Error, say};
+use super::{Error, processes, say};
 
 /// This many nodes are compared when a job may run on any node.
 const CANDIDATES: usize = 3;
@@ -49,6 +50,7 @@ pub struct Submit {
 
 impl Submit {
     pub fn run(self) -> Result<(), Error> {
+        processes::hide_arguments_after("submit");
         let working_dir = self.working_dir.as_deref().map(|folder| self.pack(folder)).transpose()?;
         let history = History::connect(&self.cluster)?;
         let mut node = match working_dir.as_ref().and_then(|_| least_busy_node(&history)) {
@@ -61,6 +63,8 @@ impl Submit {
             command: self.command,
             working_dir: working_dir.unwrap_or_default().into(),
             client_folder: env::current_dir().unwrap_or_default().display().to_string(),
+            client_folder_identity: trust::identity(Path::new(".")),
+            client_user: trust::this_user(),
         })?;
         let (node_id, address) = (node.member().id, node.member().address());
         eprintln!("Job {job} is running at {address}. It goes on if you hang up, and `treadle stop {job}` ends it.");
@@ -106,8 +110,7 @@ fn default_name(command: &[String]) -> String {
 
 fn user_name() -> String {
     let from_environment = ["LOGNAME", "USER"].iter().find_map(|name| env::var(name).ok().filter(|it| !it.is_empty()));
-    let from_system = || String::from_utf8(Command::new("id").arg("-un").output().ok()?.stdout).ok();
-    from_environment.or_else(from_system).map_or_else(|| "unknown".to_owned(), |name| name.trim().to_owned())
+    from_environment.or_else(trust::user_name).unwrap_or_else(|| "unknown".to_owned())
 }
 
 #[derive(Debug)]

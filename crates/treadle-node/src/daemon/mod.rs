@@ -120,7 +120,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         resources: config.resources.clone(),
         labels: config.labels.clone(),
         store_bytes: config.store_bytes,
-        python: zygote::python_version(&config.python).await,
+        python: zygote::python_version(&config).await,
     };
     let (inbox, inputs) = inbox::channel();
     let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());

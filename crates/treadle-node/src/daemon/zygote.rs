@@ -9,7 +9,6 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -132,7 +131,8 @@ impl Supervisor {
     fn spawn(&self) -> io::Result<(Child, pipe::Receiver)> {
         let (reports, far_end) = io::pipe()?;
         let mut command = Command::new(&self.config.python);
-        command.args(["-m", "treadle._worker.zygote"]).args([&self.config.socket, &self.config.key_file]);
+        // Without `-P`, Python would import from the node's current folder, which other users may be able to write to.
+        command.args(["-P", "-m", "treadle._worker.zygote"]).args([&self.config.socket, &self.config.key_file]);
         command.arg(self.node.to_string()).envs(self.config.environment.clone()).stdin(Stdio::piped());
         command.env(PRELOAD_VARIABLE, OsStr::from_bytes(&self.preload));
         let hand_over = move || {
@@ -191,8 +191,9 @@ impl Supervisor {
 
 /// Asks Python for its version with `-V`, which does not start the interpreter. If Python cannot answer, the error is
 /// reported later, when a worker is needed.
-pub async fn python_version(python: &Path) -> Option<(u8, u8)> {
-    let asked = Command::new(python).arg("-V").stdin(Stdio::null()).kill_on_drop(true).output();
+pub async fn python_version(config: &Config) -> Option<(u8, u8)> {
+    let mut command = Command::new(&config.python);
+    let asked = command.arg("-V").envs(config.environment.clone()).stdin(Stdio::null()).kill_on_drop(true).output();
     let answer = String::from_utf8(timeout(TIME_TO_ANSWER, asked).await.ok()?.ok()?.stdout).ok()?;
     let mut numbers = answer.strip_prefix("Python ")?.trim().split('.').map(|number| number.parse().ok());
     Some((numbers.next()??, numbers.next()??))
@@ -210,6 +211,7 @@ async fn end(mut child: Child) -> String {
 pub(super) mod tests {
     use std::fs;
     use std::os::unix::fs::PermissionsExt;
+    use std::path::Path;
 
     use super::super::inbox;
     use super::*;

@@ -13,4 +13,5 @@ pub mod observability;
 pub mod printed_lines;
 pub mod stream;
 pub mod template;
+pub mod trust;
 pub mod wait;

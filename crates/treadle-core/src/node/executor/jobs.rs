@@ -119,7 +119,8 @@ impl JobTable {
         let cause = match result {
             AttemptResult::Failed { failure: Failure::Raised(_), .. } => "raised an exception".to_owned(),
             AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, .. } => {
-                format!("lost its worker: {reason}")
+                // People who may not read a job's output can see incidents, so the worker's last words are left out.
+                format!("lost its worker: {}", reason.split(", after printing ").next().unwrap_or_default())
             }
             AttemptResult::Failed { failure: Failure::TimedOut(limit), .. } => {
                 format!("ran for more than its {limit:?}")

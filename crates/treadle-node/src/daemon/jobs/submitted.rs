@@ -1,8 +1,8 @@
 //! Runs the commands that users submit to this node, and keeps their latest output for whoever follows it.
 //!
-//! Each command runs under a runner, which is the Python module `treadle._job_runner`. The runner reads the job's files
-//! from its standard input, and ends the command and all its descendants when that input closes. A command therefore
-//! never outlives its node, and never depends on the client that submitted it.
+//! Each command runs under a runner, which is the Python module `treadle._job_runner`. The runner reads the command and the
+//! job's files from its standard input, and ends the command and all its descendants when that input closes. A command
+//! therefore never outlives its node, and never depends on the client that submitted it.
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
@@ -52,6 +52,23 @@ pub struct Submission {
     pub working_dir: Blob,
     /// The client's current folder. Without an archive, the command runs there if the node's machine has that folder.
     pub client_folder: String,
+    /// What [`treadle_net::trust`] says of that folder and of the client's user, on the client's machine.
+    pub client_folder_identity: Option<String>,
+    pub client_user: Option<String>,
+}
+
+impl Submission {
+    /// Returns a line of JSON, followed by the archive. Every user of the machine could read the runner's arguments.
+    fn runner_input(&self) -> Blob {
+        let header = serde_json::json!({
+            "command": self.command,
+            "archive_bytes": self.working_dir.len(),
+            "client_folder": self.client_folder,
+            "client_folder_identity": self.client_folder_identity,
+            "client_user": self.client_user,
+        });
+        [format!("{header}\n").as_bytes(), &self.working_dir].concat().into()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -127,7 +144,6 @@ impl SubmittedJobs {
         let (output, far_end) = io::pipe()?;
         let mut command = Command::new(&self.python);
         command.args(["-P", "-m", "treadle._job_runner", "run"]).arg(self.folder.join(job.to_string()));
-        command.arg(submission.working_dir.len().to_string()).arg(&submission.client_folder).args(&submission.command);
         command.envs(self.environment.clone());
         command.env("TREADLE_ADDRESS", address).env("TREADLE_JOB_NAME", &submission.name);
         command.env("TREADLE_SUBMISSION", job.to_string()).process_group(0);
@@ -159,9 +175,10 @@ pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<Job
     tracing::info!(%job, name = origin.name, user = origin.user, "job submitted");
     let handle = Handle { interruption: Default::default(), live: Default::default() };
     jobs.submitted.handles().insert(job, handle.clone());
+    let input = submission.runner_input();
     jobs.update(|recorder| recorder.on_command_started(now_ms(), job, origin, submission.command));
     let supervisor = Supervisor { context: context.clone(), job, handle };
-    tokio::spawn(supervisor.run(runner, output, submission.working_dir));
+    tokio::spawn(supervisor.run(runner, output, input));
     await_durable(context, job).await;
     Ok(job)
 }
@@ -178,10 +195,10 @@ struct Supervisor {
 }
 
 impl Supervisor {
-    async fn run(self, runner: Child, output: pipe::Receiver, working_dir: Blob) {
+    async fn run(self, runner: Child, output: pipe::Receiver, input: Blob) {
         self.report_running_count().await;
         let exit_status = {
-            let (mut relay, exit) = (Box::pin(self.relay_output(output)), self.await_exit(runner, working_dir));
+            let (mut relay, exit) = (Box::pin(self.relay_output(output)), self.await_exit(runner, input));
             tokio::pin!(exit);
             tokio::select! {
                 () = &mut relay => exit.await,
@@ -211,14 +228,14 @@ impl Supervisor {
         self.context.inbox.send_with(count).await;
     }
 
-    /// Sends the runner the job's files, and waits for the runner to exit or for the job to be interrupted. Returns the
+    /// Sends the runner its input, and waits for the runner to exit or for the job to be interrupted. Returns the
     /// exit status as a shell would report it.
-    async fn await_exit(&self, mut runner: Child, working_dir: Blob) -> i32 {
+    async fn await_exit(&self, mut runner: Child, input: Blob) -> i32 {
         let (mut stdin, mut interruption) = (runner.stdin.take(), self.handle.interruption.subscribe());
         let group = runner.id().and_then(|pid| Pid::from_raw(pid as i32));
         let send_files = async move {
-            stdin.as_mut()?.write_all(&working_dir).await.ok()?;
-            drop(working_dir);
+            stdin.as_mut()?.write_all(&input).await.ok()?;
+            drop(input);
             std::future::pending::<Option<()>>().await
         };
         let interrupted = async {

@@ -1,0 +1,23 @@
+# Other users saw a job's secrets in command lines
+
+## How it showed
+
+After `treadle submit -- env PASSWORD=... python job.py`, `ps` showed the password for as long as the job ran. It also
+showed the URLs in `pip_install_options`.
+
+## The cause
+
+The command was among the arguments of the job's runner and of the waiting client, and the options were among uv's.
+
+## The fix
+
+The runner reads the command from its standard input, and the client blanks its own arguments. uv gets every URL through
+its variables or its standard input.
+
+## The cost
+
+The runner's input begins with a line of JSON. `ps` shows only `treadle submit` for a waiting client.
+
+## The test
+
+The two tests in `tests/operations/test_local_strangers.py` whose names begin `test_no_command_line_shows`.

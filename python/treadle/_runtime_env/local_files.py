@@ -1,0 +1,162 @@
+"""Finds the files on this machine that requirements name, and describes their contents.
+
+An environment is used again only if all that it was built from is the same, and it is built only from files that no
+other user of the machine could have prepared. Both rules need this list.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import os
+import re
+import tomllib
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+from urllib.parse import unquote
+
+Kind = Literal["package", "links", "index", "requirements", "settings"]
+
+_KINDS_OF_OPTIONS: dict[Kind, str] = {
+    "package": "-e --editable",
+    "links": "-f --find-links",
+    "index": "-i --index-url --extra-index-url --index --default-index",
+    "requirements": "-r -c -b --requirement --requirements --constraint --constraints --override --overrides "
+    "--build-constraint --build-constraints --exclude --excludes",
+    "settings": "--config-file",
+}
+_OPTIONS = {option: kind for kind, options in _KINDS_OF_OPTIONS.items() for option in options.split()}
+# The variables through which uv also takes those options, each with what separates its values.
+VARIABLES = {
+    "--find-links": ("UV_FIND_LINKS", ","),
+    "--index-url": ("UV_INDEX_URL", "\n"),
+    "--default-index": ("UV_DEFAULT_INDEX", "\n"),
+    "--extra-index-url": ("UV_EXTRA_INDEX_URL", " "),
+    "--index": ("UV_INDEX", " "),
+    "--constraints": ("UV_CONSTRAINT", " "),
+    "--overrides": ("UV_OVERRIDE", " "),
+    "--excludes": ("UV_EXCLUDE", " "),
+    "--build-constraints": ("UV_BUILD_CONSTRAINT", " "),
+    "--config-file": ("UV_CONFIG_FILE", "\n"),
+}
+_ARCHIVES = (".whl", ".zip", ".gz", ".tgz", ".bz2", ".xz", ".zst", ".tar")
+# Builds and other tools write these into a project, and they are no part of its source.
+_BY_PRODUCTS = re.compile(r"build|(.*/)?(\.git|__pycache__|\.\w+_cache|[^/]*\.egg-info)")
+
+
+class LocalFile(NamedTuple):
+    path: Path
+    kind: Kind
+
+    def contents(self) -> list[tuple[str, str]]:
+        """Returns the name and the digest of each file that uv would read. An index is known only by its place."""
+        if self.kind == "index":
+            return [(str(self.path), "")]
+        if not self.path.is_dir():
+            return [("", _digest_of(self.path))] if self.path.is_file() else []
+        if self.kind == "links":
+            files = [file for file in sorted(self.path.iterdir()) if file.suffix in _ARCHIVES and file.is_file()]
+        else:
+            files = list(_source_files(self.path, self.path, above=()))
+        return [(str(file.relative_to(self.path)), _digest_of(file)) for file in files]
+
+    def uv_sources(self) -> dict[str, Any]:
+        """Returns the table in which a project tells uv where its dependencies are."""
+        return dict(self._pyproject().get("tool", {}).get("uv", {}).get("sources", {}))
+
+    def _pyproject(self) -> dict[str, Any]:
+        try:
+            file = self.path if self.path.name == "pyproject.toml" else self.path / "pyproject.toml"
+            return tomllib.loads(file.read_text("utf-8"))
+        except (OSError, ValueError):
+            return {}  # It is no project, or else uv will say what is wrong with it.
+
+    def _named_inside(self, variables: Mapping[str, str]) -> Iterator[LocalFile]:
+        if self.kind == "requirements" and self.path.is_file():
+            yield from _named_in(self.path.read_text("utf-8-sig", "replace").splitlines(), variables, self.path.parent)
+        if self.kind in ("package", "requirements"):
+            folder = self.path if self.path.is_dir() else self.path.parent
+            dependencies = self._pyproject().get("project", {}).get("dependencies", [])
+            yield from _named_in(dependencies, {**variables, "PROJECT_ROOT": str(folder)}, folder)
+            for sources in self.uv_sources().values():
+                for source in sources if isinstance(sources, list) else [sources]:
+                    if "path" in source:
+                        yield LocalFile(Path(os.path.abspath(folder / source["path"])), "package")
+
+
+def named_by(lines: Iterable[str], options: Iterable[str], variables: Mapping[str, str]) -> list[LocalFile]:
+    """Lists what the requirements, uv's options and its variables name, and whatever those files name in turn."""
+    statements = [*lines, *(" ".join(statement) for statement in grouped(options))]
+    for option, (name, separator) in VARIABLES.items():
+        statements += [f"{option} {value}" for value in variables.get(name, "").split(separator) if value]
+    found = list(dict.fromkeys(_named_in(statements, variables, Path.cwd())))
+    for file in found:
+        found += [inner for inner in file._named_inside(variables) if inner not in found]
+    return found
+
+
+def grouped(options: Iterable[str]) -> list[list[str]]:
+    """Groups a command line's words. An option that takes a path or a URL becomes a pair of its name and its value."""
+    groups: list[list[str]] = []
+    for word in options:
+        option, value = _split_option(word)
+        if groups and len(groups[-1]) == 1 and groups[-1][0] in _OPTIONS:
+            groups[-1].append(word)
+        else:
+            groups.append([option, value] if option in _OPTIONS and value else [word])
+    return groups
+
+
+def expanded(text: str, variables: Mapping[str, str]) -> str:
+    """Replaces `${NAME}` as uv does in a requirements file."""
+    return re.sub(r"\$\{(\w+)\}", lambda name: variables.get(name[1], name[0]), text)
+
+
+def _split_option(statement: str) -> tuple[str, str]:
+    match = re.fullmatch(r"(--[\w-]+|-\w)[\s=]*(.*)", statement, re.DOTALL)
+    return (match[1], match[2]) if match else ("", statement)
+
+
+def _named_in(lines: Iterable[str], variables: Mapping[str, str], folder: Path) -> Iterator[LocalFile]:
+    """Yields what the lines of a requirements file name. That file is in `folder`."""
+    text = re.sub(r"(^|\s)#.*", r"\1", "\n".join(lines)).replace("\\\n", " ")
+    for statement in re.split(r"\n|\s+(?=--\w|-\w\s)", expanded(text, variables)):
+        option, value = _split_option(statement.strip())
+        kind = _OPTIONS.get(option) if option else "package"
+        if kind is None or (path := _path_in(value.strip("'\""), kind, is_certain=bool(option))) is None:
+            continue
+        # Only some kinds of path start at the file that names them. The others start in the current folder.
+        is_beside = kind == "requirements" or (kind == "links" and (folder / path).exists())
+        yield LocalFile(Path(os.path.abspath(folder / path if is_beside else path)), kind)
+
+
+def _path_in(value: str, kind: Kind, is_certain: bool) -> str | None:
+    """Returns the local path in an option's value or in a requirement, which may also be a package's name or a URL."""
+    if kind == "package":
+        value = re.sub(r"^[\w.-]+\s*(\[.*?\])?\s*@\s*", "", value)
+        value = re.sub(r"\s*(\[[^\]/]*\])?\s*(;.*)?$", "", value)
+    elif kind == "index":
+        value = re.sub(r"^[\w.-]+=", "", value)
+    if url := re.match(r"file:(?://localhost|//)?([^#]*)|git\+file://([^#@]*)", value):
+        return unquote(url[1] or url[2] or ".")
+    is_path = is_certain or "/" in value or value.startswith(".") or value.endswith(_ARCHIVES)
+    return os.path.expanduser(value) if value and is_path and "://" not in value else None
+
+
+def _source_files(project: Path, folder: Path, above: tuple[Path, ...]) -> Iterator[Path]:
+    real = folder.resolve()
+    if real in above or (above and (folder / "pyvenv.cfg").exists()) or real == Path(os.environ["TREADLE_HOME"]):
+        return
+    for path in sorted(folder.iterdir()):
+        if path.is_file():
+            yield path
+        elif path.is_dir() and not _BY_PRODUCTS.fullmatch(path.relative_to(project).as_posix()):
+            yield from _source_files(project, path, (*above, real))
+
+
+def _digest_of(file: Path) -> str:
+    try:
+        with file.open("rb") as opened:
+            return hashlib.file_digest(opened, "sha256").hexdigest()
+    except (FileNotFoundError, PermissionError):
+        return ""  # A build cannot read it either.

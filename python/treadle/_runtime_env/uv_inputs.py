@@ -1,0 +1,138 @@
+"""Works out all that uv is given for one build, and all that it may read.
+
+Left to itself, uv looks for settings and workspaces in every folder above a project, which includes /tmp. It must read
+only what the job, the node's user or root controls, and its command line, which every user can see, must hold no URL.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import os
+import re
+import sys
+from pathlib import Path
+
+from treadle._runtime_env import local_files
+from treadle._runtime_env.places import Places
+from treadle._runtime_env.requirements import Requirements
+
+# Requirements may name the worker's copy of the `working_dir` with this variable, as they do in Ray.
+_WORKING_DIR_VARIABLE = "RAY_RUNTIME_ENV_CREATE_WORKING_DIR"
+_SETTINGS_FILES = ("uv.toml", "pyproject.toml")
+# uv, and the programs that it starts, read settings and cached packages from these folders.
+_FOLDER_VARIABLES = ("HOME", "XDG_CONFIG_HOME", "XDG_CONFIG_DIRS", "UV_CACHE_DIR")
+_LONG_NAMES = {"-i": "--index-url", "-f": "--find-links"}
+# An environment outlives the folder that it was built from, so it gets a copy of a project and never a link to it.
+_EDITABLE = re.compile(r"^\s*(-e|--editable)[\s=]*(?=[./$~]|file:)")
+
+
+class UvInputs:
+    """Relative paths start at the current folder. `working_dir_digest` is set if that is a copy of a `working_dir`.
+
+    Raises `PermissionError` if the requirements name a file that another user of this machine could have prepared.
+    """
+
+    def __init__(self, requirements: Requirements, working_dir_digest: str | None, places: Places) -> None:
+        self._requirements, self._working_dir_digest, self._places = requirements, working_dir_digest, places
+        self._folder = Path.cwd()
+        self._variables = {**os.environ, _WORKING_DIR_VARIABLE: str(self._folder), "UV_NO_EDITABLE": "1"}
+        options = [each.replace(f"${{{_WORKING_DIR_VARIABLE}}}", str(self._folder)) for each in requirements.options]
+        self._files = local_files.named_by(requirements.lines, options, self._variables)
+        self.lines = [_EDITABLE.sub("", line) for line in requirements.lines]
+        self.install_options: list[str] = []
+        self._take_options(options)
+        self._check_files()
+        self.common_options, self._settings_files = self._choose_settings()
+
+    def digest(self) -> str:
+        """Returns a digest of everything on this machine that decides what the environment will hold."""
+        python = sys.executable, sys.version
+        # The files are not synced to disk, so an environment from before a loss of power may be damaged.
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+        settings = sorted((name, value) for name, value in os.environ.items() if name.startswith("UV_"))
+        lines = [local_files.expanded(line, os.environ) for line in self._requirements.lines]
+        # Builds write into a copy, which the digest of its archive describes as it was sent.
+        local = [self._working_dir_digest if self._is_shipped(file.path) else file.contents() for file in self._files]
+        # Settings may hold paths that start at their file.
+        local += [
+            self._working_dir_digest if self._is_shipped(file) else [(str(file), file.read_text(errors="replace"))]
+            for file in self._settings_files
+        ]
+        described = [python, boot, settings, local, lines, self._requirements.options, self._requirements.check]
+        return hashlib.sha256(json.dumps(described).encode()).hexdigest()[:32]
+
+    def prepare(self, scratch: Path) -> dict[str, str]:
+        """Makes ready to run uv, and returns its variables. The folder `scratch` is removed after the build."""
+        if self._working_dir_digest is not None:
+            for name in _SETTINGS_FILES:  # uv looks no further up than the first of each that it finds.
+                (self._folder.parent / name).touch()
+        variables = dict(self._variables)
+        for name in variables.keys() & _FOLDER_VARIABLES:
+            if any(self._places.weak_spot_of_named(folder or ".") for folder in variables[name].split(os.pathsep)):
+                variables[name] = str(scratch)
+        # Unless the operator has named a cache for uv, its downloads go with the build, so that they cannot pile up. uv
+        # knows a local package by its path and its time, so that cache must not have such packages either.
+        if "UV_CACHE_DIR" not in variables or any(file.kind in ("package", "links") for file in self._files):
+            variables["UV_CACHE_DIR"] = str(scratch)
+        return variables
+
+    def _take_options(self, options: list[str]) -> None:
+        """Moves each URL, since it may hold a password, from the command line to a variable or to the requirements."""
+        moved: dict[str, list[str]] = {}
+        groups = local_files.grouped(options)
+        hidden = {_LONG_NAMES.get(group[0], group[0]) for group in groups if "://" in group[-1]}
+        for group in groups:
+            option = _LONG_NAMES.get(group[0], group[0])
+            if option in hidden and option in local_files.VARIABLES and len(group) == 2:
+                moved.setdefault(option, []).append(group[1])
+            elif "://" in group[-1] and (len(group) == 2 or not option.startswith("-")):
+                self.lines.append(_EDITABLE.sub("", " ".join(group)))
+            else:
+                self.install_options += group
+        for option, values in moved.items():
+            name, separator = local_files.VARIABLES[option]
+            self._variables[name] = separator.join(values)
+        if "--index-url" in moved:  # The node's variable would otherwise override the job's option.
+            self._variables.pop("UV_DEFAULT_INDEX", None)
+
+    def _check_files(self) -> None:
+        for file in self._files:
+            if spot := self._places.weak_spot_of_named(str(file.path)):
+                raise PermissionError(_unsafe(file.path, spot))
+            is_project = (file.kind == "package" and file.path.is_dir()) or file.path.name == "pyproject.toml"
+            if is_project and not self._is_shipped(file.path) and (spot := self._weak_spot_above(file.path.parent)):
+                # A workspace further up could send the project's dependencies elsewhere.
+                if file.uv_sources():
+                    raise PermissionError(_unsafe(file.path, spot))
+                if "--no-sources" not in self.install_options:
+                    self.install_options.append("--no-sources")
+
+    def _choose_settings(self) -> tuple[list[str], list[Path]]:
+        """Returns the options that say where uv looks for a project's settings, and the files that it will find."""
+        if self._working_dir_digest is not None:
+            return [], _settings_in([self._folder])
+        if self._weak_spot_above(self._folder) is None:
+            return [], _settings_in([self._folder, *self._folder.parents])
+        own = self._folder / "uv.toml"
+        if own.is_file() and self._places.weak_spot_of_named(str(own)) is None:
+            self._variables.setdefault("UV_CONFIG_FILE", str(own))
+            return ["--project=/"], [own]
+        return ["--project=/"], []
+
+    def _weak_spot_above(self, folder: Path) -> str | None:
+        """Returns where another user could leave settings that uv would find from `folder`."""
+        files = (each / name for each in (folder, *folder.parents) for name in _SETTINGS_FILES)
+        return next(filter(None, (self._places.weak_spot_of_named(str(file)) for file in files)), None)
+
+    def _is_shipped(self, path: Path) -> bool:
+        return self._working_dir_digest is not None and path.is_relative_to(self._folder)
+
+
+def _settings_in(folders: list[Path]) -> list[Path]:
+    files = [folder / name for folder in folders for name in _SETTINGS_FILES if os.access(folder / name, os.R_OK)]
+    return [file for file in files if file.name == "uv.toml" or b"tool.uv" in file.read_bytes()]
+
+
+def _unsafe(path: Path, spot: str) -> str:
+    return f"another user can change {spot}, on which {path} depends. Move it, or send it in the working_dir."
