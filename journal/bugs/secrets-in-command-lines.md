@@ -2,7 +2,7 @@
 
 ## How it showed
 
-After `treadle submit -- env PASSWORD=... python job.py`, `ps` showed the password for as long as the job ran. It also
+After `treadle submit -- env PASSWORD=... COMMAND`, `ps` showed the password for as long as the job ran. It also
 showed the URLs in `pip_install_options`.
 
 ## The cause
