@@ -172,6 +172,7 @@ class Failure:
         "actor_died",  # actor_id, reason, and payload if the constructor raised
         "actor_unavailable",  # actor_id, reason
         "no_room",  # node_id
+        "stream_diverged",
         "end_of_stream",
         "lost",  # loss, and object_id is what was lost: the object asked for, or an input of its task
     ]: ...

@@ -120,6 +120,10 @@ class TaskUnschedulableError(RayError):
     """The task is tied to a node that is gone, or that can never run it."""
 
 
+class GeneratorDivergedError(RayError):
+    """The generator was retried after it had yielded items, and yielded other ones, so its stream cannot go on."""
+
+
 class ObjectRefStreamEndOfStreamError(RayError):
     """The generator ended before it yielded this item."""
 

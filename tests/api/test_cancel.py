@@ -377,3 +377,34 @@ def test_the_error_is_also_a_task_error_only_if_the_task_had_started_or_was_an_i
         with pytest.raises(TaskCancelledError) as caught:
             treadle.get(ref)
         assert isinstance(caught.value, treadle.exceptions.RayTaskError) == is_task_error
+
+
+@pytest.mark.treadle_only("Ray cancels only the children that exist when the request arrives")
+def test_a_recursive_cancellation_reaches_the_children_that_are_submitted_after_it(gate, log):
+    @treadle.remote
+    def parent():
+        with contextlib.suppress(KeyboardInterrupt):
+            gate.hold()
+        return [treadle.remote(lambda: log.add()).remote()]
+
+    ref = parent.remote()
+    gate.wait_for()
+    treadle.cancel(ref, recursive=True)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(treadle.get(ref))
+    assert not log.lines()
+
+
+def test_cancelled_tasks_that_share_a_worker_all_end():
+    @treadle.remote(num_cpus=2, resources={"a": 1})
+    def usually_brief(seconds):
+        if seconds:
+            time.sleep(seconds)
+
+    for round_number in range(25):
+        treadle.get([usually_brief.remote(0) for _ in range(200)], timeout=30)
+        refs = [usually_brief.remote(600) for _ in range(4)]
+        time.sleep(0.001 + round_number % 5 * 0.0005)
+        for ref in refs:
+            treadle.cancel(ref, force=True)
+        assert not treadle.wait(refs, num_returns=4, timeout=30)[1]

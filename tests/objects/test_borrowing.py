@@ -198,3 +198,27 @@ def test_small_puts_are_known_to_be_ready_wherever_their_refs_go():
     refs = treadle.get(treadle.remote(lambda: [treadle.put(number) for number in range(100)]).remote())
     assert treadle.wait(refs, num_returns=len(refs), timeout=0)[1] == []
     assert treadle.get(read.remote(refs)) == ([], list(range(100)))
+
+
+@pytest.mark.treadle_only("Ray asks the owner each time")
+@pytest.mark.parametrize("is_inside_an_object", [False, True])
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_ref_that_was_ready_is_still_ready_when_its_borrower_is_given_it_again(job, gate, is_inside_an_object, fails):
+    @treadle.remote
+    class Monitor:
+        def is_ready(self, box, timeout):
+            return bool(treadle.wait(box, timeout=timeout)[0])
+
+    @treadle.remote
+    def work():
+        gate.hold()
+        assert not fails
+
+    monitor, box = Monitor.remote(), [work.remote()]
+    box = treadle.put(box) if is_inside_an_object else box
+    gate.open()
+    assert treadle.get(monitor.is_ready.remote(box, 30))
+    for _ in range(3):
+        # The borrower forgets the record at its next tick.
+        time.sleep(0.5)
+        assert treadle.get(monitor.is_ready.remote(box, 0))

@@ -194,6 +194,11 @@ def failure_error(failure: Failure) -> RayError:
                 f"Node {failure.node_id} found no room for the copies of object {failure.object_id}: too many stores "
                 "and disks are full. Drop refs that are no longer needed, or give the nodes more space."
             )
+        case "stream_diverged":
+            return exceptions.GeneratorDivergedError(
+                f"The generator for object {failure.object_id} was run again after a fault, and did not repeat the "
+                "items that it had yielded. Submit it again and read it from the start, or make it deterministic."
+            )
         case "end_of_stream":
             return exceptions.ObjectRefStreamEndOfStreamError("The generator ended before this item.")
         case "lost":

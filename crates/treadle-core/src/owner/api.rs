@@ -69,6 +69,16 @@ impl Owner {
         self.objects.status(&self.ctx, record)
     }
 
+    /// Whether `wait` counts the record as ready. It may do so while the status is `Pending`, if the record was ready
+    /// when this process last had a ref to it.
+    pub fn is_ready(&self, record: RecordId) -> bool {
+        match self.status(record) {
+            Status::Pending => self.objects.is_known_to_be_ready(record),
+            Status::Saved => true,
+            Status::Failed(failure) => !failure.is_loss(),
+        }
+    }
+
     pub fn status_of(&self, object: ObjectId) -> Status {
         match self.status(object.record) {
             Status::Saved => self.lost_parts(object.span()).next().map_or(Status::Saved, |(_, it)| Status::Failed(it)),
@@ -158,11 +168,12 @@ impl Owner {
 
     fn start_task(&mut self, id: RecordId, submission: Submission) {
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
-        let depth = submission.parent.map_or(0, |parent| {
-            worker.add_child(objects, parent, id);
-            worker.depth_of_child(parent)
-        });
-        tasks.submit(ctx, objects, placement, id, submission, depth);
+        let parent = submission.parent;
+        tasks.submit(ctx, objects, placement, id, submission, parent.map_or(0, |it| worker.depth_of_child(it)));
+        if let Some(parent) = parent {
+            let children = worker.add_child(objects, parent, id);
+            self.cancel_children(children);
+        }
         self.route_component_events();
     }
 

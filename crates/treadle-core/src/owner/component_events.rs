@@ -50,7 +50,9 @@ impl Owner {
     fn on_task_event(&mut self, event: TaskEvent) {
         let Self { ctx, objects, placement, tasks, actors, .. } = self;
         match event {
-            TaskEvent::ActorConstructed(node, attempt_id) => actors.on_constructed(ctx, node, attempt_id),
+            TaskEvent::ActorConstructed(node, attempt_id) => {
+                actors.on_constructed(ctx, objects, placement, tasks, node, attempt_id)
+            }
             TaskEvent::ConstructorFailed(id, failure) => {
                 actors.on_constructor_failed(ctx, objects, placement, tasks, id, &failure)
             }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use super::Owner;
+use super::actors::InstanceEnd;
 use super::session::{HealthChanges, Inbound};
-use super::tasks::actor_died;
 use super::types::{Answer, Effect};
 use crate::protocol::frame::{Frame, HealthReport};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
@@ -123,13 +123,14 @@ impl Owner {
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
             Membership(states) => self.on_membership(states),
 
-            ActorEnded { actor, epoch, .. } if !actors.is_running(actor, epoch) => {}
-            ActorEnded { actor, reason, may_restart: true, .. } => {
-                _ = actors.restart_or_end(ctx, objects, placement, tasks, actor, &reason)
-            }
-            ActorEnded { actor, reason, .. } => {
-                actors.end(ctx, objects, placement, tasks, actor, actor_died(actor, &reason))
-            }
+            ActorEnded { actor, epoch, reason, may_restart } => actors.on_instance_ended(
+                ctx,
+                objects,
+                placement,
+                tasks,
+                actor,
+                InstanceEnd { epoch, reason, may_restart },
+            ),
             ActorFrozen { actor, epoch, is_frozen } => {
                 actors.on_frozen(ctx, objects, placement, tasks, (actor, epoch), is_frozen)
             }
@@ -236,7 +237,11 @@ impl Owner {
 
             SubscribeToActor(actor) => actors.on_subscribe(ctx, from, actor),
             ActorState { actor, actor_state } => tasks.on_actor_state(actor, actor_state),
-            KillActor { actor, restart } => actors.on_kill(ctx, objects, placement, tasks, actor, restart),
+            KillActor { actor, restart } => {
+                actors.on_kill(ctx, objects, placement, tasks, actor, restart.is_some());
+                restart.into_iter().for_each(|request| ctx.send_to_owner(from, KillHeard { actor, request }));
+            }
+            KillHeard { actor, request } => tasks.on_kill_heard(actor, request),
             ResolveActorName { operation, name, claim } => {
                 ctx.send_to_owner(
                     from,

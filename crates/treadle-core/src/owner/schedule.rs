@@ -85,6 +85,7 @@ steps! {
         SchedulingClasses,
         Demand,
         Functions,
+        SupersededAttempts,
         Actors,
         Calls,
         UnreadErrors,
@@ -303,6 +304,7 @@ impl Owner {
             Periodic::SchedulingClasses => placement.tick_classes(ctx),
             Periodic::Demand => placement.tick_demand(ctx, objects, tasks.unfinished_count()),
             Periodic::Functions => tasks.forget_unused_functions(ctx),
+            Periodic::SupersededAttempts => tasks.expire_superseded_attempts(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Calls => tasks.recheck_calls(),
             Periodic::UnreadErrors => self.printing.print_errors(ctx, &objects.unread_errors_mut().take_dropped()),
@@ -327,6 +329,7 @@ impl Owner {
             Periodic::Demand => placement.has_declared_demand(),
             Periodic::UnreadErrors => !objects.unread_errors().is_empty(),
             Periodic::Printing => self.printing.needs_ticks(),
+            Periodic::SupersededAttempts => !tasks.superseded().is_empty(),
             Periodic::Interrupts => worker.has_interrupted_tasks(),
             Periodic::Retirement => worker.is_retiring(),
             // These steps matter only while there is a record or an operation, for which `Link` needs ticks anyway.
@@ -350,7 +353,9 @@ impl Owner {
 
     pub(super) fn exit_if_ready(&mut self) {
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
-        worker.exit_if_ready(ctx, objects, inheritance, tasks.unfinished_count() > 0);
+        // The exit of their owner would have the superseded attempts interrupted.
+        let awaits_superseded = !tasks.superseded().is_empty() && worker.is_in_no_hurry_to_exit();
+        worker.exit_if_ready(ctx, objects, inheritance, tasks.unfinished_count() > 0 || awaits_superseded);
     }
 
     /// Asks this process's node about the health of every node and process that some component depends on.
@@ -361,6 +366,7 @@ impl Owner {
             .extend(objects.holders().chain(reads.watched_nodes()).chain(queries.watched_nodes()).map(Endpoint::Node));
         watching
             .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
+        watching.extend(tasks.superseded().nodes().chain(actors.witnesses(ctx)).map(Endpoint::Node));
         watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
         watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));

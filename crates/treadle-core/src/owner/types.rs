@@ -94,6 +94,8 @@ pub struct Hints {
     /// This flag replaces a long `from_driver` that would list every record here that a worker created. The receiver
     /// asks the driver where those records are, unless it remembers that from an earlier list.
     pub(crate) all_from_driver: bool,
+    /// The other records that are ready, whose outcomes are too large to pass on or are not known.
+    pub(crate) ready: Vec<RecordId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

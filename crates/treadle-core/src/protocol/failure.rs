@@ -36,6 +36,8 @@ pub enum Failure {
     ActorUnavailable { actor: RecordId, reason: String },
     /// Too few nodes have room, in their stores or on their disks, for the replicas of the result that `node` made.
     NoRoom { node: NodeId },
+    /// The generator had to be run again, and did not repeat the items that its reader had been given.
+    StreamDiverged,
     /// The stream ended before this item.
     EndOfStream,
     /// An object cannot be read. `object` is the object that was asked for, or an input or actor that its task needed.
@@ -69,6 +71,7 @@ impl Failure {
             }
             Self::ActorUnavailable { reason, .. } => format!("ActorUnavailableError: {reason}"),
             Self::NoRoom { node } => format!("OutOfDiskError: node {node} found no room for the result"),
+            Self::StreamDiverged => "GeneratorDivergedError: the generator was retried, and yielded other items".into(),
             Self::EndOfStream => "ObjectRefStreamEndOfStreamError: the generator ended before this item".into(),
             Self::Lost { object, cause } => format!("ObjectLostError: object {object} is lost ({cause:?})"),
         };

@@ -48,6 +48,7 @@ impl Failure {
                 Self { actor_id: Some(actor.to_string()), reason: Some(reason), ..of("actor_unavailable") }
             }
             NoRoom { node } => Self { node_id: Some(node.to_string()), ..of("no_room") },
+            StreamDiverged => of("stream_diverged"),
             EndOfStream => of("end_of_stream"),
             Lost { object, cause } => Self {
                 object_id: object.to_string(),

@@ -177,7 +177,7 @@ fn first_ready(session: &Session, spans: &[Span], mut needed: usize) -> PyResult
     for chunk in spans.chunks(CHUNK) {
         let owner = &session.state()?.owner;
         for span in chunk {
-            if is_ready(&owner.status(span.record)) {
+            if owner.is_ready(span.record) {
                 // The pieces between one lost part of the span and the next are ready. Nearly always, nothing is lost.
                 let mut from = span.start;
                 let gaps = owner.lost_parts(*span).map(|(part, _)| part.indices());
@@ -199,14 +199,6 @@ fn first_ready(session: &Session, spans: &[Span], mut needed: usize) -> PyResult
         }
     }
     Ok(ready)
-}
-
-fn is_ready(status: &Status) -> bool {
-    match status {
-        Status::Pending => false,
-        Status::Saved => true,
-        Status::Failed(failure) => !failure.is_loss(),
-    }
 }
 
 fn count(places: &[Range<usize>]) -> usize {

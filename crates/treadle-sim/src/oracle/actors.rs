@@ -49,16 +49,26 @@ impl Oracle {
         let actor = self.actors.entry(id).or_default();
         let latest = actor.current.map(|(_, worker)| worker);
         assert!(latest == Some(worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
-        // The order is not checked for a retry of a call that this instance has run, that has raised, or that was
-        // interrupted.
-        if actor.taken.insert(call) && task.raises == 0 && task.interrupted_by.is_empty() {
+        // The order is not checked for a call that its user has asked to be retried, because it raised or was in doubt.
+        if actor.taken.insert(call) && task.raises == 0 {
             let earlier = actor.latest_calls.get(&call.owner).copied();
-            let may_be_late = task.template.may_be_passed && !task.inputs.is_empty();
+            let has_waited = !task.inputs.is_empty() || !task.interrupted_by.is_empty();
             assert!(
-                may_be_late || earlier < Some(task.submission_index),
+                task.template.may_be_passed && has_waited || earlier <= Some(task.submission_index),
                 "an actor took calls out of order: {call:?} on {id:?}"
             );
             actor.latest_calls.insert(call.owner, task.submission_index.max(earlier.unwrap_or(0)));
+        }
+    }
+
+    /// A call that a transient loss has interrupted keeps its turn, unless a later call was already running beside it.
+    pub(super) fn call_interrupted(&mut self, call: RecordId, worker: OwnerId) {
+        let task = &self.tasks[&call];
+        if let Some(actor) = task.actor.and_then(|id| self.actors.get_mut(&id))
+            && actor.current.is_some_and(|(_, current)| current == worker)
+            && actor.latest_calls.get(&call.owner) == Some(&task.submission_index)
+        {
+            actor.taken.remove(&call);
         }
     }
 

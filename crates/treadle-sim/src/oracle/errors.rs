@@ -102,8 +102,19 @@ impl Oracle {
                 tasks.any(|(_, task)| task.template.timeout == Some(limit)).then_some(ProgramAskedForIt)
             }
             Failure::EndOfStream => {
-                let items = self.tasks[&object.record.task()].items;
-                items.is_some_and(|items| object.record.item > items).then_some(ProgramAskedForIt)
+                let task = &self.tasks[&object.record.task()];
+                let is_past_end = |&(stamp, items): &(u64, u32)| {
+                    object.record.item > items && task.stamp_read.is_none_or(|read| read == stamp)
+                };
+                task.ends_of_stream.iter().any(is_past_end).then_some(ProgramAskedForIt)
+            }
+            // The first run must have been ended by a fault or by its own code. An item that found no room has no digest.
+            Failure::StreamDiverged => {
+                let may_diverge = |(id, task): (RecordId, &Task)| {
+                    (task.has_runs_that_differ() || self.found_no_room(id.object(0)))
+                        && (self.attempts_spent(id) > 0 || !task.interrupted_by.is_empty() || self.met_a_drain(id))
+                };
+                tasks.any(may_diverge).then_some(Allowed(AllowedError::NoRetryLeft))
             }
             Failure::Unschedulable { .. } => {
                 tasks.any(|(_, task)| self.lost_its_node(task)).then_some(ProgramAskedForIt)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use treadle_core::Set;
 use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId, RecordId};
-use treadle_core::protocol::task::{Kind, Returns, Strategy};
+use treadle_core::protocol::task::{Kind, Strategy};
 use treadle_core::protocol::time::Time;
 
 use super::allowed_errors::AllowedError;
@@ -235,11 +235,12 @@ impl Oracle {
         let is_repeatable = |id: RecordId| {
             let Some(task) = self.tasks.get(&id) else { return false };
             let template = &task.template;
-            let is_plain = template.kind == Kind::Function && template.returns != Returns::Stream;
+            let is_plain = template.kind == Kind::Function;
             let is_free = template.timeout.is_none() && !matches!(template.strategy, Strategy::OnNode { .. });
             let is_wanted = id.owner == record.owner && self.cancels_of(id).next().is_none();
             task.is_pure && is_plain && is_free && is_wanted && self.has_retry_left(id)
         };
-        self.is_alive(record.owner.into()) && self.ancestry(record.object(0)).iter().all(|it| is_repeatable(it.record))
+        self.is_alive(record.owner.into())
+            && self.ancestry(record.object(0)).iter().all(|it| is_repeatable(it.record.task()))
     }
 }

@@ -67,6 +67,11 @@ impl Oracle {
         );
     }
 
+    /// A process has reported the object as ready without knowing its outcome.
+    pub fn saw_ready(&mut self, object: ObjectId) {
+        self.to_confirm.push(object);
+    }
+
     pub fn saw_value(&mut self, object: ObjectId, value: &Value) {
         self.stats.values_read += 1;
         self.saw_saved(object);
@@ -78,6 +83,9 @@ impl Oracle {
         if let Some(AgreedOutcome::Saved(agreed)) = &mut made.outcome {
             let agreed = *agreed.get_or_insert(value.stamp);
             assert!(agreed == value.stamp, "readers disagree: {object:?} gave the bytes of two attempts");
+        }
+        if object.record.item > 0 && !self.puts.contains_key(&object) {
+            self.saw_item(object.record, value.stamp);
         }
     }
 

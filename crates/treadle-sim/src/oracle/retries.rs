@@ -55,9 +55,13 @@ impl Oracle {
     pub(super) fn died_with_no_retry_left(&self, id: RecordId) -> bool {
         let task = &self.tasks[&id];
         // A task that may not run twice cannot be moved, so it dies if it outlasts the timeout of a drain.
-        let outlasted_a_drain = |attempt: &Dispatch| self.lives[&attempt.node.into()].ended.is_some();
         self.used_every_retry(id) && self.attempts_spent(id) > task.raises
-            || task.template.retries == 0 && task.attempts.iter().any(outlasted_a_drain)
+            || task.template.retries == 0 && self.met_a_drain(id)
+    }
+
+    /// Whether one of the task's attempts may have outlasted the timeout of a drain.
+    pub(super) fn met_a_drain(&self, id: RecordId) -> bool {
+        self.tasks[&id].attempts.iter().any(|attempt| self.lives[&attempt.node.into()].ended.is_some())
     }
 
     /// Whether a fault ended this node before the period was over, or one of its workers during it.

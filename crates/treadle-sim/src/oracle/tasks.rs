@@ -32,8 +32,12 @@ pub(super) struct Task {
     pub raises: u32,
     /// For each attempt whose code let a transient error escape, the object that the attempt had asked for.
     pub interrupted_by: Vec<ObjectId>,
-    /// For a stream that has run to its end or raised, how many items it yielded.
-    pub items: Option<u32>,
+    /// For each run of a stream that has reached its end or raised, its stamp and how many items it yielded.
+    pub ends_of_stream: Vec<(u64, u32)>,
+    /// The number and the digest of every item that any run has yielded.
+    pub yielded: Set<(u32, u64)>,
+    /// The stamp of the run whose items readers have been given.
+    pub stamp_read: Option<u64>,
     pub cancel: Option<Cancel>,
 }
 
@@ -47,6 +51,15 @@ pub(super) struct Run {
     pub until: Option<Time>,
     /// If a transient error ended the run, when the task had asked for the object, and which object that was.
     pub interruption: Option<(Time, ObjectId)>,
+}
+
+impl Task {
+    /// Whether two runs of a stream have yielded different bytes, or one has ended short of an item that another yielded.
+    pub fn has_runs_that_differ(&self) -> bool {
+        let numbers: Set<u32> = self.yielded.iter().map(|&(number, _)| number).collect();
+        let is_short = |&(_, items): &(u64, u32)| numbers.contains(&(items + 1));
+        numbers.len() < self.yielded.len() || self.ends_of_stream.iter().any(is_short)
+    }
 }
 
 impl Run {
@@ -94,7 +107,9 @@ impl Oracle {
             starts: 0,
             raises: 0,
             interrupted_by: Vec::new(),
-            items: None,
+            ends_of_stream: Vec::new(),
+            yielded: Set::default(),
+            stamp_read: None,
             cancel: None,
         };
         assert!(self.tasks.insert(id, task).is_none(), "an id was used twice: {id:?}");
@@ -179,16 +194,33 @@ impl Oracle {
     pub fn interrupting(&mut self, id: RecordId, worker: OwnerId) {
         if self.cancels_of(id).next().is_none() {
             assert!(self.tasks[&id].template.kind == Kind::Function, "an actor's call was interrupted unasked: {id:?}");
+            let has_no_owner = !self.is_alive(id.owner.into()) || self.job_has_ended(worker);
+            assert!(has_no_owner, "a task was interrupted unasked, though its owner lives: {id:?}");
             self.interrupted_unasked.insert(worker);
         }
     }
 
     pub fn finished(&mut self, id: RecordId, worker: OwnerId) {
         self.run_mut(id, worker).until = Some(self.now);
+        if self.run_mut(id, worker).interruption.is_some() {
+            self.call_interrupted(id, worker);
+        }
     }
 
-    pub fn stream_ended(&mut self, id: RecordId, items: u32) {
-        self.task_mut(id).items = Some(items);
+    pub fn stream_ended(&mut self, id: RecordId, stamp: u64, items: u32) {
+        self.task_mut(id).ends_of_stream.push((stamp, items));
+    }
+
+    /// Records that a run has yielded an item with these bytes.
+    pub fn yielded(&mut self, item: RecordId, digest: u64) {
+        self.task_mut(item.task()).yielded.insert((item.item, digest));
+    }
+
+    /// Checks that all the items that readers are given come from one run. An item's stamp is its run's plus its number.
+    pub(super) fn saw_item(&mut self, item: RecordId, stamp: u64) {
+        let run = stamp.wrapping_sub(item.item.into());
+        let agreed = *self.task_mut(item.task()).stamp_read.get_or_insert(run);
+        assert!(agreed == run, "a stream mixes the items of two runs: {item:?}");
     }
 
     pub fn cancelled(&mut self, id: RecordId, how: Cancel) {

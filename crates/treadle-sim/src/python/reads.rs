@@ -263,7 +263,8 @@ impl Script {
         let status = ctx.owner.status_of(object);
         ctx.note(format_args!("sees {object:?} {status:?}"));
         match &status {
-            Status::Pending => return false,
+            Status::Pending if !ctx.owner.is_ready(object.record) => return false,
+            Status::Pending => ctx.oracle.saw_ready(object),
             Status::Saved => ctx.oracle.saw_saved(object),
             Status::Failed(failure) => ctx.saw_failure(waiter, object, failure),
         }

@@ -75,7 +75,8 @@ impl Refs {
 
     pub fn check_still_ready(&self, ctx: &Context) {
         for Variable { held, .. } in self.0.iter().filter(|variable| variable.seen_ready) {
-            let pending = ctx.owner.status(held.object().record) == Status::Pending;
+            let record = held.object().record;
+            let pending = ctx.owner.status(record) == Status::Pending && !ctx.owner.is_ready(record);
             assert!(!pending, "ready went back to pending: {held:?} in {:?}", ctx.owner.id());
         }
     }

@@ -107,6 +107,8 @@ impl Script {
         ctx.oracle.started(running.id);
         let noise = if running.call.deterministic { 0 } else { ctx.rng.bits() };
         running.stamp = Some(piece::block_sum(&wire::to_bytes(&(running.id, stamps, noise))));
+        // The runs of a nondeterministic generator differ in length as well as in their bytes.
+        running.call.items = running.call.items.saturating_sub((noise % 3) as u32);
         let until = ctx.now + running.call.sleep;
         ctx.oracle.active_until(until);
         self.asleep_until = Some(until);
@@ -134,6 +136,7 @@ impl Script {
         let (task, item) = (running.id, RecordId { item: running.yielded, ..running.id });
         self.asleep_until = Some(ctx.now + running.call.sleep / 4);
         let output = self.make_output(ctx, item, 1, Vec::new());
+        ctx.oracle.yielded(item, output.segment.digest());
         ctx.owner.yield_item(task, output);
         true
     }
@@ -169,10 +172,9 @@ impl Script {
         let (id, pieces) = (running.id, running.template.returns.pieces());
         if running.interrupted {
             return Ending::Cancelled;
-        } else if running.stamp.is_none() {
-            return Ending::Unreadable;
         }
-        ctx.oracle.stream_ended(id, running.yielded);
+        let Some(stamp) = running.stamp else { return Ending::Unreadable };
+        ctx.oracle.stream_ended(id, stamp, running.yielded);
         if let Some(by) = running.uncaught {
             return Ending::Blocked { error: wire::to_bytes(&id).into(), retryable: false, by };
         }

@@ -32,14 +32,13 @@ fn a_record_that_is_saved_after_the_result_that_names_it_outlives_its_worker_on_
 fn a_worker_whose_task_was_interrupted_though_nobody_cancelled_it_runs_no_other_task() {
     for is_cancelled_by_user in [false, true] {
         let mut cluster = Cluster::start(2);
-        let (task, worker) = cluster.start_task(cluster.driver, 1);
+        let parent = cluster.submit(cluster.driver, Template { retries: 0, ..cluster.template(0, Returns::Fixed(1)) });
+        let caller = cluster.start_attempt(parent);
+        let (task, worker) = cluster.start_task(caller, 1);
         if is_cancelled_by_user {
-            cluster.owner(cluster.driver).cancel(task, false, false).expect("it is a function");
+            cluster.owner(caller).cancel(task, false, false).expect("it is a function");
         } else {
-            cluster.cut_off(1);
-            let backup = cluster.start_attempt(task);
-            cluster.finish(backup, task, Ending::Returned(output(task, 1, SMALL, &[])));
-            cluster.heal();
+            cluster.kill_worker(caller);
         }
         cluster.run_until(|cluster| cluster.interrupts.contains(&(worker, task)).then_some(()));
         cluster.finish(worker, task, Ending::Cancelled);
@@ -47,6 +46,24 @@ fn a_worker_whose_task_was_interrupted_though_nobody_cancelled_it_runs_no_other_
 
         let (_, next_worker) = cluster.start_task(cluster.driver, 1);
         assert_eq!((next_worker.home, next_worker == worker), (worker.home, is_cancelled_by_user));
+    }
+}
+
+#[test]
+fn an_attempt_that_has_lost_to_another_is_interrupted_only_if_a_user_cancels_its_task() {
+    for silence in [seconds(0), GIVE_UP_AFTER * 2] {
+        let mut cluster = Cluster::start(2);
+        let (task, worker) = cluster.start_task(cluster.driver, 1);
+        cluster.cut_off(1);
+        let backup = cluster.start_attempt(task);
+        cluster.run_for(silence);
+        cluster.finish(backup, task, Ending::Returned(output(task, 1, SMALL, &[])));
+        cluster.heal();
+        cluster.run_for(GIVE_UP_AFTER);
+        assert!(cluster.interrupts.is_empty());
+
+        cluster.owner(cluster.driver).cancel(task, false, false).expect("it is a function");
+        cluster.run_until(|cluster| cluster.interrupts.contains(&(worker, task)).then_some(()));
     }
 }
 

@@ -9,4 +9,5 @@ mod deadlines;
 mod dying_workers;
 mod passing_errors;
 mod reruns;
+mod streams;
 mod vanished_owners;

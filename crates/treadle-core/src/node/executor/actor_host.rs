@@ -135,6 +135,12 @@ impl ActorHost {
         true
     }
 
+    /// Refuses the rest of the call's round, and returns the caller's queued calls, which must be dropped.
+    pub fn void_round(&mut self, call: ActorCall, caller: OwnerId) -> VecDeque<AttemptId> {
+        let actor = self.actors.get_mut(&call.actor).filter(|actor| actor.epoch == call.epoch);
+        actor.map(|actor| actor.callers.entry(caller).or_default().void_round(call.round)).unwrap_or_default()
+    }
+
     pub fn mark_dirty(&mut self, actor: RecordId, caller: OwnerId) {
         if self.dirty.last() != Some(&(actor, caller)) {
             self.dirty.push((actor, caller));
@@ -180,6 +186,11 @@ impl ActorHost {
 }
 
 impl CallQueue {
+    fn void_round(&mut self, round: u32) -> VecDeque<AttemptId> {
+        self.first_valid_round = self.first_valid_round.max(round) + 1;
+        mem::take(&mut self.calls)
+    }
+
     fn take_ready(&mut self, tasks: &TaskTable) -> (Vec<AttemptId>, Option<CallBlockedBy>) {
         let mut ready = Vec::new();
         while let Some(call) = self.calls.pop_front() {
@@ -187,8 +198,7 @@ impl CallQueue {
             if task.has_inputs() {
                 ready.push(call);
             } else if let (&Inputs::Missing(miss), Some(ActorCall { round, .. })) = (&task.inputs, task.batch.call) {
-                self.first_valid_round = self.first_valid_round.max(round) + 1;
-                return (ready, Some(CallBlockedBy::InputMissing { call, miss, dropped: mem::take(&mut self.calls) }));
+                return (ready, Some(CallBlockedBy::InputMissing { call, miss, dropped: self.void_round(round) }));
             } else {
                 self.calls.push_front(call);
                 return (ready, Some(CallBlockedBy::AwaitsInputs(call)));

@@ -57,7 +57,7 @@ impl Executor {
         self.job_of(owner).into_iter().for_each(|job| self.jobs.close_progress(job, owner));
         if self.clients.remove(&owner).is_some() {
             for attempt_id in self.tasks.select(|id, task| id.record.owner == owner && task.batch.call.is_none()) {
-                self.cancel(ctx, attempt_id, false, ChildPolicy::Unwanted);
+                self.cancel(ctx, attempt_id, false, ChildPolicy::Orphaned);
             }
         }
     }

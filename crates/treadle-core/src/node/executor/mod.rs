@@ -3,8 +3,8 @@
 //! The executor guarantees three things:
 //!
 //! - Every attempt that it accepts for a living job is reported to its owner once, after the attempt's result has been
-//!   committed. The exception is an actor call that is dropped behind a call whose input is missing, which the caller
-//!   knows to send again.
+//!   committed. The exception is an actor call that is dropped behind a call whose input is missing or that was
+//!   interrupted, which the caller knows to send again.
 //! - The calls from one caller to one actor reach the actor's worker in order.
 //! - An attempt is reported as crashed only if it is known to have been running when its worker died.
 //!
@@ -61,6 +61,7 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::reader::{InputRequest, Reader};
 use crate::node::replicator::{CommitRequest, NoRoom, Replicator};
+use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::job::JobStats;
 use crate::protocol::member::Member;
@@ -142,7 +143,10 @@ impl Executor {
 
     /// Puts a function or a constructor in the scheduler's queue.
     fn enqueue(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
-        if self.is_leaving {
+        if self.tasks[attempt_id].is_cancelled {
+            // The worker handed the task back, or died, before it had acted on the cancellation.
+            self.end_task(ctx, attempt_id, AttemptResult::failed(Failure::Cancelled { task: attempt_id.record }));
+        } else if self.is_leaving {
             self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
         } else if !self.scheduler.enqueue(attempt_id, &self.tasks[attempt_id]) {
             // The task's worker handed it back after the job had ended.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::Map;
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::message::{AttemptReport, AttemptResult, Batch, OutputBody, TaskOutput};
+use crate::protocol::task::{Kind, Returns};
 use crate::protocol::time::Time;
 
 const LONGEST_WAIT: Duration = Duration::from_millis(5);
@@ -25,7 +26,8 @@ struct HeldResults {
 
 impl ResultBatcher {
     /// Returns whether this result may wait in a batch. Other messages may overtake a result that is held. That is safe
-    /// only for a small result that involves no refs.
+    /// only for a function's small result that involves no refs. The end of a stream must stay behind its items, and a
+    /// constructor's result must stay ahead of the news that its actor has ended.
     pub fn accepts(batch: &Batch, report: &AttemptReport) -> bool {
         let AttemptResult::Succeeded(TaskOutput { body: OutputBody::Inline(segment), nested: None, .. }) =
             &report.result
@@ -33,7 +35,8 @@ impl ResultBatcher {
             return false;
         };
         batch.is_brief()
-            && batch.call.is_none()
+            && batch.template.kind == Kind::Function
+            && batch.template.returns != Returns::Stream
             && segment.data.len() <= batch.inline_bytes as usize
             && report.borrower.is_none()
     }

@@ -83,6 +83,9 @@ impl Executor {
             self.tasks.note_yielded(attempt_id);
             return self.report_output(ctx, report, storage);
         }
+        if report.has_dropped_later_calls {
+            self.drop_calls_after(ctx, worker, attempt_id);
+        }
         match (&report.result, kind) {
             (AttemptResult::NotStarted | AttemptResult::NoWorker, _) => return self.requeue(ctx, worker, attempt_id),
             (AttemptResult::Succeeded(_), _) | (_, Kind::Function) => {}
@@ -118,12 +121,8 @@ impl Executor {
     /// The worker could not read an input of the call `unread`, and has dropped the calls that the same caller made
     /// after it. They all return to the front of the caller's queue, as if this node had found the input missing.
     fn take_back_calls(&mut self, ctx: &mut Context, worker: OwnerId, unread: AttemptId, miss: ReadMiss) {
-        let caller = unread.record.owner;
-        let sent = self.workers.get(worker).into_iter().flat_map(|worker| self.tasks.in_order_sent(&worker.sent));
-        let calls: Vec<AttemptId> =
-            sent.filter(|call| call.record.owner == caller).skip_while(|&call| call != unread).collect();
-        ctx.send_to_owner(worker, NodeToOwner::ResumeCalls(caller));
-        for attempt_id in calls.into_iter().rev() {
+        ctx.send_to_owner(worker, NodeToOwner::ResumeCalls(unread.record.owner));
+        for attempt_id in self.calls_sent_from(worker, unread).into_iter().rev() {
             let task = &self.tasks[attempt_id];
             let actor = task.batch.call.expect("an actor's worker is sent only calls").actor;
             if task.is_cancelled {
@@ -138,6 +137,24 @@ impl Executor {
                 self.end_task(ctx, attempt_id, AttemptResult::ActorGone { may_have_run: false });
             }
         }
+    }
+
+    /// The worker has dropped the calls that the same caller made after this one. This node drops them too, along with
+    /// those that are queued or on their way, and the caller sends them all again in a new round.
+    fn drop_calls_after(&mut self, ctx: &mut Context, worker: OwnerId, interrupted: AttemptId) {
+        let caller = interrupted.record.owner;
+        let call = self.tasks[interrupted].batch.call.expect("only a call has later calls");
+        ctx.send_to_owner(worker, NodeToOwner::ResumeCalls(caller));
+        let queued = self.actors.void_round(call, caller);
+        for later in self.calls_sent_from(worker, interrupted).into_iter().skip(1).chain(queued) {
+            self.remove_task(ctx, later);
+        }
+    }
+
+    /// Lists a call that the worker has been sent, and the calls of the same caller that it was sent afterwards.
+    fn calls_sent_from(&self, worker: OwnerId, first: AttemptId) -> Vec<AttemptId> {
+        let sent = self.workers.get(worker).into_iter().flat_map(|worker| self.tasks.in_order_sent(&worker.sent));
+        sent.filter(|call| call.record.owner == first.record.owner).skip_while(|&call| call != first).collect()
     }
 
     pub fn on_standby_records(
@@ -214,6 +231,8 @@ impl Executor {
         let is_active = self.workers.set_frozen(ctx.now(), id, is_frozen).is_active();
         if is_frozen {
             self.move_tasks_off_frozen_worker(ctx, id, health == Health::GivenUp);
+        } else if let Some(&running) = self.workers.get(id).and_then(|worker| worker.sent.iter().next()) {
+            self.scheduler.restore_cpus(ctx.now(), id, &self.tasks[running]);
         }
         self.scheduler.set_cpus_lent(id, !is_active);
         self.scheduler.mark_dirty();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Actor, Actors};
+use super::{Actor, Actors, InstanceEnd};
 use crate::Set;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
@@ -30,7 +30,8 @@ impl Actors {
         objects.create(id, 1);
         objects.set_living_actor(id, true);
         let (state, subscribers) = (ActorState::Starting, Set::default());
-        self.all.insert(id, Actor { state, instance: None, frozen: None, subscribers, is_named });
+        let (instance, frozen, killed, early_end) = Default::default();
+        self.all.insert(id, Actor { state, instance, frozen, killed, early_end, subscribers, is_named });
     }
 
     pub fn on_subscribe(&mut self, ctx: &mut Context, subscriber: OwnerId, id: RecordId) {
@@ -57,13 +58,33 @@ impl Actors {
     }
 
     fn publish_instance(&mut self, ctx: &mut Context, id: RecordId, node: NodeId, epoch: Attempt) {
-        let is_frozen = self.all[&id].frozen == Some(epoch);
-        self.publish(ctx, id, if is_frozen { silent(id) } else { ActorState::At { node, epoch } });
+        let state = match self.all[&id] {
+            Actor { killed, .. } if killed == Some(epoch) => ActorState::Starting,
+            Actor { frozen, .. } if frozen == Some(epoch) => silent(id),
+            _ => ActorState::At { node, epoch },
+        };
+        self.publish(ctx, id, state);
     }
 
-    pub fn on_constructed(&mut self, ctx: &mut Context, node: NodeId, AttemptId { record: id, attempt }: AttemptId) {
-        self.all.get_mut(&id).expect("a constructor runs only while its actor lives").instance = Some((node, attempt));
-        self.publish_instance(ctx, id, node, attempt);
+    pub fn on_constructed(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+        node: NodeId,
+        AttemptId { record: id, attempt: epoch }: AttemptId,
+    ) {
+        let actor = self.all.get_mut(&id).expect("a constructor runs only while its actor lives");
+        actor.instance = Some((node, epoch));
+        if let Some(end) = actor.early_end.take().filter(|end| end.epoch == epoch) {
+            return self.on_instance_ended(ctx, objects, placement, tasks, id, end);
+        }
+        // The first request had no effect if the constructor was still waiting for a worker.
+        if actor.killed == Some(epoch) {
+            ctx.send_to_node(node, OwnerToNode::CrashActor { actor: id, epoch });
+        }
+        self.publish_instance(ctx, id, node, epoch);
     }
 }
 
@@ -71,8 +92,9 @@ impl Actors {
 impl Actors {
     /// Asks an actor's owner, which may be this process, to kill it.
     pub fn request_kill(ctx: &mut Context, objects: &mut Objects, tasks: &mut Tasks, actor: RecordId, restart: bool) {
+        let restart = restart.then(|| ctx.new_request());
         tasks.expect_actor_death(ctx, objects, actor, restart);
-        if !restart {
+        if restart.is_none() {
             // The actor's owner removes the actor's name too, but this message reaches the driver before this process's
             // next claim.
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::RemoveActorName(actor));
@@ -93,9 +115,14 @@ impl Actors {
             return self.end(ctx, objects, placement, tasks, id, actor_died(id, "it was killed by `kill`"));
         }
         // The next instance starts only once this one is known to have stopped.
-        let constructing = tasks.in_flight().of(id.serial).iter().map(|it| (it.node, it.attempt));
-        for (node, epoch) in self.all.get(&id).and_then(|actor| actor.instance).into_iter().chain(constructing) {
+        let constructing = tasks.in_flight().of(id.serial).last().map(|it| (it.node, it.attempt));
+        let Some(actor) = self.all.get_mut(&id) else { return };
+        if let Some((node, epoch)) = actor.instance.or(constructing) {
+            actor.killed = Some(epoch);
             ctx.send_to_node(node, OwnerToNode::CrashActor { actor: id, epoch });
+            if matches!(actor.state, ActorState::At { .. }) {
+                self.publish(ctx, id, ActorState::Starting);
+            }
         }
     }
 
@@ -166,12 +193,34 @@ impl Actors {
 /// These methods decide what follows when an actor's instance has ended or fallen silent.
 impl Actors {
     /// Whether this is the instance that the actor's calls go to.
-    pub fn is_running(&self, id: RecordId, epoch: Attempt) -> bool {
+    pub(super) fn is_running(&self, id: RecordId, epoch: Attempt) -> bool {
         self.all.get(&id).and_then(|actor| actor.instance).is_some_and(|(_, running)| running == epoch)
     }
 
+    /// The report may overtake the result of the instance's constructor, and is then kept until that result arrives.
+    pub fn on_instance_ended(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+        id: RecordId,
+        end: InstanceEnd,
+    ) {
+        if !self.is_running(id, end.epoch) {
+            let is_constructing = tasks.in_flight().contains(AttemptId { record: id, attempt: end.epoch });
+            if let Some(actor) = self.all.get_mut(&id).filter(|_| is_constructing) {
+                actor.early_end = Some(end);
+            }
+        } else if end.may_restart {
+            self.restart_or_end(ctx, objects, placement, tasks, id, &end.reason);
+        } else {
+            self.end(ctx, objects, placement, tasks, id, actor_died(id, &end.reason));
+        }
+    }
+
     /// The running instance has ended for this reason. Returns whether the actor had a restart left.
-    pub fn restart_or_end(
+    fn restart_or_end(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
@@ -239,13 +288,13 @@ impl Actors {
         let Some((node, epoch)) = self.all[&id].instance else {
             return self.publish(ctx, id, self.state_of_constructor(ctx, objects, tasks, id));
         };
-        // No other node could take an actor that is tied to this node, or while this process has no node to send through.
-        let may_move = tasks.get(id).is_some_and(|task| task.retries_left > 0)
-            && required_node(tasks, id).is_none()
-            && !ctx.has_no_node();
+        // No other node could take an actor that is tied to this node.
+        let may_move = tasks.get(id).is_some_and(|task| task.retries_left > 0) && required_node(tasks, id).is_none();
         let what_happened = match ctx.health(node) {
             Health::Healthy | Health::Suspect => return self.publish_instance(ctx, id, node, epoch),
-            Health::GivenUp if !may_move => return self.publish(ctx, id, silent(id)),
+            Health::GivenUp if !may_move || self.isolation.may_explain_silence_of(ctx, node) => {
+                return self.publish(ctx, id, silent(id));
+            }
             // Callers that heard nothing would give up on the actor before it could be restarted.
             Health::GivenUp if !self.leases.has_run_out(ctx, node) => {
                 return self.publish(ctx, id, ActorState::Starting);

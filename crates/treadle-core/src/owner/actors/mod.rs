@@ -11,20 +11,24 @@
 //! runs out.
 //!
 //! **Where a new rule goes.** A rule about when an actor is restarted or ended goes in `lifecycle`. `leases` decides when a
-//! node's lease is renewed. `names` is the driver's registry of names, together with every process's requests to it.
+//! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `names` is
+//! the driver's registry of names, together with every process's requests to it.
 
+mod isolation;
 mod leases;
 mod lifecycle;
 mod names;
 #[cfg(test)]
 mod tests;
 
+use self::isolation::Isolation;
 use self::leases::Leases;
 use self::names::{NameRegistry, NameRequests};
 use super::objects::Objects;
 use super::session::Context;
 use super::tasks::{Task, TaskState, Tasks};
 use crate::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
+use crate::protocol::member::Health;
 use crate::protocol::message::ActorState;
 use crate::protocol::time::Time;
 use crate::{Map, Set};
@@ -34,6 +38,7 @@ pub struct Actors {
     /// An actor is kept, dead or alive, for as long as its record is.
     all: Map<RecordId, Actor>,
     leases: Leases,
+    isolation: Isolation,
     registry: NameRegistry,
     name_requests: NameRequests,
 }
@@ -47,8 +52,20 @@ struct Actor {
     /// The latest instance that its node has called frozen, until that instance answers again. The instance may still be in
     /// its constructor.
     frozen: Option<Attempt>,
+    /// The latest instance that `kill` has been called on. Callers are not sent to it.
+    killed: Option<Attempt>,
+    /// The end of an instance whose constructor had yet to be reported on.
+    early_end: Option<InstanceEnd>,
     subscribers: Set<OwnerId>,
     is_named: bool,
+}
+
+/// A node's report that one instance of an actor has ended.
+#[derive(Debug)]
+pub struct InstanceEnd {
+    pub epoch: Attempt,
+    pub reason: String,
+    pub may_restart: bool,
 }
 
 impl Actor {
@@ -65,6 +82,12 @@ impl Actors {
     /// The nodes that run this process's actors.
     pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
         self.all.values().filter_map(|actor| Some(actor.instance?.0))
+    }
+
+    /// The nodes whose health would show whether the silence of an actor's node is this process's own fault.
+    pub fn witnesses(&self, ctx: &Context) -> impl Iterator<Item = NodeId> {
+        let is_any_host_silent = self.hosts().any(|node| ctx.health(node) != Health::Healthy);
+        is_any_host_silent.then(|| ctx.cluster().members()).into_iter().flatten().map(|member| member.id)
     }
 
     /// The record has been removed. If it stood for an actor, that actor is dead.

@@ -39,7 +39,7 @@ impl Creator {
         let report = AttemptReport::new(attempt.attempt_id(actor), inline_result("constructed"));
         tasks.on_attempt_ended(&mut ctx, &mut objects, &mut placement, attempt.node, report);
         let Some(TaskEvent::ActorConstructed(node, attempt_id)) = tasks.next_event() else { panic!("it succeeded") };
-        actors.on_constructed(&mut ctx, node, attempt_id);
+        actors.on_constructed(&mut ctx, &mut objects, &mut placement, &mut tasks, node, attempt_id);
         actors.on_renew_lease(&mut ctx, node, Time(0));
         Self { ctx, objects, placement, tasks, actors, actor, node }
     }

@@ -21,11 +21,12 @@ impl Objects {
         let all_from_driver = self.are_all_found_at_driver(ctx, records().filter(|id| !id.owner.is_driver()));
         let mut hints = Hints { all_from_driver, ..Hints::default() };
         for id in records().filter(|id| id.owner.is_driver() || !all_from_driver) {
-            let is_worth_a_hint = |_: &&Record| !is_always_with_owner(id) && !self.unavailable.contains(id);
-            let Some(record) = self.get(id).filter(is_worth_a_hint) else { continue };
-            match (record.outcome_for_borrower(), driver_stands_in_for(ctx, record)) {
-                (None | Some(Outcome::Failed(_)), _) => {}
-                (Some(outcome), true) => hints.from_driver.0.extend(fits_in_a_hint(record).then_some((id, outcome))),
+            let Some(record) = self.get(id).filter(|_| !is_always_with_owner(id)) else { continue };
+            let outcome = record.outcome_for_borrower().filter(|_| !self.unavailable.contains(id));
+            match (outcome, driver_stands_in_for(ctx, record)) {
+                (None | Some(Outcome::Failed(_)), _) => hints.ready.extend(self.is_known_to_be_ready(id).then_some(id)),
+                (Some(_), true) if !fits_in_a_hint(record) => hints.ready.push(id),
+                (Some(outcome), true) => hints.from_driver.0.push((id, outcome)),
                 (Some(Outcome::Value(_)), false) if !fits_in_a_hint(record) => {
                     hints.from_creators.0.push((id, Outcome::WithOwner));
                 }
@@ -58,6 +59,7 @@ impl Objects {
         if hints.all_from_driver && !ctx.is_driver() {
             self.borrow_all_from_driver(ctx, spans);
         }
+        hints.ready.into_iter().for_each(|id| self.known_ready.insert(id));
         hints.from_creators.0.into_iter().for_each(|(id, outcome)| self.learn_outcome(ctx, id, outcome));
         hints.from_driver.0.into_iter().for_each(|(id, outcome)| self.borrow_from_driver(ctx, id, outcome));
     }
@@ -84,6 +86,7 @@ impl Objects {
                 None if matches!(record.state(), RecordState::Pending) && !record.has_registered_borrows() => {
                     record.set_borrowed_state(RecordState::Subscribed);
                     record.set_heir(HeirStatus::Known);
+                    self.known_ready.insert(id);
                     self.lookups.ask_about(id, false);
                     self.move_borrow_to_driver(ctx, id);
                 }

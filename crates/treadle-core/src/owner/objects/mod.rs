@@ -41,6 +41,7 @@ use self::state::borrowed_refs::BorrowedRefs;
 use self::state::borrowers::Borrowers;
 use self::state::driver_lookups::DriverLookups;
 use self::state::in_transit::InTransitPins;
+use self::state::known_ready::KnownReady;
 use self::state::nested_refs::NestedRefQueue;
 use self::state::puts::Puts;
 use self::state::standby::StandbyRecords;
@@ -79,6 +80,7 @@ pub struct Objects {
     nested: NestedRefQueue,
     subscriptions: Subscriptions,
     borrowed: BorrowedRefs,
+    known_ready: KnownReady,
     borrowers: Borrowers,
     in_transit: InTransitPins,
     barrier: BorrowBarrier,
@@ -100,6 +102,7 @@ impl Objects {
             nested: Default::default(),
             subscriptions: Default::default(),
             borrowed: Default::default(),
+            known_ready: Default::default(),
             borrowers: Default::default(),
             in_transit: Default::default(),
             barrier: Default::default(),

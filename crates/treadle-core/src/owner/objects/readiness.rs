@@ -67,6 +67,11 @@ impl Objects {
         }
     }
 
+    /// Whether a record is known to be ready, even if this process has forgotten its outcome or has yet to learn it.
+    pub fn is_known_to_be_ready(&self, id: RecordId) -> bool {
+        self.get(id).is_some_and(Record::is_ready) || self.known_ready.contains(id)
+    }
+
     /// The outcome of a record that is not pending. A record that is not here has been freed.
     pub fn outcome_of(&self, id: RecordId) -> Outcome {
         self.get(id).and_then(Record::outcome).unwrap_or_else(|| Outcome::Failed(lost(id.object(0), Loss::Freed)))

@@ -169,6 +169,9 @@ impl Objects {
         if record.has_refs() || record.is_pinned() || record.has_registered_borrows() {
             return self.borrowed.on_released(id);
         }
+        if record.is_ready() {
+            self.known_ready.insert(id);
+        }
         self.borrowed.on_removed(id, counting_process(ctx, id, record));
         self.unavailable.remove(id);
         self.remove(id);

@@ -27,7 +27,7 @@ impl Waits {
                 break;
             }
             match objects.readability(ctx, span.first()) {
-                Readability::Pending => pending.push(span),
+                Readability::Pending if !objects.is_known_to_be_ready(span.record) => pending.push(span),
                 Readability::Failed(failure) if failure.is_loss() => losses.push((span, failure)),
                 _ => {
                     ready += span.count();

@@ -240,7 +240,7 @@ impl Recovery {
         let Some(health) = Stripes::of(ctx, &self.stalled_disks, objects, id).worst_health() else { return };
         let search = self.search.result_for(ctx, objects, id, health);
         if health != Health::Healthy || objects[id].lacks_wanted_pieces() {
-            tasks.forget_if_its_refs_are_gone(ctx, objects, id);
+            tasks.forget_if_its_refs_are_gone(ctx, objects, id.task());
         }
         // Only a rerun wants pieces that were trimmed, which means freed while the rest of their record was kept. If
         // they cannot be made in time, that rerun has to wait, while the pieces that were kept are as readable as ever.
@@ -250,7 +250,7 @@ impl Recovery {
         if health == Health::Healthy && !needs_rerun {
             return objects.mark_available(ctx, id);
         }
-        let may_rerun = record.has_task() && !tasks.is_unfinished(id);
+        let may_rerun = record.has_task() && !tasks.is_being_computed(id);
         let last_good = Stripes::of(ctx, &self.stalled_disks, objects, id).last_good();
         objects.mark_unavailable(now, id, last_good);
         if may_rerun && search.is_some() {

@@ -21,16 +21,27 @@ use crate::owner::types::Status;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::RecordId;
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorCall, ActorState};
+use crate::protocol::message::{ActorCall, ActorState, RequestId};
 
 impl Tasks {
     pub fn on_actor_state(&mut self, actor: RecordId, actor_state: ActorState) {
         self.calls.set_actor_state(actor, actor_state);
     }
 
-    /// This process has asked for the actor to be killed, so its later calls must not reach the running instance.
-    pub fn expect_actor_death(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId, restart: bool) {
+    /// This process has asked for the actor to be killed, so its later calls must not reach the running instance. If the
+    /// actor may be restarted, they wait until its owner has answered the request `restart`.
+    pub fn expect_actor_death(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        actor: RecordId,
+        restart: Option<RequestId>,
+    ) {
         self.calls.expect_death(ctx, objects, actor, restart);
+    }
+
+    pub fn on_kill_heard(&mut self, actor: RecordId, request: RequestId) {
+        self.calls.on_kill_heard(actor, request);
     }
 
     pub fn on_actor_handle_removed(&mut self, objects: &mut Objects, actor: RecordId) {
@@ -176,7 +187,9 @@ impl Tasks {
         let is_missing =
             |input: RecordId| objects.status(ctx, input) == Status::Pending && !objects.is_unstored_put(input);
         let Some(task) = self.table.get(id).filter(|task| task.state() == TaskState::Waiting) else { return false };
-        let has_had_its_turn = self.parked.get(id.serial).is_some_and(|parking| parking.has_run);
+        // A call that a transient loss has interrupted keeps its place. One that is retried at its user's wish does not.
+        let has_had_its_turn = (self.parked.get(id.serial))
+            .is_some_and(|parking| parking.has_run && (parking.source.is_none() || task.template.may_be_passed));
         let lacks_input =
             || objects.blocked_by(id).is_some() || self.inputs(task).any(|input| is_missing(input.record));
         has_had_its_turn || (task.template.may_be_passed && lacks_input())

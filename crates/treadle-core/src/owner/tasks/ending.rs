@@ -19,7 +19,7 @@ const MOST_LINEAGE_BYTES: usize = 256 << 20;
 
 impl Tasks {
     /// A task that has not been sent ends at once. A task that has been sent ends as its node reports, and is not retried.
-    /// Another process's task is cancelled by its owner.
+    /// Another process's task is cancelled by its owner. A superseded attempt is stopped even if its task has finished.
     pub fn cancel(
         &mut self,
         ctx: &mut Context,
@@ -33,6 +33,9 @@ impl Tasks {
         if !objects.owns(id) {
             ctx.send_to_owner(id.owner, OwnerToOwner::Cancel { record: id, force, children });
             return Ok(());
+        }
+        for &(node, attempt_id) in self.superseded.of(id) {
+            ctx.send_to_node(node, OwnerToNode::Cancel { attempt_id, force, children });
         }
         let Some(task) = self.table.get(id).filter(|_| objects[id].is_pending()) else { return Ok(()) };
         if force && task.template.kind == Kind::Method {
@@ -71,13 +74,15 @@ impl Tasks {
         if self.table[id].template.kind == Kind::Actor {
             return self.events.push_back(TaskEvent::ConstructorFailed(id, failure));
         }
+        // The items that a generator has yielded stay saved, however it ends.
+        let is_repeatable = objects[id].is_pending() && self.has_repeatable_items(id) && !self.table[id].is_cancelled;
         if objects[id].is_pending() {
             self.resolve(ctx, objects, id, RecordState::Failed(failure));
         } else {
             // A rerun that fails does not change the outcome. It only ends the hope of computing the object again.
             objects.examine_soon(id);
         }
-        self.finish(ctx, objects, placement, id, false);
+        self.finish(ctx, objects, placement, id, is_repeatable);
     }
 
     pub fn fail_one_unschedulable_task(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
@@ -147,9 +152,10 @@ impl Tasks {
         }
         let (template, record) = (&task.template, &objects[id]);
         let is_stream = template.returns == Returns::Stream;
-        let may_rerun = is_repeatable && template.kind == Kind::Function && !is_stream && template.retries > 0;
+        let may_rerun = is_repeatable && template.kind == Kind::Function && template.retries > 0;
         // A small value is kept for other tasks' reruns in place of its own task, unless it has refs inside.
-        let may_need_rerun = !record.is_in_memory() || record.has_refs_inside();
+        let may_need_rerun =
+            if is_stream { self.has_repeatable_items(id) } else { !record.is_in_memory() || record.has_refs_inside() };
         if !record.has_refs() {
             objects.mark_for_gc(id);
         }
@@ -173,15 +179,21 @@ impl Tasks {
         id: RecordId,
     ) {
         if !objects[id].is_pending() {
-            self.finish(ctx, objects, placement, id, true);
+            if !self.has_repeatable_items(id) {
+                self.finish(ctx, objects, placement, id, true);
+            }
         } else if objects.has_been_blocked_too_long(ctx.now(), id) || self.parked.has_expired(ctx.now(), id.serial) {
             self.fail_as_cancelled(ctx, objects, placement, id);
         }
     }
 
-    /// Drops a finished task from the lineage, if it is there.
+    /// Drops a finished task or a stream's item from the lineage, if it is there.
     pub fn forget(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
+        if id.item > 0 {
+            return self.forget_item(objects, id);
+        }
         let Some(task) = self.table.remove(id) else { return };
+        self.forget_items_after(objects, id, 0);
         debug_assert!(!task.is_unfinished());
         objects.set_has_task(id, false);
         if let Some(list) = task.input_list() {

@@ -132,7 +132,8 @@ impl Tasks {
         }
     }
 
-    /// Stops waiting for an attempt, and has it stopped. Its arguments stay pinned a while, in case it passed a ref on.
+    /// Stops waiting for an attempt. A constructor is stopped, and any other attempt is dropped only if it has not started.
+    /// Its arguments stay pinned until every ref that it took from them must have been registered.
     pub(super) fn abandon(
         &mut self,
         ctx: &mut Context,
@@ -145,6 +146,9 @@ impl Tasks {
         if let Some(actor) = task.target.actor() {
             self.calls.withdraw(actor, attempt_id);
         }
+        if task.template.kind == Kind::Function {
+            self.superseded.add(node, attempt_id);
+        }
         let stop = match task.template.kind {
             Kind::Actor => OwnerToNode::StopActor { actor: attempt_id.record, epoch: attempt_id.attempt, force: true },
             Kind::Function | Kind::Method => {
@@ -153,6 +157,10 @@ impl Tasks {
         };
         self.pin_arguments(ctx, objects, attempt_id, node.into());
         ctx.send_to_node(node, stop);
+    }
+
+    pub fn expire_superseded_attempts(&mut self, ctx: &Context) {
+        self.superseded.expire(ctx);
     }
 
     /// Keeps what an attempt was given alive beyond its end, if the attempt could have taken refs from that.

@@ -7,7 +7,8 @@
 //! **Guarantees.** The first result to arrive from an attempt that is in flight becomes the task's outcome, and every
 //! other result is discarded. That is what makes retries and speculative execution safe. A task keeps its inputs and the
 //! refs in its arguments alive until it ends. A transient loss blocks a task, but never fails it and spends no retry.
-//! Calls to one actor start in the order of their submission.
+//! Calls to one actor start in the order of their submission. A stream's items are those of one run. An attempt is never
+//! interrupted only because another has won.
 //!
 //! **Left to others.** `placement` chooses nodes. `recovery` decides when a finished task is run again. `actors` decides
 //! what the end of a constructor means for its actor, and when the actor is restarted.
@@ -50,6 +51,7 @@ use self::state::parked::ParkedTasks;
 use self::state::partitions::Partitions;
 pub use self::state::permit::Permit;
 use self::state::streams::Streams;
+use self::state::superseded::SupersededAttempts;
 use self::state::table::TaskTable;
 pub use self::state::table::{Task, TaskState};
 use super::objects::{Objects, RecordScan};
@@ -76,6 +78,7 @@ pub struct Tasks {
     table: TaskTable,
     input_lists: InputLists,
     in_flight: InFlight,
+    superseded: SupersededAttempts,
     calls: CallQueues,
     parked: ParkedTasks,
     streams: Streams,
@@ -98,6 +101,7 @@ impl Tasks {
             table: TaskTable::new(me),
             input_lists: Default::default(),
             in_flight: Default::default(),
+            superseded: Default::default(),
             calls: Default::default(),
             parked: Default::default(),
             streams: Default::default(),
@@ -150,6 +154,10 @@ impl Tasks {
         &self.in_flight
     }
 
+    pub fn superseded(&self) -> &SupersededAttempts {
+        &self.superseded
+    }
+
     pub fn calls(&self) -> &CallQueues {
         &self.calls
     }
@@ -165,7 +173,7 @@ impl Tasks {
         self.in_flight.check_invariants(ctx, &self.table);
         self.calls.check_invariants(ctx, &self.table, &self.in_flight);
         self.parked.check_invariants(ctx, &self.table);
-        self.streams.check_invariants(ctx, &self.table);
+        self.streams.check_invariants(ctx, objects, &self.table);
         let occupying = self.in_flight.iter().filter(|(_, attempt)| attempt.work.is_some()).count();
         assert_eq!(placement.placed_count(), occupying, "the attempts that take up room on nodes are miscounted");
     }

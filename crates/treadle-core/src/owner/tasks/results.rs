@@ -22,19 +22,23 @@ impl Tasks {
         node: NodeId,
         report: AttemptReport,
     ) {
-        let AttemptReport { attempt_id, result, took, borrower, .. } = report;
+        let AttemptReport { attempt_id, result, took, borrower, has_dropped_later_calls, .. } = report;
         let id = attempt_id.record;
         if self.is_speculative_attempt_better(ctx, attempt_id, &result) {
             objects.discard_result(ctx, attempt_id, result);
             self.abandon(ctx, objects, placement, attempt_id.task());
+            self.superseded.remove(attempt_id);
             return self.try_again(ctx, objects, placement, id.task());
         }
-        let result = self.refuse_if_unreplicated(ctx, objects, attempt_id, result);
         if id.item > 0 {
-            return self.on_item(ctx, objects, attempt_id, result);
+            return self.on_item(ctx, objects, placement, attempt_id, result);
         }
+        let result = self.refuse_if_unreplicated(ctx, objects, attempt_id, result);
+        let has_dropped_later_calls = has_dropped_later_calls || matches!(result, AttemptResult::InputMissing(_));
+        let yielded = self.in_flight.get(attempt_id).map(|attempt| attempt.yielded).unwrap_or_default();
         if self.remove_attempt(ctx, placement, attempt_id, took).is_none() {
-            if let (Some(actor), AttemptResult::InputMissing(_)) = (self.calls.take_withdrawn(attempt_id), &result) {
+            self.superseded.remove(attempt_id);
+            if let Some(actor) = self.calls.take_withdrawn(attempt_id).filter(|_| has_dropped_later_calls) {
                 self.take_back_calls_after(ctx, objects, placement, actor, id.serial);
             }
             return objects.discard_result(ctx, attempt_id, result);
@@ -45,7 +49,12 @@ impl Tasks {
         if let Some(took) = took {
             placement.note_run_time(self.table[id].template.function, took);
         }
-        self.act_on_result(ctx, objects, placement, node, attempt_id, result);
+        if let Some(actor) = self.table[id].target.actor().filter(|_| has_dropped_later_calls) {
+            self.take_back_calls_after(ctx, objects, placement, actor, id.serial);
+        }
+        if let Some(result) = self.on_end_of_run(ctx, objects, placement, attempt_id, yielded, result) {
+            self.act_on_result(ctx, objects, placement, node, attempt_id, result);
+        }
     }
 
     /// Accepts an attempt's result, or retries or fails the attempt's task. The attempt was in flight until now.
@@ -98,10 +107,6 @@ impl Tasks {
                 } else {
                     self.retry_or_fail(ctx, objects, placement, id, Failure::Raised(error), retryable);
                 }
-            }
-            (AttemptResult::InputMissing(miss), Some(actor)) => {
-                self.take_back_calls_after(ctx, objects, placement, actor, id.serial);
-                self.on_input_missing(ctx, objects, placement, id, node, miss);
             }
             (AttemptResult::InputMissing(miss) | AttemptResult::InputMissingOutOfOrder(miss), _) => {
                 self.on_input_missing(ctx, objects, placement, id, node, miss);

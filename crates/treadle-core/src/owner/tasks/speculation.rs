@@ -120,8 +120,11 @@ impl Tasks {
     }
 
     fn speculate(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, straggler: AttemptId) {
-        self.in_flight.mark_straggler(straggler);
-        self.try_again(ctx, objects, placement, straggler.record);
+        // No other attempt may add to a stream while its source is in flight.
+        if self.source_of_stream(straggler.record) != Some(straggler.attempt) {
+            self.in_flight.mark_straggler(straggler);
+            self.try_again(ctx, objects, placement, straggler.record);
+        }
     }
 
     /// A node behind a one-way partition can still report a result, although nobody can read that result from it.
@@ -135,6 +138,7 @@ impl Tasks {
         let is_out_of_reach =
             |stripe| locations.holders(stripe).iter().all(|&node| ctx.health(node) != Health::Healthy);
         self.in_flight.get(attempt_id).is_some_and(|attempt| attempt.is_straggler)
+            && self.source_of_stream(attempt_id.record.task()) != Some(attempt_id.attempt)
             && (0..locations.stripes()).any(is_out_of_reach)
     }
 
@@ -152,7 +156,7 @@ impl Tasks {
         let has_one_replica = locations.moved.iter().any(|(_, holders)| holders[..] == [node]);
         let may_run_again = |task: &Task| task.template.kind == Kind::Function && task.retries_left > 0;
         let is_at_risk = has_one_replica && ctx.health(node) != Health::Healthy && self.in_flight.contains(attempt_id);
-        if !is_at_risk || !self.table.get(attempt_id.record.task()).is_some_and(may_run_again) {
+        if !is_at_risk || !self.table.get(attempt_id.record).is_some_and(may_run_again) {
             return result;
         }
         objects.discard_result(ctx, attempt_id, result);

@@ -1,24 +1,33 @@
 //! Generator tasks. Each item is a record of its own, so it becomes ready, is stored and is freed by itself.
+//!
+//! A stream is the output of one run. The attempt that yielded the latest item is the stream's *source*, and no other
+//! attempt may add to the stream or end it while the source is in flight. After that, another attempt may do so only if it
+//! has repeated all the items exactly. Any attempt may replace a lost item with one that has the same digest.
 
 use std::sync::Arc;
 
 use super::Tasks;
+use super::state::in_flight::Yielded;
 use super::state::streams::Stream;
+use super::state::table::TaskState;
 use crate::owner::objects::{Objects, RecordState};
+use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::{AttemptId, ObjectId, OwnerId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
 use crate::protocol::message::AttemptResult;
+use crate::protocol::task::{Kind, Returns};
 
+/// These methods serve a stream's reader.
 impl Tasks {
     /// Returns the next item of an open stream, with one ref to it.
     pub fn next_item(&mut self, ctx: &mut Context, objects: &mut Objects, task: RecordId) -> ObjectId {
         let stream = self.streams.take_item(task.serial).expect("the stream is open");
         let id = RecordId { item: stream.taken, ..task };
-        if id.item > stream.arrived {
+        if id.item > stream.arrived.count {
             objects.create(id, 1);
             if stream.has_ended {
-                resolve_unyielded_item(ctx, objects, id, stream.arrived);
+                resolve_unyielded_item(ctx, objects, id, stream.arrived.count);
             } else {
                 let loss = objects.blocked_by(task).cloned();
                 objects.set_blocked_by(ctx, id, loss.as_ref());
@@ -38,35 +47,210 @@ impl Tasks {
     /// Releases the items that the caller has not taken.
     pub fn close_stream(&mut self, ctx: &mut Context, objects: &mut Objects, task: RecordId) {
         if let Some(Stream { taken, arrived, .. }) = self.streams.close(ctx, task.serial) {
-            (taken + 1..=arrived).for_each(|item| objects.release(ctx, RecordId { item, ..task }.span(0..1)));
+            (taken + 1..=arrived.count).for_each(|item| objects.release(ctx, RecordId { item, ..task }.span(0..1)));
         }
+    }
+}
+
+/// These methods decide which attempt's items make up a stream.
+impl Tasks {
+    fn running_stream(&self, task: RecordId) -> Option<Stream> {
+        self.streams.get(task.serial).filter(|stream| !stream.has_ended)
+    }
+
+    pub(super) fn source_of_stream(&self, task: RecordId) -> Option<Attempt> {
+        self.running_stream(task)?.source
+    }
+
+    /// Whether the stream's source is in flight, and is not this attempt.
+    fn has_other_source(&self, AttemptId { record, attempt }: AttemptId) -> bool {
+        let is_in_flight = |attempt| self.in_flight.contains(AttemptId { record, attempt });
+        self.source_of_stream(record).is_some_and(|source| source != attempt && is_in_flight(source))
     }
 
     pub(super) fn on_item(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
-        attempt_id: AttemptId,
+        placement: &mut Placement,
+        item: AttemptId,
         result: AttemptResult,
     ) {
-        let id = attempt_id.record;
-        let Some(stream) = self.in_flight.contains(attempt_id).then(|| self.streams.accept_item(id)).flatten() else {
-            return objects.discard_result(ctx, attempt_id, result);
+        let (id, attempt_id) = (item.record, item.task());
+        let digest = if let AttemptResult::Succeeded(output) = &result { output.digest } else { 0 };
+        let Some(before) = self.in_flight.add_item(item, digest) else {
+            return objects.discard_result(ctx, item, result);
         };
+        let Some(stream) = self.running_stream(id.task()).filter(|stream| id.item > stream.arrived.count) else {
+            return self.on_repeated_item(ctx, objects, placement, item, result);
+        };
+        if before != stream.arrived || self.has_other_source(attempt_id) {
+            objects.discard_result(ctx, item, result);
+            self.abandon(ctx, objects, placement, attempt_id);
+            return self.fail_if_no_attempt_is_left(ctx, objects, placement, id.task());
+        }
+        self.streams.accept_item(id.serial, item.attempt, digest);
         if id.item > stream.taken && !stream.is_closed {
             objects.create(id, 1);
         }
-        if !self.table[id.task()].template.second_copy {
+        let template = &self.table[id.task()].template;
+        if !template.second_copy {
             objects.set_wants_one_replica(id);
         }
-        objects.accept_result(ctx, attempt_id, result);
+        objects.accept_result(ctx, item, result);
+        // A small value with no refs inside is kept for other tasks' reruns, in place of its own task.
+        let may_need_rerun = objects.get(id).is_some_and(|it| it.locations().is_some() || it.has_refs_inside());
+        if may_need_rerun && template.kind == Kind::Function && template.retries > 0 {
+            self.streams.keep_digest(id, digest);
+            objects.set_has_task(id, true);
+            objects.add_lineage_ref(id.task());
+        }
     }
 
+    /// An attempt at any task has left flight with this result. Returns the result, unless it has been dealt with here.
+    pub(super) fn on_end_of_run(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        attempt_id: AttemptId,
+        yielded: Yielded,
+        result: AttemptResult,
+    ) -> Option<AttemptResult> {
+        let id = attempt_id.record;
+        let has_returned = matches!(result, AttemptResult::Succeeded(_));
+        let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false });
+        let has_failed = matches!(result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. });
+        match self.running_stream(id) {
+            _ if self.table[id].template.returns != Returns::Stream => return Some(result),
+            None if has_returned || has_raised => {
+                self.forget_items_after(objects, id, yielded.count);
+                self.finish(ctx, objects, placement, id, true);
+            }
+            Some(_) if (has_returned || has_failed) && self.has_other_source(attempt_id) => {}
+            Some(stream) if has_returned && yielded != stream.arrived => {
+                self.fail_if_no_attempt_is_left(ctx, objects, placement, id)
+            }
+            _ => return Some(result),
+        }
+        objects.discard_result(ctx, attempt_id, result);
+        None
+    }
+
+    /// An attempt that could not continue the stream has been dropped. A further one would most likely differ too.
+    fn fail_if_no_attempt_is_left(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        if !self.in_flight.has_any(id.serial) && self.table[id].state() == TaskState::Placed {
+            self.retry_or_fail(ctx, objects, placement, id, Failure::StreamDiverged, false);
+        }
+    }
+
+    /// The task has finished, for the first time or after a rerun.
     pub(super) fn end_stream(&mut self, ctx: &mut Context, objects: &mut Objects, task: RecordId) {
-        let Some(stream) = self.streams.end(task.serial) else { return };
+        self.examine_unavailable_items(objects, task);
+        let Some(stream) = self.streams.end(ctx, task.serial) else { return };
         for id in stream.awaited_items(task) {
             if objects.contains(id) {
-                resolve_unyielded_item(ctx, objects, id, stream.arrived);
+                resolve_unyielded_item(ctx, objects, id, stream.arrived.count);
+            }
+        }
+    }
+}
+
+/// These methods compute lost items again.
+impl Tasks {
+    pub(super) fn has_repeatable_items(&self, task: RecordId) -> bool {
+        self.streams.repeatable_items(task).next().is_some()
+    }
+
+    /// Whether the record's task is unfinished and, if the record is an item, some attempt has yet to come to that item.
+    pub fn is_being_computed(&self, id: RecordId) -> bool {
+        let Some(task) = self.table.get(id.task()).filter(|task| task.is_unfinished()) else { return false };
+        id.item == 0
+            || task.state() != TaskState::Placed
+            || self.in_flight.of(id.serial).iter().any(|attempt| attempt.yielded.count < id.item)
+    }
+
+    /// Starts another attempt beside those in flight. They may never end, since their reader waits for a lost item.
+    pub(super) fn repeat_running_stream(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        for attempt in self.in_flight.of(id.serial).to_vec() {
+            self.in_flight.mark_straggler(attempt.attempt_id(id));
+        }
+        if !self.table[id].is_cancelled {
+            self.try_again(ctx, objects, placement, id);
+        }
+    }
+
+    /// An attempt has yielded an item that an earlier attempt gave to the stream.
+    fn on_repeated_item(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        item: AttemptId,
+        result: AttemptResult,
+    ) {
+        let (id, task) = (item.record, item.record.task());
+        let wanted = self.streams.digest_of(id).filter(|_| objects.unavailable().contains(id));
+        match result {
+            AttemptResult::Succeeded(output) if wanted == Some(output.digest) => {
+                objects.accept_recomputed_output(ctx, item, output);
+                if objects[id].is_in_memory() {
+                    objects.mark_available(ctx, id);
+                }
+                objects.examine_soon(id);
+            }
+            // The node could not store the item, so nothing is known of this run's bytes.
+            AttemptResult::Failed { failure, retryable } if wanted.is_some() || objects[task].is_pending() => {
+                let (is_needed, is_call) =
+                    (!self.has_other_source(item.task()), self.table[task].target.actor().is_some());
+                self.abandon(ctx, objects, placement, item.task());
+                if is_needed {
+                    self.retry_or_fail(ctx, objects, placement, task, failure, retryable && !is_call);
+                }
+            }
+            result => {
+                objects.discard_result(ctx, item, result);
+                if wanted.is_some() {
+                    self.forget_item(objects, id);
+                }
+            }
+        }
+    }
+
+    /// Gives up the hope of computing an item again.
+    pub(super) fn forget_item(&mut self, objects: &mut Objects, id: RecordId) {
+        if self.streams.forget_digest(id) {
+            objects.set_has_task(id, false);
+            objects.release_lineage_ref(id.task());
+            if objects.unavailable().contains(id) {
+                objects.examine_soon(id);
+            }
+        }
+    }
+
+    pub(super) fn forget_items_after(&mut self, objects: &mut Objects, task: RecordId, count: u32) {
+        for id in self.streams.repeatable_items(task).filter(|id| id.item > count).collect::<Vec<_>>() {
+            self.forget_item(objects, id);
+        }
+    }
+
+    /// An item may have been lost after the attempt that has just ended had passed it.
+    fn examine_unavailable_items(&self, objects: &mut Objects, task: RecordId) {
+        for id in self.streams.repeatable_items(task) {
+            if objects.unavailable().contains(id) {
+                objects.examine_soon(id);
             }
         }
     }

@@ -68,7 +68,7 @@ impl Tasks {
             (Some(self.table.share(Dependencies { inputs, nested, put_bytes })), Box::default())
         };
         if template.returns == Returns::Stream {
-            self.streams.open(id.serial);
+            self.streams.open(id.serial, target.actor().is_some());
         }
         if !template.second_copy {
             objects.set_wants_one_replica(id);
@@ -123,7 +123,13 @@ impl Tasks {
     }
 
     /// Runs a finished task again. Any of its inputs that have been freed are computed again in their turn.
-    pub fn rerun(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
+    ///
+    /// The record may be a stream's item. If its generator is running and has passed that item, a second attempt is made.
+    pub fn rerun(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, record: RecordId) {
+        let id = record.task();
+        if self.is_unfinished(id) {
+            return self.repeat_running_stream(ctx, objects, placement, id);
+        }
         let task = &self.table[id];
         let inputs: Vec<Span> = self.inputs(task).map(ObjectId::span).collect();
         // A pin keeps only the objects that have refs, and the task has had no refs since it ended.

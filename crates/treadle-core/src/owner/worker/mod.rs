@@ -44,7 +44,7 @@ pub struct Worker {
     running: Map<RecordId, RunningTask>,
     /// The functions that are still running although they were cancelled, each with the number of ticks since then.
     interrupted: Map<RecordId, u64>,
-    /// A function has been interrupted although no user had cancelled it. That may have left a library's state half
+    /// A function has been interrupted because its owner died. That may have left a library's state half
     /// changed, so this worker starts no other task.
     is_tainted: bool,
     /// The `position` of each caller's latest call that started while another call was running.
@@ -66,7 +66,10 @@ struct RunningTask {
     children: Vec<RecordId>,
     /// Whether the task's owner has no more use for this attempt.
     is_abandoned: bool,
+    /// Whether the task has been cancelled together with its children, which includes those that it has yet to submit.
+    cancels_children: bool,
     may_be_retried: bool,
+    may_be_passed: bool,
     yielded_items: u32,
     /// The largest value that the caller takes into its own memory.
     inline_bytes: u32,
@@ -124,10 +127,10 @@ impl Worker {
         if self.queue.remove(attempt_id) {
             report(ctx, attempt_id, AttemptResult::failed(Failure::Cancelled { task }));
         } else if let Some(running) = self.running.get_mut(&task).filter(|it| it.attempt == attempt_id.attempt) {
-            let is_unasked = children == ChildPolicy::Unwanted;
+            let is_unasked = matches!(children, ChildPolicy::Unwanted | ChildPolicy::Orphaned);
             running.is_abandoned |= is_unasked;
-            // An actor's later calls would see the effects of an interrupt, so a call that is not needed runs to its end.
-            if is_unasked && running.kind != Kind::Function {
+            // An interrupt could leave a file half written, or an actor's state half changed.
+            if children == ChildPolicy::Unwanted || (is_unasked && running.kind != Kind::Function) {
                 return ChildrenToCancel::None;
             }
             ctx.emit(Effect::Interrupt(task));
@@ -140,6 +143,7 @@ impl Worker {
                 self.queue.hand_back(ctx, AttemptResult::NotStarted);
             }
             if children == ChildPolicy::Cancelled {
+                running.cancels_children = true;
                 return ChildrenToCancel::All(running.children.clone());
             }
         }
@@ -182,7 +186,9 @@ impl Worker {
             depth,
             children: Vec::new(),
             is_abandoned: false,
+            cancels_children: false,
             may_be_retried: template.retries > 0,
+            may_be_passed: template.may_be_passed,
             yielded_items: 0,
             inline_bytes: batch.inline_bytes,
             unreadable_input: None,
@@ -207,13 +213,15 @@ impl Worker {
     }
 
     /// Notes a task that a running task has submitted. An actor is not cancelled with its parent, so it is left out.
-    pub fn add_child(&mut self, objects: &Objects, parent: RecordId, child: RecordId) {
-        let Some(RunningTask { children, .. }) = self.running.get_mut(&parent) else { return };
+    pub fn add_child(&mut self, objects: &Objects, parent: RecordId, child: RecordId) -> ChildrenToCancel {
+        let running = self.running.get_mut(&parent).filter(|_| !objects[child].is_living_actor());
+        let Some(RunningTask { children, cancels_children, .. }) = running else { return ChildrenToCancel::None };
         if children.len() == children.capacity() {
             children.retain(|&child| objects.get(child).is_some_and(Record::is_pending));
             children.reserve(children.len());
         }
-        children.extend((!objects[child].is_living_actor()).then_some(child));
+        children.push(child);
+        if *cancels_children { ChildrenToCancel::All(vec![child]) } else { ChildrenToCancel::None }
     }
 
     pub fn next_yield_id(&self, task: RecordId) -> Option<RecordId> {
@@ -264,9 +272,15 @@ impl Worker {
             Ending::Unreadable => self.give_up_on_inputs(task, &running, took),
         };
         // If another attempt follows, it submits its own children.
-        let is_superseded = running.is_abandoned || matches!(result, AttemptResult::Interrupted { .. });
+        let was_interrupted = matches!(result, AttemptResult::Interrupted { .. });
+        let is_superseded = running.is_abandoned || was_interrupted;
+        let has_dropped_later_calls = was_interrupted
+            && running.kind == Kind::Method
+            && !running.may_be_passed
+            && self.drop_calls_after(task, &running);
         let borrower = objects.start_registering_new_refs().then_some(ctx.id());
-        let report = AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower };
+        let report =
+            AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, has_dropped_later_calls };
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
         if has_exited {
             self.on_retire(ctx, RetirePolicy::WhenIdle);
@@ -284,14 +298,20 @@ impl Worker {
             return AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
         };
         let miss = ReadMiss { object, sought_for: took, cut_off: false };
-        if running.kind == Kind::Method {
-            let latest = self.latest_concurrent_calls.get(&task.owner);
-            if self.queue.has_reordered() || latest.is_some_and(|&latest| latest > running.position) {
-                return AttemptResult::InputMissingOutOfOrder(miss);
-            }
-            self.queue.suspend_calls(task.owner);
+        if running.kind == Kind::Method && !self.drop_calls_after(task, running) {
+            return AttemptResult::InputMissingOutOfOrder(miss);
         }
         AttemptResult::InputMissing(miss)
+    }
+
+    /// Drops the caller's later calls and returns true, unless one of them may have started already.
+    fn drop_calls_after(&mut self, call: RecordId, running: &RunningTask) -> bool {
+        let latest = self.latest_concurrent_calls.get(&call.owner);
+        let is_in_order = !self.queue.has_reordered() && latest.is_none_or(|&latest| latest <= running.position);
+        if is_in_order {
+            self.queue.suspend_calls(call.owner);
+        }
+        is_in_order
     }
 
     /// A function is blocked in `get` or `wait`, or no longer is. The caller must first have sent the function's
@@ -372,6 +392,10 @@ impl Worker {
     /// Whether the worker is to exit as soon as it is idle, and so must not wait for a tick.
     pub fn is_retiring_at_once(&self) -> bool {
         self.retirement.is_requested() && self.retirement.refuses_tasks()
+    }
+
+    pub fn is_in_no_hurry_to_exit(&self) -> bool {
+        self.retirement <= Retirement::Requested(RetirePolicy::WhenItsTasksEnd)
     }
 
     /// Begins the handover and then exits, as soon as the node's request allows that.

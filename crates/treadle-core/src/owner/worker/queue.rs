@@ -23,7 +23,7 @@ pub(super) struct TaskQueue {
     tasks: VecDeque<(Arc<Batch>, Target, Execution)>,
     /// No call to this worker's actor may start after this time, which is on the machine's clock.
     lease_until: Time,
-    /// The callers whose calls are dropped, because an earlier call could not be read and the node has yet to hear of that.
+    /// The callers whose calls are dropped, because an earlier call must be sent again and the node has yet to hear of that.
     suspended_callers: Set<OwnerId>,
     /// Whether any call has ever started before an earlier one, because the earlier call's concurrency group was full.
     has_reordered: bool,

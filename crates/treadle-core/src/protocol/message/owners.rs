@@ -64,8 +64,10 @@ pub enum OwnerToOwner {
     /// From an actor's owner to a caller that has subscribed: gives the actor's current state.
     ActorState { actor: RecordId, actor_state: ActorState },
     /// From a process that has an actor's handle to the actor's owner: asks the owner to kill the actor. `restart` lets
-    /// the actor use its remaining restarts.
-    KillActor { actor: RecordId, restart: bool },
+    /// the actor use its remaining restarts, and is answered by `KillHeard`.
+    KillActor { actor: RecordId, restart: Option<RequestId> },
+    /// From an actor's owner, in answer to `KillActor`: says that no later `ActorState` names the killed instance.
+    KillHeard { actor: RecordId, request: RequestId },
     /// From any process to the job's driver, which keeps the actors' names: looks a name up, and takes it for `claim`
     /// if it is free. Answered by `ActorNameResolved`.
     ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor> },

@@ -44,7 +44,8 @@ pub struct ActorCall {
     /// The attempt of the actor's constructor, which tells one instance of the actor from its restarts.
     pub epoch: Attempt,
     /// When a call's input is missing, the node drops every later call from that caller, until the caller has heard of
-    /// the miss and has begun a new round. The node and the caller each count one round for each such miss.
+    /// the miss and has begun a new round. The node and the caller each count one round for each such miss, and for
+    /// each call that a transient loss has interrupted.
     pub round: u32,
 }
 
@@ -66,9 +67,12 @@ pub struct TaskSpec {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChildPolicy {
     Spared,
-    /// The children are cancelled if no ref to their results remains once the parent has stopped. No user asked for
-    /// this cancellation, so no user may observe it.
+    /// No user asked for this cancellation, so no user may observe it. The attempt is dropped if it has not started, and
+    /// otherwise runs to its end. The same is then done to those of its children that nobody has a ref to.
     Unwanted,
+    /// The attempt's owner has died, so nobody is left who could cancel it. It is interrupted, and its children are
+    /// `Unwanted`.
+    Orphaned,
     Cancelled,
 }
 
@@ -96,12 +100,15 @@ pub struct AttemptReport {
     pub at: Option<Time>,
     /// The worker, if it ran the task and may have kept refs that their owners do not know of yet.
     pub borrower: Option<OwnerId>,
+    /// Whether the attempt is a call that may be sent again, and its caller's later calls have been dropped so that
+    /// they cannot overtake it.
+    pub has_dropped_later_calls: bool,
 }
 
 impl AttemptReport {
     /// Returns a report for an attempt that no worker reported on.
     pub fn new(attempt_id: AttemptId, result: AttemptResult) -> Self {
-        Self { attempt_id, result, took: None, at: None, borrower: None }
+        Self { attempt_id, result, took: None, at: None, borrower: None, has_dropped_later_calls: false }
     }
 
     pub(crate) fn inline_bytes(&self) -> usize {

@@ -379,6 +379,17 @@ impl Scheduler {
         }
     }
 
+    /// A worker that lost its slot while it was frozen has thawed. Its task's CPUs count again, even if that overcommits
+    /// them, so that no other task starts in its place.
+    pub fn restore_cpus(&mut self, now: Time, worker: OwnerId, task: &Task) {
+        if !self.grants.contains_key(&worker) {
+            let mut cpus = Resources::default();
+            cpus.cpu = task.resources().cpu;
+            self.grants.insert(worker, (task.job, self.slots.take(now, &cpus, false)));
+            self.count_cpus(task.job, cpus.cpu as i64);
+        }
+    }
+
     /// Lets other tasks use the worker's CPUs while the worker is blocked or frozen, or takes those CPUs back.
     pub fn set_cpus_lent(&mut self, worker: OwnerId, is_lent: bool) {
         let Some((job, grant)) = self.grants.get_mut(&worker) else { return };

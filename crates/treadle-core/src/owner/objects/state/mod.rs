@@ -9,6 +9,7 @@ mod deadlines;
 mod deferral;
 pub mod driver_lookups;
 pub mod in_transit;
+pub mod known_ready;
 pub mod nested_refs;
 pub mod puts;
 pub mod standby;

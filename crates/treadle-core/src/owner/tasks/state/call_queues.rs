@@ -12,7 +12,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorState, OwnerToOwner};
+use crate::protocol::message::{ActorState, OwnerToOwner, RequestId};
 use crate::protocol::time::Time;
 use crate::protocol::timing::LATE_ANSWERS_WITHIN;
 use crate::{BUDGET, Map, Set};
@@ -63,6 +63,8 @@ pub struct CallQueue {
     actor_state: ActorState,
     /// An instance that is known to have ended, although the actor's owner has not said so yet.
     ended_epoch: Option<Attempt>,
+    /// This process's latest request to kill the actor. Until it is answered, `actor_state` may name the killed instance.
+    unanswered_kill: Option<RequestId>,
     /// The instance that the calls in flight were sent to.
     sent_to: Option<Attempt>,
     /// See [`ActorCall::round`].
@@ -155,12 +157,23 @@ impl CallQueues {
     }
 
     /// This process has asked for the actor to be killed, so its later calls must not reach the running instance.
-    pub fn expect_death(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId, restart: bool) {
-        let queue = self.subscribe(ctx, objects, actor);
-        match queue.actor_state {
-            ActorState::At { epoch, .. } if restart => queue.ended_epoch = Some(epoch),
-            _ if restart => {}
-            _ => self.set_actor_state(actor, ActorState::Dead(actor_died(actor, "it was killed by `kill`"))),
+    pub fn expect_death(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        actor: RecordId,
+        restart: Option<RequestId>,
+    ) {
+        self.subscribe(ctx, objects, actor).unanswered_kill = restart;
+        if restart.is_none() {
+            self.set_actor_state(actor, ActorState::Dead(actor_died(actor, "it was killed by `kill`")));
+        }
+    }
+
+    pub fn on_kill_heard(&mut self, actor: RecordId, request: RequestId) {
+        if let Some(queue) = self.by_actor.get_mut(&actor).filter(|queue| queue.unanswered_kill == Some(request)) {
+            queue.unanswered_kill = None;
+            self.mark_dirty(actor);
         }
     }
 
@@ -288,6 +301,7 @@ impl CallQueue {
         Self {
             actor_state: ActorState::Starting,
             ended_epoch: None,
+            unanswered_kill: None,
             sent_to: None,
             round,
             unfinished: 0,
@@ -321,6 +335,7 @@ impl CallQueue {
                 let has_waited = self.interrupted_at.is_some_and(|at| ctx.now() - at >= LATE_ANSWERS_WITHIN);
                 if has_waited { block(Loss::ActorSilent) } else { NextAction::AwaitNews }
             }
+            (ActorState::At { .. }, _) if self.unanswered_kill.is_some() => NextAction::AwaitNews,
             (&ActorState::At { epoch, .. }, _) if self.ended_epoch >= Some(epoch) => NextAction::AwaitNews,
             (&ActorState::At { node, epoch }, _) => NextAction::Send(node, epoch),
         }

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::table::{Task, TaskTable};
 use crate::owner::session::Context;
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::protocol::piece::fold_sums;
 use crate::serial_map::SerialMap;
 use crate::{Map, count_down};
 
@@ -28,6 +29,20 @@ pub struct AttemptInFlight {
     pub is_unacknowledged: bool,
     /// Whether the attempt has fallen silent, so that a speculative attempt has been queued.
     pub is_straggler: bool,
+    pub yielded: Yielded,
+}
+
+/// Sums up a generator's first items. Two runs have equal sums only if they have yielded the same bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Yielded {
+    pub count: u32,
+    digest: u64,
+}
+
+impl Yielded {
+    pub fn followed_by(self, item_digest: u64) -> Self {
+        Self { count: self.count + 1, digest: fold_sums(self.digest, [item_digest]) }
+    }
 }
 
 impl AttemptInFlight {
@@ -77,7 +92,8 @@ impl InFlight {
     }
 
     pub fn add(&mut self, serial: u64, attempt: Attempt, node: NodeId, work: Option<Duration>) {
-        let attempt = AttemptInFlight { node, attempt, work, is_unacknowledged: false, is_straggler: false };
+        let yielded = Yielded::default();
+        let attempt = AttemptInFlight { node, attempt, work, is_unacknowledged: false, is_straggler: false, yielded };
         self.by_task.entry(serial).or_default().push(attempt);
         *self.count_by_node.entry(node).or_default() += 1;
     }
@@ -96,6 +112,14 @@ impl InFlight {
     pub fn take_work(&mut self, attempt_id: AttemptId) -> Option<(NodeId, Duration)> {
         let attempt = self.get_mut(attempt_id)?;
         Some((attempt.node, attempt.work.take()?))
+    }
+
+    /// Counts an item, and returns what its attempt had yielded before it, if that attempt is in flight.
+    pub fn add_item(&mut self, item: AttemptId, digest: u64) -> Option<Yielded> {
+        let attempt = self.get_mut(item)?;
+        let before = attempt.yielded;
+        attempt.yielded = before.followed_by(digest);
+        Some(before)
     }
 
     pub fn mark_unacknowledged(&mut self, attempt_id: AttemptId) {

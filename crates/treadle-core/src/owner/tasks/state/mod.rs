@@ -10,4 +10,5 @@ pub mod parked;
 pub mod partitions;
 pub mod permit;
 pub mod streams;
+pub mod superseded;
 pub mod table;

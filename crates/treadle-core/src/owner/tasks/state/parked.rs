@@ -48,7 +48,7 @@ pub struct Parking {
     pub source: Option<(ObjectId, Loss)>,
     /// What the task's waiters are told while it is parked.
     pub loss: Option<Arc<Failure>>,
-    /// Whether the task's code ran. An actor's later calls may then have run too, and need not wait for this one.
+    /// Whether the task's code ran. An actor's later calls may then have run too.
     pub has_run: bool,
 }
 

@@ -1,9 +1,13 @@
 //! How far each generator task has got, and how far its caller has read. Items are numbered from one.
 
+use std::collections::BTreeMap;
+
+use super::in_flight::Yielded;
 use super::table::TaskTable;
 use crate::Map;
+use crate::owner::objects::Objects;
 use crate::owner::session::Context;
-use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::ids::{Attempt, OwnerId, RecordId};
 use crate::protocol::message::OwnerToOwner;
 
 #[derive(Debug, Default)]
@@ -12,31 +16,43 @@ pub struct Streams {
     all: Map<u64, Stream>,
     /// For each open stream that has backpressure, the workers that have run it and want to hear of each read.
     subscribers: Map<u64, Vec<OwnerId>>,
+    /// The digests of the items that could be computed again. Each such item has a lineage ref to its task's record.
+    digests: BTreeMap<(u64, u32), u64>,
 }
 
 /// The stream has one ref to each item that has arrived and has not been taken.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stream {
-    pub arrived: u32,
+    pub arrived: Yielded,
+    /// The attempt that yielded the latest item.
+    pub source: Option<Attempt>,
     /// The caller may take an item before it arrives.
     pub taken: u32,
     /// The items that the program has been given. An item that it only waits for is taken, but is not read.
     pub read: u32,
     pub has_ended: bool,
     pub is_closed: bool,
+    /// Whether the generator is an actor's method, whose unread items count against the actor even after it has ended.
+    is_call: bool,
 }
 
 impl Stream {
+    /// Whether a generator may have to wait for reads. Once a function's stream has ended, any attempt that is still
+    /// running is a superseded one, which must be free to finish.
+    fn applies_backpressure(self) -> bool {
+        !self.is_closed && (self.is_call || !self.has_ended)
+    }
+
     /// The items that have been taken and have yet to arrive.
     pub fn awaited_items(self, task: RecordId) -> impl Iterator<Item = RecordId> {
-        (self.arrived + 1..=self.taken).map(move |item| RecordId { item, ..task })
+        (self.arrived.count + 1..=self.taken).map(move |item| RecordId { item, ..task })
     }
 }
 
 /// These methods track the items of each stream. Each method that changes a stream returns the stream's new state.
 impl Streams {
-    pub fn open(&mut self, serial: u64) {
-        self.all.insert(serial, Stream::default());
+    pub fn open(&mut self, serial: u64, is_call: bool) {
+        self.all.insert(serial, Stream { is_call, ..Stream::default() });
     }
 
     pub fn get(&self, serial: u64) -> Option<Stream> {
@@ -47,21 +63,27 @@ impl Streams {
         self.update(serial, |stream| stream.taken += 1)
     }
 
-    /// Returns `None` unless this is the next item. A retry yields again what an earlier attempt has yielded already.
-    pub fn accept_item(&mut self, item: RecordId) -> Option<Stream> {
-        self.get(item.serial).filter(|stream| item.item == stream.arrived + 1)?;
-        self.update(item.serial, |stream| stream.arrived += 1)
+    pub fn accept_item(&mut self, serial: u64, source: Attempt, digest: u64) -> Option<Stream> {
+        self.update(serial, |it| (it.arrived, it.source) = (it.arrived.followed_by(digest), Some(source)))
     }
 
     pub fn close(&mut self, ctx: &mut Context, serial: u64) -> Option<Stream> {
-        for worker in self.subscribers.remove(&serial).unwrap_or_default() {
-            send_read_count(ctx, worker, serial, u32::MAX);
-        }
+        self.release_subscribers(ctx, serial);
         self.update(serial, |stream| stream.is_closed = true)
     }
 
-    pub fn end(&mut self, serial: u64) -> Option<Stream> {
+    /// Returns `None` if the stream had ended before.
+    pub fn end(&mut self, ctx: &mut Context, serial: u64) -> Option<Stream> {
+        if !self.get(serial).filter(|stream| !stream.has_ended)?.is_call {
+            self.release_subscribers(ctx, serial);
+        }
         self.update(serial, |stream| stream.has_ended = true)
+    }
+
+    fn release_subscribers(&mut self, ctx: &mut Context, serial: u64) {
+        for worker in self.subscribers.remove(&serial).unwrap_or_default() {
+            send_read_count(ctx, worker, serial, u32::MAX);
+        }
     }
 
     fn update(&mut self, serial: u64, change: impl FnOnce(&mut Stream)) -> Option<Stream> {
@@ -70,19 +92,48 @@ impl Streams {
         if stream.has_ended && stream.is_closed { self.all.remove(&serial) } else { Some(*stream) }
     }
 
-    pub fn check_invariants(&self, ctx: &Context, table: &TaskTable) {
+    pub fn check_invariants(&self, ctx: &Context, objects: &Objects, table: &TaskTable) {
         let is_open = |serial: &u64| self.get(*serial).is_some_and(|stream| !stream.is_closed);
         assert!(self.subscribers.keys().all(is_open), "a generator waits for the reader of a closed stream");
         for (&serial, stream) in &self.all {
-            assert_eq!(stream.has_ended, table.get(ctx.own_record(serial)).is_none(), "a stream ends with its task");
+            let task = ctx.own_record(serial);
+            let is_running = table.get(task).is_some() && objects[task].is_pending();
+            assert_eq!(stream.has_ended, !is_running, "a stream ends with its task");
         }
+        for &(serial, item) in self.digests.keys() {
+            let task = ctx.own_record(serial);
+            assert!(table.get(task).is_some() && objects[RecordId { item, ..task }].has_task(), "an item has no task");
+        }
+    }
+}
+
+/// These methods keep what is needed to tell whether an item that was computed again is the same as before.
+impl Streams {
+    pub fn keep_digest(&mut self, item: RecordId, digest: u64) {
+        self.digests.insert((item.serial, item.item), digest);
+    }
+
+    pub fn digest_of(&self, item: RecordId) -> Option<u64> {
+        self.digests.get(&(item.serial, item.item)).copied()
+    }
+
+    /// Returns whether the digest was kept.
+    pub fn forget_digest(&mut self, item: RecordId) -> bool {
+        self.digests.remove(&(item.serial, item.item)).is_some()
+    }
+
+    /// The task's items that could be computed again, in order.
+    pub fn repeatable_items(&self, task: RecordId) -> impl Iterator<Item = RecordId> {
+        self.digests
+            .range((task.serial, 0)..=(task.serial, u32::MAX))
+            .map(move |(&(_, item), _)| RecordId { item, ..task })
     }
 }
 
 /// These methods report how many items have been read, to the generators that have backpressure.
 impl Streams {
     pub fn subscribe(&mut self, ctx: &mut Context, worker: OwnerId, serial: u64) {
-        let Some(stream) = self.get(serial).filter(|stream| !stream.is_closed) else {
+        let Some(stream) = self.get(serial).filter(|stream| stream.applies_backpressure()) else {
             return send_read_count(ctx, worker, serial, u32::MAX);
         };
         let subscribers = self.subscribers.entry(serial).or_default();

@@ -173,6 +173,14 @@ impl Record {
         matches!(self.state, RecordState::Pending | RecordState::Subscribed)
     }
 
+    /// Whether the record has an outcome that is not a loss.
+    pub fn is_ready(&self) -> bool {
+        match &self.state {
+            RecordState::Failed(failure) => !failure.is_loss(),
+            _ => !self.is_pending() && !self.is_freed(),
+        }
+    }
+
     pub fn is_freed(&self) -> bool {
         matches!(self.state, RecordState::Freed)
     }

@@ -1,8 +1,7 @@
-# also: --dynamic
-"""A deterministic streaming generator yields a value, and the two nodes that hold it are killed.
+"""A deterministic generator with num_returns="dynamic" yields a value, and the two nodes that hold it are killed.
 
 Promise 7 of docs/promises.md says that Treadle computes again whatever can be computed again, so `get` must give the value.
-docs/known-bugs.md lists this. With --dynamic the generator has num_returns="dynamic". With --control a plain task returns the value.
+docs/known-bugs.md lists this. With --control a plain task returns the value.
 """
 
 import os

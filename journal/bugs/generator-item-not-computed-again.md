@@ -1,0 +1,24 @@
+# A generator's lost item was not computed again
+
+## How it showed
+
+A deterministic generator's item was lost for good when its two holders were killed.
+
+## The cause
+
+A generator was never kept as lineage, and its items had no digests.
+
+## The fix
+
+Each stored item keeps its digest and its task. Any attempt that yields the same bytes replaces the lost replicas. If
+the running attempt has passed the item, a second one is started beside it. The oracle no longer excuses streams.
+
+With `num_returns="dynamic"` the items are the worker's own puts, so they are still not computed again.
+
+## The cost
+
+One lost item runs the whole generator again. The owner keeps a digest for each stored item.
+
+## The test
+
+`test_a_lost_item_is_computed_again_if_it_comes_out_the_same`, and `streams.rs` among the staged faults.

@@ -1,0 +1,145 @@
+"""An actor keeps its state and the order of its calls through faults that are not its own, and no call to it hangs."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import threading
+import time
+
+import psutil
+import pytest
+
+import treadle
+from support import MIB, ON_RAY, eventually
+from support.tasks import Keeper, after, echo
+
+if ON_RAY:
+    pytest.skip("treadle_only: these tests inject faults with the fault kit", allow_module_level=True)
+
+from support.fleets import connected_fleet
+from treadle.exceptions import ObjectLostError, RayActorError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+
+def get_patiently(ref):
+    def outcome():
+        try:
+            return [treadle.get(ref, timeout=40)]
+        except ObjectLostError as error:
+            assert not error.is_final
+
+    return eventually(outcome, 60)[0]
+
+
+def test_a_call_that_a_transient_loss_interrupts_is_not_overtaken(gate):
+    treadle.init(num_cpus=2, object_store_memory=100 * MIB)
+    source, register = Keeper.remote(), Keeper.options(max_task_retries=1).remote()
+    box, owner = treadle.get(source.call.remote(lambda _: ([after.remote(gate, "old")], os.getpid())))
+    gate.wait_for()
+    os.kill(owner, signal.SIGSTOP)
+    try:
+        first = register.call.remote(lambda items: items.append(treadle.get(box[0])))
+        register.add.remote("sent before")
+        # The first call's own `get` fails at about the same time as this one.
+        with pytest.raises(ObjectLostError):
+            treadle.get(first, timeout=30)
+        register.add.remote("sent after")
+    finally:
+        os.kill(owner, signal.SIGCONT)
+    gate.open()
+    get_patiently(first)
+    assert get_patiently(register.all.remote()) == ["old", "sent before", "sent after"]
+
+
+def near(node):
+    return {"scheduling_strategy": NodeAffinitySchedulingStrategy(node.node_id, soft=True)}
+
+
+def test_an_owner_that_is_cut_off_does_not_restart_an_actor_that_the_others_can_hear():
+    with connected_fleet(1, networked=True, cpus=2, object_store_memory="64MiB") as fleet:
+        healthy, faulty, _ = fleet.start(3)
+        eventually(lambda: sum(node["Alive"] for node in treadle.nodes()) == 4)
+        restartable = Keeper.options(max_restarts=1, **near(healthy))
+        owner = Keeper.options(**near(faulty)).remote()
+        treadle.get(owner.call.remote(lambda items: items.append(restartable.remote())))
+        [actor] = treadle.get(owner.all.remote())
+        assert treadle.get(actor.add.remote("state")) == 1
+        fleet.cut_off(faulty)
+        time.sleep(25)
+        fleet.heal()
+        assert get_patiently(owner.call.remote(lambda items: get_patiently(items[0].all.remote()))) == ["state"]
+        assert get_patiently(actor.all.remote()) == ["state"]
+
+
+@pytest.mark.parametrize("calls_first", [False, True])
+def test_a_call_that_is_made_after_kill_runs_on_the_next_instance(calls_first):
+    @treadle.remote(max_retries=0)
+    def reset(actor):
+        if calls_first:
+            treadle.get(actor.pid.remote())
+        treadle.kill(actor, no_restart=False)
+        return treadle.get(actor.all.remote(), timeout=30)
+
+    treadle.init(num_cpus=2, object_store_memory=100 * MIB)
+    for _ in range(15):
+        actor = Keeper.options(max_restarts=-1).remote()
+        treadle.get(actor.add.remote("old"))
+        assert treadle.get(reset.remote(actor)) == []
+
+
+def test_the_calls_to_an_actor_that_exits_as_its_constructor_ends_fail():
+    @treadle.remote(num_cpus=0)
+    class Poller:
+        def __init__(self):
+            self.loop_task = asyncio.get_event_loop().create_task(self.work())
+
+        async def work(self):
+            treadle.actor.exit_actor()
+
+        async def ping(self):
+            pass
+
+    def has_died(actor):
+        try:
+            treadle.get(actor.ping.remote(), timeout=30)
+        except RayActorError:
+            return True
+
+    treadle.init(num_cpus=2, object_store_memory=100 * MIB, log_to_driver=False)
+    actors = [Poller.remote() for _ in range(8)]
+    eventually(lambda: all(map(has_died, actors)), 60)
+
+
+@treadle.remote(num_cpus=0, resources={"worker": 0.01}, max_restarts=3)
+class Brief:
+    def __init__(self, node=None, log=None):
+        if node and log.add() == 1:
+            os.kill(node, signal.SIGSTOP)
+            threading.Timer(0.1, os._exit, [1]).start()
+
+    def ping(self):
+        pass
+
+
+def test_an_actor_that_crashes_just_after_a_brief_constructor_is_restarted(cluster, log):
+    cluster.add_node(num_cpus=0, object_store_memory=100 * MIB)
+    node = cluster.add_node(num_cpus=1, resources={"licence": 4, "worker": 1}, object_store_memory=100 * MIB)
+    cluster.wait_for_nodes()
+    cluster.connect()
+    # A node batches results only while more of the job's tasks are queued on it.
+    holder = Keeper.options(num_cpus=0, resources={"licence": 4}).remote()
+    treadle.get(holder.pid.remote())
+    _queued = [echo.options(num_cpus=0, resources={"licence": 1}).remote(0) for _ in range(4)]
+    for _ in range(6):
+        # These actors teach the driver that the constructor is brief.
+        for _ in range(12):
+            treadle.get(Brief.remote().ping.remote())
+        actor = Brief.remote(node.pid, log)
+        eventually(lambda: psutil.Process(node.pid).status() == psutil.STATUS_STOPPED)
+        time.sleep(0.5)
+        os.kill(node.pid, signal.SIGCONT)
+        with contextlib.suppress(RayActorError):
+            treadle.get(actor.ping.remote(), timeout=30)
+        eventually(lambda: len(log.lines()) == 2)
+        log.path.unlink()

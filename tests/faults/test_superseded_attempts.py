@@ -1,0 +1,87 @@
+"""An attempt that has lost to another runs to its end, unless a user stops it."""
+
+import os
+import signal
+
+import pytest
+
+import treadle
+from support import MIB, eventually
+from support.processes import is_gone
+from support.signals import Gate
+from support.tasks import echo, stays_pending
+
+pytestmark = pytest.mark.treadle_only("Ray starts no second attempt beside a frozen one")
+
+
+@treadle.remote
+def write(log, gate, box):
+    """Only the first attempt waits at the gate."""
+    if log.add("began") == 1:
+        try:
+            gate.hold()
+        except KeyboardInterrupt:
+            log.add("interrupted")
+            raise
+    log.add(f"wrote {len(treadle.get(box[0]))}")
+    return os.getpid()
+
+
+def supersede(log, gate, **options):
+    """Returns the ref of a task that has finished, and the process in which its first attempt is still running."""
+    treadle.init(num_cpus=1, object_store_memory=100 * MIB)
+    ref = write.options(**options).remote(log, gate, [treadle.put(bytes(MIB))])
+    [first] = gate.wait_for()
+    os.kill(first, signal.SIGSTOP)
+    try:
+        assert treadle.get(ref, timeout=30) != first
+    finally:
+        os.kill(first, signal.SIGCONT)
+    return ref, first
+
+
+def test_it_is_not_interrupted_and_keeps_its_inputs_and_its_cpu(log, gate):
+    supersede(log, gate)
+    # A task starts only until the node has heard that the first attempt's worker has thawed.
+    eventually(lambda: treadle.available_resources().get("CPU", 0) == 0)
+    queued = echo.remote(1)
+    assert stays_pending(queued)
+    gate.open()
+    assert log.wait_for(4) == ["began", "began", f"wrote {MIB}", f"wrote {MIB}"]
+    assert treadle.get(queued, timeout=30) == 1
+
+
+@pytest.mark.parametrize("force", [False, True])
+def test_a_cancellation_stops_it_and_leaves_the_result(log, gate, force):
+    ref, first = supersede(log, gate)
+    treadle.cancel(ref, force=force)
+    eventually(lambda: is_gone(first) if force else "interrupted" in log.lines())
+    assert treadle.get(ref) != first
+
+
+def test_its_timeout_stops_it(log, gate):
+    _, first = supersede(log, gate, timeout=12)
+    eventually(lambda: is_gone(first))
+    assert "interrupted" not in log.lines()
+
+
+def test_its_running_children_are_not_interrupted_either(log, gate, tmp_path):
+    @treadle.remote
+    def parent(parents_gate):
+        if not parents_gate.arrivals():
+            write.options(num_cpus=0).remote(log, gate, [treadle.put("x")])
+            gate.wait_for()
+            parents_gate.hold()
+
+    treadle.init(num_cpus=1, object_store_memory=100 * MIB)
+    parents_gate = Gate(tmp_path / "parent")
+    ref = parent.remote(parents_gate)
+    [first] = parents_gate.wait_for()
+    os.kill(first, signal.SIGSTOP)
+    treadle.get(ref, timeout=30)
+    os.kill(first, signal.SIGCONT)
+    eventually(lambda: treadle.available_resources().get("CPU", 0) == 0)
+    parents_gate.open()
+    treadle.get(echo.remote(1), timeout=30)
+    gate.open()
+    assert log.wait_for(2) == ["began", "wrote 1"]
