@@ -156,3 +156,16 @@ def test_the_commands_and_the_metrics_show_memory_by_job(down, tmp_path: Path):
     assert metrics.total(f'treadle_job_memory_bytes{{job_id="{job["job_id"]}"}}') > 100 * MIB
     gate.open()
     treadle.get(ref)
+
+
+@enforced
+def test_a_process_that_another_thread_started_counts_too(cluster):
+    @treadle.remote
+    class Converter:
+        async def convert(self):
+            subprocess.run([sys.executable, "-c", f"import time; data = b'x' * {2 * LIMIT}; time.sleep(30)"])
+
+    cluster.add_node(num_cpus=1, memory=LIMIT, object_store_memory=100 * MIB)
+    cluster.connect()
+    with pytest.raises(ActorDiedError, match="memory ran out"):
+        treadle.get(Converter.remote().convert.remote())

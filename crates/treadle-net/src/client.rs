@@ -27,6 +27,8 @@ pub struct Connection {
     pub welcome: Welcome,
     pub sender: Sender,
     pub receiver: Receiver,
+    /// The link is a network connection, so the two ends share no memory.
+    pub is_remote: bool,
 }
 
 /// Connects to the node at `HOST:PORT` or "auto". The link is the node's Unix socket if the node runs on this machine
@@ -56,7 +58,7 @@ pub fn connect(
 /// Connects to the node at `HOST:PORT`, through a thread that does the encrypting.
 pub fn connect_tls(address: &str, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
     let (stream, welcome) = bridge::open(address, key.clone(), hello, timeout)?;
-    Connection::new(stream, welcome, FrameWriter::default())
+    Ok(Connection { is_remote: true, ..Connection::new(stream, welcome, FrameWriter::default())? })
 }
 
 /// Connects to the node that listens on the Unix socket at `path`. This function starts no thread.
@@ -75,7 +77,7 @@ impl Connection {
         stream.set_nonblocking(true)?;
         let socket = Arc::new(stream);
         let sender = Sender { socket: socket.clone(), writer };
-        Ok(Self { welcome, sender, receiver: Receiver { socket, reader: FrameReader::default() } })
+        Ok(Self { welcome, sender, receiver: Receiver { socket, reader: FrameReader::default() }, is_remote: false })
     }
 
     /// Sends one frame and waits for the reply. Use it only on a link on which the node sends nothing but replies.

@@ -46,9 +46,26 @@ pub fn any_is_near() -> bool {
     limits(Path::new("/")).iter().any(|limit| limit.available < limit.size / 100 * LEAST_AVAILABLE_PERCENT)
 }
 
-/// Returns how many more bytes can be used before some limit is reached.
-pub fn least_available() -> u64 {
-    limits(Path::new("/")).iter().map(|limit| limit.available).min().unwrap_or(u64::MAX)
+/// Returns the smallest of the limits, and how many more bytes can be used before some limit is reached.
+pub fn tightest_and_least_available() -> (u64, u64) {
+    let least = |(size, available): (u64, u64), it: &MemoryLimit| (size.min(it.size), available.min(it.available));
+    limits(Path::new("/")).iter().fold((u64::MAX, u64::MAX), least)
+}
+
+/// Returns how many processes the kernel has killed for lack of memory in this process's control group, or else on the
+/// whole machine.
+pub fn kills_by_kernel() -> u64 {
+    let in_group = |line: &str| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        let file = match controllers {
+            "" => "memory.events",
+            "memory" => "memory.oom_control",
+            _ => return None,
+        };
+        field(&read(Path::new("/sys/fs/cgroup").join(controllers).join(path).join(file)), "oom_kill")
+    };
+    let in_own_group = read("/proc/self/cgroup".into()).lines().find_map(in_group);
+    in_own_group.or_else(|| field(&read("/proc/vmstat".into()), "oom_kill")).unwrap_or(0)
 }
 
 fn limits(root: &Path) -> Vec<MemoryLimit> {

@@ -26,6 +26,9 @@ from treadle._worker.output_pipes import OutputPipes
 _COMMANDS = 0
 _REPORTS = 3
 _EVICT_EVERY_SECONDS = 15.0
+# When memory runs out, the kernel kills workers first, then their zygote, and the node last.
+_WORKER_OOM_SCORE = 1000
+_ZYGOTE_OOM_SCORE = 800
 # These modules are light, and most tasks need them, so they are imported once here instead of in every worker.
 _PRELOADED = ("treadle._hooks", "dataclasses", "hashlib", "math", "random", "struct", "zlib")
 
@@ -117,6 +120,7 @@ class Zygote:
         status = 1
         try:
             os.setpgid(0, 0)  # The processes that tasks start will be in this group, and are killed with the worker.
+            _offer_to_kernel(_WORKER_OOM_SCORE)
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -131,6 +135,14 @@ class Zygote:
             traceback.print_exc()
         finally:
             os._exit(status)
+
+
+def _offer_to_kernel(score: int) -> None:
+    """Makes this process and its children likelier victims of the kernel than the node, whose objects would be lost."""
+    with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "r+") as file:
+        if int(file.read()) < score:
+            file.seek(0)
+            file.write(str(score))
 
 
 def _kill_descendants(worker_pid: int) -> None:
@@ -153,6 +165,7 @@ def _report(number: int, reason: str) -> None:
 
 def main() -> None:
     gc.disable()
+    _offer_to_kernel(_ZYGOTE_OOM_SCORE)
     for module in _PRELOADED:
         importlib.import_module(module)
     preloading.preload()

@@ -1,4 +1,4 @@
-//! What every component is given: the node's identity, the time, random numbers, the outbox and the counters.
+//! What every component is given: the node's identity, the time, random numbers, the outbox, the counters and the memory gauge.
 //!
 //! The context holds no component's state and makes no decisions, so a component can be tested with a context alone.
 
@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crate::node::event::Effect;
 use crate::node::incident::{Incident, IncidentLog};
+use crate::node::memory_gauge::MemoryGauge;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::Member;
 use crate::protocol::message::{Message, NodeToNode, NodeToOwner, RequestId};
@@ -27,6 +28,7 @@ pub(crate) struct Context {
     /// The channels to all other endpoints. Only the router takes packets out, and only the cluster adds tombstones.
     pub transport: Transport,
     pub counters: Counters,
+    pub memory: MemoryGauge,
 }
 
 impl Context {
@@ -40,6 +42,7 @@ impl Context {
             rng: fastrand::Rng::with_seed(seed),
             transport: Transport::new(member.id.into()),
             counters: Counters::default(),
+            memory: MemoryGauge::default(),
             member,
         }
     }

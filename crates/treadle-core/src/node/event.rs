@@ -61,6 +61,8 @@ pub enum Event {
     MemoryPressure,
     /// The shell has measured the workers' memory. It does so for as long as [`Node::is_busy`](super::Node::is_busy).
     MemorySampled(MemorySample),
+    /// The kernel has killed this worker for lack of memory. `Exited` follows.
+    KilledForMemory(OwnerId),
     /// Someone has asked to end this job on every node. The job's driver is told so.
     StopJob(JobId),
     /// This many submitted commands are now running on this node. A drain waits for them as it does for actors.
@@ -118,10 +120,17 @@ pub enum JobEvent {
 }
 
 /// One measurement of the memory that the node's workers use, and of the memory that is left. All amounts are in bytes.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct MemorySample {
     /// What each attached worker and its child processes use, not counting the stored objects that they have mapped.
     pub workers: Vec<(OwnerId, u64)>,
+    /// The shared memory that each worker has mapped, which is mostly the objects that it reads and writes. It is
+    /// measured only while little memory is left.
+    pub shared: Vec<(OwnerId, u64)>,
+    /// What the objects in the node's store and cache take.
+    pub stored: u64,
+    /// The size of the machine's memory, or a control group's limit if that is less.
+    pub limit: u64,
     /// What is left of the machine's memory, or of a control group's memory if that is less.
     pub available: u64,
     /// The most that the workers may use together, if the node was started with such a limit.
@@ -133,6 +142,9 @@ impl MemorySample {
     /// node's own use. Of several nodes on one machine the node that uses most acts first, and a node that uses little
     /// does not kill its tasks for the sake of some other program.
     const MARGIN_DIVISOR: u64 = 16;
+    /// A sixteenth of a small limit is used up between two samples. So the margin is at least this, or a quarter of all
+    /// that the node uses if that is less.
+    const SMALL_MARGIN: u64 = 64 << 20;
 
     /// Returns how much more the workers may use.
     pub fn headroom(&self) -> u64 {
@@ -141,13 +153,22 @@ impl MemorySample {
 
     /// Returns whether less than twice the margin is left, so that every other use of memory should give way.
     pub fn is_machine_short(&self) -> bool {
-        self.available < 2 * (self.used() / Self::MARGIN_DIVISOR)
+        self.available < 2 * self.margin(self.used())
     }
 
     /// Returns the memory that all workers together may use, if `bytes` more become available than this sample shows.
     pub(crate) fn limit_after_freeing(&self, bytes: u64) -> u64 {
         let reachable = (self.used() + bytes).saturating_add(self.available);
-        (reachable - reachable / Self::MARGIN_DIVISOR).min(self.allowance.unwrap_or(u64::MAX))
+        reachable.saturating_sub(self.margin(reachable)).min(self.allowance.unwrap_or(u64::MAX))
+    }
+
+    fn margin(&self, reachable: u64) -> u64 {
+        (reachable / Self::MARGIN_DIVISOR).max(Self::SMALL_MARGIN.min((self.used() + self.in_objects()) / 4))
+    }
+
+    /// Returns what the node's objects take. A stored object that workers have mapped is counted more than once.
+    pub(crate) fn in_objects(&self) -> u64 {
+        self.stored + self.shared.iter().map(|&(_, bytes)| bytes).sum::<u64>()
     }
 
     fn used(&self) -> u64 {

@@ -1,9 +1,12 @@
 //! Routes what comes from outside the node: the shell's events, the frames on its links and the messages in those
 //! frames.
 
+use std::time::Duration;
+
 use super::Node;
 use super::borrow_barrier;
-use super::event::{Effect, Event, JobEvent};
+use super::event::{Effect, Event, JobEvent, MemorySample};
+use super::invitations::Offer;
 use super::replicator::Replica;
 use super::router::Arrival;
 use super::store::{LivePieces, PartId, StripeId};
@@ -37,12 +40,26 @@ impl Node {
                 executor.retire_idle_workers(ctx);
                 reader.shrink_cache(ctx.now(), TICK);
             }
-            Event::MemorySampled(sample) => executor.on_memory_sampled(ctx, &sample),
+            Event::MemorySampled(sample) => self.on_memory_sampled(&sample),
+            Event::KilledForMemory(worker) => executor.on_killed_by_kernel(worker),
             Event::StopJob(job) => cluster.stop_job(ctx, job),
             Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),
             Event::Drain => drain.begin_for_shutdown(ctx, cluster, replicator, executor),
             Event::DrainWithin(timeout) => drain.begin(ctx, cluster, replicator, executor, timeout),
             Event::Leave => drain.leave(ctx, cluster, executor),
+        }
+    }
+
+    fn on_memory_sampled(&mut self, sample: &MemorySample) {
+        let Self { ctx, cluster, invitations, store, reader, executor, .. } = self;
+        let now = ctx.now();
+        ctx.memory.on_sample(now, sample.limit, sample.available);
+        executor.on_memory_sampled(ctx, sample);
+        invitations.on_memory_sampled(ctx, cluster.peers());
+        reader.on_memory_sampled();
+        if ctx.memory.shortfall() > 0 {
+            reader.shrink_cache(now, Duration::ZERO);
+            store.on_memory_short();
         }
     }
 
@@ -157,7 +174,12 @@ impl Node {
             }
             OwnerToNode::ExitActor => executor.on_exit_actor(ctx, owner),
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),
+            OwnerToNode::WorkerOwnsRecords => executor.on_worker_owns_records(owner),
+            OwnerToNode::OfferPut { attempt_id, bytes } => {
+                self.invitations.on_offer(ctx, Offer::Put(attempt_id), bytes)
+            }
             OwnerToNode::Put { attempt_id, segment, second_copy } => {
+                self.invitations.close(Offer::Put(attempt_id));
                 executor.on_put(ctx, attempt_id, segment, second_copy, false)
             }
             OwnerToNode::PutForHeir { attempt_id, segment } => executor.on_put(ctx, attempt_id, segment, true, true),
@@ -223,7 +245,13 @@ impl Node {
             NodeToNode::AskSpeed => cluster.on_speed_asked(ctx, node),
             NodeToNode::Speed(speed) => cluster.on_speed_answered(ctx, node, speed),
 
+            NodeToNode::OfferPush { id, bytes } => self.invitations.on_offer(ctx, Offer::Push(node, id), bytes),
+            NodeToNode::InvitePush(id) => replicator.on_push_invited(ctx, store, node, id),
+            NodeToNode::WithdrawPush(id) => _ = self.invitations.close(Offer::Push(node, id)),
             NodeToNode::Push { id, attempt_id, job, indices, segment, origin } => {
+                if !self.invitations.admits(ctx, Offer::Push(node, id), segment.contents.bytes()) {
+                    return;
+                }
                 let replica = Replica { stripe: StripeId { attempt_id, indices }, segment };
                 store.note_job_of(ctx, attempt_id, job);
                 replicator.on_push(ctx, cluster.peers_mut(), store, (node, id), replica, origin);

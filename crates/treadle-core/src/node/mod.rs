@@ -29,6 +29,8 @@ mod event;
 mod executor;
 mod inbox;
 mod incident;
+mod invitations;
+mod memory_gauge;
 mod reader;
 mod replicator;
 mod router;
@@ -49,6 +51,7 @@ pub use self::event::{
 };
 use self::executor::Executor;
 pub use self::incident::Incident;
+use self::invitations::Invitations;
 use self::reader::Reader;
 use self::replicator::Replicator;
 use self::router::Router;
@@ -70,6 +73,7 @@ pub struct Node {
     router: Router,
     subscriptions: Subscriptions,
     sharing: Sharing,
+    invitations: Invitations,
     store: Store,
     reader: Reader,
     replicator: Replicator,
@@ -87,6 +91,7 @@ impl Node {
             router: Router::new(&member),
             subscriptions: Subscriptions::default(),
             sharing: Sharing::default(),
+            invitations: Invitations::default(),
             store: Store::default(),
             reader: Reader::new(&member),
             replicator: Replicator::default(),
@@ -117,9 +122,14 @@ impl Node {
         self.ctx.to_real_time(next_poll)
     }
 
-    /// Returns whether the node has a task or an actor, so that its workers' memory may be growing.
+    /// Returns whether the node has a task or an actor, or is taking in data, so that its memory may be growing.
     pub fn is_busy(&self) -> bool {
-        self.executor.has_tasks() || self.executor.has_actors()
+        self.executor.has_tasks() || self.executor.has_actors() || self.ctx.memory.needs_sample()
+    }
+
+    /// Returns the bytes of the objects that the node keeps in memory.
+    pub fn stored_bytes_in_memory(&self) -> u64 {
+        self.store.parts().memory_bytes() + self.reader.cached_bytes()
     }
 
     pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> {
@@ -142,7 +152,7 @@ impl Node {
             tasks_running,
             jobs: self.executor.jobs().collect(),
             stored_parts: self.store.parts().count(),
-            memory_bytes: self.store.parts().memory_bytes() + self.reader.cached_bytes(),
+            memory_bytes: self.stored_bytes_in_memory(),
             spilled_bytes: self.store.parts().spilled_bytes(),
             under_replicated_bytes: self.replicator.shortfall().under_replicated,
             is_catching_up: self.cluster.is_joining() || self.replicator.is_catching_up(),

@@ -196,8 +196,20 @@ impl Node {
     }
 
     fn run_periodic(&mut self, step: Periodic) {
-        let Self { ctx, ticker, cluster, router, subscriptions, sharing, store, reader, replicator, executor, drain } =
-            self;
+        let Self {
+            ctx,
+            ticker,
+            cluster,
+            router,
+            subscriptions,
+            sharing,
+            store,
+            reader,
+            replicator,
+            executor,
+            drain,
+            ..
+        } = self;
         let now = ctx.now();
         match step {
             Periodic::SpeedMonitor => {

@@ -54,6 +54,11 @@ impl Owner {
         session.acknowledge_bytes(ctx, false);
     }
 
+    /// Says whether this driver's link is a network connection. Call it before [`Self::reattached`] too.
+    pub fn set_remote(&mut self, is_remote: bool) {
+        self.ctx.is_remote = is_remote;
+    }
+
     /// A driver's link has broken, so the driver asks at once to be attached to a node again.
     pub fn link_broke(&mut self) {
         self.session.on_link_broken(&mut self.ctx);
@@ -142,6 +147,7 @@ impl Owner {
             }
             Fetch { id, objects: wanted } => objects.on_fetch(ctx, node, id, &wanted),
             BarrierParticipants { id, endpoints } => objects.on_barrier_participants(ctx, node, id, endpoints),
+            InvitePut(attempt_id) => objects.on_put_invited(ctx, attempt_id),
             ResultDiscarded(attempt_id) => objects.unpin_result_refs(ctx, attempt_id),
 
             ReplicaReport { reported_up_to, replicas } => {

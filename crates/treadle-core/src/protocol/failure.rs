@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::{NodeId, ObjectId, RecordId};
+use crate::protocol::member::Member;
 use crate::protocol::wire::Blob;
 
 /// The error that `get` raises in place of an object's value.
@@ -16,8 +17,8 @@ pub enum Failure {
     Raised(Blob),
     /// The worker's process ended while it was running the task, and the task had no retry left.
     WorkerCrashed { reason: String },
-    /// The node killed the task's worker because memory ran out. `reason` names the function and the node, and gives
-    /// advice.
+    /// The node killed the task's worker because memory ran out, or had no memory for a value. `reason` names the node,
+    /// and gives advice.
     OutOfMemory { reason: String },
     /// The node that was running the task was lost, and the task had no retry left.
     NodeDied(NodeId),
@@ -45,6 +46,17 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// Says that `node` could not take `what` into its memory.
+    pub(crate) fn no_memory_for(what: &str, node: &Member) -> Self {
+        let address = node.address();
+        Self::OutOfMemory {
+            reason: format!(
+                "the node at {address} has too little memory for {what}. Work on less data at a time, or give the node \
+                 more memory"
+            ),
+        }
+    }
+
     /// Returns the text of the exception that a task raised: a line that names the task and its process, and then the
     /// traceback, which ends with the exception's message.
     pub fn exception_text(&self) -> Option<Cow<'_, str>> {

@@ -47,6 +47,13 @@ pub struct Template {
     pub environment: Environment,
 }
 
+impl Template {
+    /// Returns whether the task's worker is killed if the task overruns.
+    pub fn is_stopped_by_a_kill(&self) -> bool {
+        self.kind == Kind::Function && self.timeout.is_some()
+    }
+}
+
 /// The `runtime_env` under which a function or an actor runs. A worker serves only one environment in its life.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Environment {

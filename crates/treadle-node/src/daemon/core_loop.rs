@@ -26,7 +26,7 @@ use super::owners::Owners;
 use super::peers::Peers;
 use super::speed_test::SpeedTest;
 use super::zygotes::Zygotes;
-use super::{Config, Context, Error, jobs};
+use super::{Config, Context, Error, jobs, zygote};
 use crate::logs::Tail;
 
 /// Even an idle loop turns this often, because the heartbeat thread answers peers only while the loop keeps turning.
@@ -66,7 +66,7 @@ impl CoreLoop {
             zygotes: Zygotes::start(config, context.member.id, context.inbox.clone()),
             heartbeat_targets,
             speed_test: SpeedTest::new(&context.member, context.inbox.clone()),
-            housekeeping: Housekeeping::default(),
+            housekeeping: Housekeeping::new(),
             memory_sampler: MemorySampler::new(
                 config.worker_memory_bytes,
                 config.resources.cpu / UNIT,
@@ -111,7 +111,12 @@ impl CoreLoop {
         let wake = self.node.poll(now, effects);
         effects.drain(..).for_each(|effect| self.carry_out(effect));
         self.incidents.turn(now, &mut self.node);
-        let next_sample = self.memory_sampler.turn(now, self.node.is_busy(), self.owners.worker_pids());
+        let next_sample = self.memory_sampler.turn(
+            now,
+            self.node.is_busy(),
+            self.node.stored_bytes_in_memory(),
+            self.owners.worker_pids(),
+        );
         (next_sample.map_or(wake, |at| at.min(wake)) - now).min(LONGEST_IDLE_WAIT)
     }
 
@@ -127,7 +132,12 @@ impl CoreLoop {
             }
             Input::OwnerLinked { owner, moves, pid, link } => self.owners.attach(owner, moves, pid, *link),
             Input::DriverUnlinked { owner, moves } => self.owners.detach(owner, moves),
-            Input::WorkerEnded { owner, reason } => self.owners.worker_ended(owner, reason),
+            Input::WorkerEnded { owner, reason } => {
+                if zygote::says_killed(&reason) && self.housekeeping.claim_kill_by_kernel() {
+                    self.node.handle(now, Event::KilledForMemory(owner));
+                }
+                self.owners.worker_ended(owner, reason)
+            }
             Input::MemorySampled { sample, pause } => {
                 self.memory_sampler.on_sampled(now, pause);
                 Some(Event::MemorySampled(sample))

@@ -16,14 +16,29 @@ const BUSY_INPUTS: usize = 200;
 /// Trimming the heap can take milliseconds, so a node that stays quiet trims only once in this many periods.
 const QUIET_PERIODS_A_TRIM: u32 = 3;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Housekeeping {
     period_ends: Time,
     inputs: usize,
     quiet_periods: u32,
+    /// How many of the kernel's kills have been put down to a worker, or are too old to explain any worker's exit.
+    kills_explained: u64,
+    kills_at_period_start: u64,
 }
 
 impl Housekeeping {
+    pub fn new() -> Self {
+        let kills = memory_limits::kills_by_kernel();
+        Self { period_ends: Time(0), inputs: 0, quiet_periods: 0, kills_explained: kills, kills_at_period_start: kills }
+    }
+
+    /// Call this when SIGKILL has ended a worker. It returns whether the kernel has just killed a process for its memory.
+    pub fn claim_kill_by_kernel(&mut self) -> bool {
+        let is_new = memory_limits::kills_by_kernel() > self.kills_explained;
+        self.kills_explained += u64::from(is_new);
+        is_new
+    }
+
     pub fn turn(&mut self, now: Time, inputs: usize, has_workers: bool) -> Option<Event> {
         self.inputs += inputs;
         if now < self.period_ends {
@@ -34,6 +49,8 @@ impl Housekeeping {
         if self.quiet_periods % QUIET_PERIODS_A_TRIM == 1 {
             mimalloc::collect(true); // An idle mimalloc keeps its free pages until it is asked for them.
         }
+        self.kills_explained = self.kills_explained.max(self.kills_at_period_start);
+        self.kills_at_period_start = memory_limits::kills_by_kernel();
         let is_short = (has_workers || memory::has_freed_pages()) && memory_limits::any_is_near();
         memory::keep_freed_pages_for(if is_short { Duration::ZERO } else { NODE_KEEPS_FREED_PAGES_FOR });
         is_short.then_some(Event::MemoryPressure)

@@ -26,6 +26,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const LEAST_PAUSE_PER_SAMPLE_TIME: u32 = 4;
 /// A worker without children shares pages only with its zygote, and those are a small part of a worker of this size.
 const LARGE_WORKER_BYTES: u64 = 512 << 20;
+/// The workers' shared memory matters only for the choice of a victim, so it is measured only when less than this is left,
+/// or less than an eighth of the limit.
+const MEASURE_SHARED_BELOW_BYTES: u64 = 128 << 20;
 
 pub struct MemorySampler {
     /// Only the thread that is taking a sample locks the meter.
@@ -33,18 +36,24 @@ pub struct MemorySampler {
     inbox: Inbox,
     /// When the next sample may begin. It is `None` while a sample is being taken.
     not_before: Option<Time>,
-    /// A worker has had work since the last sample began.
+    /// The node has been busy since the last sample began, or has had no sample yet.
     is_stale: bool,
 }
 
 impl MemorySampler {
     pub fn new(allowance: Option<u64>, cpus: u64, inbox: Inbox) -> Self {
         let meter = Meter { allowance, cpus: cpus.max(1), overcounts: Map::default() };
-        Self { meter: Arc::new(Mutex::new(meter)), inbox, not_before: Some(Time::default()), is_stale: false }
+        Self { meter: Arc::new(Mutex::new(meter)), inbox, not_before: Some(Time::default()), is_stale: true }
     }
 
     /// Starts a sample if one is due, and returns when the next sample is due. The result arrives through the inbox.
-    pub fn turn(&mut self, now: Time, is_busy: bool, workers: impl Iterator<Item = (OwnerId, Pid)>) -> Option<Time> {
+    pub fn turn(
+        &mut self,
+        now: Time,
+        is_busy: bool,
+        stored: u64,
+        workers: impl Iterator<Item = (OwnerId, Pid)>,
+    ) -> Option<Time> {
         self.is_stale |= is_busy;
         let due_at = self.not_before.filter(|_| self.is_stale)?;
         if now < due_at {
@@ -52,7 +61,7 @@ impl MemorySampler {
         }
         (self.not_before, self.is_stale) = (None, is_busy);
         let (workers, meter, inbox) = (Vec::from_iter(workers), self.meter.clone(), self.inbox.clone());
-        let measure = move || meter.lock().expect("a panic ends the daemon").measure(&workers);
+        let measure = move || meter.lock().expect("a panic ends the daemon").measure(&workers, stored);
         tokio::spawn(async move {
             if let Ok(input) = spawn_blocking(measure).await {
                 inbox.send(input).await;
@@ -85,7 +94,7 @@ struct Overcount {
 }
 
 impl Meter {
-    fn measure(&mut self, workers: &[(OwnerId, Pid)]) -> Input {
+    fn measure(&mut self, workers: &[(OwnerId, Pid)], stored: u64) -> Input {
         let (now, cpu_time_before) = (Instant::now(), thread_cpu_time());
         let trees: Map<_, _> = workers.iter().map(|&(id, pid)| (id, process_tree(pid.as_raw_pid() as u32))).collect();
         self.overcounts.retain(|id, it| now < it.expires_at && trees.get(id) == Some(&it.processes));
@@ -94,12 +103,17 @@ impl Meter {
             (*id, bytes.saturating_sub(self.overcounts.get(id).map_or(0, |it| it.bytes)))
         };
         let workers = trees.iter().map(quick_count).collect();
+        let (limit, available) = memory_limits::tightest_and_least_available();
         let mut sample =
-            MemorySample { workers, available: memory_limits::least_available(), allowance: self.allowance };
+            MemorySample { workers, shared: Vec::new(), stored, limit, available, allowance: self.allowance };
+        if available < MEASURE_SHARED_BELOW_BYTES.max(limit / 8) {
+            sample.shared =
+                trees.iter().map(|(&id, tree)| (id, tree.iter().map(|&pid| shared_bytes(pid)).sum())).collect();
+        }
         let least_pause = (thread_cpu_time() - cpu_time_before) * LEAST_PAUSE_PER_SAMPLE_TIME;
         if sample.headroom() == 0 {
             sample.workers.iter_mut().for_each(|(id, bytes)| *bytes -= self.find_overcount(*id, &trees[id], *bytes));
-            sample.available = memory_limits::least_available();
+            (_, sample.available) = memory_limits::tightest_and_least_available();
         }
         // The freed pages that the daemon keeps for reuse must not cost a worker its life. `Housekeeping` undoes this.
         if sample.is_machine_short() {
@@ -128,13 +142,14 @@ fn pause_after(sample: &MemorySample, cpus: u64) -> Duration {
     Duration::from_secs_f64(sample.headroom() as f64 / growth).max(SHORTEST_PAUSE)
 }
 
-/// Lists a process and its descendants. It finds only the children of main threads, because a library's thread pool
-/// would multiply the number of files to read.
+/// Lists a process and its descendants. The kernel lists a child under the thread that started it.
 fn process_tree(root: u32) -> Vec<u32> {
     let (mut tree, mut visited) = (vec![root], 0);
     while let Some(&pid) = tree.get(visited) {
-        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
-        tree.extend(children.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
+        for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+            let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+            tree.extend(children.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
+        }
         visited += 1;
     }
     tree
@@ -146,6 +161,18 @@ fn resident_anonymous_bytes(pid: u32) -> Option<u64> {
     let mut pages = statm.split_whitespace().skip(1).map(|field| field.parse::<u64>().ok());
     let (resident, file_backed) = (pages.next()??, pages.next()??);
     Some(resident.saturating_sub(file_backed) * procfs::page_size())
+}
+
+/// Returns the shared memory that a process has touched, or the size of the objects that it has mapped if that is more. A
+/// mapped object stays in memory even if the process has not read it yet.
+fn shared_bytes(pid: u32) -> u64 {
+    let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
+    let length = |line: &str| {
+        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+        Some(u64::from_str_radix(end, 16).ok()? - u64::from_str_radix(start, 16).ok()?)
+    };
+    let mapped = read("maps").lines().filter(|line| line.contains("/memfd:treadle ")).filter_map(length).sum();
+    (memory_limits::field(&read("status"), "RssShmem:").unwrap_or(0) << 10).max(mapped)
 }
 
 fn proportional_anonymous_bytes(pid: u32) -> Option<u64> {
@@ -161,11 +188,11 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn an_idle_node_is_sampled_once_after_its_last_work_and_then_not_at_all() {
+    async fn an_idle_node_is_sampled_once_at_its_start_and_after_its_last_work_and_then_not_at_all() {
         let (inbox, mut inputs) = inbox::channel();
         let (mut sampler, mut now) = (MemorySampler::new(None, 1, inbox), Time::default());
-        for (is_busy, is_sampled) in [(false, false), (true, true), (false, true), (false, false)] {
-            assert_eq!(sampler.turn(now, is_busy, iter::empty()), None);
+        for (is_busy, is_sampled) in [(false, true), (false, false), (true, true), (false, true), (false, false)] {
+            assert_eq!(sampler.turn(now, is_busy, 0, iter::empty()), None);
             assert_eq!(sampler.not_before.is_none(), is_sampled);
             if is_sampled {
                 let Some(Input::MemorySampled { pause, .. }) = inputs.recv().await else { panic!("no sample came") };
@@ -177,7 +204,8 @@ mod tests {
 
     #[test]
     fn samples_come_faster_near_the_limit() {
-        let pause = |allowance| pause_after(&MemorySample { workers: Vec::new(), available: 1 << 40, allowance }, 2);
+        let pause =
+            |allowance| pause_after(&MemorySample { available: 1 << 40, allowance, ..MemorySample::default() }, 2);
         assert_eq!((pause(Some(2_000_000_000)), pause(Some(1))), (Duration::from_millis(500), SHORTEST_PAUSE));
     }
 }

@@ -189,6 +189,14 @@ impl Supervisor {
     }
 }
 
+/// Returns whether the reason for a worker's exit says that SIGKILL ended the worker.
+pub fn says_killed(reason: &str) -> bool {
+    reason
+        .strip_prefix("process ")
+        .and_then(|rest| rest.split_once(' '))
+        .is_some_and(|(_, how)| how.starts_with("was ended by signal 9 "))
+}
+
 /// Asks Python for its version with `-V`, which does not start the interpreter. If Python cannot answer, the error is
 /// reported later, when a worker is needed.
 pub async fn python_version(config: &Config) -> Option<(u8, u8)> {

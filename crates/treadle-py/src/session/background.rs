@@ -61,10 +61,15 @@ fn move_to_first_that_answers(session: &Session, failover: &Failover, candidates
     }
     let mut worth_trying = candidates.iter().take_while(|_| session.is_connected());
     let connection = worth_trying.find_map(|node| failover.connect_to(node));
-    let Some(Connection { welcome, sender, receiver }) = connection.filter(|_| session.is_connected()) else {
+    let Some(Connection { welcome, sender, receiver, is_remote }) = connection.filter(|_| session.is_connected())
+    else {
         return;
     };
-    let tell_owner = || session.state.lock().owner.reattached(clock::now(), Arc::new(welcome.member));
+    let tell_owner = || {
+        let owner = &mut session.state.lock().owner;
+        owner.set_remote(is_remote);
+        owner.reattached(clock::now(), Arc::new(welcome.member));
+    };
     session.link.replace(sender, receiver, tell_owner);
     session.flush();
 }

@@ -96,7 +96,7 @@ fn connection_error(address: &str, error: &Error) -> PyErr {
 
 fn start(
     mut owner: Owner,
-    Connection { sender, receiver, .. }: Connection,
+    Connection { sender, receiver, is_remote, .. }: Connection,
     key: &ClusterKey,
     failover: Option<Failover>,
 ) -> PyResult<()> {
@@ -104,6 +104,7 @@ fn start(
         return Err(PyRuntimeError::new_err("Treadle is already connected. Call shutdown() first."));
     }
     watch_for_forks();
+    owner.set_remote(is_remote);
     if !IGNORE_UNHANDLED_ERRORS.iter().any(|name| env::var_os(name).is_some_and(|value| value == "1")) {
         owner.print_unread_errors();
     }

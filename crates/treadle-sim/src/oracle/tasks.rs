@@ -131,6 +131,11 @@ impl Oracle {
             !self.interrupted_unasked.contains(&worker),
             "a worker was used after an interrupt that nobody asked for: {worker:?}"
         );
+        assert!(
+            !self.tasks.get(&id).is_some_and(|task| task.template.is_stopped_by_a_kill())
+                || !self.has_created_records(worker),
+            "a task with a timeout was given to a worker that owns records: {id:?}"
+        );
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
         task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None });
         task.is_pure = call.deterministic && call.refs.is_empty() && call.end == CallEnd::Return;
@@ -244,12 +249,20 @@ impl Oracle {
         self.tasks[&id].cancel.into_iter().chain(inherited)
     }
 
-    /// Whether any task has a timeout or was cancelled by force. The kill can land just before its task starts or just
-    /// after it ends, so the oracle does not ask what the killed worker was running.
-    pub fn some_task_may_be_killed(&self) -> bool {
-        self.tasks
-            .values()
-            .any(|task| task.template.timeout.is_some() || task.cancel.is_some_and(|cancel| cancel.force))
+    /// Whether killing this worker may be the way to stop a task. The kill can land just before its task starts or just
+    /// after it ends. A timeout excuses only the loss of what the task with that timeout has created itself.
+    pub fn may_be_killed_to_stop_a_task(&self, worker: OwnerId) -> bool {
+        let runs = self.tasks.values().flat_map(|task| task.runs.iter().map(move |run| (task, run)));
+        let latest =
+            runs.filter(|(_, run)| run.worker == worker).max_by_key(|(_, run)| (run.since, run.until.is_none()));
+        let has_timeout = |task: &Task| task.template.timeout.is_some();
+        latest.is_some_and(|(task, _)| has_timeout(task))
+            || (self.tasks.values().any(has_timeout) && !self.has_created_records(worker))
+            || self.tasks.values().any(|task| task.cancel.is_some_and(|cancel| cancel.force))
+    }
+
+    fn has_created_records(&self, worker: OwnerId) -> bool {
+        self.records.keys().any(|record| record.owner == worker)
     }
 
     /// Returns the object and everything from which it was computed, including actors.

@@ -49,7 +49,8 @@ impl World {
         let remote = !self.plan.loopback && self.rng.one_in(self.plan.remote_one_in);
         let site = if remote { self.topology.add_site() } else { self.daemons[&member.id].site };
         let job = Job { id: JobId { driver: id }, origin: Default::default(), setup: Default::default() };
-        let owner = Owner::driver(job, member, self.rng.bits(), self.now() + self.topology.uptime(site));
+        let mut owner = Owner::driver(job, member, self.rng.bits(), self.now() + self.topology.uptime(site));
+        owner.set_remote(remote);
         let python = Interpreter::driver(self.rng.of([1, 1, 2, 3]), self.plan.steps, self.now() + INIT_TAKES);
         self.oracle.born(id.into(), site);
         self.oracle.works_for(id, id);
@@ -275,7 +276,7 @@ impl World {
 
     pub(super) fn kill_on_request(&mut self, worker: OwnerId) {
         if self.processes.contains_key(&worker) {
-            let end = if self.oracle.some_task_may_be_killed() { End::Forced } else { End::Requested };
+            let end = if self.oracle.may_be_killed_to_stop_a_task(worker) { End::Forced } else { End::Requested };
             self.end_process(worker, end);
         } else if self.oracle.is_alive(worker.into()) {
             self.oracle.ended(worker.into(), End::Requested);

@@ -15,7 +15,6 @@ use crate::Map;
 use crate::node::event::MemorySample;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::resources::{MEMORY, Resources, UNIT};
-use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 
 /// An amount of memory is negligible beside another amount that is this many times as large.
@@ -53,8 +52,8 @@ pub(super) struct MemoryKill {
     /// The task that the worker was running. It is `None` if the worker is an actor.
     pub task: Option<AttemptId>,
     pub bytes: u64,
-    /// What all of the node's workers together were allowed to use.
-    pub limit: u64,
+    /// What all of the node's workers together were allowed to use. It is `None` if the kernel killed the worker.
+    pub limit: Option<u64>,
     /// The other running tasks without which the victim would have had noticeably more memory.
     pub competitors: Vec<AttemptId>,
     /// The task had competitors, or its worker may have been holding memory that earlier tasks had leaked.
@@ -77,10 +76,17 @@ struct Candidate<'w> {
 impl MemoryKill {
     /// Says what happened and what to do, in a sentence whose subject is `who`.
     pub fn describe(&self, who: &str, node_address: &str) -> String {
-        let (used, limit) = (self.bytes >> 20, self.limit >> 20);
+        let when = match self.limit {
+            Some(limit) => format!(
+                "when it used {} MiB on the node at {node_address}, whose workers may use {} MiB in all",
+                self.bytes >> 20,
+                limit >> 20
+            ),
+            None => format!("by the kernel on the node at {node_address}, which had no memory left"),
+        };
         format!(
-            "{who} was killed when it used {used} MiB on the node at {node_address}, whose workers may use {limit} MiB \
-             in all. Work on less data at a time, say what it needs with the option memory=, or give the node more memory"
+            "{who} was killed {when}. Work on less data at a time, say what it needs with the option memory=, or give \
+             the node more memory"
         )
     }
 }
@@ -107,6 +113,10 @@ impl MemoryMonitor {
         if used <= limit {
             return None;
         }
+        // Objects do not count against the allowance, but they fill the machine like any other memory.
+        let is_machine_full = sample.allowance.is_none_or(|allowance| used <= allowance);
+        let shared: Map<_, _> = sample.shared.iter().copied().filter(|_| is_machine_full).collect();
+        let shared_by = |id| shared.get(&id).copied().unwrap_or(0);
         let (mut idle_workers, mut candidates) = (Vec::new(), Vec::new());
         for (id, worker, bytes) in staying {
             if worker.is_available() {
@@ -115,9 +125,9 @@ impl MemoryMonitor {
                 used -= bytes;
             } else if worker.killed_to_stop.is_some() {
                 used -= bytes;
-            } else if worker.actor.is_some() || !worker.sent.is_empty() {
-                let first = tasks.in_order_sent(&worker.sent).first().copied();
-                let task = first.filter(|&it| tasks[it].batch.template.kind == Kind::Function);
+            } else if worker.actor.is_some() || !worker.sent.is_empty() || !worker.unsent.is_empty() {
+                let task = task_to_blame(worker, tasks);
+                let (private, bytes) = (bytes, bytes + shared_by(id));
                 let reserved = resources_of(id).map_or(0, |resources| resources.get(MEMORY) / UNIT);
                 candidates.push(Candidate {
                     id,
@@ -126,12 +136,15 @@ impl MemoryMonitor {
                     is_retryable: task.is_some_and(|it| tasks[it].may_be_rerun_here()),
                     bytes,
                     unreserved: bytes.saturating_sub(reserved),
-                    growth: bytes.saturating_sub(previous.get(&id).copied().unwrap_or(0)),
+                    growth: private.saturating_sub(previous.get(&id).copied().unwrap_or(0)),
                 });
             }
         }
         let victim = choose_victim(&candidates).filter(|_| used > limit).map(|victim| {
-            let kill = kill_of(victim, &candidates, limit);
+            let mut kill = kill_of(victim, &candidates, limit + if is_machine_full { sample.in_objects() } else { 0 });
+            // The store spills when memory is short, so a task that is well within the machine's size may fit next time.
+            kill.may_fit_alone |=
+                is_machine_full && kill.bytes < sample.limit / 2 && sample.stored >= kill.bytes / NEGLIGIBLE_RATIO;
             self.leaving.insert(victim.id, Leaving { bytes: kill.bytes, expected_by: None, kill: Some(kill.clone()) });
             (victim.id, kill)
         });
@@ -141,6 +154,14 @@ impl MemoryMonitor {
     /// Returns why a worker that has exited was killed, if it was killed for its memory.
     pub fn on_worker_exited(&mut self, worker: OwnerId) -> Option<MemoryKill> {
         self.leaving.get_mut(&worker)?.kill.take()
+    }
+
+    /// Describes the death of a worker that the kernel killed before the monitor had chosen a victim. `worker` has
+    /// already left the pool.
+    pub fn kill_by_kernel(&self, id: OwnerId, worker: &Worker, workers: &WorkerPool, tasks: &TaskTable) -> MemoryKill {
+        let (competitors, bytes) = (running_tasks(workers, tasks), self.used_by(id));
+        let may_fit_alone = !competitors.is_empty() || worker.has_ended_a_task || worker.sent.len() > 1;
+        MemoryKill { task: task_to_blame(worker, tasks), bytes, limit: None, competitors, may_fit_alone }
     }
 
     pub fn used_by(&self, worker: OwnerId) -> u64 {
@@ -154,6 +175,16 @@ impl MemoryMonitor {
             assert!(workers.get(id).is_none_or(|it| it.is_retiring), "a victim could get more tasks: {id:?}");
         }
     }
+}
+
+/// Returns the task that a worker is running or is receiving the inputs of, unless the worker is an actor.
+fn task_to_blame(worker: &Worker, tasks: &TaskTable) -> Option<AttemptId> {
+    tasks.in_order_sent(&worker.sent).first().or(worker.unsent.first()).copied().filter(|_| worker.actor.is_none())
+}
+
+/// Lists the tasks that can be expected to end and free their memory.
+pub(super) fn running_tasks(workers: &WorkerPool, tasks: &TaskTable) -> Vec<AttemptId> {
+    workers.iter().filter(|(_, it)| it.is_active()).filter_map(|(_, it)| task_to_blame(it, tasks)).collect()
 }
 
 /// Jobs have equal shares of the memory that nobody has reserved, so the job that uses most of that memory is the job
@@ -187,5 +218,5 @@ fn kill_of(victim: &Candidate, candidates: &[Candidate], limit: u64) -> MemoryKi
     }
     let has_shared_its_worker = victim.worker.has_ended_a_task || victim.worker.sent.len() > 1;
     let may_fit_alone = has_shared_its_worker || !competitors.is_empty();
-    MemoryKill { task: victim.task, bytes: victim.bytes, limit, competitors, may_fit_alone }
+    MemoryKill { task: victim.task, bytes: victim.bytes, limit: Some(limit), competitors, may_fit_alone }
 }

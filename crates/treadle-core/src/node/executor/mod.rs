@@ -241,6 +241,9 @@ impl Executor {
     ) {
         let Some(task) = self.tasks.set_inputs(attempt_id, result) else { return };
         match (task.batch.call, &task.inputs, task.worker()) {
+            (_, Inputs::Missing(ReadMiss { lacks_memory: true, .. }), _) => {
+                self.on_no_memory_for_inputs(ctx, attempt_id)
+            }
             (Some(call), ..) => self.actors.mark_dirty(call.actor, attempt_id.record.owner),
             (None, &Inputs::Missing(miss), _) => self.end_task(ctx, attempt_id, AttemptResult::InputMissing(miss)),
             (None, _, Some(worker)) => self.workers.mark_dirty(worker),

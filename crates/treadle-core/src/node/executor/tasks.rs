@@ -153,7 +153,7 @@ impl Task {
 
     /// Returns whether the node may run this same attempt again from its start, without telling the owner.
     pub fn may_be_rerun_here(&self) -> bool {
-        self.batch.template.retries > 0 && !self.has_yielded
+        (self.batch.template.retries > 0 && !self.has_yielded) || !matches!(self.state, TaskState::Sent(_))
     }
 
     /// Returns whether this task may be sent to a worker that is running `other`.
@@ -243,6 +243,11 @@ impl TaskTable {
         let task = self.tasks.get_mut(&attempt_id)?;
         task.inputs = result.map_or_else(Inputs::Missing, Inputs::Here);
         Some(task)
+    }
+
+    /// Forgets a failed read, so that the task's inputs are asked for again when they are needed.
+    pub fn forget_inputs(&mut self, attempt_id: AttemptId) {
+        self.known(attempt_id).inputs = Inputs::NotRequested;
     }
 
     pub fn await_packages(&mut self, attempt_id: AttemptId, installer: OwnerId) {

@@ -51,7 +51,7 @@ fn succeeded(pieces: u32) -> AttemptResult {
 }
 
 fn miss() -> ReadMiss {
-    ReadMiss { object: attempt(99).record.object(0), sought_for: Duration::ZERO, cut_off: false }
+    ReadMiss { object: attempt(99).record.object(0), sought_for: Duration::ZERO, cut_off: false, lacks_memory: false }
 }
 
 /// The locations of an object of this size whose only replica is on this node.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::memory_monitor::MemoryKill;
+use super::memory_monitor::{MemoryKill, running_tasks};
 use super::result_batcher::ResultBatcher;
 use super::result_reporter::Storage;
 use super::tasks::{Inputs, TaskState};
@@ -206,6 +206,10 @@ impl Executor {
         self.workers.retire(ctx, worker, RetirePolicy::WhenItsTasksEnd);
     }
 
+    pub fn on_worker_owns_records(&mut self, worker: OwnerId) {
+        self.workers.note_owns_records(worker);
+    }
+
     pub fn on_exit_actor(&mut self, ctx: &mut Context, worker: OwnerId) {
         self.retire_actor(ctx, worker, Some("it called exit_actor"));
     }
@@ -305,14 +309,44 @@ impl Executor {
         relief.idle_workers.into_iter().for_each(|id| self.workers.retire(ctx, id, RetirePolicy::WhenUnneeded));
         let Some((id, kill)) = relief.victim else { return };
         ctx.counters.workers_killed_for_memory += 1;
+        if sample.is_machine_short() && kill.may_fit_alone {
+            let now = ctx.now();
+            ctx.memory.want(now, kill.bytes);
+        }
         match kill.task {
-            Some(task) => {
-                let reason =
-                    kill.describe(&format!("{}()", self.tasks[task].batch.template.name), &ctx.member().address());
-                self.kill_worker_to_stop(ctx, id, task, Failure::OutOfMemory { reason });
-            }
+            Some(task) => self.kill_worker_to_stop(ctx, id, task, self.failure_of(ctx, task, &kill)),
             None => self.workers.kill(ctx, id),
         }
+    }
+
+    fn failure_of(&self, ctx: &Context, task: AttemptId, kill: &MemoryKill) -> Failure {
+        let name = format!("{}()", self.tasks[task].batch.template.name);
+        Failure::OutOfMemory { reason: kill.describe(&name, &ctx.member().address()) }
+    }
+
+    pub fn on_killed_by_kernel(&mut self, worker: OwnerId) {
+        self.workers.note_killed_by_kernel(worker);
+    }
+
+    /// A task whose inputs found no room is tried again when the other running tasks have ended. If there are none, it
+    /// fails.
+    pub(super) fn on_no_memory_for_inputs(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        self.tasks.forget_inputs(attempt_id);
+        let task = &self.tasks[attempt_id];
+        let failure = Failure::no_memory_for(&format!("the inputs of {}()", task.batch.template.name), ctx.member());
+        match (task.worker(), task.batch.call) {
+            // The inputs were only being fetched ahead.
+            (None, None) => return,
+            (Some(worker), None) => {
+                let mut competitors = running_tasks(&self.workers, &self.tasks);
+                competitors.retain(|&other| other != attempt_id);
+                if !competitors.is_empty() && self.retry_alone(ctx, worker, attempt_id, competitors) {
+                    return;
+                }
+            }
+            (_, Some(_)) => {}
+        }
+        self.end_task(ctx, attempt_id, AttemptResult::failed(failure));
     }
 
     /// Kills a worker in order to stop one task, which then ends with `failure`. If an earlier task's result still
@@ -330,9 +364,14 @@ impl Executor {
     /// Ends or queues again the tasks of a worker that has exited. This does nothing unless `id` is one of this node's
     /// workers.
     pub fn on_worker_exited(&mut self, ctx: &mut Context, id: OwnerId, reason: &str) {
-        let Some(worker) = self.workers.remove(id) else { return };
+        let Some(mut worker) = self.workers.remove(id) else { return };
         self.scheduler.release_slot(id);
-        let memory_kill = self.memory.on_worker_exited(id);
+        let mut memory_kill = self.memory.on_worker_exited(id);
+        if worker.is_killed_by_kernel && memory_kill.is_none() && worker.killed_to_stop.is_none() {
+            ctx.counters.workers_killed_for_memory += 1;
+            let kill = memory_kill.insert(self.memory.kill_by_kernel(id, &worker, &self.workers, &self.tasks));
+            worker.killed_to_stop = kill.task.map(|task| (task, self.failure_of(ctx, task, kill)));
+        }
         let out_of_memory =
             memory_kill.as_ref().map(|kill| kill.describe("memory ran out, and it", &ctx.member().address()));
         let reason = out_of_memory.as_deref().unwrap_or(reason);
@@ -347,6 +386,13 @@ impl Executor {
             self.end_task(ctx, attempt_id, crash.clone());
         }
         for &attempt_id in &worker.unsent {
+            if let Some((_, failure)) = worker.killed_to_stop.as_ref().filter(|(stopped, _)| *stopped == attempt_id) {
+                let kill = memory_kill.as_ref().filter(|kill| kill.may_fit_alone);
+                if !kill.is_some_and(|kill| self.retry_alone(ctx, id, attempt_id, kill.competitors.clone())) {
+                    self.end_task(ctx, attempt_id, AttemptResult::failed(failure.clone()));
+                }
+                continue;
+            }
             // A worker that never attached could not be started, and another worker would most likely fail in the same
             // way.
             if worker.is_attached && self.jobs.contains(worker.job) {
@@ -383,7 +429,7 @@ impl Executor {
             let result = match &worker.killed_to_stop {
                 Some((stopped, failure)) if *stopped == attempt_id => {
                     let kill = memory_kill.filter(|kill| kill.may_fit_alone);
-                    if kill.is_some_and(|kill| self.retry_alone(ctx, id, attempt_id, kill)) {
+                    if kill.is_some_and(|kill| self.retry_alone(ctx, id, attempt_id, kill.competitors.clone())) {
                         continue;
                     }
                     let retryable = self.tasks[attempt_id].has_yielded && kill.is_some();
@@ -404,11 +450,17 @@ impl Executor {
     /// Queues a task again that was killed for lack of memory, and returns whether it could. The task's owner is not
     /// told, so the task loses no retry. Once the owner has been sent a stream's item, only the owner can retry
     /// that stream.
-    fn retry_alone(&mut self, ctx: &mut Context, worker: OwnerId, attempt_id: AttemptId, kill: &MemoryKill) -> bool {
+    fn retry_alone(
+        &mut self,
+        ctx: &mut Context,
+        worker: OwnerId,
+        attempt_id: AttemptId,
+        competitors: Vec<AttemptId>,
+    ) -> bool {
         let task = &self.tasks[attempt_id];
         let template = &task.batch.template;
         let may_run_again = task.may_be_rerun_here() && !task.is_cancelled;
-        if !may_run_again || !self.scheduler.retry_alone(&self.tasks, attempt_id, kill.competitors.clone()) {
+        if !may_run_again || !self.scheduler.retry_alone(&self.tasks, attempt_id, competitors) {
             return false;
         }
         ctx.record_incident(Incident::task_failed(

@@ -70,6 +70,10 @@ pub(super) struct Worker {
     pub idle_since: Time,
     /// The worker may still hold memory that an earlier task leaked.
     pub has_ended_a_task: bool,
+    /// The kernel has killed the worker for lack of memory.
+    pub is_killed_by_kernel: bool,
+    /// The worker has created a record, which would be lost if the worker were killed to stop some later task.
+    owns_records: bool,
     /// The worker's task is waiting in `get` or `wait`.
     is_blocked: bool,
     /// The worker has stopped answering, so it gets no tasks.
@@ -106,6 +110,8 @@ impl Worker {
             killed_to_stop: None,
             idle_since: now,
             has_ended_a_task: false,
+            is_killed_by_kernel: false,
+            owns_records: false,
             is_blocked: false,
             is_frozen: false,
             gpus: None,
@@ -121,7 +127,9 @@ impl Worker {
     }
 
     fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
-        self.environment == template.environment.settings && self.gpus.as_ref().is_none_or(|seen| seen == gpus)
+        self.environment == template.environment.settings
+            && self.gpus.as_ref().is_none_or(|seen| seen == gpus)
+            && !(self.owns_records && template.is_stopped_by_a_kill())
     }
 
     /// Returns whether the worker can be using its CPUs, because it is neither blocked nor frozen.
@@ -325,6 +333,10 @@ impl WorkerPool {
         Some(worker)
     }
 
+    pub fn note_owns_records(&mut self, id: OwnerId) {
+        self.workers.entry(id).and_modify(|worker| worker.owns_records = true);
+    }
+
     pub fn set_frozen(&mut self, now: Time, id: OwnerId, is_frozen: bool) -> &Worker {
         if is_frozen {
             self.on_last_task.remove(&id);
@@ -394,6 +406,11 @@ impl WorkerPool {
         let is_first = reason.is_none();
         reason.get_or_insert((task, failure));
         is_first
+    }
+
+    pub fn note_killed_by_kernel(&mut self, id: OwnerId) {
+        self.stop_using(id);
+        self.workers.entry(id).and_modify(|worker| worker.is_killed_by_kernel = true);
     }
 
     pub fn end_job(&mut self, ctx: &mut Context, job: JobId) {

@@ -56,6 +56,15 @@ pub(super) enum Purpose {
     Serve(NodeId, RequestId),
 }
 
+/// Says why a piece could not be had.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum PullError {
+    /// None of the piece's sources has been good for this long.
+    Stalled(Duration),
+    /// This node has too little memory for the piece.
+    NoMemory,
+}
+
 /// Describes a read for a local task or process.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Read {
@@ -182,22 +191,27 @@ impl Gathers {
         recipient.map_or(Consumer::Staging, |process| Consumer::Reader(process.into()))
     }
 
-    /// Gives a gather one of its pieces. An error says for how long none of that piece's sources has been good.
+    /// Gives a gather one of its pieces.
     pub fn fill(
         &mut self,
         ctx: &mut Context,
         peers: &Peers,
         index: GatherIndex,
         object: ObjectId,
-        result: Result<Bytes, Duration>,
+        result: Result<Bytes, PullError>,
     ) {
         let GatherIndex { purpose, serial, position } = index;
         let Some(gather) = self.open.get_mut(&purpose).filter(|gather| gather.serial == serial) else { return };
         let bytes = match (result, purpose) {
             (Ok(bytes), _) => bytes,
             (Err(_), Purpose::Serve(..)) => Bytes::new(),
-            (Err(stalled_for), _) => {
-                let miss = describe_miss(ctx, peers, &gather.sources, object, stalled_for);
+            (Err(error), _) => {
+                let miss = match error {
+                    PullError::Stalled(stalled_for) => describe_miss(ctx, peers, &gather.sources, object, stalled_for),
+                    PullError::NoMemory => {
+                        ReadMiss { object, sought_for: Duration::ZERO, cut_off: false, lacks_memory: true }
+                    }
+                };
                 self.open.remove(&purpose);
                 return self.deliver(ctx, purpose, Err(miss));
             }
@@ -294,5 +308,10 @@ pub(crate) fn describe_miss(
     let endpoints = outcome.map(|outcome| outcome.sources(object)).unwrap_or_default();
     let are_all_silent = outcome.is_some() && !endpoints.iter().any(|&source| peers.is_healthy(ctx, source));
     let heard_at = endpoints.iter().map(|&source| peers.last_known_good(ctx, source)).max().filter(|_| are_all_silent);
-    ReadMiss { object, sought_for: heard_at.map_or(stalled_for, |at| ctx.now() - at), cut_off: are_all_silent }
+    ReadMiss {
+        object,
+        sought_for: heard_at.map_or(stalled_for, |at| ctx.now() - at),
+        cut_off: are_all_silent,
+        lacks_memory: false,
+    }
 }

@@ -5,6 +5,7 @@
 //! - Every read ends, either with its pieces or with a miss that says how long the piece's sources have been failing.
 //! - The memory that a read takes in the node is bounded however large the read is, because a large read is streamed to
 //!   its process and pauses while that process is behind.
+//!   A large piece is fetched or loaded only when memory has been reserved for it.
 //!
 //! It leaves to the object's owner what a miss means, and it never stores a replica. It leaves to the router how
 //! to reach a holder beyond a partition, and only names the owner's node as a possible relay.
@@ -33,7 +34,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub(super) use self::gather::{BULK_FROM_BYTES, ReaderEvent, describe_miss};
-use self::gather::{Gathers, Purpose, Read};
+use self::gather::{Gathers, PullError, Purpose, Read};
 use self::puller::{Pulled, Puller};
 use self::request::PullRequest;
 use self::resolved_inputs::ResolvedInputCache;
@@ -197,6 +198,10 @@ impl Reader {
         }
     }
 
+    pub fn on_memory_sampled(&mut self) {
+        self.puller.ask_for_room_again();
+    }
+
     pub fn has_new_pulls(&self) -> bool {
         self.puller.has_new_requests() || self.gathers.may_have_resumed()
     }
@@ -277,9 +282,11 @@ impl Reader {
         options: FetchOptions,
     ) {
         let only = if let [(attempt_id, index)] = *wanted { Some(attempt_id.record.object(index)) } else { None };
+        // A reader must hear of a large piece's size from its holder, because a cache sends what it has at once.
+        let may_redirect = || store.parts().find(wanted[0].0, wanted[0].1).is_none_or(|it| options.allows(it.bytes()));
         match only {
             Some(object) if options.redirect == Redirect::Followed => self.serve_from_cache(ctx, peers, fetch, object),
-            Some(object) if self.server.try_to_redirect(ctx, fetch, object, options) => {}
+            Some(object) if may_redirect() && self.server.try_to_redirect(ctx, fetch, object, options) => {}
             _ => self.server.serve_from_store(ctx, store, fetch, wanted, options),
         }
     }
@@ -289,7 +296,7 @@ impl Reader {
         let target = self.gathers.open_for_node(fetch, ctx.now() + REDIRECT_WAIT);
         let cached = self.puller.cached(ctx.now(), object);
         if cached.is_some() || !self.puller.join_shared_pull(object, target) {
-            self.gathers.fill(ctx, peers, target, object, cached.ok_or(Duration::ZERO));
+            self.gathers.fill(ctx, peers, target, object, cached.ok_or(PullError::Stalled(Duration::ZERO)));
         }
     }
 }

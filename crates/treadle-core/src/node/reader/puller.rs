@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::cache::{Cache, CacheAdmission};
-use super::gather::{GatherIndex, Gathers, ReaderEvent};
+use super::gather::{GatherIndex, Gathers, PullError, ReaderEvent};
 use super::pull_queues::{PullBatch, PullQueues, Source};
 use super::request::{CacheUse, NextSource, PullRequest};
 use super::sources;
@@ -19,6 +19,7 @@ use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
 use crate::node::event::{Extent, IoError, IoJob, IoResult};
+use crate::node::memory_gauge::Room;
 use crate::node::store::{LoadFor, ReadLoad, Store};
 use crate::protocol::ids::{NodeId, ObjectId};
 use crate::protocol::member::Health;
@@ -35,6 +36,8 @@ pub(super) struct Puller {
     /// The requests whose ranges the store is joining into one buffer.
     reassembling: Map<u64, PullRequest>,
     last_reassembly: u64,
+    /// The requests for large pieces that have found no room in memory yet, each with the source to ask.
+    awaiting_memory: Vec<(Source, PullRequest)>,
     /// A request has been queued since the queues were last asked for their ready batches.
     has_new_requests: bool,
     pulled: VecDeque<Pulled>,
@@ -47,8 +50,7 @@ pub(super) struct Puller {
 pub(super) struct Pulled {
     pub target: GatherIndex,
     pub object: ObjectId,
-    /// An error says for how long none of the piece's sources has been good.
-    pub result: Result<Bytes, Duration>,
+    pub result: Result<Bytes, PullError>,
 }
 
 impl Puller {
@@ -59,6 +61,7 @@ impl Puller {
             cache: Cache::new(cache_bytes),
             reassembling,
             last_reassembly: 0,
+            awaiting_memory: Vec::new(),
             has_new_requests: false,
             pulled,
             unreachable_holders,
@@ -104,7 +107,7 @@ impl Puller {
                     return self.on_own_replica_read(ctx, peers, store, request, Ok(bytes), ctx.now());
                 }
                 Some(extent @ Extent::Disk { .. }) => {
-                    request.expected_bytes = extent.bytes();
+                    request.set_exact_size(extent.bytes());
                     Some(Source::Disk)
                 }
                 None => {
@@ -123,7 +126,7 @@ impl Puller {
             None if self.is_answered_by_cache(ctx, &mut request) => {}
             None => match request.back_off(ctx.now(), ctx.me()) {
                 Some(time) => self.queues.retry_at(time, request),
-                None => self.finish(ctx, &request, Err(request.stalled_for(ctx.now()))),
+                None => self.finish(ctx, &request, Err(PullError::Stalled(request.stalled_for(ctx.now())))),
             },
         }
     }
@@ -148,7 +151,9 @@ impl Puller {
     fn ask(&mut self, source: Source, request: PullRequest) {
         let PullRequest { verify, redirect, .. } = request;
         let options = match source {
-            Source::Holder(_) => FetchOptions { verify, redirect, offset: request.offset() },
+            Source::Holder(_) => {
+                FetchOptions { verify, redirect, offset: request.offset(), takes_large: request.is_large() }
+            }
             Source::Disk | Source::Owner(_) => FetchOptions::default(),
         };
         self.enqueue(source, options, request);
@@ -159,7 +164,7 @@ impl Puller {
         self.has_new_requests = true;
     }
 
-    fn finish(&mut self, ctx: &Context, request: &PullRequest, result: Result<Bytes, Duration>) {
+    fn finish(&mut self, ctx: &Context, request: &PullRequest, result: Result<Bytes, PullError>) {
         let object = request.object();
         if request.caching != CacheUse::Shared {
             return self.pulled.push_back(Pulled { target: request.target, object, result });
@@ -194,6 +199,7 @@ impl Puller {
             let is_wanted = !request.is_paced || request.caching == CacheUse::Shared || gathers.awaits(request.target);
             is_wanted && !self.is_answered_by_cache(ctx, request)
         });
+        self.set_aside_requests_without_memory(ctx, &mut batch);
         let extents =
             if batch.source == Source::Disk { self.locate_on_disk(ctx, peers, store, &mut batch) } else { Vec::new() };
         let Some(first) = batch.requests.front() else { return self.queues.discard(&batch) };
@@ -216,6 +222,23 @@ impl Puller {
             }
         }
         self.queues.mark_in_flight(id, batch);
+    }
+
+    fn set_aside_requests_without_memory(&mut self, ctx: &mut Context, batch: &mut PullBatch) {
+        if !batch.requests.iter().any(PullRequest::is_large) {
+            return;
+        }
+        for mut request in mem::take(&mut batch.requests) {
+            match request.reserve_memory(ctx) {
+                Ok(()) => batch.requests.push_back(request),
+                Err(Room::NotYet) => self.awaiting_memory.push((batch.source, request)),
+                Err(_) => self.finish(ctx, &request, Err(PullError::NoMemory)),
+            }
+        }
+    }
+
+    pub fn ask_for_room_again(&mut self) {
+        mem::take(&mut self.awaiting_memory).into_iter().for_each(|(source, request)| self.ask(source, request));
     }
 
     /// Returns the extents to load for a batch. A request whose piece has left the disk since the request was queued is
@@ -295,8 +318,12 @@ impl Puller {
         let PullBatch { source, options, requests, sent_at, .. } = batch;
         ctx.counters.bytes_fetched += pieces.bytes() as u64;
         let mut pieces = pieces.0.into_iter();
-        for mut request in requests {
+        for (position, mut request) in requests.into_iter().enumerate() {
             match (pieces.next(), status, source) {
+                (_, FetchStatus::Large(bytes), _) if position == 0 => {
+                    request.set_exact_size(bytes);
+                    self.ask(source, request);
+                }
                 (Some(range), FetchStatus::Partial, _) if !range.is_empty() => {
                     request.add_range(range);
                     self.ask(source, request);
@@ -331,7 +358,7 @@ impl Puller {
         let request = self.reassembling.remove(&id).expect("each reassembly ends once");
         // Reassembly fails only for lack of memory. The miss says that no source has failed, so the owner retries the
         // read.
-        self.finish(ctx, &request, results.pop().and_then(Result::ok).ok_or(Duration::ZERO));
+        self.finish(ctx, &request, results.pop().and_then(Result::ok).ok_or(PullError::Stalled(Duration::ZERO)));
     }
 
     pub fn on_redirect(&mut self, ctx: &mut Context, peers: &Peers, store: &mut Store, id: RequestId, to: NodeId) {
@@ -410,7 +437,8 @@ impl Puller {
     /// Checks that each gather is missing exactly the pieces that some pull will bring to it.
     pub fn check_invariants(&self, missing_pieces: impl Iterator<Item = (GatherIndex, usize)>) {
         self.queues.check_invariants();
-        let requests = || self.queues.requests().chain(self.reassembling.values());
+        let awaiting_memory = self.awaiting_memory.iter().map(|(_, request)| request);
+        let requests = || self.queues.requests().chain(self.reassembling.values()).chain(awaiting_memory.clone());
         let is_shared = |request: &&PullRequest| request.caching == CacheUse::Shared;
         self.cache.check_invariants(requests().filter(is_shared).map(PullRequest::object));
         let mut coming = Map::<GatherIndex, usize>::default();

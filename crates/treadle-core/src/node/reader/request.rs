@@ -6,9 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::gather::GatherIndex;
+use crate::node::context::Context;
 use crate::node::event::FileId;
+use crate::node::memory_gauge::{Reservation, Room};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId};
-use crate::protocol::message::Redirect;
+use crate::protocol::message::{RESERVE_FROM_BYTES, Redirect};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::Holders;
 use crate::protocol::time::Time;
@@ -19,7 +21,7 @@ use crate::protocol::wire::SHARE_FROM_BYTES;
 pub(super) struct PullRequest {
     pub attempt_id: AttemptId,
     pub index: u32,
-    /// The mean size of the record's pieces, or the piece's exact size if it is on this node's disk.
+    /// The mean size of the record's pieces, or the piece's exact size once that is known.
     pub expected_bytes: u64,
     /// The gather that wants the piece. If `caching` is `Shared`, the piece goes through the cache to every gather that
     /// waits for it.
@@ -57,6 +59,14 @@ struct RareState {
     retries: u32,
     /// The latest time at which any source that has failed is known to have been good.
     last_good: Option<Time>,
+    /// It is `None` unless the piece is known to be large.
+    memory: Option<Memory>,
+}
+
+#[derive(Debug)]
+enum Memory {
+    Needed { asked_at: Option<Time> },
+    Reserved { _reservation: Reservation },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,6 +129,29 @@ impl PullRequest {
 
     pub fn object(&self) -> ObjectId {
         self.attempt_id.record.object(self.index)
+    }
+
+    pub fn set_exact_size(&mut self, bytes: u64) {
+        self.expected_bytes = bytes;
+        if bytes >= RESERVE_FROM_BYTES {
+            self.rare.get_or_insert_default().memory.get_or_insert(Memory::Needed { asked_at: None });
+        }
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.memory.is_some())
+    }
+
+    /// Reserves memory for the piece if it needs that. An error is never [`Room::Reserved`].
+    pub fn reserve_memory(&mut self, ctx: &mut Context) -> Result<(), Room> {
+        let Some(memory) = self.rare.as_mut().and_then(|rare| rare.memory.as_mut()) else { return Ok(()) };
+        let Memory::Needed { asked_at } = memory else { return Ok(()) };
+        let now = ctx.now();
+        match ctx.memory.reserve(now, self.expected_bytes, *asked_at.get_or_insert(now)) {
+            Room::Reserved(reservation) => *memory = Memory::Reserved { _reservation: reservation },
+            lack => return Err(lack),
+        }
+        Ok(())
     }
 
     /// Returns where in the piece the next range begins. Every replica has the same bytes, so any holder can send that

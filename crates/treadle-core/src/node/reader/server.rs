@@ -79,13 +79,19 @@ impl Server {
         store: &mut Store,
         fetch: (NodeId, RequestId),
         wanted: &[(AttemptId, u32)],
-        FetchOptions { verify, offset, .. }: FetchOptions,
+        options @ FetchOptions { verify, offset, .. }: FetchOptions,
     ) {
         let pieces = Vec::with_capacity(wanted.len());
         let mut reply = Reply { verify, status: FetchStatus::Whole, pieces, extents: Vec::new() };
         let (mut extents, mut disk_bytes) = (Vec::new(), 0);
         for &(attempt_id, index) in wanted {
             match store.parts().find(attempt_id, index) {
+                Some(extent) if !options.allows(extent.bytes()) => {
+                    if reply.pieces.is_empty() {
+                        reply.status = FetchStatus::Large(extent.bytes());
+                    }
+                    break;
+                }
                 Some(Extent::Memory(bytes)) if !verify && offset == 0 => reply.pieces.push(bytes),
                 Some(Extent::Memory(bytes)) => {
                     let bytes =

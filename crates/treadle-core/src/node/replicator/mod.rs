@@ -157,6 +157,10 @@ impl Replicator {
         }
     }
 
+    pub fn on_push_invited(&mut self, ctx: &mut Context, store: &Store, by: NodeId, id: RequestId) {
+        self.pusher.on_invited(ctx, store, by, id);
+    }
+
     pub fn on_pushed(
         &mut self,
         ctx: &mut Context,

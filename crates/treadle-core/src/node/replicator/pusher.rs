@@ -16,7 +16,7 @@ use crate::node::context::Context;
 use crate::node::store::{Store, StripeId};
 use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RepairOrigin, RequestId};
+use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RESERVE_FROM_BYTES, RepairOrigin, RequestId};
 use crate::protocol::replica_locations::Holders;
 use crate::protocol::segment::Segment;
 use crate::protocol::time::Time;
@@ -166,13 +166,20 @@ impl Pusher {
     fn send(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, push: Push, to: Option<NodeId>) {
         let id = ctx.new_request_id();
         if let Some(node) = to {
-            let StripeId { attempt_id, indices } = push.replica.stripe.clone();
-            let (segment, origin, job) = (push.replica.segment.clone(), push.origin.clone(), store.job_of(attempt_id));
-            ctx.counters.bytes_pushed += segment.contents.bytes();
             peers.watch(ctx, node);
-            ctx.send_to_node(node, NodeToNode::Push { id, attempt_id, job, indices, segment, origin });
+            match push.replica.segment.contents.bytes() {
+                bytes @ RESERVE_FROM_BYTES.. => ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes }),
+                _ => push.send_bytes(ctx, store, node, id),
+            }
         }
         self.outgoing.insert(id, Outgoing { push, to, sent_at: ctx.now() });
+    }
+
+    pub fn on_invited(&mut self, ctx: &mut Context, store: &Store, by: NodeId, id: RequestId) {
+        match self.outgoing.get(&id) {
+            Some(outgoing) => outgoing.push.send_bytes(ctx, store, by, id),
+            None => ctx.send_to_node(by, NodeToNode::WithdrawPush(id)),
+        }
     }
 
     fn try_next_target(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, push: Push) {
@@ -283,6 +290,13 @@ impl Pusher {
 }
 
 impl Push {
+    fn send_bytes(&self, ctx: &mut Context, store: &Store, to: NodeId, id: RequestId) {
+        let StripeId { attempt_id, indices } = self.replica.stripe.clone();
+        let (segment, origin, job) = (self.replica.segment.clone(), self.origin.clone(), store.job_of(attempt_id));
+        ctx.counters.bytes_pushed += segment.contents.bytes();
+        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, indices, segment, origin });
+    }
+
     /// Describes a push whose receiver joins existing `holders`, and announces itself to them and to the owner.
     fn joining(ctx: &Context, replica: Replica, reason: PushReason, holders: Holders, set: &ReplicaSet) -> Self {
         let was_intact = replica.segment.is_intact(replica.stripe.attempt_id.record);

@@ -154,6 +154,10 @@ impl Store {
         self.parts.spill_first(|owner| self.worker_jobs.job_of(owner).is_some_and(|job| silent.contains(&job.driver)));
     }
 
+    pub fn on_memory_short(&mut self) {
+        self.is_dirty = true;
+    }
+
     pub fn needs_to_make_room(&self) -> bool {
         self.is_dirty
     }

@@ -4,6 +4,8 @@
 //! A new part is already in memory when the store hears of it. If the part overfills the store, it is not admitted
 //! until spilling has made room, which slows whoever produced it. If the disk cannot help, the part is refused.
 //!
+//! While the machine is short of memory, parts are spilled however little the store holds.
+//!
 //! Backup replicas are spilled earlier, while there is still room. Each new part then reuses the pages that a backup
 //! has left, which costs several times less than touching fresh pages. Nothing waits for an early spill, so a slow disk
 //! only does fewer of them.
@@ -94,19 +96,24 @@ impl SpillManager {
         disk: &DiskMonitor,
     ) -> Option<(IoJob, Spill)> {
         let (resident, capacity) = (parts.memory_bytes().saturating_sub(self.spilling_bytes), ctx.member().store_bytes);
-        if resident <= capacity / 2 || self.running >= IO_JOBS_AT_ONCE || !disk.may_write(ctx.now()) {
+        let is_memory_short = ctx.memory.shortfall() > self.spilling_bytes;
+        if (resident <= capacity / 2 && !is_memory_short)
+            || self.running >= IO_JOBS_AT_ONCE
+            || !disk.may_write(ctx.now())
+        {
             return None;
         }
         if self.running == 0 {
             self.spilled_up_to = SpillRank::default();
         }
         let (rank, attempt_id, part) = parts.next_to_spill(self.spilled_up_to)?;
-        let is_urgent = is_nearly_full(ctx, resident);
+        let is_urgent = is_memory_short || is_nearly_full(ctx, resident);
         let caching = if is_urgent { Caching::All } else { self.caching_for_early_spill(ctx, peers, part)? };
         let Place::Memory(data) = &part.place else { unreachable!("only parts in memory are ranked") };
         let file = FileId(ctx.new_id());
         self.spilled_up_to = rank;
         self.running += 1;
+        ctx.memory.set_store_spilling(true);
         self.spilling_bytes += part.contents.bytes();
         let job = IoJob::Spill { file, extents: vec![Extent::Memory(data.clone())], caching };
         Some((job, Spill { attempt_id, part: part.id, contents: part.contents.clone(), file }))
@@ -126,6 +133,7 @@ impl SpillManager {
     pub fn on_spilled(&mut self, ctx: &mut Context, parts: &mut PartTable, spill: Spill, was_written: bool) {
         let Spill { attempt_id, part, contents, file } = spill;
         self.running -= 1;
+        ctx.memory.set_store_spilling(self.running > 0);
         self.spilling_bytes -= contents.bytes();
         if !was_written {
             ctx.counters.spills_failed += 1;

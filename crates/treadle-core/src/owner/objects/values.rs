@@ -75,6 +75,10 @@ impl Objects {
         }
     }
 
+    pub fn on_put_invited(&self, ctx: &mut Context, attempt_id: AttemptId) {
+        self.puts.send(ctx, attempt_id);
+    }
+
     /// Lets no more values join this record, if it is a run of puts.
     pub fn close_run_of_puts(&mut self, id: RecordId) {
         self.puts.close_run(id);

@@ -11,7 +11,7 @@ use crate::owner::objects::{Objects, Readability, Watcher};
 use crate::owner::outage::Outage;
 use crate::owner::session::Context;
 use crate::owner::types::{Answer, Step};
-use crate::protocol::failure::{Loss, lost};
+use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
@@ -263,6 +263,9 @@ impl Gets {
             Ok(Blobs(read)) => {
                 pieces.iter_mut().filter(|piece| piece.is_empty()).zip(read).for_each(|(gap, piece)| *gap = piece);
                 Answer::Pieces(pieces, get.outage)
+            }
+            Err(ReadMiss { object, lacks_memory: true, .. }) => {
+                Answer::Failed(object, Failure::no_memory_for(&format!("object {object}"), ctx.node()).into())
             }
             Err(miss) if objects.is_piece_freed(miss.object) => lost_answer(miss.object, Loss::Freed),
             Err(miss) if objects.count_miss(ctx.now(), &mut get.outage, miss.object.record, miss.sought_for) => {

@@ -23,6 +23,8 @@ use crate::protocol::timing::LOSS_DEADLINE;
 #[derive(Debug)]
 pub struct Context {
     id: OwnerId,
+    /// This process is a driver whose link is a network connection, so it shares no memory with its node.
+    pub is_remote: bool,
     pub(super) job: Option<Arc<Job>>,
     pub(super) clock: RunningClock,
     pub(super) now: Time,
@@ -44,6 +46,7 @@ impl Context {
     pub fn new(id: OwnerId, node: Arc<Member>, seed: u64, now: Time) -> Self {
         Self {
             id,
+            is_remote: false,
             job: None,
             clock: RunningClock::new(now),
             now,
@@ -112,6 +115,10 @@ impl Context {
     /// The first serial that [`Self::reserve_serials`] would return now.
     pub fn next_serial(&self) -> u64 {
         self.last_serial + 1
+    }
+
+    pub fn has_created_records(&self) -> bool {
+        self.last_serial > 0
     }
 
     pub fn reserve_serials(&mut self, count: u64) -> Range<u64> {

@@ -34,7 +34,7 @@ impl Tasks {
         node: NodeId,
         miss: ReadMiss,
     ) {
-        let ReadMiss { object, sought_for, cut_off } = miss;
+        let ReadMiss { object, sought_for, cut_off, .. } = miss;
         if cut_off {
             for source in objects.outcome_of(object.record).sources(object) {
                 self.partitions.add_miss(ctx.now(), node, source, object.record, sought_for);

@@ -47,6 +47,8 @@ pub struct Worker {
     /// A function has been interrupted because its owner died. That may have left a library's state half
     /// changed, so this worker starts no other task.
     is_tainted: bool,
+    /// The node has been told that this worker has created a record.
+    owns_records: bool,
     /// The `position` of each caller's latest call that started while another call was running.
     latest_concurrent_calls: Map<OwnerId, u64>,
     tasks_started: u64,
@@ -101,11 +103,20 @@ impl Worker {
     }
 
     pub fn on_execute(&mut self, ctx: &mut Context, batch: Arc<Batch>, executions: Vec<Execution>) {
+        // A thread that an earlier task left behind may have created a record since that task ended.
+        self.announce_first_record(ctx);
+        let would_endanger_records = self.owns_records && batch.template.is_stopped_by_a_kill();
         self.queue.push(ctx, batch, executions);
-        if self.is_tainted {
+        if self.is_tainted || would_endanger_records {
             self.queue.hand_back(ctx, AttemptResult::NotStarted);
         } else if self.retirement.refuses_tasks() {
             self.queue.hand_back(ctx, AttemptResult::ActorGone { may_have_run: false });
+        }
+    }
+
+    fn announce_first_record(&mut self, ctx: &mut Context) {
+        if ctx.has_created_records() && !std::mem::replace(&mut self.owns_records, true) {
+            ctx.send_to_own_node(OwnerToNode::WorkerOwnsRecords);
         }
     }
 
@@ -281,6 +292,7 @@ impl Worker {
         let borrower = objects.start_registering_new_refs().then_some(ctx.id());
         let report =
             AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, has_dropped_later_calls };
+        self.announce_first_record(ctx);
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
         if has_exited {
             self.on_retire(ctx, RetirePolicy::WhenIdle);
@@ -297,7 +309,7 @@ impl Worker {
             let reason = "an input kept failing its checksum".to_owned();
             return AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
         };
-        let miss = ReadMiss { object, sought_for: took, cut_off: false };
+        let miss = ReadMiss { object, sought_for: took, cut_off: false, lacks_memory: false };
         if running.kind == Kind::Method && !self.drop_calls_after(task, running) {
             return AttemptResult::InputMissingOutOfOrder(miss);
         }

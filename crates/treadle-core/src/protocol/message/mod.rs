@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::inheritance::{Inheritance, SavedRecord};
 pub use self::nodes::{
-    DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult, Redirect,
-    RepairOrigin,
+    DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult,
+    RESERVE_FROM_BYTES, Redirect, RepairOrigin,
 };
 pub use self::notices::{NodeToOwner, RetirePolicy};
 pub use self::observability::{ExplainTarget, Explanation, HistoryPage, PastRun, PendingReason, PrintedLines};

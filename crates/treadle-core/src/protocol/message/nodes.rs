@@ -45,6 +45,13 @@ pub enum NodeToNode {
         segment: Segment,
         origin: PushOrigin,
     },
+    /// Takes the place of a large `Push`. Answered by `InvitePush`, or by a `Pushed` that says that there is no room.
+    OfferPush { id: RequestId, bytes: u64 },
+    /// Says that there is now room for a push that was offered, or whose bytes had to be dropped. Answered by a `Push`
+    /// with the same id, or by `WithdrawPush`.
+    InvitePush(RequestId),
+    /// Says that an invited push has gone to another node meanwhile.
+    WithdrawPush(RequestId),
     /// Answers `Push`, and says whether the replica was stored.
     Pushed { id: RequestId, push_result: PushResult },
     /// From a node that has just stored a replica of a stripe, to the other nodes that are thought to hold that stripe.
@@ -104,6 +111,9 @@ pub struct RepairOrigin {
     pub was_intact: bool,
 }
 
+/// The bytes of a replica or a piece of this size are sent to a node only when the node has reserved memory for them.
+pub const RESERVE_FROM_BYTES: u64 = 16 << 20;
+
 /// Says what the receiver did with a replica that was pushed to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PushResult {
@@ -123,12 +133,19 @@ pub struct FetchOptions {
     /// Makes the holder leave out this many bytes at the start of the piece, which the reader already has.
     pub offset: u64,
     pub redirect: Redirect,
+    /// The reader knows that the piece is large, and has reserved memory for it.
+    pub takes_large: bool,
 }
 
 impl FetchOptions {
-    /// A redirect and an offset each apply to a whole fetch, so a piece that may need either is fetched alone.
+    /// Returns whether the reader can take a piece of this size.
+    pub fn allows(self, piece_bytes: u64) -> bool {
+        self.takes_large || self.offset > 0 || piece_bytes < RESERVE_FROM_BYTES
+    }
+
+    /// A redirect, an offset and a reservation each apply to a whole fetch, so a piece that may need one is fetched alone.
     pub fn most_pieces(self) -> usize {
-        if self.redirect == Redirect::Refused && self.offset == 0 { LIST_LIMIT } else { 1 }
+        if self.redirect == Redirect::Refused && self.offset == 0 && !self.takes_large { LIST_LIMIT } else { 1 }
     }
 }
 
@@ -139,6 +156,8 @@ pub enum FetchStatus {
     Whole,
     /// The one piece is incomplete. The reader asks again from the offset at which it ends.
     Partial,
+    /// No piece is sent, because the first has this many bytes. The reader asks again when it has reserved room for them.
+    Large(u64),
     /// Each piece that is not empty is complete. The sender may have replicas of the empty pieces on a disk that has
     /// been unreadable for this long.
     Unavailable(Duration),

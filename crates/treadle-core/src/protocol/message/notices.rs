@@ -75,6 +75,8 @@ pub enum NodeToOwner {
     History(OperationId, HistoryPage),
 
     // A node sends the remaining messages only to its own processes.
+    /// Answers `OfferPut`, when the node has reserved memory for the value.
+    InvitePut(AttemptId),
     /// Answers `WatchRecords`, with the outcomes of the records that have become ready.
     Outcomes(Sources),
     /// Answers `Read` or `Reread`, with the pieces or with the first object that could not be read.

@@ -95,6 +95,8 @@ pub enum OwnerToNode {
     Read { id: RequestId, sources: Sources, input_indices: InputIndices, verify: bool },
     /// Asks the node to store and replicate a value that the process has made. Answered by `AttemptEnded`.
     Put { attempt_id: AttemptId, segment: Segment, second_copy: bool },
+    /// From a driver on another machine, before a `Put` of this size. Answered by `InvitePut`, or by `AttemptEnded`.
+    OfferPut { attempt_id: AttemptId, bytes: u64 },
     /// Is like `Put` with two replicas, for a value that is already saved in the process's memory and that an heir is
     /// waiting for. The answer does not wait for a second node that is out of reach or full.
     PutForHeir { attempt_id: AttemptId, segment: Segment },
@@ -124,4 +126,7 @@ pub enum OwnerToNode {
     ExitActor,
     /// From a worker: says that it has interrupted a task that no user had cancelled, and so will run no other.
     WorkerTainted,
+    /// From a worker: says that it has created a record, which others may come to need. It takes no task with a timeout
+    /// from now on, because such a task is stopped by killing its worker.
+    WorkerOwnsRecords,
 }

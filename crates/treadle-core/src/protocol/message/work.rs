@@ -213,4 +213,6 @@ pub struct ReadMiss {
     pub sought_for: Duration,
     /// Whether the node hears from none of the endpoints that have the object.
     pub cut_off: bool,
+    /// The object's sources are not at fault. The node has too little memory to take the object in.
+    pub lacks_memory: bool,
 }

@@ -12,7 +12,7 @@ fn task(retries: u32) -> Batch {
 impl Fixture {
     fn sample_of(&self, mib_by_serial: &[(u64, u64)]) -> MemorySample {
         let workers = mib_by_serial.iter().map(|&(serial, mib)| (self.worker_of(serial), mib * MIB)).collect();
-        MemorySample { workers, available: 1 << 40, allowance: Some(1000 * MIB) }
+        MemorySample { workers, available: 1 << 40, allowance: Some(1000 * MIB), ..MemorySample::default() }
     }
 
     /// Returns the serials whose workers are killed, and lets those workers exit.

@@ -118,9 +118,22 @@ impl Puts {
     }
 
     fn store(&mut self, ctx: &mut Context, record: RecordId, put: LargePut) {
-        let (attempt_id, segment) = (AttemptId { record, attempt: put.attempt }, Segment::single(put.piece.clone()));
-        ctx.send_to_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: put.second_copy });
+        let (attempt_id, bytes) = (AttemptId { record, attempt: put.attempt }, put.piece.len() as u64);
         self.storing.insert(record, put);
+        // A process on the node's machine shares the value's memory with the node, so only a remote driver must ask.
+        if ctx.is_remote {
+            ctx.send_to_own_node(OwnerToNode::OfferPut { attempt_id, bytes });
+        } else {
+            self.send(ctx, attempt_id);
+        }
+    }
+
+    /// Sends a value to the node, unless a later attempt has taken the place of this one.
+    pub fn send(&self, ctx: &mut Context, attempt_id: AttemptId) {
+        if let Some(put) = self.storing.get(&attempt_id.record).filter(|put| put.attempt == attempt_id.attempt) {
+            let segment = Segment::single(put.piece.clone());
+            ctx.send_to_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: put.second_copy });
+        }
     }
 
     /// Sends the unstored values to a driver's new node, because the old node may never answer.

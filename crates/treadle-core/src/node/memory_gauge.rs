@@ -1,0 +1,152 @@
+//! Tracks how much memory is left on the machine or in the node's control group, and gives it out for bytes that are
+//! about to enter the node.
+//!
+//! The kernel kills a node that takes in more than is left, so bulk data is taken only under a [`Reservation`]. The gauge
+//! starts from the shell's latest sample, and subtracts what it has given out since. Whoever finds no room asks again at
+//! the next sample, and the store spills meanwhile. A shell that takes no samples is never refused anything.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use crate::protocol::time::Time;
+
+/// This much is never given out. It is for the data that is too small to need a reservation.
+const MARGIN_BYTES: u64 = 32 << 20;
+/// The store spills while less than this is left, or less than a quarter of a small limit.
+const SPILL_BELOW_BYTES: u64 = 128 << 20;
+/// A node that has work is sampled more often than this. An older sample is too old to base a reservation on.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+/// A request is refused when it has waited this long, unless the store is still spilling.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub(crate) struct MemoryGauge {
+    reading: Option<Reading>,
+    reservations: Vec<Weak<u64>>,
+    /// The largest amount that has lately found no room, and when it was last asked for.
+    wanted: Option<(u64, Time)>,
+    has_been_asked: bool,
+    is_store_spilling: bool,
+}
+
+#[derive(Debug)]
+struct Reading {
+    limit: u64,
+    available: u64,
+    taken_at: Time,
+}
+
+/// Room for bytes that have not arrived yet. Drop it when they have arrived, or will not come.
+#[derive(Debug)]
+pub(crate) struct Reservation {
+    _bytes: Arc<u64>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Room {
+    Reserved(Reservation),
+    /// Ask again after the next sample.
+    NotYet,
+    Refused,
+}
+
+impl MemoryGauge {
+    pub fn on_sample(&mut self, now: Time, limit: u64, available: u64) {
+        self.reservations.retain(|bytes| bytes.strong_count() > 0);
+        let reserved = self.reservations.iter().filter_map(Weak::upgrade).map(|bytes| *bytes).sum();
+        self.reading = Some(Reading { limit, available: available.saturating_sub(reserved), taken_at: now });
+        self.wanted.take_if(|(_, asked_at)| now - *asked_at >= FRESH_FOR);
+        self.has_been_asked = false;
+    }
+
+    /// Returns whether memory has been asked for since the latest sample, so that another sample is needed.
+    pub fn needs_sample(&self) -> bool {
+        self.has_been_asked
+    }
+
+    /// Counts bytes that have already arrived, or returns false if there is no room to keep them.
+    pub fn try_to_keep(&mut self, bytes: u64) -> bool {
+        self.has_been_asked = true;
+        let Some(Reading { available, .. }) = &mut self.reading else { return true };
+        let has_room = *available >= bytes + MARGIN_BYTES;
+        *available -= if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    pub fn reserve(&mut self, now: Time, bytes: u64, waiting_since: Time) -> Room {
+        self.has_been_asked = true;
+        match &self.reading {
+            None => return Room::Reserved(Reservation { _bytes: Arc::new(bytes) }),
+            Some(reading) if bytes + MARGIN_BYTES > reading.limit => return Room::Refused,
+            Some(reading) if now - reading.taken_at >= FRESH_FOR => return Room::NotYet,
+            Some(_) => {}
+        }
+        if self.try_to_keep(bytes) {
+            let bytes = Arc::new(bytes);
+            self.reservations.push(Arc::downgrade(&bytes));
+            return Room::Reserved(Reservation { _bytes: bytes });
+        }
+        self.want(now, bytes);
+        if now - waiting_since >= PATIENCE && !self.is_store_spilling { Room::Refused } else { Room::NotYet }
+    }
+
+    /// Has the store make room for this many bytes, for a moment.
+    pub fn want(&mut self, now: Time, bytes: u64) {
+        if self.wanted.is_none_or(|(wanted, _)| wanted <= bytes) {
+            self.wanted = Some((bytes, now));
+        }
+    }
+
+    /// Returns how many bytes the store and the caches should give up, although they are within their sizes.
+    pub fn shortfall(&self) -> u64 {
+        let Some(Reading { limit, available, .. }) = self.reading else { return 0 };
+        (SPILL_BELOW_BYTES.min(limit / 4) + self.wanted.map_or(0, |(bytes, _)| bytes)).saturating_sub(available)
+    }
+
+    pub fn set_store_spilling(&mut self, is_spilling: bool) {
+        self.is_store_spilling = is_spilling;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn gauge_with(available: u64) -> MemoryGauge {
+        let mut gauge = MemoryGauge::default();
+        gauge.on_sample(Time(0), 512 * MIB, available);
+        gauge
+    }
+
+    #[test]
+    fn reserved_room_is_not_given_out_again_until_its_reservation_is_dropped() {
+        let mut gauge = gauge_with(300 * MIB);
+        let first = gauge.reserve(Time(0), 200 * MIB, Time(0));
+        assert!(matches!(first, Room::Reserved(_)));
+        gauge.on_sample(Time(0), 512 * MIB, 300 * MIB);
+        assert!(matches!(gauge.reserve(Time(0), 200 * MIB, Time(0)), Room::NotYet));
+        assert!(gauge.shortfall() >= 100 * MIB);
+        drop(first);
+        gauge.on_sample(Time(0), 512 * MIB, 300 * MIB);
+        assert!(matches!(gauge.reserve(Time(0), 200 * MIB, Time(0)), Room::Reserved(_)));
+    }
+
+    #[test]
+    fn what_can_never_fit_is_refused_at_once_and_the_rest_when_spilling_has_not_helped() {
+        let (mut gauge, later) = (gauge_with(100 * MIB), Time(0) + PATIENCE);
+        assert!(matches!(gauge.reserve(Time(0), 700 * MIB, Time(0)), Room::Refused));
+        gauge.on_sample(later, 512 * MIB, 100 * MIB);
+        gauge.set_store_spilling(true);
+        assert!(matches!(gauge.reserve(later, 200 * MIB, Time(0)), Room::NotYet));
+        gauge.set_store_spilling(false);
+        assert!(matches!(gauge.reserve(later, 200 * MIB, Time(0)), Room::Refused));
+    }
+
+    #[test]
+    fn an_old_sample_is_not_relied_on() {
+        let mut gauge = gauge_with(500 * MIB);
+        assert!(matches!(gauge.reserve(Time(0) + FRESH_FOR, 20 * MIB, Time(0)), Room::NotYet) && gauge.needs_sample());
+    }
+}

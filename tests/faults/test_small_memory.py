@@ -1,0 +1,125 @@
+"""No job gets a node killed by the kernel. The nodes run in real control groups of 512 MiB, with the default store."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import treadle
+from faultkit import Fleet
+from support import MIB
+from support.control_groups import MemoryGroups
+from treadle.exceptions import OutOfDiskError, OutOfMemoryError
+
+pytestmark = [pytest.mark.treadle_only("starts Treadle's own nodes"), pytest.mark.disruptive]
+
+LIMIT = 512 * MIB
+BYSTANDER = b"weft" * 100_000
+
+
+@treadle.remote
+def make(n, size):
+    return np.full(size, n, np.uint8)
+
+
+@treadle.remote
+def total(*parts):
+    return sum(int(part[-1]) for part in parts)
+
+
+@treadle.remote(resources={"small": 0.01}, num_cpus=0)
+class Maker:
+    def make(self):
+        return BYSTANDER
+
+
+@contextlib.contextmanager
+def small_nodes(*, cpus=2, with_large_node=False, remote=False, attach_to=-1):
+    """Connects to three small nodes. Afterwards they must be alive, with an actor and the results that it made."""
+    with (
+        MemoryGroups() as groups,
+        Fleet(cpus=cpus, object_store_memory=None) as fleet,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        for _ in range(3):
+            with groups.new(LIMIT):
+                fleet.start(1, resources="small=1")
+        if with_large_node:
+            fleet.start(1, resources="large=1", object_store_memory="2GiB")
+        for name, value in fleet.remote_environment().items() if remote else ():
+            patch.setenv(name, value)
+        treadle.init(address=fleet.members[attach_to].address)
+        try:
+            maker = Maker.remote()
+            bystanders = [maker.make.remote() for _ in range(20)]
+            treadle.wait(bystanders, num_returns=20, fetch_local=False)
+            yield
+            assert all(node.is_running() for node in fleet.members)
+            assert treadle.get(bystanders, timeout=30) == [BYSTANDER] * 20
+        finally:
+            treadle.shutdown()
+
+
+def saved(ref):
+    assert treadle.wait([ref], timeout=60, fetch_local=False)[0]
+    return ref
+
+
+def test_a_map_job_whose_tasks_each_fit_alone_succeeds():
+    step = treadle.remote(lambda part: part + 1)
+    with small_nodes(cpus=4):
+        for _ in range(3):
+            results = [total.remote(step.remote(make.remote(n, 50 * MIB))) for n in range(12)]
+            assert treadle.get(results, timeout=50) == [*range(1, 13)]
+
+
+@pytest.mark.parametrize("how", ["arguments", "get"])
+def test_a_task_that_reads_more_than_its_node_has_fails(how):
+    fetch = treadle.remote(lambda refs: len(treadle.get(refs)))
+    with small_nodes():
+        parts = [saved(make.remote(n, 50 * MIB)) for n in range(14)]
+        with pytest.raises(OutOfMemoryError):
+            treadle.get(total.remote(*parts) if how == "arguments" else fetch.remote(parts), timeout=90)
+
+
+def test_a_result_that_is_too_large_for_the_other_nodes_is_not_sent_to_them():
+    with small_nodes(with_large_node=True), pytest.raises(OutOfDiskError):
+        treadle.get(make.options(resources={"large": 1}, max_retries=0).remote(1, 700 * MIB), timeout=60)
+
+
+def test_an_object_that_is_too_large_for_a_node_is_not_fetched_by_it():
+    uneven = treadle.remote(resources={"large": 1}, num_returns=100, copies=1)(
+        lambda: [np.ones(700 * MIB, np.uint8), *[np.ones(1, np.uint8)] * 99]
+    )
+    with small_nodes(with_large_node=True, attach_to=0):
+        large, small, *_ = uneven.remote()
+        on_small_node = total.options(resources={"small": 0.5})
+        assert treadle.get(on_small_node.remote(small), timeout=60) == 1
+        for ref in (on_small_node.remote(large), large):
+            with pytest.raises(OutOfMemoryError):
+                treadle.get(ref, timeout=60)
+
+
+def test_a_remote_drivers_put_that_is_too_large_is_refused():
+    with small_nodes(remote=True), pytest.raises(OutOfMemoryError):
+        treadle.get(treadle.put(np.ones(700 * MIB, np.uint8)), timeout=60)
+
+
+def test_a_remote_drivers_puts_wait_for_room():
+    with small_nodes(remote=True):
+        parts = [treadle.put(np.full(40 * MIB, n, np.uint8)) for n in range(20)]
+        assert [int(treadle.get(part, timeout=60)[-1]) for part in parts] == [*range(20)]
+
+
+def test_the_kernel_kills_a_worker_before_its_zygote_and_that_before_the_node():
+    def scores():
+        return [int(Path(f"/proc/{pid}/oom_score_adj").read_text()) for pid in (os.getpid(), os.getppid())]
+
+    with Fleet() as fleet:
+        treadle.init(address=fleet.start(1)[0].address)
+        worker, zygote = treadle.get(treadle.remote(scores).remote())
+        treadle.shutdown()
+    assert worker == 1000
+    assert zygote >= 800

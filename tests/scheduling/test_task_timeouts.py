@@ -1,0 +1,73 @@
+"""A task's timeout kills its worker, so that worker must own nothing that an earlier task made."""
+
+import threading
+import time
+
+import pytest
+
+import treadle
+from support import MIB, eventually
+from treadle.exceptions import TaskTimeoutError
+
+pytestmark = pytest.mark.treadle_only("Ray's tasks have no timeout")
+
+VALUE = b"x" * (2 * MIB)
+
+
+@pytest.fixture(autouse=True)
+def one_cpu(cluster):
+    cluster.add_node(num_cpus=1, object_store_memory=100 * MIB)
+    cluster.connect()
+
+
+@treadle.remote(num_cpus=0)
+class Keeper:
+    refs = None
+
+    def keep(self, refs):
+        self.refs = refs
+
+    def read(self):
+        return self.refs and treadle.get(self.refs)
+
+
+def overrun():
+    for _ in range(3):
+        with pytest.raises(TaskTimeoutError):
+            treadle.get(treadle.remote(timeout=0.3, max_retries=0)(lambda: time.sleep(60)).remote())
+
+
+@pytest.mark.parametrize("timeout", [None, 100])
+def test_another_tasks_timeout_loses_neither_a_put_nor_a_running_child(gate, timeout):
+    @treadle.remote(timeout=timeout)
+    def produce(keeper):
+        treadle.get(keeper.keep.remote([treadle.put(VALUE)]))
+        child = treadle.remote(num_cpus=0)(lambda: gate.hold() or "done").remote()
+        gate.wait_for()
+        return [child]
+
+    keeper = Keeper.remote()
+    [child] = treadle.get(produce.remote(keeper))
+    overrun()
+    gate.open()
+    assert treadle.get([keeper.read.remote(), child]) == [[VALUE], "done"]
+
+
+def test_another_tasks_timeout_does_not_end_an_actor():
+    keeper = treadle.get(treadle.remote(lambda: Keeper.remote()).remote())
+    treadle.get(keeper.keep.remote([treadle.put(VALUE)]))
+    overrun()
+    assert treadle.get(keeper.read.remote()) == [VALUE]
+
+
+def test_another_tasks_timeout_does_not_lose_what_a_thread_put_after_its_task_had_ended(gate):
+    @treadle.remote
+    def leave_thread(keeper):
+        threading.Thread(target=lambda: gate.hold() or keeper.keep.remote([treadle.put(VALUE)])).start()
+
+    keeper = Keeper.remote()
+    treadle.get(leave_thread.remote(keeper))
+    gate.open()
+    eventually(lambda: treadle.get(keeper.read.remote()))
+    overrun()
+    assert treadle.get(keeper.read.remote()) == [VALUE]
