@@ -1,8 +1,10 @@
 """Dask's collections give on Treadle what NumPy and pandas give, and their chunks stay on the cluster."""
 
 import gc
+import itertools
 import operator
 import os
+import time
 
 import dask
 import dask.array as da
@@ -99,6 +101,41 @@ def test_every_kind_of_shuffle_agrees_with_pandas(enabled):
     expected = shuffled.partitions[[5, 2]].compute(scheduler="sync")
     assert len(expected)
     assert_frame_equal(shuffled.partitions[[5, 2]].compute(), expected)
+
+
+def test_an_empty_partition_of_a_shuffle_has_no_made_up_rows(enabled):
+    records = [{"town": ["Leeds", "Lyon", "Oslo"][number % 3], "cents": 100} for number in range(600)]
+    frame = dask.bag.from_sequence(records, npartitions=10).to_dataframe()
+    assert len(frame.shuffle("town").compute()) == frame.town.value_counts().compute().sum() == 600
+    assert len(frame.drop_duplicates().compute()) == frame.town.nunique().compute() == 3
+    assert frame.groupby("town").cents.apply(pd.Series.sum, meta=("cents", "int64")).compute().sum() == 60_000
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_an_empty_partition_of_a_shuffle_has_no_made_up_categories(enabled, tmp_path):
+    local = pd.DataFrame({"town": ["Leeds", "Lyon", "Oslo"] * 400, "customer": [0, 1, 2, 3] * 300, "cents": 1})
+    known = dd.from_pandas(local.astype({"town": "category"}), npartitions=8)
+    known.to_parquet(tmp_path / "parquet")
+    known.to_csv(f"{tmp_path}/*.csv", index=False)
+    customers = dd.from_pandas(pd.DataFrame({"customer": range(4), "name": list("abcd")}), npartitions=2)
+    joined = dd.read_parquet(tmp_path / "parquet").merge(customers, on="customer", broadcast=False)
+    for query in (
+        dd.read_csv(f"{tmp_path}/*.csv", dtype={"town": "category"}).town.value_counts(),
+        joined.groupby("town", observed=False).cents.sum(),
+        known.town.value_counts(split_out=4),
+        dd.from_pandas(local, npartitions=8).astype({"town": "category"}).town.value_counts(),
+    ):
+        assert sorted(query.compute().items()) == [("Leeds", 400), ("Lyon", 400), ("Oslo", 400)]
+
+
+def test_the_workers_of_all_nodes_hash_alike_and_so_keep_a_bags_groups_whole(enabled):
+    order = treadle.remote(lambda: list({f"word{number}" for number in range(100)}))
+    first, *others = treadle.get([order.options(resources={name: 1}).remote() for name in "abc"])
+    assert others == [first, first]
+
+    baskets = list(itertools.combinations(["milk", "bread", "eggs", "tea", "jam"], 3)) * 60
+    bag = dask.bag.from_sequence(baskets, npartitions=12).map_partitions(lambda part: time.sleep(0.3) or list(part))
+    assert [len(members) for _, members in bag.groupby(frozenset).compute()] == [60] * 10
 
 
 def test_a_join_is_three_tasks_for_each_partition_even_without_enabling(job):

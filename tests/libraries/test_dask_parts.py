@@ -76,7 +76,7 @@ UNFIT_FOR_AN_INDEX = ("arrow", "mixed", "surrogates", "uneven decimals")
 def shuffled(frames, meta, ignore_index=False):
     """Shuffles the frames, and returns four new partitions and the pieces that they were made from."""
     layout = pieces.Layout(meta, "_partitions", ignore_index)
-    rows = [pieces.split(frame, range(4), layout) for frame in frames]
+    rows = [pieces.split(frame, range(4), layout, index == 0) for index, frame in enumerate(frames)]
     exchange = dict(enumerate(zip(*rows, strict=True)))
     return [pieces.gather(exchange, index, layout) for index in range(4)], [piece for row in rows for piece in row]
 
@@ -99,7 +99,8 @@ def test_a_shuffle_keeps_every_value_its_dtype_and_its_order(name, index):
     for number, part in enumerate(parts):
         assert_same(part, frame.iloc[2 * np.flatnonzero(frame._partitions == number).tolist()])
     if not index:
-        assert {type(piece) for piece in cut} == {type(None), pa.Table if name in THROUGH_ARROW else pd.DataFrame}
+        kinds = {type(piece) for piece in cut if piece is None or len(piece)}
+        assert kinds == {type(None), pa.Table if name in THROUGH_ARROW else pd.DataFrame}
 
 
 def test_partitions_whose_dtypes_are_not_the_expected_ones_are_concatenated_as_by_pandas():

@@ -3,6 +3,9 @@
 import itertools
 import os
 import queue
+import subprocess
+import sys
+import time
 
 import pytest
 
@@ -32,11 +35,87 @@ def test_each_method_gives_its_results_in_order(pool):
     assert len(set(pool.map(lambda _: os.getpid(), range(8)))) == 2
 
 
-def test_map_raises_an_exception_and_imap_gives_it_as_a_result(pool):
+@pytest.mark.differs_from_ray("Ray's imap gives an exception as a result")
+def test_map_raises_an_exception_and_imap_raises_it_in_its_turn(pool):
     with pytest.raises(KeyError):
         pool.map(refuse_three, range(9))
-    *before, failed, after = pool.imap(refuse_three, range(5))
-    assert (before, type(failed.underlying), after) == ([0, 1, 2], KeyError, 4)
+    results = pool.imap(refuse_three, range(5))
+    assert list(itertools.islice(results, 3)) == [0, 1, 2]
+    with pytest.raises(KeyError):
+        next(results)
+    assert list(results) == [4]
+
+    results = pool.imap(abs, map(refuse_three, range(5)))
+    assert list(itertools.islice(results, 3)) == [0, 1, 2]
+    with pytest.raises(KeyError):
+        next(results)
+
+
+SCRIPT = """
+import sys
+from treadle.util.multiprocessing import Pool
+
+RATE, CACHE = 1, {}
+
+class Settings:
+    fee = 0
+
+def prepare(rate):
+    global RATE
+    RATE, CACHE["bonus"], Settings.fee = rate, 5, 2
+
+def rate():
+    return RATE
+
+def convert(cents):
+    return cents * rate() + CACHE.get("bonus", 0) + Settings.fee
+
+with Pool(2, prepare, (100,), ray_address=sys.argv[1]) as pool:
+    for _ in range(2):
+        assert pool.map(convert, [1, 2, 3]) == list(pool.imap(convert, [1, 2, 3])) == [107, 207, 307]
+        assert pool.apply(convert, [1]) == 107
+    for factor in (2, 3):
+        assert pool.map(lambda number: number * factor, range(8)) == [number * factor for number in range(8)]
+"""
+
+
+@pytest.mark.differs_from_ray("in Ray each function has globals of its own")
+def test_a_scripts_functions_see_the_globals_that_the_initializer_set(shared_cluster):
+    subprocess.run([sys.executable, "-c", SCRIPT, shared_cluster.address], check=True)
+
+
+@pytest.mark.differs_from_ray("Ray's join does not wait for the rest of an imap")
+def test_join_waits_for_the_whole_of_an_imap_whether_or_not_it_is_read(job, log):
+    with Pool(2) as pool:
+        pool.imap_unordered(log.add, range(50))
+        results = pool.imap(abs, range(40))
+        pool.close()
+        pool.join()
+    assert len(log.lines()) == 50 and list(results) == list(range(40))
+
+
+@pytest.mark.differs_from_ray("Ray's imap gives an exception as a result")
+def test_an_imap_that_is_read_after_terminate_raises(job):
+    with Pool(2) as pool:
+        results = pool.imap(abs, range(40))
+    with pytest.raises(RayError):
+        list(results)
+
+
+@pytest.mark.differs_from_ray("Ray's callbacks may overlap")
+def test_callbacks_run_one_at_a_time(pool):
+    total = [0]
+
+    def add(value):
+        before = total[0]
+        time.sleep(0.03)
+        total[0] = before + value
+
+    for _ in range(40):
+        pool.apply_async(abs, (1,), callback=add)
+    pool.close()
+    pool.join()
+    assert total == [40]
 
 
 def test_exactly_one_callback_is_called(pool):

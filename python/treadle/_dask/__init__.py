@@ -7,6 +7,8 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `nodes` | The kinds of node that Treadle adds to Dask's graphs. |
 | `shuffle` | Makes Dask build a data frame's shuffle out of those nodes. |
 | `pieces` | Cuts a partition into the pieces of a shuffle, and concatenates them again. |
+| `writers` | Finds the nodes that write files or arrays, and makes them safe to run on a cluster. |
+| `staging` | Keeps the files of a task's attempts apart, and moves those of the accepted one into place. |
 | `plan` | Turns a graph into a list of tasks. It needs no cluster. |
 | `run` | Submits those tasks, and holds each ref for only as long as it is needed. |
 """

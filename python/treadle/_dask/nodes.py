@@ -60,6 +60,18 @@ class Gather(_Unfused):
         return int(self.args[1])
 
 
+class Write(_Unfused):
+    """A task that stages files. Nothing that reads it may start until the driver has committed them."""
+
+    __slots__ = ()
+
+
+class InDriver(_Unfused):
+    """A task that the driver runs itself, because it must run exactly once, or must change the driver's own object."""
+
+    __slots__ = ()
+
+
 def transpose(width: int, *splits: Sequence[Any]) -> list[list[Any]]:
     return [[pieces[index] for pieces in splits] for index in range(width)]
 

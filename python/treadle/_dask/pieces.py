@@ -3,6 +3,9 @@
 A shuffle may have millions of pieces of a few rows, and slicing or concatenating costs pandas many times what it costs
 Arrow. So a piece is a slice of an Arrow table if every column will come back from Arrow exactly, a slice of the frame
 if not, and `None` if it has no rows. Rows keep their order, so a task that runs again gives the same result.
+
+The first partition gives an empty frame in place of `None`. A new partition with no rows is that frame, because the
+frame that Dask expects is only a guess, which may have made-up rows and categories.
 """
 
 from __future__ import annotations
@@ -35,7 +38,7 @@ class Layout:
     """What all the tasks of one shuffle have in common. It is pickled once, and unpickled once in each worker."""
 
     def __init__(self, meta: Any, column: str, ignore_index: bool) -> None:
-        self.meta = meta  # An empty frame with the labels and dtypes that Dask expects. A partition may have others.
+        self.meta = meta  # A frame with the labels and dtypes that Dask expects. A partition may have others.
         self.column = column  # The column that holds the number of each row's new partition.
         self.ignore_index = ignore_index
         self.dtypes = [column.dtype for column in _columns_of(meta, ignore_index)]
@@ -57,10 +60,11 @@ class _InexactError(Exception):
     """The frame might not come back from Arrow as it is."""
 
 
-def split(frame: Any, wanted: Sequence[int], layout: Layout) -> list[Any]:
+def split(frame: Any, wanted: Sequence[int], layout: Layout, is_first: bool) -> list[Any]:
     """Returns one piece for each of the wanted partitions, with the rows of the frame that belong to it."""
+    empty = frame.take([]) if is_first else None
     if not len(frame):
-        return [None] * len(wanted)
+        return [empty] * len(wanted)
     targets = frame[layout.column].to_numpy()
     counts = np.bincount(targets, minlength=max(wanted) + 1)
     # A stable sort of integers of 16 bits or fewer is a radix sort.
@@ -74,18 +78,17 @@ def split(frame: Any, wanted: Sequence[int], layout: Layout) -> list[Any]:
         def cut(start: int, length: int) -> Any:
             return rows[start : start + length]
 
-    return [cut(starts[target], lengths[target]) if lengths[target] else None for target in wanted]
+    return [cut(starts[target], lengths[target]) if lengths[target] else empty for target in wanted]
 
 
 def gather(exchange: Mapping[int, Sequence[Any]], index: int, layout: Layout) -> Any:
     """Concatenates the pieces at `index` of the exchange into one new partition."""
-    pieces = [piece for piece in exchange[index] if piece is not None]
+    pieces = [piece for piece in exchange[index] if piece is not None and len(piece)]
     frames: list[Any] = []
     for kind, alike in itertools.groupby(pieces, type):
         run = list(alike)
         frames += _to_frames(run, layout) if kind is pa.Table else run
-    if not frames:
-        return layout.meta.copy()
+    frames = frames or [exchange[index][0].copy()]
     frame = _concat(frames) if frames[1:] else frames[0]
     return frame.reset_index(drop=True) if layout.ignore_index else frame
 

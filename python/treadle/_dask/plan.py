@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 from dask._task_spec import DataNode, Task, TaskRef
 from dask.order import order
 
-from treadle._dask.nodes import Exchange, Gather, Key, Persisted, Split
+from treadle._dask.nodes import Exchange, Gather, InDriver, Key, Persisted, Split, Write
 
 
 class Stage(NamedTuple):
@@ -100,13 +100,15 @@ def _fused(nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], stored: s
 
     def can_fuse(key: Key, reader: Key) -> bool:
         """Whether a node may join its reader's stage. Other inputs stay separate, so that they run in parallel."""
+        if isinstance(nodes[reader], InDriver):
+            return False
         return is_same_chunk(key, reader) or (len(nodes[reader].dependencies) == 1 and len(readers[key]) == 1)
 
     last_of: dict[Key, Key] = {}
     for key in reversed(list(nodes)):
         stages = {last_of[reader] for reader in readers[key]}
-        is_computed = key not in stored and not isinstance(nodes[key], DataNode | Persisted)
-        fuses = is_computed and len(stages) == 1 and all(can_fuse(key, reader) for reader in readers[key])
+        may_be_inner = key not in stored and not isinstance(nodes[key], DataNode | Persisted | Write | InDriver)
+        fuses = may_be_inner and len(stages) == 1 and all(can_fuse(key, reader) for reader in readers[key])
         last_of[key] = stages.pop() if fuses else key
     members: defaultdict[Key, list[Any]] = defaultdict(list)
     for key, node in nodes.items():

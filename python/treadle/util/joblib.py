@@ -5,8 +5,11 @@ Call `register_treadle()`, and then use `joblib.parallel_config("treadle")`.
 
 from __future__ import annotations
 
+import sys
+import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
+from functools import partial
 from typing import Any, Unpack
 
 import joblib
@@ -14,6 +17,7 @@ from joblib.parallel import AutoBatchingMixin, BatchedCalls, ParallelBackendBase
 
 import treadle
 from treadle._options import TaskOptions
+from treadle._serialization.pickling import serializers
 
 __all__ = ["TreadleBackend", "register_ray", "register_treadle"]
 
@@ -24,9 +28,9 @@ _SHARED_FROM_BYTES = 1 << 20
 class _Shared:
     """Stores a value once with `put`, and is unpickled as that value."""
 
-    def __init__(self, value: object) -> None:
-        self._value = value  # The value is kept alive, so that no other object can reuse its id.
+    def __init__(self, value: object, on_freed: Callable[[object], object]) -> None:
         self._ref = treadle.put(value)
+        self.original = weakref.ref(value, on_freed)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return treadle.get, (self._ref,)
@@ -54,6 +58,7 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
         return n_jobs if n_jobs > 0 else max(2, self._executor._max_workers + 1 + n_jobs)
 
     def submit(self, func: BatchedCalls, callback: Callable[[Future[Any]], object] | None = None) -> Future[Any]:
+        _send_memmaps_read_only()
         func.items = [
             (function, [*map(self._share, args)], {name: self._share(value) for name, value in kwargs.items()})
             for function, args, kwargs in func.items
@@ -80,9 +85,28 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
         size = getattr(value, "nbytes", 0)
         if not isinstance(size, int) or size < _SHARED_FROM_BYTES:
             return value
-        if id(value) not in self._shared:
-            self._shared[id(value)] = _Shared(value)
-        return self._shared[id(value)]
+        if not type(value).__weakrefoffset__:
+            return value
+        shared = self._shared.get(key := id(value))
+        if shared is None or shared.original() is not value:
+            shared = self._shared[key] = _Shared(value, partial(self._shared.pop, key))
+        return shared
+
+
+def _send_memmaps_read_only() -> None:
+    """A task has only a copy of a `numpy.memmap`, so a write that was meant for the file must raise, and not vanish."""
+    if (numpy := sys.modules.get("numpy")) is not None:
+        serializers.setdefault(
+            numpy.memmap, lambda array: (_memmap_copy, (numpy.array(array), array.mode in ("c", None)))
+        )
+
+
+def _memmap_copy(array: Any, is_private: bool) -> Any:
+    import numpy
+
+    view = (array.copy() if is_private else array).view(numpy.memmap)
+    view.flags.writeable = is_private
+    return view
 
 
 def register_treadle() -> None:

@@ -3,11 +3,17 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import os
 import queue
-from collections.abc import Iterable, Mapping
+import time
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import Future
 from typing import Any
 
 import treadle
+from treadle.exceptions import ActorUnavailableError, RayError
 
 __all__ = ["Empty", "Full", "Queue"]
 
@@ -25,42 +31,69 @@ class Full(queue.Full):
 
 
 class _QueueActor:
+    """Keeps the items. A call that waits changes nothing, because its caller may have gone by the time it ends."""
+
     def __init__(self, maxsize: int) -> None:
-        self._items: asyncio.Queue[Any] = asyncio.Queue(maxsize)
+        self._maxsize = maxsize
+        self._items: deque[Any] = deque()
+        self._has_items, self._has_room = asyncio.Event(), asyncio.Event()
+        # The items that were taken and may not have reached their reader, by the reader's ticket.
+        self._taken: dict[bytes, list[Any]] = {}
+        # The tickets that were settled before their `take` had started, or whose `take` will never arrive.
+        self._void: set[bytes] = set()
+        self._note_change()
 
     def qsize(self) -> int:
-        return self._items.qsize()
+        return len(self._items)
 
     def empty(self) -> bool:
-        return self._items.empty()
+        return not self._items
 
     def full(self) -> bool:
-        return self._items.full()
+        return 0 < self._maxsize <= len(self._items)
 
-    async def put(self, item: Any, timeout: float | None = None) -> None:
-        try:
-            async with asyncio.timeout(timeout):
-                await self._items.put(item)
-        except TimeoutError:
-            raise Full("The queue is full.") from None
+    async def wait_for_items(self, timeout: float | None) -> None:
+        await _wait(self._has_items, timeout)
 
-    async def get(self, timeout: float | None = None) -> Any:
-        try:
-            async with asyncio.timeout(timeout):
-                return await self._items.get()
-        except TimeoutError:
-            raise Empty("The queue is empty.") from None
+    async def wait_for_room(self, timeout: float | None) -> None:
+        await _wait(self._has_room, timeout)
 
-    def put_nowait_batch(self, items: list[Any]) -> None:
-        if 0 < self._items.maxsize < self.qsize() + len(items):
-            raise Full(f"{len(items)} items do not fit in a queue that has {self.qsize()} of {self._items.maxsize}.")
-        for item in items:
-            self._items.put_nowait(item)
+    def offer(self, item: Any) -> bool:
+        return self.offer_batch([item])
 
-    def get_nowait_batch(self, num_items: int) -> list[Any]:
-        if num_items > self.qsize():
-            raise Empty(f"{num_items} items were asked for, but the queue has {self.qsize()}.")
-        return [self._items.get_nowait() for _ in range(num_items)]
+    def offer_batch(self, items: list[Any]) -> bool:
+        if 0 < self._maxsize < len(self._items) + len(items):
+            return False
+        self._items += items
+        self._note_change()
+        return True
+
+    def take(self, ticket: bytes, count: int) -> list[Any] | None:
+        if ticket in self._void or count > len(self._items):
+            return None
+        self._taken[ticket] = [self._items.popleft() for _ in range(count)]
+        self._note_change()
+        return self._taken[ticket]
+
+    def confirm(self, ticket: bytes) -> None:
+        self._taken.pop(ticket, None)
+
+    def give_back(self, ticket: bytes) -> None:
+        if ticket in self._taken:
+            self._items.extendleft(reversed(self._taken.pop(ticket)))
+            self._note_change()
+        else:
+            self._void.add(ticket)
+
+    def _note_change(self) -> None:
+        self._has_items.clear() if self.empty() else self._has_items.set()
+        self._has_room.clear() if self.full() else self._has_room.set()
+
+
+async def _wait(event: asyncio.Event, timeout: float | None) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout):
+            await event.wait()
 
 
 _QUEUE_ACTOR = treadle.remote(max_concurrency=_CONCURRENCY)(_QueueActor)
@@ -94,24 +127,40 @@ class Queue:
 
     def put(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         """Adds an item. Raises `Full` if there is no room within `timeout` seconds, or at once if not `block`."""
-        treadle.get(self.actor.put.remote(item, _time_limit(block, timeout)))
+        deadline = _Deadline(block, timeout, Full("The queue is full."))
+        while not treadle.get(self.actor.offer.remote(item)):
+            treadle.get(self.actor.wait_for_room.remote(deadline.time_left()))
 
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
-        await self.actor.put.remote(item, _time_limit(block, timeout))
+        deadline = _Deadline(block, timeout, Full("The queue is full."))
+        while not await self.actor.offer.remote(item):
+            await self.actor.wait_for_room.remote(deadline.time_left())
 
     def put_nowait(self, item: Any) -> None:
         self.put(item, block=False)
 
     def put_nowait_batch(self, items: Iterable[Any]) -> None:
         """Adds all the items in order, or else adds none and raises `Full`."""
-        treadle.get(self.actor.put_nowait_batch.remote(list(items)))
+        batch = list(items)
+        if not treadle.get(self.actor.offer_batch.remote(batch)):
+            raise Full(f"{len(batch)} more items do not fit in the queue, which holds at most {self.maxsize}.")
 
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
         """Takes an item. Raises `Empty` if there is none within `timeout` seconds, or at once if not `block`."""
-        return treadle.get(self.actor.get.remote(_time_limit(block, timeout)))
+        deadline = _Deadline(block, timeout, Empty("The queue is empty."))
+        while (items := self._take(1)) is None:
+            treadle.get(self.actor.wait_for_items.remote(deadline.time_left()))
+        return items[0]
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> Any:
-        return await self.actor.get.remote(_time_limit(block, timeout))
+        deadline = _Deadline(block, timeout, Empty("The queue is empty."))
+        while True:
+            with self._ticket() as ticket:
+                items = await self.actor.take.remote(ticket, 1)
+            if items is not None:
+                self._tell("confirm", ticket)
+                return items[0]
+            await self.actor.wait_for_items.remote(deadline.time_left())
 
     def get_nowait(self) -> Any:
         return self.get(block=False)
@@ -122,7 +171,9 @@ class Queue:
             raise TypeError(f"num_items must be an int, not {type(num_items).__name__}.")
         if num_items < 0:
             raise ValueError(f"num_items must not be negative, not {num_items}.")
-        return list(treadle.get(self.actor.get_nowait_batch.remote(num_items)))
+        if (items := self._take(num_items)) is None:
+            raise Empty(f"{num_items} items were asked for, but the queue has fewer.")
+        return items
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
         """Ends the queue's actor. Unless `force` is true, calls in progress first get `grace_period_s` to finish."""
@@ -133,10 +184,47 @@ class Queue:
         treadle.kill(self.actor)
         self.actor = None
 
+    def _take(self, count: int) -> list[Any] | None:
+        with self._ticket() as ticket:
+            items: list[Any] | None = treadle.get(self.actor.take.remote(ticket, count))
+        if items is not None:
+            self._tell("confirm", ticket)
+        return items
 
-def _time_limit(block: bool, timeout: float | None) -> float | None:
-    if not block:
-        return 0
-    if timeout is not None and timeout < 0:
-        raise ValueError(f"The timeout must not be negative, not {timeout}.")
-    return timeout
+    @contextlib.contextmanager
+    def _ticket(self) -> Iterator[bytes]:
+        """Names one `take`, and gives its items back if its answer is not received."""
+        ticket = os.urandom(16)
+        try:
+            yield ticket
+        except BaseException:
+            self._tell("give_back", ticket)
+            raise
+
+    def _tell(self, method: str, ticket: bytes) -> None:
+        """Calls the actor without waiting, and repeats the call for as long as the actor is only out of reach."""
+
+        def on_answer(answer: Future[None]) -> None:
+            if isinstance(answer.exception(), ActorUnavailableError):
+                self._tell(method, ticket)
+
+        if (actor := self.actor) is not None:
+            with contextlib.suppress(RayError):  # The job has ended.
+                getattr(actor, method).remote(ticket).future().add_done_callback(on_answer)
+
+
+class _Deadline:
+    def __init__(self, block: bool, timeout: float | None, error: Exception) -> None:
+        if block and timeout is not None and timeout < 0:
+            raise ValueError(f"The timeout must not be negative, not {timeout}.")
+        limit = timeout if block else 0
+        self._end = None if limit is None else time.monotonic() + limit
+        self._error = error
+
+    def time_left(self) -> float | None:
+        """Returns how long the caller may still wait, and raises the error if it may not."""
+        if self._end is None:
+            return None
+        if (left := self._end - time.monotonic()) <= 0:
+            raise self._error
+        return left

@@ -30,6 +30,9 @@ use super::inbox::{Inbox, Input};
 
 const REPORTS: RawFd = 3;
 const PRELOAD_VARIABLE: &str = "TREADLE_PRELOAD";
+const HASH_SEED_VARIABLE: &str = "PYTHONHASHSEED";
+/// All workers hash strings alike, so that they agree on a key's partition, and a rerun orders a set as before.
+const HASH_SEED: &str = "2000";
 const IDLE_LIFE: Duration = Duration::from_secs(60);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 const TIME_TO_EXIT: Duration = Duration::from_secs(5);
@@ -135,6 +138,9 @@ impl Supervisor {
         command.args(["-P", "-m", "treadle._worker.zygote"]).args([&self.config.socket, &self.config.key_file]);
         command.arg(self.node.to_string()).envs(self.config.environment.clone()).stdin(Stdio::piped());
         command.env(PRELOAD_VARIABLE, OsStr::from_bytes(&self.preload));
+        if std::env::var_os(HASH_SEED_VARIABLE).is_none_or(|seed| seed.is_empty() || seed == "random") {
+            command.env(HASH_SEED_VARIABLE, HASH_SEED);
+        }
         let hand_over = move || {
             // SAFETY: both calls may be made between fork and exec. The second call clears close-on-exec in case the
             // pipe was descriptor 3 already.

@@ -4,6 +4,7 @@
 |---|---|
 | `pool` | `Pool` and the results that its methods return. |
 | `_processes` | The pool's actors, and the queue of chunks that wait for them. |
+| `_globals` | Gives the script's functions one set of globals in each actor. |
 """
 
 from multiprocessing import JoinableQueue, TimeoutError

@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 import treadle
 from treadle._objects.callbacks import when_ready
 from treadle.exceptions import ActorDiedError, RayActorError, RayError
+from treadle.util.multiprocessing._globals import keep_globals_between_calls
 
 # An actor is sent its next chunk while it works on one, so that it does not idle for a round trip in between.
 _CHUNKS_PER_ACTOR = 2
@@ -43,7 +44,10 @@ class Chunk(NamedTuple):
 
 
 class PoolActor:
-    def __init__(self, initializer: Callable[..., object] | None, initargs: tuple[Any, ...]) -> None:
+    def __init__(self, start: list[treadle.ObjectRef[Any]]) -> None:
+        """`start` holds a ref to the initializer and its arguments, which must not be unpickled before this runs."""
+        keep_globals_between_calls()
+        initializer, initargs = treadle.get(start[0])
         if initializer is not None:
             initializer(*initargs)
 
@@ -113,6 +117,11 @@ class Processes:
         with self._changed:
             self._changed.wait_for(lambda: not self._unfinished)
 
+    def wait_for_room(self) -> None:
+        """Returns once no chunk is waiting for an actor."""
+        with self._changed:
+            self._changed.wait_for(lambda: not self._queued)
+
     def _send_queued(self) -> None:
         unsendable = []
         with self._changed:
@@ -124,6 +133,7 @@ class Processes:
                 except Exception as error:
                     unsendable.append((self._queued[0], error))
                 self._queued.popleft()
+            self._changed.notify_all()
         for chunk, reason in unsendable:
             self._finish(chunk, chunk.failed(reason))
 

@@ -10,7 +10,6 @@ import queue
 import threading
 import time
 import traceback
-import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
 from functools import partial
@@ -89,23 +88,18 @@ class AsyncResult:
 
 
 class IMapIterator:
-    """The results of `imap` or `imap_unordered`. As in Ray, a call that failed gives a `PoolTaskError` as its result.
+    """The results of `imap` or `imap_unordered`. A call that failed raises its exception in its turn.
 
-    The input is read only as results are asked for, so it may be endless.
+    Until the pool is closed, the input is read only as results are asked for, so it may be endless.
     """
 
-    def __init__(self, processes: Processes, function: Any, chunks: Iterator[list[Any]], ordered: bool) -> None:
-        self._processes = processes
-        self._function = function
-        self._unsubmitted = chunks
+    def __init__(self, feed: _Feed, ordered: bool) -> None:
+        self._feed = feed
         self._ordered = ordered
-        self._submitted = self._opened = 0
-        self._arrivals: queue.SimpleQueue[tuple[int, list[Any]]] = queue.SimpleQueue()
+        self._opened = 0
         # The results of chunks that have arrived before their turn, by the position of that turn.
         self._early: dict[int, list[Any]] = {}
         self._results: deque[Any] = deque()
-        for _ in range(processes.size):
-            self._submit_chunk()
 
     def __iter__(self) -> Self:
         return self
@@ -117,28 +111,73 @@ class IMapIterator:
         """Returns the next result. Raises `TimeoutError` if there is none within `timeout` seconds."""
         deadline = None if timeout is None else time.monotonic() + timeout
         while not self._results:
-            if self._opened == self._submitted:
+            if self._opened == self._feed.total:
                 raise StopIteration
             if self._opened in self._early:
                 self._results.extend(self._early.pop(self._opened))
                 self._opened += 1
             else:
                 self._receive_chunk(None if deadline is None else max(0, deadline - time.monotonic()))
-        return self._results.popleft()
+        if type(result := self._results.popleft()) is PoolTaskError:
+            raise result.underlying
+        return result
 
     def _receive_chunk(self, timeout: float | None) -> None:
         try:
-            index, results = self._arrivals.get(timeout=timeout)
+            arrival = self._feed.arrivals.get(timeout=timeout)
         except queue.Empty:
             raise TimeoutError from None
-        self._early[index if self._ordered else self._opened] = results
-        self._submit_chunk()
+        if arrival is not None:
+            index, results = arrival
+            self._early[index if self._ordered else self._opened] = results
+            self._feed.submit_chunk()
 
-    def _submit_chunk(self) -> None:
-        if items := next(self._unsubmitted, None):
-            index, arrivals = self._submitted, self._arrivals
+
+class _Feed:
+    """Submits the input of one `imap`, a chunk at a time. The pool keeps it until the input has ended."""
+
+    def __init__(self, processes: Processes, function: Any, chunks: Iterator[list[Any]], unfinished: set[_Feed]):
+        # Each chunk's position and results arrive here, and `None` arrives once `total` is known.
+        self.arrivals: queue.SimpleQueue[tuple[int, list[Any]] | None] = queue.SimpleQueue()
+        self.total: int | None = None
+        self._processes, self._function, self._chunks, self._unfinished = processes, function, chunks, unfinished
+        self._submitted = 0
+        self._lock = threading.Lock()
+        self._is_running_ahead = False
+        unfinished.add(self)
+        for _ in range(processes.size):
+            self.submit_chunk()
+
+    def submit_chunk(self) -> None:
+        if not self._is_running_ahead:
+            self._submit_next()
+
+    def submit_the_rest(self, is_wanted: Callable[[], bool]) -> None:
+        self._is_running_ahead = True
+        while self.total is None and is_wanted():
+            self._processes.wait_for_room()
+            self._submit_next()
+        self._is_running_ahead = False
+        self._submit_next()  # After `terminate`, this failing chunk tells the reader that the rest will not come.
+
+    def _submit_next(self) -> None:
+        with self._lock:
+            if self.total is not None:
+                return
+            index, arrivals = self._submitted, self.arrivals
+            try:
+                items = next(self._chunks, None)
+            except Exception as error:
+                self._submitted += 1
+                arrivals.put((index, [PoolTaskError(error)]))
+                items = None
+            if items is None:
+                self.total = self._submitted
+                self._unfinished.discard(self)
+                arrivals.put(None)
+                return
             self._submitted += 1
-            self._processes.submit(Chunk(self._function, items, False, lambda results: arrivals.put((index, results))))
+        self._processes.submit(Chunk(self._function, items, False, lambda results: arrivals.put((index, results))))
 
 
 class Pool:
@@ -169,10 +208,13 @@ class Pool:
         if size > cpus:
             raise ValueError(f"A pool of {size} processes needs as many CPUs, but the cluster has {cpus}.")
         actor_class: Any = POOL_ACTOR.options(**(ray_remote_args or {}))
-        start_actor = partial(actor_class.remote, initializer, tuple(initargs or ()))
+        start_actor = partial(actor_class.remote, [treadle.put((initializer, tuple(initargs or ())))])
         self._processes = Processes(size, maxtasksperchild or None, start_actor)
-        self._iterators: weakref.WeakSet[IMapIterator] = weakref.WeakSet()
+        self._feeds: set[_Feed] = set()
+        self._closer = threading.Thread(target=self._finish_feeds, name="treadle-pool-closer", daemon=True)
+        self._callback_lock = threading.RLock()
         self._is_open = True
+        self._is_terminated = False
 
     def __enter__(self) -> Self:
         self._check_open()
@@ -195,7 +237,7 @@ class Pool:
     ) -> AsyncResult:
         """Starts `func(*args, **kwargs)`. Later, `callback` gets its result, or `error_callback` its exception."""
         self._check_open()
-        result = AsyncResult(1, True, callback, error_callback)
+        result = AsyncResult(1, True, *self._one_at_a_time(callback, error_callback))
         function = partial(func, **(kwargs or {}))
         self._processes.submit(Chunk(function, [tuple(args or ())], True, partial(result._set_chunk, 0)))
         return result
@@ -241,20 +283,36 @@ class Pool:
 
     def close(self) -> None:
         """Refuses further work. The processes end when the work that was submitted is done."""
-        self._is_open = False
-        if not self._iterators:  # An iterator submits its work bit by bit, so it may still need the processes.
-            self._processes.stop_when_idle()
+        if self._is_open:
+            self._is_open = False
+            self._closer.start()
 
     def terminate(self) -> None:
         """Refuses further work, and kills the processes. Unfinished calls fail with `ActorDiedError`."""
-        self._is_open = False
+        self._is_open, self._is_terminated = False, True
         self._processes.kill()
 
     def join(self) -> None:
         """Waits until the work that was submitted has ended. Call `close` or `terminate` first."""
         if self._is_open:
             raise ValueError("Pool is still running")
+        if not self._is_terminated:
+            self._closer.join()
         self._processes.wait_until_idle()
+
+    def _finish_feeds(self) -> None:
+        for feed in list(self._feeds):
+            feed.submit_the_rest(lambda: not self._is_terminated)
+        self._processes.stop_when_idle()
+
+    def _one_at_a_time(self, *callbacks: Callback | None) -> list[Callback | None]:
+        """The standard pool calls all its callbacks from one thread, so programs do not guard what these change."""
+
+        def call(callback: Callback, value: object) -> None:
+            with self._callback_lock:
+                callback(value)
+
+        return [None if callback is None else partial(call, callback) for callback in callbacks]
 
     def _map(
         self, func: Function, iterable: Iterable[Any], unpack: bool, chunksize: int | None, *callbacks: Callback | None
@@ -262,7 +320,7 @@ class Pool:
         self._check_open()
         items = list(iterable)
         chunks = list(_in_chunks(iter(items), self._chunk_size(items, chunksize)))
-        function, result = treadle.put(func), AsyncResult(len(chunks), False, *callbacks)
+        function, result = treadle.put(func), AsyncResult(len(chunks), False, *self._one_at_a_time(*callbacks))
         for index, chunk in enumerate(chunks):
             self._processes.submit(Chunk(function, chunk, unpack, partial(result._set_chunk, index)))
         return result
@@ -270,9 +328,7 @@ class Pool:
     def _imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None, ordered: bool) -> IMapIterator:
         self._check_open()
         chunks = _in_chunks(iter(iterable), self._chunk_size(iterable, chunksize))
-        iterator = IMapIterator(self._processes, treadle.put(func), chunks, ordered)
-        self._iterators.add(iterator)
-        return iterator
+        return IMapIterator(_Feed(self._processes, treadle.put(func), chunks, self._feeds), ordered)
 
     def _chunk_size(self, items: Iterable[Any], requested: int | None) -> int:
         if requested is None:

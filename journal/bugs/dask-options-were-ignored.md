@@ -1,0 +1,21 @@
+# Dask's options and annotations were ignored
+
+## How it showed
+
+Calls that asked for a resource through `ray_remote_args` ran on a node without it, with no error.
+
+## The cause
+
+`get` dropped its keyword arguments, and never looked at annotations.
+
+## The fix
+
+Any option but the size of a local pool, and any annotation that restricts where a task runs, raises `UnsupportedError`.
+
+## The cost
+
+A program that passed such an option must remove it.
+
+## The test
+
+`tests/libraries/test_dask_writers.py`: `test_options_that_would_not_be_obeyed_are_refused`.

@@ -1,0 +1,210 @@
+"""Finds Dask's own writers in a graph, and makes each of them safe on a cluster, where a task may run twice.
+
+A writer of whole files becomes a `Write`, whose files are staged. A writer that changes an array, a table or a file in
+place becomes an `InDriver`. The driver is the only process that runs a step exactly once, that can keep two steps from
+overlapping whatever fails, and that has the user's own target and not a copy of it.
+"""
+
+from __future__ import annotations
+
+import copy
+import os
+import posixpath
+import uuid
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
+from dask.utils import key_split
+from fsspec import AbstractFileSystem, filesystem
+from fsspec.core import OpenFile
+
+from treadle._dask.nodes import InDriver, Key, Write
+from treadle._dask.staging import StagingFileSystem, StagingFolder
+from treadle._native import ObjectRef
+
+# The writers are known by name, because their modules need packages that may not be installed.
+_OF_OPEN_FILES = {
+    "dask.bag.avro._write_avro_part",
+    "dask.bag.core._to_textfiles_chunk",
+    "dask.dataframe.io.csv._write_csv",
+    "dask.dataframe.io.json.write_json_partition",
+}
+_OF_FOLDERS = {
+    "dask.dataframe.io.orc.arrow.ArrowORCEngine.write_partition",
+    "dask.dataframe.io.parquet.arrow.ArrowDatasetEngine.write_metadata",
+}
+_OF_PARQUET = "dask.dataframe.io.parquet.core.ToParquetFunctionWrapper"
+_OF_ARRAYS = "numpy.save"
+_OF_FILES = {*_OF_OPEN_FILES, *_OF_FOLDERS, _OF_PARQUET, _OF_ARRAYS}
+_IN_PLACE = {
+    "dask.array.core.load_store_chunk",
+    "dask.dataframe.io.hdf._pd_to_hdf",
+    "dask.dataframe.io.sql._to_sql_chunk",
+}
+_WRITERS = _OF_FILES | _IN_PLACE
+# These call their first argument.
+_CALLERS = {"dask.utils.apply", "dask.dataframe.io.sql._extra_deps"}
+
+
+def make_safe(graph: Mapping[Key, Any]) -> tuple[dict[Key, Any], list[StagingFolder]]:
+    """Returns the graph with its writers replaced, and the folders in which they will stage their files."""
+    rewriter = _Rewriter(graph)
+    for key, node in graph.items():
+        rewriter.add(key, node)
+    return rewriter.nodes, list(rewriter.folders.values())
+
+
+class _Rewriter:
+    def __init__(self, graph: Mapping[Key, Any]) -> None:
+        self.nodes = dict(graph)
+        self.folders: dict[tuple[Any, str], StagingFolder] = {}
+
+    def add(self, key: Key, node: Any) -> None:
+        writers = {name for task in _tasks_in(node) if (name := self._callee_of(task)) in _WRITERS}
+        if not writers:
+            return
+        if node.has_subgraph() and (writers & _IN_PLACE or _has_work_after_a_writer(node, self._callee_of)):
+            parts = _unfused(key, node)
+            self.nodes.update(parts)
+            for part in parts.items():
+                self.add(*part)
+            return
+        # The graph's own values are put into the node, so that a writer is given the user's target and not a copy.
+        data = {source: self._data(source) for source in node.dependencies}
+        node = node.substitute({source: value for source, value in data.items() if value is not None})
+        if writers & _IN_PLACE:
+            self.nodes[key] = InDriver(key, _identity, node)
+        elif (staged := self._staged(node)) is not node:
+            self.nodes[key] = Write(key, _identity, staged)
+
+    def _data(self, key: Key) -> Any:
+        """Returns the node that gives the key a value which is in this process, if there is one."""
+        node = self.nodes.get(key)
+        while isinstance(node, Alias):
+            node = self.nodes.get(node.target)
+        return node if isinstance(node, DataNode) and not isinstance(node.value, ObjectRef) else None
+
+    def _callee_of(self, task: Any) -> str:
+        name = _name_of(task.func)
+        return _name_of(_literal(task.args[0])) if name in _CALLERS and task.args else name
+
+    def _staged(self, node: Any) -> Any:
+        """Returns the node with each of its writers diverted, or the node itself if none could be."""
+        if not isinstance(node, Task):
+            return node
+        function, arguments = node.func, [*map(self._staged, node.args)]
+        if node.has_subgraph():
+            inner = {key: self._staged(task) for key, task in node.args[0].items()}
+            if any(inner[key] is not task for key, task in node.args[0].items()):
+                arguments[0] = inner
+        elif (name := self._callee_of(node)) in _OF_FILES:
+            is_called = _name_of(function) == name
+            writer = function if is_called else _literal(arguments[0])
+            if (folder := self._folder_of(name, writer, [*_literals_in(node)])) is not None:
+                if is_called:
+                    function = _Diverted(writer, folder)
+                else:
+                    arguments[0] = _Diverted(writer, folder)
+        if function is node.func and all(new is old for new, old in zip(arguments, node.args, strict=True)):
+            return node
+        return Task(node.key, function, *arguments, **node.kwargs)
+
+    def _folder_of(self, name: str, writer: Any, literals: list[Any]) -> StagingFolder | None:
+        def first(kind: type) -> Any:
+            return next((it for it in literals if isinstance(it, kind)), None)
+
+        if name == _OF_PARQUET:
+            fs, output = writer.fs, writer.path
+        elif name in _OF_FOLDERS:
+            fs, output = first(AbstractFileSystem), first(str)
+        elif name in _OF_OPEN_FILES:
+            fs, output = first(OpenFile).fs, posixpath.dirname(first(OpenFile).path)
+        elif literals[:1] and isinstance(literals[0], str) and os.path.basename(literals[0])[:-4].isdigit():
+            fs, output = filesystem("file"), os.path.dirname(os.path.abspath(literals[0]))
+        else:
+            return None  # This call of `numpy.save` is the user's own, and not one of `to_npy_stack`.
+        return self.folders.setdefault((fs, output), StagingFolder.inside(fs, output))
+
+
+class _Diverted:
+    """Calls a writer with a `StagingFileSystem` in place of its file system."""
+
+    def __init__(self, writer: Any, folder: StagingFolder) -> None:
+        self._writer, self._folder = writer, folder
+
+    def __call__(self, *arguments: Any, **keywords: Any) -> Any:
+        writer, fs = self._writer, StagingFileSystem(self._folder)
+
+        def diverted(value: Any) -> Any:
+            if isinstance(value, OpenFile):
+                value = copy.copy(value)
+                value.fs = fs
+            return fs if isinstance(value, AbstractFileSystem) else value
+
+        if _name_of(writer) == _OF_PARQUET:
+            writer = copy.copy(writer)
+            writer.fs = fs
+        elif _name_of(writer) == _OF_ARRAYS:
+            target = posixpath.join(posixpath.dirname(self._folder.path), os.path.basename(arguments[0]))
+            with fs.open(target, "wb") as file:
+                return writer(file, *arguments[1:], **keywords)
+        return writer(*map(diverted, arguments), **keywords)
+
+
+def _identity(value: Any) -> Any:
+    return value
+
+
+def _name_of(function: Any) -> str:
+    """Returns the full name of a function, or of the class of any other object."""
+    named = function if isinstance(getattr(function, "__qualname__", None), str) else type(function)
+    return f"{getattr(named, '__module__', '')}.{named.__qualname__}"
+
+
+def _literal(argument: Any) -> Any:
+    return argument.value if isinstance(argument, DataNode) else argument
+
+
+def _tasks_in(node: Any) -> Iterator[Any]:
+    """Yields the node if it is a task, and each task that is nested or fused in it."""
+    if isinstance(node, Task):
+        yield node
+        for inner in node.args[0].values() if node.has_subgraph() else node.args:
+            if isinstance(inner, Task):
+                yield from _tasks_in(inner)
+
+
+def _literals_in(task: Any) -> Iterator[Any]:
+    """Yields the task's constant arguments, including those in the list that it is to be applied to."""
+    for argument in task.args:
+        if isinstance(argument, Task) and _name_of(task.func) in _CALLERS:
+            yield from _literals_in(argument)
+        elif isinstance(argument, DataNode) or not isinstance(argument, GraphNode | TaskRef):
+            yield _literal(argument)
+
+
+def _has_work_after_a_writer(fused: Any, callee_of: Callable[[Any], str]) -> bool:
+    """Whether something follows a writer within the node. It must not run until the writer's files are in place."""
+    inner, last = fused.args[:2]
+    return any(callee_of(task) in _WRITERS for key, node in inner.items() if key != last for task in _tasks_in(node))
+
+
+def _unfused(key: Key, fused: Any) -> dict[Key, Any]:
+    """Returns the nodes that Dask has fused into one. The last has the given key, and the others have new ones."""
+    inner, last, input_keys, *inputs = fused.args
+    inner = inner | {
+        name: value if isinstance(value, GraphNode) else Alias(name, value.key)
+        for name, value in zip(input_keys, inputs, strict=True)
+        if isinstance(value, GraphNode | TaskRef)
+    }
+    constants = {name: value for name, value in zip(input_keys, inputs, strict=True) if name not in inner}
+    names = {name: f"{key_split(name)}-{uuid.uuid4().hex}" for name in [*inner, *constants]} | {last: key}
+    nodes = {names[name]: DataNode(names[name], value) for name, value in constants.items()}
+    for name, node in inner.items():
+        # An input's node reads the outer graph's keys, which are not renamed.
+        if isinstance(node, Alias):
+            nodes[names[name]] = Alias(names[name], node.target if name in input_keys else names[node.target])
+        else:
+            nodes[names[name]] = node.substitute({} if name in input_keys else names, key=names[name])
+    return nodes

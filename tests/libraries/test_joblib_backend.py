@@ -1,0 +1,51 @@
+"""joblib's calls do on the cluster what they do with its own backends, or else raise."""
+
+import gc
+import weakref
+from functools import partial
+
+import joblib
+import numpy as np
+import pytest
+
+from treadle.util.joblib import register_treadle
+
+pytestmark = pytest.mark.treadle_only("tests Treadle's own backend for joblib")
+
+
+@pytest.fixture
+def parallel(job):
+    register_treadle()
+    with joblib.parallel_config("treadle"):
+        yield joblib.Parallel(n_jobs=2, batch_size=1)
+
+
+def write(output, index):
+    (output["array"] if isinstance(output, dict) else output)[index] = 1
+
+
+@pytest.mark.parametrize("items", [4, 1 << 18])
+def test_a_memmap_can_be_read_and_a_write_to_it_raises(parallel, tmp_path, items):
+    output = np.memmap(tmp_path / "file", dtype=int, shape=items, mode="w+")
+    output[:] = 7
+    for call in (partial(write, output), partial(write, {"array": output[1:]})):
+        with pytest.raises(ValueError, match="read-only"):
+            parallel(joblib.delayed(call)(index) for index in range(2))
+    with pytest.raises(ValueError, match="read-only"):
+        parallel(joblib.delayed(write)(output, index) for index in range(2))
+    assert parallel(joblib.delayed(np.max)(output) for _ in range(2)) == [7, 7]
+
+
+def test_the_arrays_of_a_stream_are_freed_while_it_goes_on(parallel):
+    made, alive_at_end = [], []
+
+    def stream():
+        for number in range(200):
+            block = np.full(1 << 18, float(number))
+            made.append(weakref.ref(block))
+            yield joblib.delayed(np.max)(block)
+        gc.collect()
+        alive_at_end.append(sum(block() is not None for block in made))
+
+    assert parallel(stream()) == list(range(200))
+    assert alive_at_end[0] <= 50
