@@ -34,11 +34,7 @@ def generator():
 def submit():
     if CONTROL:
         return plain.remote(), None
-    stream = (
-        treadle.get(generator.options(num_returns="dynamic").remote())
-        if "--dynamic" in sys.argv
-        else generator.remote()
-    )
+    stream = treadle.get(generator.options(num_returns="dynamic").remote())
     return list(stream)[0], stream
 
 
