@@ -2,7 +2,8 @@
 //!
 //! A draining node publishes that status, and accepts no new tasks or replicas. It leaves when its work has finished or
 //! has run out of time, and every replica that it holds is also on nodes that are staying. As the last step, those
-//! nodes verify their replicas against their checksums. The wait for replicas has no time limit. The node keeps its own
+//! nodes verify their replicas against their checksums, and the history's replicas confirm that they have this
+//! node's job records. The wait for replicas has no time limit. The node keeps its own
 //! replicas to the end, and goes on serving reads from them.
 //!
 //! This component only decides when the node may leave. The replicator makes the copies, so a drain needs no owner to
@@ -29,6 +30,8 @@ pub(crate) struct Drain {
     phase: Phase,
     /// The number of submitted commands that are running on this node.
     submitted_jobs: usize,
+    /// The number of submitted commands that were ended because the drain ran out of time.
+    ended_jobs: usize,
 }
 
 #[derive(Debug, Default)]
@@ -113,10 +116,13 @@ impl Drain {
     ) {
         let Phase::Draining(draining) = &mut self.phase else { return };
         executor.retire_idle_workers(ctx);
+        if ctx.now() >= draining.deadline && self.submitted_jobs > self.ended_jobs {
+            self.ended_jobs = self.submitted_jobs;
+            ctx.emit(Effect::EndSubmittedJobs);
+        }
         let co_holders_know = draining.tell_co_holders(ctx, cluster.peers(), replicator);
         let is_idle = !is_delivering_results(ctx, cluster.peers_mut())
             && executor.worker_count() == 0
-            && self.submitted_jobs == 0
             && !executor.has_results_awaiting_commit();
         // However short the timeout, an idle worker is given a moment to hand over what it owns and to exit.
         let is_exiting = |idle_since: Time| ctx.now() - idle_since.max(draining.started_at) < SUSPECT_AFTER;
@@ -124,10 +130,15 @@ impl Drain {
         let is_safe = co_holders_know && replicator.shortfall().to_move == 0;
         // A silent node counts as a possible target for replicas, because it may be behind a partition that heals.
         let has_no_target = cluster.peers().membership().others().next().is_none();
-        let is_ready = is_safe && (is_idle || is_out_of_time);
+        let is_ready = is_safe && self.submitted_jobs == 0 && (is_idle || is_out_of_time);
+        if is_ready && draining.ready_since.is_none() {
+            replicator.confirm_job_records(ctx);
+        }
         draining.ready_since = is_ready.then(|| draining.ready_since.unwrap_or(ctx.now()));
-        let is_verified =
-            draining.ready_since.is_some_and(|since| replicator.have_co_holders_verified(ctx, cluster.peers(), since));
+        let is_verified = draining.ready_since.is_some_and(|since| {
+            replicator.have_co_holders_verified(ctx, cluster.peers(), since)
+                && replicator.are_job_records_copied(ctx, cluster.peers(), since)
+        });
         if is_verified || (draining.is_shutdown && has_no_target) {
             self.leave(ctx, cluster, executor);
         }
@@ -186,15 +197,24 @@ impl Drain {
     }
 
     /// Returns how far the drain has got, or `None` unless the node is draining or has left.
-    pub fn report(&self, ctx: &Context, replicator: &Replicator, executor: &Executor) -> Option<DrainReport> {
+    pub fn report(
+        &self,
+        ctx: &Context,
+        peers: &Peers,
+        replicator: &Replicator,
+        executor: &Executor,
+    ) -> Option<DrainReport> {
         let time_left = self.time_left(ctx)?;
+        let ready_since = if let Phase::Draining(draining) = &self.phase { draining.ready_since } else { None };
         let functions = || executor.task_templates().filter(|template| template.kind == Kind::Function);
         Some(DrainReport {
             time_left,
             retryable_tasks: functions().filter(|template| template.retries > 0).count(),
             unretryable_tasks: functions().filter(|template| template.retries == 0).count(),
             actors: executor.actor_count(),
-            submitted_jobs: self.submitted_jobs,
+            submitted_jobs: self.submitted_jobs.max(self.ended_jobs),
+            is_moving_job_records: ready_since
+                .is_some_and(|since| !replicator.are_job_records_copied(ctx, peers, since)),
             needed_workers: executor.idle_since_of_each_worker().count(),
             undelivered_results: owners_of_undelivered_results(ctx).count(),
             bytes_to_move: replicator.shortfall().to_move,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::Map;
 use crate::protocol::frame::{Frame, Lane};
 use crate::protocol::ids::RecordId;
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
@@ -15,6 +16,7 @@ use crate::protocol::member::Member;
 use crate::protocol::piece;
 use crate::protocol::segment::{self, Contents};
 use crate::protocol::speed::Speed;
+use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 
 #[derive(Debug)]
@@ -67,6 +69,8 @@ pub enum Event {
     StopJob(JobId),
     /// This many submitted commands are now running on this node. A drain waits for them as it does for actors.
     SubmittedJobs(usize),
+    /// This node's job records have changed, or another node has taken them.
+    JobRecordCopies(JobRecordCopies),
     /// The machine is shutting down. The node drains with the default timeout, and leaves at once if no other node is
     /// staying.
     Drain,
@@ -105,10 +109,23 @@ pub enum Effect {
     Delete(FileId),
     /// Record this in the job history, if it concerns one of this node's drivers or submitted commands.
     Job { job: JobId, event: JobEvent },
+    /// A drain has run out of time. The shell ends the submitted commands, and reports that with `SubmittedJobs`.
+    EndSubmittedJobs,
+    /// The shell has the history's replicas confirm again that they have this node's job records.
+    ConfirmJobRecords,
     /// The node has received the membership of the cluster that it joined.
     Joined,
     /// The node has said goodbye. The shell sends what is queued, and exits.
     Left,
+}
+
+/// How far the shell has got in sending this node's job records to other nodes. The times are by the shell's clock.
+#[derive(Clone, Debug, Default)]
+pub struct JobRecordCopies {
+    /// When the records last changed, or `None` if there are none.
+    pub changed_at: Option<Time>,
+    /// Each of these nodes has all that this node had at that time, and has said so since, while it was not draining.
+    pub complete_at: Map<NodeId, Time>,
 }
 
 #[derive(Debug)]

@@ -44,6 +44,7 @@ impl Node {
             Event::KilledForMemory(worker) => executor.on_killed_by_kernel(worker),
             Event::StopJob(job) => cluster.stop_job(ctx, job),
             Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),
+            Event::JobRecordCopies(copies) => replicator.on_job_record_copies(ctx, cluster.peers_mut(), copies),
             Event::Drain => drain.begin_for_shutdown(ctx, cluster, replicator, executor),
             Event::DrainWithin(timeout) => drain.begin(ctx, cluster, replicator, executor, timeout),
             Event::Leave => drain.leave(ctx, cluster, executor),

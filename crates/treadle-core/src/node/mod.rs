@@ -47,7 +47,7 @@ use self::cluster::Cluster;
 use self::context::Context;
 use self::drain::Drain;
 pub use self::event::{
-    Caching, Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult, JobEvent, MemorySample,
+    Caching, Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult, JobEvent, JobRecordCopies, MemorySample,
 };
 use self::executor::Executor;
 pub use self::incident::Incident;
@@ -156,7 +156,7 @@ impl Node {
             spilled_bytes: self.store.parts().spilled_bytes(),
             under_replicated_bytes: self.replicator.shortfall().under_replicated,
             is_catching_up: self.cluster.is_joining() || self.replicator.is_catching_up(),
-            drain: self.drain.report(&self.ctx, &self.replicator, &self.executor),
+            drain: self.drain.report(&self.ctx, self.cluster.peers(), &self.replicator, &self.executor),
             subscriptions: self.subscriptions.count(),
             counters: self.ctx.counters.clone(),
         }

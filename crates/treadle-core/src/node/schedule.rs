@@ -264,7 +264,8 @@ impl Node {
         match step {
             Periodic::Retransmission => self.ctx.transport.needs_ticks(),
             Periodic::LinkTests => !peers.transfer_monitor().is_idle(),
-            Periodic::Store | Periodic::Replicas | Periodic::Pushes => !self.store.parts().is_empty(),
+            Periodic::Store | Periodic::Pushes => !self.store.parts().is_empty(),
+            Periodic::Replicas => !self.store.parts().is_empty() || self.replicator.has_waiters(),
             Periodic::Workers | Periodic::Leases => self.executor.has_jobs(),
             Periodic::IsolationWarnings | Periodic::Demands | Periodic::HealthReports => !peers.processes().is_empty(),
             Periodic::Drain => peers.is_leaving(),

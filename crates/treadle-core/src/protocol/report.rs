@@ -70,6 +70,8 @@ pub struct DrainReport {
     pub actors: usize,
     /// Submitted jobs whose commands run on the node.
     pub submitted_jobs: usize,
+    /// The node would leave if the nodes that keep the job history had its records.
+    pub is_moving_job_records: bool,
     /// Workers that run nothing, but that stay because other processes still need something that they own.
     pub needed_workers: usize,
     /// Finished tasks whose owners have not yet acknowledged the result.

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 pub use self::entry::{Entry, split_address};
 pub use self::error::DiscoveryError;
 use self::error::unusable;
-pub use self::folder::private_folder;
+pub use self::folder::{check_private_folder, private_folder};
 use crate::trust::user_id;
 
 /// The address that stands for the cluster that was started last on this machine.

@@ -165,10 +165,12 @@ impl Admin {
         if let Ok(Reply::Jobs(JobReply::Output(output))) = reply { output } else { None }
     }
 
-    pub fn job_records(&mut self, query: Query) -> Result<Vec<JobRecord>, Error> {
+    /// Also returns whether the node has read the records on its disk.
+    pub fn job_records(&mut self, query: Query) -> Result<(Vec<JobRecord>, bool), Error> {
         self.time_limit = TIMEOUT;
         let reply = self.ask(Request::Jobs(JobRequest::Records(query)))?;
-        if let Reply::Jobs(JobReply::Records(records)) = reply { Ok(records) } else { Err(self.wrong_reply()) }
+        let Reply::Jobs(JobReply::Records { records, is_complete }) = reply else { return Err(self.wrong_reply()) };
+        Ok((records, is_complete))
     }
 
     /// Drains the node, and calls `on_progress` about once a second until the node has left. Returns the report of the

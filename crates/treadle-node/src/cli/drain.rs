@@ -28,12 +28,18 @@ impl Drain {
         let mut node = self.connect()?;
         let address = node.member().address();
         let (mut said_at, mut moved_at, mut bytes_left) = (None::<Instant>, Instant::now(), 0);
+        let mut records_awaited_since = Instant::now();
         let ended = node.drain(Duration::from_secs(self.timeout.into()), |report| {
             if std::mem::replace(&mut bytes_left, report.bytes_to_move) != report.bytes_to_move {
                 moved_at = Instant::now();
             }
             if report.time_left.is_zero() && bytes_left > 0 && moved_at.elapsed() > PROMISED_LIMIT {
                 return Err(Error::StillDraining { address: address.clone(), bytes: ByteSize(bytes_left) });
+            }
+            if !report.is_moving_job_records {
+                records_awaited_since = Instant::now();
+            } else if report.time_left.is_zero() && records_awaited_since.elapsed() > PROMISED_LIMIT {
+                return Err(Error::HistoryNotMoved(address.clone()));
             }
             if said_at.is_none_or(|at| at.elapsed() >= BETWEEN_PROGRESS_LINES) {
                 said_at = Some(Instant::now());
@@ -74,6 +80,9 @@ impl Drain {
 fn say_what_is_awaited(report: &DrainReport) -> Result<(), Error> {
     if report.bytes_to_move > 0 {
         say(format_args!("Waiting for {} of copies to move to other nodes.", ByteSize(report.bytes_to_move)))?;
+    }
+    if report.is_moving_job_records {
+        say("Waiting for the job history to move to other nodes.")?;
     }
     match list(work(report).chain(undelivered_results(report)).chain(needed_workers(report)))
         .filter(|_| !report.time_left.is_zero())

@@ -24,6 +24,11 @@ pub enum Error {
     Daemon(#[from] daemon::Error),
     #[error("cannot use {path}: {cause}")]
     File { path: PathBuf, cause: io::Error },
+    #[error(
+        "cannot keep the job history in {path}: {cause}. Give --history-dir a folder of yours that no other user can \
+         write to, such as a new one inside that folder"
+    )]
+    HistoryFolder { path: PathBuf, cause: String },
     #[error("another node is using {0}. Stop it, or give this one a different --dir")]
     FolderInUse(PathBuf),
     #[error("{0} is too long a path to hold a Unix socket. Choose a shorter TREADLE_HOME or --dir")]
@@ -57,6 +62,11 @@ pub enum Error {
          other nodes have taken them. Add a node, or check in `treadle status` that the others answer and have room"
     )]
     StillDraining { address: String, bytes: ByteSize },
+    #[error(
+        "the node at {0} cannot hand over the job history. It goes on draining, and will leave once other nodes have \
+         taken it. Add a node, or check in `treadle status` that the others answer"
+    )]
+    HistoryNotMoved(String),
     #[error(
         "lost touch with the node at {address} before it had finished draining: {cause}. Stop no other node until \
          `treadle status` shows that no object is short of a copy"

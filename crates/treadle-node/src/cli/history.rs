@@ -38,8 +38,16 @@ impl History {
 
     /// Lists every job that the history has, without output and without the tasks' failures.
     pub fn all_jobs(&self) -> Vec<JobView> {
-        let (jobs, answered) = self.ask(Query::Latest(usize::MAX), |_| true);
-        warn_of_silence(self.membership.iter().filter(|state| state.status != MemberStatus::Dead).count() - answered);
+        let (jobs, answers) = self.ask(Query::Latest(usize::MAX), |_| true);
+        warn_of_silence(
+            self.membership.iter().filter(|state| state.status != MemberStatus::Dead).count() - answers.len(),
+        );
+        if let unread @ 1.. = answers.iter().filter(|&&is_complete| !is_complete).count() {
+            let nodes = count_nodes(unread);
+            eprintln!(
+                "warning: jobs may be missing, because {nodes} could not yet read the history's disk. See `treadle logs`"
+            );
+        }
         jobs
     }
 
@@ -84,12 +92,12 @@ impl History {
         }
     }
 
-    /// Returns the jobs that the selected nodes know of, and the number of nodes that answered.
-    fn ask(&self, query: Query, is_asked: impl Fn(&Member) -> bool) -> (Vec<JobView>, usize) {
+    /// Returns the jobs that the selected nodes know of, and for each node that answered, whether it has read its disk.
+    fn ask(&self, query: Query, is_asked: impl Fn(&Member) -> bool) -> (Vec<JobView>, Vec<bool>) {
         let asked: Vec<&Member> = self.running().filter(|member| is_asked(member)).collect();
         let answers = in_parallel(&asked, |member| self.directory.connect_to(member)?.job_records(query).ok());
-        let answered = answers.iter().flatten().count();
-        (JobView::list(answers.into_iter().flatten().flatten(), &self.membership), answered)
+        let (records, are_complete): (Vec<_>, _) = answers.into_iter().flatten().unzip();
+        (JobView::list(records.into_iter().flatten(), &self.membership), are_complete)
     }
 
     fn running(&self) -> impl Iterator<Item = &Member> {

@@ -6,6 +6,7 @@ mod drain;
 mod error;
 mod folder;
 mod history;
+mod history_folder;
 mod jobs;
 mod labels;
 mod launcher_socket;

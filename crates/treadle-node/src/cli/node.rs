@@ -16,7 +16,7 @@ use super::folder::{self, Folder};
 use super::launcher_socket::LauncherSocket;
 use super::logging::{self, Logging};
 use super::options::NodeOptions;
-use super::{Error, say, search_paths};
+use super::{Error, history_folder, say, search_paths};
 
 #[derive(Debug, clap::Args)]
 pub struct Node {
@@ -68,6 +68,12 @@ impl Node {
 
     fn start(&self) -> Result<Started, Error> {
         let home = Home::open()?;
+        // `treadle up` checks the folder once for all of its nodes.
+        if self.options.history_dir.is_some() && self.launcher != Some(Launcher::Up)
+            || self.launcher.is_none() && self.dir.is_none()
+        {
+            history_folder::check(&self.options)?;
+        }
         let folder = Folder::create(&home, self.dir.as_deref())?;
         if self.dir.is_some() {
             forget_predecessors(&home, folder.path())?;

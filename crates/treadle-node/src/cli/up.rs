@@ -16,7 +16,7 @@ use super::cluster::{Directory, in_parallel};
 use super::folder::Folder;
 use super::launcher_socket::LauncherSocket;
 use super::options::NodeOptions;
-use super::{Error, count_nodes, down, say};
+use super::{Error, count_nodes, down, history_folder, say};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const EXPLAIN_WAIT_AFTER: Duration = Duration::from_secs(2);
@@ -34,6 +34,7 @@ pub struct Up {
 impl Up {
     pub fn run(self) -> Result<(), Error> {
         let home = Home::open()?;
+        history_folder::check(&self.options)?;
         let options = NodeOptions { history_dir: self.options.lasting_history_dir(), ..self.options };
         let options = options.shared_among(self.nodes);
         let mut first_ports = options.port.into_iter().chain(options.http_port);

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use treadle_core::node::{Effect, Event, Node};
+use treadle_core::node::{Effect, Event, JobRecordCopies, Node};
 use treadle_core::protocol::ids::{Endpoint, JobId};
 use treadle_core::protocol::resources::UNIT;
 use treadle_core::protocol::time::Time;
@@ -44,6 +44,8 @@ pub struct CoreLoop {
     housekeeping: Housekeeping,
     memory_sampler: MemorySampler,
     incidents: Incidents,
+    /// The node is given these before each poll, so it never judges by a report that a change has overtaken.
+    job_record_copies: watch::Receiver<JobRecordCopies>,
     logs: PathBuf,
     joined: Option<oneshot::Sender<()>>,
     left: bool,
@@ -73,6 +75,7 @@ impl CoreLoop {
                 context.inbox.clone(),
             ),
             incidents: Incidents::default(),
+            job_record_copies: context.jobs.copies(),
             logs: config.logs.clone(),
             joined: Some(joined),
             left: false,
@@ -108,6 +111,9 @@ impl CoreLoop {
             self.node.handle(now, event);
         }
         batch.drain(..).for_each(|input| self.take(now, input));
+        if self.job_record_copies.has_changed().unwrap_or(false) {
+            self.node.handle(now, Event::JobRecordCopies(self.job_record_copies.borrow_and_update().clone()));
+        }
         let wake = self.node.poll(now, effects);
         effects.drain(..).for_each(|effect| self.carry_out(effect));
         self.incidents.turn(now, &mut self.node);
@@ -127,6 +133,7 @@ impl CoreLoop {
             }
             Input::Event(event) => Some(event),
             Input::PeerLinked { member, lane, called_at, link } => {
+                self.context.jobs.review_replicas();
                 self.peers.adopt(&member, lane, called_at, *link);
                 Some(Event::HandshakeCompleted(member))
             }
@@ -202,6 +209,8 @@ impl CoreLoop {
             Effect::Io { id, job } => self.io_pool.start(id, job),
             Effect::Delete(file) => self.io_pool.delete(file),
             Effect::Job { job, event } => self.context.jobs.on_event(job, event),
+            Effect::EndSubmittedJobs => self.context.jobs.end_commands(),
+            Effect::ConfirmJobRecords => self.context.jobs.confirm_copies(),
             Effect::Joined => drop(self.joined.take().map(|joined| joined.send(()))),
             Effect::Left => self.left = true,
         }

@@ -21,10 +21,12 @@
 //!   `scrubber` carries that plan out. `co_holder_verification` keeps track of what this node has asked its co-holders
 //!   to verify.
 //! - `catch_up` lets a restarted node wait until the replicas that it lost have been replaced.
+//! - `job_records` knows whether the job history has its copies.
 
 mod catch_up;
 mod co_holder_verification;
 mod committer;
+mod job_records;
 mod pusher;
 mod receiver;
 mod repair_planner;
@@ -42,6 +44,7 @@ use self::catch_up::CatchUp;
 use self::co_holder_verification::CoHolderVerification;
 use self::committer::Committer;
 pub(super) use self::committer::{CommitRequest, NoRoom};
+use self::job_records::JobRecords;
 pub(super) use self::pusher::Replica;
 use self::pusher::{PushReason, Pusher};
 use self::receiver::Receiver;
@@ -52,7 +55,7 @@ use self::scrubber::Scrubber;
 use crate::Map;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
-use crate::node::event::IoResult;
+use crate::node::event::{IoResult, JobRecordCopies};
 use crate::node::store::{ReplyTo, Role, Store, StripeId};
 use crate::protocol::ids::{AttemptId, JobId, NodeId};
 use crate::protocol::member::{Health, MemberStatus};
@@ -70,6 +73,7 @@ pub(crate) struct Replicator {
     scrubber: Scrubber,
     co_holder_verification: CoHolderVerification,
     catch_up: CatchUp,
+    job_records: JobRecords,
     /// The joining nodes that wait for this node's repairs.
     repair_waiters: Map<NodeId, RepairWaiter>,
 }
@@ -360,7 +364,10 @@ impl Replicator {
     /// Looks for stripes that need repair, and answers the joining nodes that have waited for this node's repairs.
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
         self.assess(ctx, peers);
-        self.catch_up.tick(ctx, peers);
+        // A restarted node may have read job records from its disk that no other node has.
+        if self.catch_up.is_under_way() && self.job_records.are_copied(ctx, peers, Time(0)) {
+            self.catch_up.tick(ctx, peers);
+        }
         for (node, RepairWaiter { asked_at, repaired_since }) in std::mem::take(&mut self.repair_waiters) {
             let are_done = self.are_repairs_done_since(ctx, peers, asked_at);
             let repaired_since = are_done.then(|| repaired_since.unwrap_or(ctx.now()));
@@ -385,7 +392,22 @@ impl Replicator {
             Health::Suspect => false,
             Health::GivenUp | Health::Dead => true,
         };
-        self.table.co_holders().all(is_judged) && self.repairer.planner().is_settled_since(ctx.now(), asked_at)
+        self.table.co_holders().all(is_judged)
+            && self.repairer.planner().is_settled_since(ctx.now(), asked_at)
+            && self.are_job_records_copied(ctx, peers, asked_at)
+    }
+
+    pub fn on_job_record_copies(&mut self, ctx: &Context, peers: &mut Peers, copies: JobRecordCopies) {
+        self.job_records.on_report(ctx, peers, copies);
+    }
+
+    pub fn confirm_job_records(&mut self, ctx: &mut Context) {
+        self.job_records.confirm(ctx);
+    }
+
+    /// Returns whether each of the history's replicas has every job record that this node had at `since`.
+    pub fn are_job_records_copied(&self, ctx: &Context, peers: &Peers, since: Time) -> bool {
+        self.job_records.are_copied(ctx, peers, since)
     }
 
     /// A node catches up whenever it joins a cluster that has stored a replica, because the machine that it replaces
@@ -403,6 +425,11 @@ impl Replicator {
         if has_same_address {
             self.catch_up.start();
         }
+    }
+
+    /// Whether this node is catching up, or another node that is catching up waits for this one.
+    pub fn has_waiters(&self) -> bool {
+        self.is_catching_up() || !self.repair_waiters.is_empty()
     }
 
     pub fn is_catching_up(&self) -> bool {

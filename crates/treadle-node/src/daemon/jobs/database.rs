@@ -2,10 +2,14 @@
 //!
 //! The database follows the table in memory. Each write brings it up to the table's current state, so nothing queues up
 //! while the disk is stalled or full. The job history is the only thing that a node believes from an old disk.
+//!
+//! Several nodes may share a folder, each with a file that it has locked. A node that starts takes over the records of
+//! every file that no node has locked, because fewer nodes may start than stopped.
 
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -43,9 +47,11 @@ pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
             Ok(Step::Opened(opened, found)) => {
                 database = Some(opened);
                 jobs.update(|recorder| recorder.merge(found));
+                jobs.has_read_disk.store(true, Ordering::Release);
             }
             Ok(Step::Saved(used)) => {
                 (database, is_failing) = (used, false);
+                jobs.has_read_disk.store(true, Ordering::Release);
                 jobs.saved.send_replace(Some(generation));
                 sleep(PAUSE_AFTER_WRITE).await;
                 recorder.changed().await.ok()?;
@@ -74,35 +80,43 @@ enum Step {
 fn step(folder: &Path, database: Option<Database>, records: &[Arc<JobRecord>]) -> Result<Step, Error> {
     if let Some(mut database) = database {
         database.save(records)?;
+        database.delete_absorbed()?;
         return Ok(Step::Saved(Some(database)));
     }
-    let file = match open_unused(folder)? {
-        Some(file) => file,
+    let mut unused = open_unused(folder)?.into_iter();
+    let file = match unused.next() {
+        Some((_, file)) => file,
         None if records.is_empty() => return Ok(Step::Saved(None)),
         None => {
             let name = format!("jobs-{:016x}.{EXTENSION}", u64::from_ne_bytes(treadle_net::random()));
             builder().create(private_folder(folder)?.join(name))?
         }
     };
-    let found = read_all(&file)?;
+    let mut found = read_all(&file)?;
     let saved = found.iter().map(|record| (record.id, record.version())).collect();
-    Ok(Step::Opened(Database { file, saved }, found))
+    let absorbed: Vec<_> = unused.collect();
+    for (_, other) in &absorbed {
+        found.extend(read_all(other)?);
+    }
+    Ok(Step::Opened(Database { file, saved, absorbed }, found))
 }
 
-/// Opens the most recently written database in the folder that no other node has locked. Several nodes may share a
-/// folder, and it does not matter which of them gets which file. A damaged file is deleted, since other nodes have its
-/// records too.
-fn open_unused(folder: &Path) -> Result<Option<redb::Database>, Error> {
+/// Opens every database in the folder that no other node has locked, the most recently written first. A damaged file is
+/// deleted, since other nodes have its records too.
+fn open_unused(folder: &Path) -> Result<Vec<(PathBuf, redb::Database)>, Error> {
+    let mut opened = Vec::new();
     if !folder.try_exists()? {
-        return Ok(None);
+        return Ok(opened);
     }
     let mut paths: Vec<PathBuf> = fs::read_dir(private_folder(folder)?)?.flatten().map(|file| file.path()).collect();
     let is_ours = |name: &str| name.starts_with("jobs-") && name.ends_with(EXTENSION);
     paths.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_ours));
     paths.sort_by_cached_key(|path| Reverse(path.metadata().and_then(|metadata| metadata.modified()).ok()));
     for path in paths {
-        match builder().create(&path) {
-            Ok(file) => return Ok(Some(file)),
+        match builder().open(&path) {
+            // Another node may have absorbed the file and deleted it, before or while it was being opened here.
+            _ if !path.try_exists()? => {}
+            Ok(file) => opened.push((path, file)),
             Err(DatabaseError::Storage(error)) if is_damage(&error) => {
                 tracing::warn!(%error, path = %path.display(), "deleted a damaged copy of the job history");
                 fs::remove_file(path)?;
@@ -112,7 +126,7 @@ fn open_unused(folder: &Path) -> Result<Option<redb::Database>, Error> {
             Err(_) => {}
         }
     }
-    Ok(None)
+    Ok(opened)
 }
 
 fn is_damage(error: &StorageError) -> bool {
@@ -146,9 +160,15 @@ struct Database {
     file: redb::Database,
     /// The version of each record in the file.
     saved: Map<JobId, Version>,
+    /// Other nodes' old files, whose records have been read. They stay locked until `file` has those records.
+    absorbed: Vec<(PathBuf, redb::Database)>,
 }
 
 impl Database {
+    fn delete_absorbed(&mut self) -> io::Result<()> {
+        self.absorbed.drain(..).try_for_each(|(path, _locked)| fs::remove_file(path))
+    }
+
     /// Makes the file hold exactly these records, in one durable transaction.
     fn save(&mut self, records: &[Arc<JobRecord>]) -> Result<(), Error> {
         let kept: Set<JobId> = records.iter().map(|record| record.id).collect();
@@ -209,6 +229,21 @@ mod tests {
         second.save(&[record(3, 0)]).unwrap();
         drop(first);
         assert_eq!(open(&folder).1, [record(2, 0)]);
+    }
+
+    #[test]
+    fn a_node_takes_over_every_unused_file_and_deletes_none_before_it_has_saved_its_records() {
+        let folder = tempfile::tempdir().unwrap();
+        let records: Vec<_> = (0..3).map(|nth| record(nth, 0)).collect();
+        let old_nodes: Vec<_> = records.iter().map(|it| (open(folder.path()).0, [it.clone()])).collect();
+        old_nodes.into_iter().for_each(|(mut database, own)| database.save(&own).unwrap());
+        drop(open(folder.path()));
+        let (database, mut found) = open(folder.path());
+        found.sort_by_key(|record| record.id);
+        assert_eq!(found, records);
+        drop(step(folder.path(), Some(database), &found).unwrap());
+        only_file(folder.path());
+        assert_eq!(open(folder.path()).1, records);
     }
 
     #[test]

@@ -10,16 +10,17 @@ mod replication;
 mod submitted;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, JobState, Milestone, Query, Recorder, Version};
-use treadle_core::node::JobEvent;
+use treadle_core::node::{JobEvent, JobRecordCopies};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::JobOrigin;
-use treadle_core::protocol::member::MemberState;
+use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::progress::exception_line;
 
 pub(super) use self::replication::read_from_replicas;
@@ -39,9 +40,9 @@ pub enum JobRequest {
     Output(JobId, u64),
     /// Asks for this node's own copies of some records. Answered by `Records`.
     Records(Query),
-    /// From a node to a replica: lists records that the sender has. Answered by `Wanted`.
+    /// From a node to a replica: lists records that the sender has. Answered by `Wanted` or `Leaving`.
     Offer(Vec<(JobId, Version)>),
-    /// From a node to a replica: gives it records. Answered by `Stored`.
+    /// From a node to a replica: gives it records. Answered by `Stored` or `Leaving`.
     Store(Vec<Arc<JobRecord>>),
 }
 
@@ -50,11 +51,17 @@ pub enum JobReply {
     Submitted(Result<JobId, SubmitError>),
     /// This holds `None` if the node does not run the command, and has not run it lately.
     Output(Option<LiveOutput>),
-    Records(Vec<JobRecord>),
+    /// `is_complete` is false until the node has read the records on its disk.
+    Records {
+        records: Vec<JobRecord>,
+        is_complete: bool,
+    },
     /// Lists the offered records that the replica lacks.
     Wanted(Vec<JobId>),
     /// The replica has the records in memory, and on its disk unless that disk is slow or full.
     Stored,
+    /// The replica is draining, so the sender must not count on it.
+    Leaving,
 }
 
 #[derive(Debug)]
@@ -64,13 +71,42 @@ pub(super) struct Jobs {
     /// The generation of the table that the disk has. It is `None` until the disk's own records have been read, and
     /// `u64::MAX` while there is no disk that is worth waiting for.
     saved: watch::Sender<Option<u64>>,
+    has_read_disk: AtomicBool,
+    /// Which replicas have the table, for the core loop.
+    copies: watch::Sender<JobRecordCopies>,
+    /// Wakes the task that chooses the replicas.
+    review: Notify,
+    /// Makes that task offer every record again.
+    must_confirm: AtomicBool,
     submitted: SubmittedJobs,
 }
 
 impl Jobs {
     pub fn new(config: &Config, node: NodeId) -> Self {
         let saved = watch::Sender::new(config.history.is_none().then_some(u64::MAX));
-        Self { recorder: watch::Sender::new(Recorder::new(node)), saved, submitted: SubmittedJobs::new(config) }
+        let (recorder, has_read_disk) = (watch::Sender::new(Recorder::new(node)), config.history.is_none().into());
+        let (copies, review, must_confirm) = Default::default();
+        Self { recorder, saved, has_read_disk, copies, review, must_confirm, submitted: SubmittedJobs::new(config) }
+    }
+
+    pub fn copies(&self) -> watch::Receiver<JobRecordCopies> {
+        self.copies.subscribe()
+    }
+
+    /// Has the replicas chosen again without delay, because the membership may have changed.
+    pub fn review_replicas(&self) {
+        self.review.notify_one();
+    }
+
+    /// Has each replica say again that it has this node's records.
+    pub fn confirm_copies(&self) {
+        self.must_confirm.store(true, Ordering::Release);
+        self.review_replicas();
+    }
+
+    /// Begins to end this node's commands, because the node is leaving.
+    pub fn end_commands(&self) {
+        self.submitted.interrupt_all();
     }
 
     pub fn start(config: &Config, context: &Arc<Context>) {
@@ -121,7 +157,11 @@ impl Jobs {
             let generation = recorder.table().generation();
             change(recorder);
             milestones = recorder.take_milestones();
-            recorder.table().generation() != generation
+            let has_changed = recorder.table().generation() != generation;
+            if has_changed {
+                self.copies.send_modify(|copies| copies.changed_at = Some(treadle_net::now()));
+            }
+            has_changed
         });
         milestones.into_iter().for_each(log);
     }
@@ -140,7 +180,8 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
         JobRequest::Output(job, from) => JobReply::Output(jobs.submitted.output(job, from).await),
         JobRequest::Records(query) => {
             jobs.await_loaded().await;
-            JobReply::Records(jobs.recorder.borrow().query(query))
+            let is_complete = jobs.has_read_disk.load(Ordering::Acquire);
+            JobReply::Records { records: jobs.recorder.borrow().query(query), is_complete }
         }
         JobRequest::Offer(offered) => {
             let lacks = |&(job, version): &(JobId, Version)| jobs.recorder.borrow().table().lacks(job, version);
@@ -150,17 +191,24 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
             if wanted.is_empty() {
                 jobs.await_saved().await;
             }
-            JobReply::Wanted(wanted)
+            if is_leaving(context).await { JobReply::Leaving } else { JobReply::Wanted(wanted) }
         }
         JobRequest::Store(records) => {
             jobs.update(|recorder| recorder.merge(records));
             jobs.await_saved().await;
-            JobReply::Stored
+            if is_leaving(context).await { JobReply::Leaving } else { JobReply::Stored }
         }
     }
 }
 
-/// Ends this node's commands, and gives its last records to the disk and to the nodes that are staying.
+async fn is_leaving(context: &Context) -> bool {
+    let is_own_drain =
+        |state: &MemberState| state.member.id == context.member.id && state.status == MemberStatus::Draining;
+    context.inbox.membership().await.is_none_or(|membership| membership.iter().any(is_own_drain))
+}
+
+/// Ends this node's commands, and tries briefly to give its last records to the disk and to the nodes that are staying.
+/// A drain has done both already, with no time limit.
 pub(super) async fn leave(context: &Arc<Context>, mut membership: Vec<MemberState>) {
     context.jobs.submitted.end_all().await;
     context.jobs.update(Recorder::publish_news);

@@ -2,9 +2,11 @@
 //!
 //! There is one rule: a node offers every record that it has to every current replica, and sends the records that the
 //! replica lacks. That rule delivers a writer's updates, fills a new replica, repairs a missed update from another
-//! replica, and merges the disks of a restarted cluster.
+//! replica, and merges the disks of a restarted cluster. The core is told which replicas have taken everything, because
+//! drains and restarts wait for that.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::task::{AbortHandle, JoinSet};
@@ -24,22 +26,27 @@ const CLOSE_IDLE_LINK_AFTER: Duration = Duration::from_secs(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const LONGEST_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
-/// A request of this many records holds at most a few megabytes.
-const RECORDS_IN_A_REQUEST: usize = 32;
+const BYTES_IN_A_REQUEST: usize = 1 << 20;
 
 /// Runs one task for each replica, from when this node first has a record. A slow replica therefore delays no other.
 pub async fn keep_replicated(context: Arc<Context>) -> Option<()> {
     context.jobs.recorder.subscribe().wait_for(|recorder| recorder.table().generation() > 0).await.ok()?;
     let (mut tasks, mut pushers) = (JoinSet::new(), Map::<NodeId, AbortHandle>::default());
     loop {
+        let must_confirm = context.jobs.must_confirm.swap(false, Ordering::AcqRel);
         let replicas = other_replicas(&context, &context.inbox.membership().await?);
-        let replaced = pushers.extract_if(|node, _| replicas.iter().all(|replica| replica.id != *node));
+        let is_replica = |node: &NodeId| replicas.iter().any(|replica| replica.id == *node);
+        context
+            .jobs
+            .copies
+            .send_if_modified(|copies| copies.complete_at.extract_if(|node, _| !is_replica(node)).count() > 0);
+        let replaced = pushers.extract_if(|node, _| must_confirm || !is_replica(node));
         replaced.for_each(|(_, pusher)| pusher.abort());
         while tasks.try_join_next().is_some() {}
         for replica in replicas {
             pushers.entry(replica.id).or_insert_with(|| tasks.spawn(Peer::new(&context, replica).keep_up_to_date()));
         }
-        sleep(CHECK_MEMBERSHIP_EVERY).await;
+        let _ = timeout(CHECK_MEMBERSHIP_EVERY, context.jobs.review.notified()).await;
     }
 }
 
@@ -78,7 +85,7 @@ async fn read_from(context: &Arc<Context>, nodes: Vec<Arc<Member>>, query: Query
         let mut peer = Peer::new(context, node);
         async move {
             match timeout(READ_TIMEOUT, peer.ask(JobRequest::Records(query))).await {
-                Ok(Some(JobReply::Records(records))) => records,
+                Ok(Some(JobReply::Records { records, .. })) => records,
                 _ => Vec::new(),
             }
         }
@@ -107,16 +114,20 @@ impl Peer {
     async fn keep_up_to_date(mut self) -> Option<()> {
         let mut recorder = self.context.jobs.recorder.subscribe();
         loop {
+            let began_at = treadle_net::now();
             if self.push(None).await.is_none() {
                 sleep(PAUSE_AFTER_FAILURE).await;
-            } else if timeout(CLOSE_IDLE_LINK_AFTER, recorder.changed()).await.is_err() {
+                continue;
+            }
+            self.context.jobs.copies.send_modify(|copies| _ = copies.complete_at.insert(self.member.id, began_at));
+            if timeout(CLOSE_IDLE_LINK_AFTER, recorder.changed()).await.is_err() {
                 self.link = None;
                 recorder.changed().await.ok()?;
             }
         }
     }
 
-    /// Returns `None` if the peer did not answer.
+    /// Returns `None` if the peer did not answer, or is leaving.
     async fn push(&mut self, only: Option<JobId>) -> Option<()> {
         let news: Map<JobId, Arc<JobRecord>> = {
             let recorder = self.context.jobs.recorder.borrow();
@@ -130,8 +141,16 @@ impl Peer {
         }
         let versions = || news.values().map(|record| (record.id, record.version()));
         let JobReply::Wanted(wanted) = self.ask(JobRequest::Offer(versions().collect())).await? else { return None };
-        for batch in wanted.chunks(RECORDS_IN_A_REQUEST) {
-            self.ask(JobRequest::Store(batch.iter().filter_map(|job| news.get(job).cloned()).collect())).await?;
+        let mut wanted: Vec<Arc<JobRecord>> = wanted.iter().filter_map(|job| news.get(job).cloned()).collect();
+        while !wanted.is_empty() {
+            let (mut batch, mut bytes) = (Vec::new(), 0);
+            while bytes < BYTES_IN_A_REQUEST
+                && let Some(record) = wanted.pop()
+            {
+                bytes += record.bytes();
+                batch.push(record);
+            }
+            let JobReply::Stored = self.ask(JobRequest::Store(batch)).await? else { return None };
         }
         self.offered.extend(versions());
         Some(())

@@ -23,11 +23,10 @@ use treadle_core::job_history::{JobState, Query};
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::{JobEnding, JobOrigin};
-use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::wire::Blob;
 
-use super::{Config, Context, now_ms, replication};
+use super::{Config, Context, is_leaving, now_ms, replication};
 
 const MOST_RUNNING: usize = 128;
 /// A follower that falls further behind than this misses some output. The command never waits for a follower.
@@ -118,10 +117,16 @@ impl SubmittedJobs {
         }
     }
 
+    pub fn interrupt_all(&self) {
+        for handle in self.handles().values() {
+            handle.interruption.send_modify(|state| _ = state.get_or_insert(JobState::Lost));
+        }
+    }
+
     /// Ends every command, and returns once their ends are recorded.
     pub async fn end_all(&self) {
+        self.interrupt_all();
         let handles: Vec<Handle> = self.handles().values().cloned().collect();
-        handles.iter().for_each(|it| it.interruption.send_modify(|state| _ = state.get_or_insert(JobState::Lost)));
         for handle in handles {
             let _ = handle.live.subscribe().wait_for(|live| live.ending.is_some()).await;
         }
@@ -154,8 +159,8 @@ impl SubmittedJobs {
 
 /// Starts the command, and returns once the replicas know of its job.
 pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<JobId, SubmitError> {
-    let (jobs, membership) = (&context.jobs, context.inbox.membership().await.ok_or(SubmitError::Leaving)?);
-    if membership.iter().any(|state| state.member.id == context.member.id && state.status == MemberStatus::Draining) {
+    let jobs = &context.jobs;
+    if is_leaving(context).await {
         return Err(SubmitError::Leaving);
     }
     if jobs.running_commands().len() >= MOST_RUNNING {

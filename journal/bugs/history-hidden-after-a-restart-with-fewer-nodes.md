@@ -1,0 +1,24 @@
+# A restart with fewer nodes hid part of the job history
+
+## How it showed
+
+Eight nodes that shared a history folder were stopped, and one was started. It listed only some of the jobs, with no
+warning.
+
+## The cause
+
+A node opened only the newest unlocked file, which could be that of a node that had only its own jobs.
+
+## The fix
+
+A node reads every unlocked file. It keeps the others locked until their records are in its own file, and then deletes
+them.
+
+## The cost
+
+The first node to start reads more files. The format is unchanged.
+
+## The test
+
+`test_one_node_reads_the_files_of_all_the_nodes_that_had_its_folder` in `tests/faults/test_job_history_handover.py`, and
+a unit test in `daemon/jobs/database.rs`.

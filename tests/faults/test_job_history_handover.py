@@ -1,0 +1,123 @@
+"""The job history is saved data, so drains and restarts wait until it has its copies."""
+
+import signal
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from support import MIB, ON_RAY, eventually
+from support.command import COMMAND, alive, ask, attempt, free_ports, refusal, run, submit, up
+from support.needs import need
+from support.processes import is_gone
+from support.tools import running
+
+pytestmark = [pytest.mark.treadle_only("Treadle's own job history"), pytest.mark.usefixtures("down")]
+
+if not ON_RAY:
+    import psutil
+
+    from faultkit import Fleet
+
+SMALL = "--object-store-memory=64MiB"
+
+
+def history(address="auto"):
+    return ask("jobs", "--all", "--address", address)["jobs"]
+
+
+def run_short_jobs(count, address):
+    program = f"import treadle\nfor _ in range({count}):\n    treadle.init({address!r})\n    treadle.shutdown()"
+    subprocess.run([sys.executable, "-c", program], check=True)
+    eventually(lambda: len(history(address)) == count)
+
+
+def test_a_drain_hands_the_whole_history_to_a_node_that_has_just_joined():
+    old = up(SMALL)
+    run_short_jobs(1000, old)
+    new = up(SMALL, "--join", old)
+    run("drain", old)
+    assert len(history(new)) == 1000
+
+
+def test_a_drain_waits_for_the_paused_node_that_must_take_the_history():
+    leaving, staying = alive(up(SMALL, "--nodes=2"))
+    paused = psutil.Process(staying["pid"])
+    paused.suspend()
+    resumption = threading.Timer(8, paused.resume)
+    resumption.start()
+    run("submit", "--name=finished", "--address", leaving["address"], "--", "echo", "the result")
+    submit("ended", "sleep 600", "--address", leaving["address"])
+    run("drain", leaving["address"], "--timeout=0")
+    resumption.join()
+    finished, ended = history(staying["address"])
+    assert (finished["outcome"], ended["outcome"]) == ("succeeded", "lost")
+    assert "its node left" in ended["exception"]
+
+
+def test_nodes_that_drain_together_leave_the_history_with_the_one_that_stays():
+    *leaving, staying = (node["address"] for node in alive(up(SMALL, "--nodes=6")))
+    run_short_jobs(100, leaving[0])
+    with running(COMMAND, "drain", leaving[0]) as first:
+        others = [subprocess.Popen([COMMAND, "drain", node]) for node in leaving[1:]]
+        assert [drain.wait() for drain in (first, *others)] == [0] * len(leaving)
+    assert len(history(staying)) == 100
+
+
+def test_a_rolling_restart_with_empty_disks_keeps_the_whole_history(tmp_path):
+    run("key", tmp_path / "key")
+    first = free_ports(3)
+    addresses = [f"127.0.0.1:{first + nth}" for nth in range(3)]
+
+    def start(nth, disk, others):
+        join = ["--join", ",".join(others)] if others else []
+        up(SMALL, "--key-file", tmp_path / "key", "--port", first + nth, "--history-dir", tmp_path / disk, *join)
+
+    for nth in range(3):
+        start(nth, f"old-{nth}", addresses[:nth])
+    run_short_jobs(1900, addresses[0])
+    pids = {node["address"]: node["pid"] for node in alive()}
+    for nth, address in enumerate(addresses):
+        psutil.Process(pids[address]).send_signal(signal.SIGKILL)
+        eventually(lambda: is_gone(pids[address]))  # noqa: B023
+        start(nth, f"new-{nth}", addresses)
+    assert len(history()) == 1900
+
+
+def test_one_node_reads_the_files_of_all_the_nodes_that_had_its_folder(tmp_path):
+    clusters = [up(SMALL, "--history-dir", tmp_path / "history") for _ in range(3)]
+    for nth, address in enumerate(clusters):
+        run("submit", "--name", nth, "--address", address, "--", "true")
+    for _ in range(2):
+        run("down")
+        up(SMALL, "--history-dir", tmp_path / "history")
+        eventually(lambda: sorted(job["name"] for job in history()) == ["0", "1", "2"])
+
+
+@pytest.mark.parametrize("command", ["up", "node"])
+def test_a_history_folder_that_cannot_be_used_is_refused(command, tmp_path):
+    (tmp_path / "file").touch()
+    (tmp_path / "shared").mkdir()
+    (tmp_path / "shared").chmod(0o777)
+    for folder in ("shared", "file", "file/inside"):
+        assert "--history-dir" in refusal(command, SMALL, "--history-dir", tmp_path / folder)
+
+
+def test_a_node_that_has_not_read_its_disk_says_that_jobs_may_be_missing():
+    need(disk=True)
+    with Fleet() as fleet:
+        disk = fleet.add_disk(32 * MIB)
+        folder = f"--history-dir={disk.path}/history"
+        up(SMALL, folder)
+        run("submit", "--name=nightly", "--", "true")
+        run("down")
+        disk.stall()
+        try:
+            up(SMALL, folder)
+            assert "jobs may be missing" in attempt("jobs", "--all").stderr
+        finally:
+            disk.resume()
+        eventually(lambda: len(history()) == 1)
+        eventually(lambda: attempt("jobs", "--all").stderr == "")
+        run("down")
