@@ -11,12 +11,15 @@ Each zygote drew a random `PYTHONHASHSEED`.
 
 ## The fix
 
-A node that is started without a seed gives its zygotes a fixed one.
+A node that is started without a seed gives its zygotes a fixed one. A worker whose seed is not that of its driver's
+node fails its tasks with `RuntimeEnvSetupError`.
 
 ## The cost
 
 Workers lose Python's defence against keys that are chosen to collide, unless the nodes are started with a secret seed.
+A node's description has a new field, which changes the protocol.
 
 ## The test
 
+`tests/api/test_runtime_env.py`: `test_a_node_with_another_hash_seed_than_the_jobs_refuses_its_tasks`.
 `tests/libraries/test_dask.py`: `test_the_workers_of_all_nodes_hash_alike_and_so_keep_a_bags_groups_whole`.

@@ -21,6 +21,7 @@ class MemberState(TypedDict):
     labels: dict[str, str]
     store_bytes: int
     python: tuple[int, int] | None
+    hash_seed: int
     status: Literal["alive", "degraded", "draining", "silent", "dead"]
 
 class NodeReport(MemberState):

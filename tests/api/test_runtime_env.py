@@ -268,6 +268,18 @@ def test_a_variable_may_name_an_earlier_one_and_other_text_is_kept(shared_cluste
     assert treadle.get(look.remote()) == ("3", "3 ${guest} $UNSET .")
 
 
+def test_a_node_with_another_hash_seed_than_the_jobs_refuses_its_tasks(cluster, monkeypatch):
+    for seed in ("1", "2"):
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        cluster.add_node(num_cpus=1, resources={seed: 1})
+    cluster.wait_for_nodes()
+    treadle.init(address=cluster.list_all_nodes()[0].address)
+    hashed = treadle.remote(lambda: hash("weft"))
+    treadle.get(hashed.options(resources={"1": 1}).remote())
+    with pytest.raises(RuntimeEnvSetupError, match="PYTHONHASHSEED=1"):
+        treadle.get(hashed.options(resources={"2": 1}).remote())
+
+
 def test_a_hash_seed_is_refused_by_nodes_that_started_without_it(shared_cluster):
     treadle.init(address=shared_cluster.address, runtime_env={"env_vars": {"PYTHONHASHSEED": "7"}})
     with pytest.raises(RuntimeEnvSetupError, match="PYTHONHASHSEED=7"):

@@ -73,8 +73,18 @@ async fn links() -> Result<()> {
     let listener = treadle_net::listen(([127, 0, 0, 1], 0).into())?;
     let address = listener.local_addr()?.to_string();
     let (id, host, resources) = (NodeId::from_bits(1), String::new(), Default::default());
-    let member =
-        Member { id, host, port: 0, http_port: 0, pid: 0, resources, labels: [].into(), store_bytes: 0, python: None };
+    let member = Member {
+        id,
+        host,
+        port: 0,
+        http_port: 0,
+        pid: 0,
+        resources,
+        labels: [].into(),
+        store_bytes: 0,
+        python: None,
+        hash_seed: 0,
+    };
     let welcome = Welcome { member, owner: None };
     let answer = async || connector.answer_tcp(listener.accept().await?.0).await?.welcome(&welcome).await;
     let link = async || tokio::try_join!(connector.dial(&address, &Hello::Admin), answer());

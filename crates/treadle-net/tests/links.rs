@@ -86,6 +86,7 @@ async fn echo<T: Serialize + DeserializeOwned>(caller: AuthenticatedCaller) -> R
         labels: [].into(),
         store_bytes: 4,
         python: Some((3, 11)),
+        hash_seed: 0,
     };
     let mut link = caller.welcome(&Welcome { member, owner: None }).await?;
     let mut frames = Vec::<T>::new();

@@ -58,6 +58,7 @@ class JobSetup(NamedTuple):
     requirements: Requirements | None
     drivers_packages: str  # The driver's `package_versions.listing`.
     places: Places  # What `folder` and `module_path` are on the driver's machine.
+    hash_seed: int | None = None  # The seed of the driver's node, which every worker of the job must have.
 
     @staticmethod
     def of_this_process(
@@ -114,6 +115,10 @@ class JobSetup(NamedTuple):
             if node["status"] == "alive" and node["python"] is not None:
                 self._check_python(node["address"], ".".join(map(str, node["python"])))
 
+    def with_hash_seed_of(self, nodes: Iterable[MemberState]) -> JobSetup:
+        own = _native.identity()["node_id"]
+        return self._replace(hash_seed=next((node["hash_seed"] for node in nodes if node["node_id"] == own), None))
+
     def start_up_variables(self) -> dict[str, str]:
         """Returns the variables that a node must have been started with to serve this job."""
         return {name: value for name, value in _expanded(self.env_vars).items() if name in _READ_AT_START}
@@ -126,6 +131,7 @@ class JobSetup(NamedTuple):
         """
         self._check_python(_native.identity()["address"], _python_version())
         self._check_start_up()
+        self._check_hash_seed()
         copies = self._receive(code_cache)
         working_dir = next((package for package in copies if package.is_working_dir), None)
         self._warn_of_unsafe_paths(working_dir)
@@ -206,6 +212,15 @@ class JobSetup(NamedTuple):
                     f"{name} is read only as a process starts, and the node at {_native.identity()['address']} was "
                     f"started without {name}={value}. Set it where you start the nodes."
                 )
+
+    def _check_hash_seed(self) -> None:
+        """Refuses to be a worker that would put a key in another partition than the job's other workers do."""
+        wanted = self.start_up_variables().get("PYTHONHASHSEED", self.hash_seed)
+        if wanted is not None and str(wanted) != (seed := os.environ.get("PYTHONHASHSEED")):
+            raise RuntimeEnvSetupError(
+                f"The job's workers have PYTHONHASHSEED={wanted}, but the node at {_native.identity()['address']} has "
+                f"{seed}. Start all the nodes with the same value, or all without one."
+            )
 
     def _check_python(self, address: str, version: str) -> None:
         if version != self.python:

@@ -166,8 +166,8 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
 
     try:
         # This also fetches the membership. Until it has that, a driver whose node dies knows of no other node.
-        setup.check_nodes(_native.membership())
-        _native.set_job_setup(packed.laid_over(setup).encode())
+        setup.check_nodes(nodes := _native.membership())
+        _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes)).encode())
         _driver.output_printer = OutputPrinter()
     except BaseException:
         shutdown()

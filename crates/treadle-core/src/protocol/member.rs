@@ -27,6 +27,8 @@ pub struct Member {
     pub store_bytes: u64,
     /// The major and minor version of the Python that the node's workers run, or `None` if that could not be found out.
     pub python: Option<(u8, u8)>,
+    /// The `PYTHONHASHSEED` of the node's workers. All the workers of one job must have the same.
+    pub hash_seed: u32,
 }
 
 impl Member {
@@ -49,7 +51,18 @@ impl Member {
     /// Returns a member with made-up details, for the tests of this crate and of the crates that use it.
     pub fn sample(id: NodeId) -> Arc<Self> {
         let (host, resources, labels) = Default::default();
-        Arc::new(Self { id, host, port: 1, http_port: 2, pid: 3, resources, labels, store_bytes: 4, python: None })
+        Arc::new(Self {
+            id,
+            host,
+            port: 1,
+            http_port: 2,
+            pid: 3,
+            resources,
+            labels,
+            store_bytes: 4,
+            python: None,
+            hash_seed: 0,
+        })
     }
 }
 

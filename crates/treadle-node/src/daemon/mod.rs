@@ -121,6 +121,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         labels: config.labels.clone(),
         store_bytes: config.store_bytes,
         python: zygote::python_version(&config).await,
+        hash_seed: zygote::hash_seed(),
     };
     let (inbox, inputs) = inbox::channel();
     let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());

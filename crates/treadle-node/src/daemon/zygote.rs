@@ -32,12 +32,17 @@ const REPORTS: RawFd = 3;
 const PRELOAD_VARIABLE: &str = "TREADLE_PRELOAD";
 const HASH_SEED_VARIABLE: &str = "PYTHONHASHSEED";
 /// All workers hash strings alike, so that they agree on a key's partition, and a rerun orders a set as before.
-const HASH_SEED: &str = "2000";
+const DEFAULT_HASH_SEED: u32 = 2000;
 const IDLE_LIFE: Duration = Duration::from_secs(60);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 const TIME_TO_EXIT: Duration = Duration::from_secs(5);
 /// This pause keeps a Python that cannot start from being tried in a tight loop.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
+
+/// Returns the hash seed of this node's workers.
+pub fn hash_seed() -> u32 {
+    std::env::var(HASH_SEED_VARIABLE).ok().and_then(|seed| seed.parse().ok()).unwrap_or(DEFAULT_HASH_SEED)
+}
 
 /// A handle to one zygote. Dropping the handle ends the zygote and its workers, without waiting for them.
 pub struct Zygote {
@@ -138,9 +143,7 @@ impl Supervisor {
         command.args(["-P", "-m", "treadle._worker.zygote"]).args([&self.config.socket, &self.config.key_file]);
         command.arg(self.node.to_string()).envs(self.config.environment.clone()).stdin(Stdio::piped());
         command.env(PRELOAD_VARIABLE, OsStr::from_bytes(&self.preload));
-        if std::env::var_os(HASH_SEED_VARIABLE).is_none_or(|seed| seed.is_empty() || seed == "random") {
-            command.env(HASH_SEED_VARIABLE, HASH_SEED);
-        }
+        command.env(HASH_SEED_VARIABLE, hash_seed().to_string());
         let hand_over = move || {
             // SAFETY: both calls may be made between fork and exec. The second call clears close-on-exec in case the
             // pipe was descriptor 3 already.

@@ -58,7 +58,7 @@ fn describe_member_state<'py>(
     MemberState { member, status, .. }: &MemberState,
 ) -> PyResult<Bound<'py, PyDict>> {
     let dict = PyDict::new(py);
-    fill!(dict, member, host, port, http_port, pid, store_bytes, python);
+    fill!(dict, member, host, port, http_port, pid, store_bytes, python, hash_seed);
     dict.set_item("node_id", member.id.to_string())?;
     dict.set_item("address", member.address())?;
     dict.set_item("resources", amounts(&member.resources))?;

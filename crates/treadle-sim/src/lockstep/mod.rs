@@ -103,6 +103,7 @@ impl LockstepCluster {
             labels: Default::default(),
             store_bytes: 1 << 30,
             python: Some((3, 11)),
+            hash_seed: 0,
         };
         self.members.push(Arc::new(member.clone()));
         let mut host = Host::new(Node::new(member, number.into(), self.now), self.members[number as usize].clone());

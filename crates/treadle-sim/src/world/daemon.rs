@@ -137,6 +137,7 @@ impl World {
             store_bytes: self.plan.store_bytes,
             labels: Default::default(),
             python: None,
+            hash_seed: 0,
         }
     }
 

@@ -102,6 +102,7 @@ impl Cluster {
             store_bytes: self.store_bytes,
             labels: Default::default(),
             python: None,
+            hash_seed: 0,
         });
         let mut node = Node::new(Member::clone(&member), 0, self.now);
         if let Some(through) = self.members.iter().find(|member| self.nodes.contains_key(&member.id)) {

@@ -20,6 +20,7 @@ pub fn member(number: u16) -> Arc<Member> {
         store_bytes: 1 << 20,
         labels: Default::default(),
         python: None,
+        hash_seed: 0,
     })
 }
 
