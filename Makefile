@@ -19,7 +19,8 @@ PROFILE ?= quick
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 NODES ?= 5
 CLUSTERS ?= $(if $(filter 5,$(NODES)),3,1)
-DURATION ?= 440
+DURATION ?= 540
+LARGE_MACHINE ?= 3
 SEED ?= 1
 MINUTES ?= 60
 OLDER ?= 73a7cff
@@ -60,7 +61,7 @@ test-known-issues: build
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal tests/known_issues
 
 check-promises: build
-	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --nodes $(NODES) --seconds $(DURATION) --seed $(SEED)
+	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --nodes $(NODES) --large-machine $(LARGE_MACHINE) --seconds $(DURATION) --seed $(SEED)
 
 soak: build
 	PYTHONPATH=tests $(BIN)/python -m check.soak run --minutes $(MINUTES) --seed $(SEED)

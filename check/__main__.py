@@ -1,4 +1,4 @@
-"""The check's command line: `python -m check run | judge | drive | probe`. `make check-promises` calls `run`."""
+"""The check's command line: `python -m check run | judge | drive | jobs | probe`. `make check-promises` calls `run`."""
 
 import argparse
 import asyncio
@@ -13,16 +13,24 @@ from check.driver import drive
 from check.nemesis import Nemesis
 from check.probe import probe
 from check.report import report
+from check.short_jobs import run_short_jobs
 from faultkit.disk import can_make_disks
 from faultkit.network import can_make_networks
 
 
-def record(folder: Path, seed: int, nodes: int, seconds: float, only: list[str]) -> None:
+def record(folder: Path, seed: int, options: argparse.Namespace) -> None:
     folder.mkdir(parents=True)
-    with Cluster(folder, nodes, networked=can_make_networks(), disks=can_make_disks()) as cluster:
+    with Cluster(
+        folder,
+        options.nodes,
+        networked=can_make_networks(),
+        disks=can_make_disks(),
+        large_machine=options.large_machine,
+        basic=options.basic,
+    ) as cluster:
         recorder.append(folder, "nemesis", "cluster", nodes=[node.name for node in cluster.every_node()], seed=seed)
         cluster.start()
-        Nemesis(cluster, seed).run(seconds, only)
+        Nemesis(cluster, seed).run(options.seconds, options.only)
         cluster.stop_drivers()
 
 
@@ -34,8 +42,7 @@ def run(options: argparse.Namespace) -> bool:
         flush=True,
     )
     with ProcessPoolExecutor(options.clusters) as pool:
-        plan = options.nodes, options.seconds, options.only
-        runs = [pool.submit(record, folder, seed, *plan) for seed, folder in folders.items()]
+        runs = [pool.submit(record, folder, seed, options) for seed, folder in folders.items()]
     kept = report(list(folders.values()))
     for each in runs:
         each.result()
@@ -48,6 +55,8 @@ def main() -> None:
     runner = commands.add_parser("run", help="record clusters on this machine under faults, and judge them")
     runner.add_argument("--clusters", type=int, default=1, help="how many side by side, each with the next seed")
     runner.add_argument("--nodes", type=int, default=5, help="in each cluster, 4 or more")
+    runner.add_argument("--large-machine", type=int, default=3, metavar="NODES", help="the nodes on the third machine")
+    runner.add_argument("--basic", action="store_true", help="only the basic load and faults: see PROMISES.md")
     runner.add_argument("--seconds", type=float, default=60, help="for how long faults are injected")
     runner.add_argument("--seed", type=int, default=1)
     runner.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="inject only these: see PROMISES.md")
@@ -58,13 +67,20 @@ def main() -> None:
     driver.add_argument("address")
     driver.add_argument("name")
     driver.add_argument("--flood", action="store_true", help="only overload the cluster; needs 1 GiB")
+    driver.add_argument("--basic", action="store_true", help="run only the basic load")
     driver.add_argument("--target-host", metavar="HOST", help="expect that host to be partitioned at SIGUSR1")
     driver.add_argument("--via", metavar="HOST", help="the address is a forwarder's, which leads to that host alone")
+    jobs = commands.add_parser("jobs", help="run short jobs for the job history, of which the last one fails")
+    jobs.add_argument("address")
+    jobs.add_argument("count", type=int)
     prober = commands.add_parser("probe", help="record when this host cannot reach each of the others")
     prober.add_argument("hosts", nargs="+", metavar="NAME[=ADDRESS]")
     options = parser.parse_args()
     if options.command == "drive":
-        drive(options.address, options.name, floods=options.flood, target_host=options.target_host, via=options.via)
+        roles = {"floods": options.flood, "target_host": options.target_host, "via": options.via}
+        drive(options.address, options.name, basic=options.basic, **roles)
+    elif options.command == "jobs":
+        run_short_jobs(options.address, options.count)
     elif options.command == "probe":
         asyncio.run(probe({host.split("=")[0]: host.split("=")[-1] for host in options.hosts}))
     elif not (run(options) if options.command == "run" else report(options.folders)):

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from check.actors import call_may_fail, may_have_died, start_may_be_held_up
 from check.copies import can_be_recomputed, had_one_copy, may_all_be_on
-from check.history import DYING_S, HEAL_S, SKEW_S, Fault, History, Request, process_of
+from check.history import DYING_S, HEAL_S, PAUSE_S, SKEW_S, Fault, History, Request, process_of
 from check.reachability import COPIES, LATE_HEAL, OWNER, out_of_reach
 
 ALL_DESTROYED = "final (a): every copy may have been destroyed before a repair was due"
@@ -35,6 +35,8 @@ def justify_error(history: History, request: Request) -> str | None:
         return DYING_READER
     # If an error names some of the objects, the reason must apply to one of those.
     names = request.answer.get("blamed") or request.ask["names"]
+    if "RayError" in request.error and any(_lost_its_only_run(history, name, request.end) for name in names):
+        return NO_RETRY
     if request.tells_of_loss:
         reasons = (
             _justify_loss(history, request, name, each) for name in names for each in _sources(history, request, name)
@@ -66,6 +68,20 @@ def ways_to_fail(history: History, name: str, request: Request) -> dict[str, str
     return ways
 
 
+def _lost_its_only_run(history: History, name: str, until: float) -> bool:
+    """Whether the item belongs to a nondeterministic stream whose run died after its first item, and before this one.
+
+    No other run can continue such a stream, so it has no retry left.
+    """
+    declared = history.objects[name]
+    if not declared.get("varies"):
+        return False
+    began = history.made_at(declared["names"][0])
+    faults = (each for each in history.harmful_faults if each.overlaps(began, until))
+    felt = (each for each in faults if each.destroys or each.start + PAUSE_S - SKEW_S <= until)
+    return any(_may_cost_a_retry(history, fault, name) for fault in felt)
+
+
 def _retries_taken(history: History, fault: Fault) -> int:
     """A machine fails with all its nodes and workers, so only a fault of several machines costs several retries."""
     return max(1, len(fault.nodes & history.nodes)) if not fault.sides else 1
@@ -93,8 +109,7 @@ def _justify_failure(history: History, request: Request, name: str) -> str | Non
 
 def _justify_loss(history: History, request: Request, name: str, source: str) -> str | None:
     declared = history.objects[source]
-    died = history.death_of(process_of(declared), declared["time"])
-    if died < request.end and not history.inherited_at(source) < died:
+    if history.is_ownerless(source, request.end):
         return NO_HEIR
     # An error that claims to be final is allowed only for a reason that is final.
     if not request.answer.get("is_final") and (reason := out_of_reach(history, request, name, source)):
@@ -138,8 +153,6 @@ def _reader_is_dying(history: History, request: Request) -> bool:
     """A worker whose node was killed may see an error in the moment before it exits."""
     reader = process_of(request.ask)
     return not history.is_driver(reader) and any(
-        fault.destroys
-        and history.hits(fault, reader)
-        and fault.start - SKEW_S <= request.end <= fault.takes_effect_at + DYING_S
+        fault.crashes and history.hits(fault, reader) and fault.start - SKEW_S <= request.end <= fault.start + DYING_S
         for fault in history.harmful_faults
     )

@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 
 import treadle
-from check import recorder
+from check import recorder, tables
 from check.clock import now
 
 SMALL, STORED, LARGE = 200, 200_000, 3_000_000
@@ -38,6 +38,9 @@ LOSS_LISTENERS: list[Callable[[Named], None]] = []
 
 
 def digest(value: Any) -> str:
+    if not isinstance(value, bytes | np.ndarray):
+        # The documents do not say how large a table is when it is stored, so none may count as a small value.
+        value = tables.describe(value).encode().ljust(STORED)
     return f"{len(value)}:{zlib.crc32(value):08x}"
 
 
@@ -61,6 +64,11 @@ def make(names: Sequence[str], size: int, salt: str, *, array: bool = False) -> 
     blobs = [random.Random(name + salt).randbytes(size) for name in names]
     recorder.note("made", digests=dict(zip(names, map(digest, blobs), strict=True)))
     return [np.frombuffer(blob, np.uint8).copy() for blob in blobs] if array else blobs
+
+
+def compare(about: str, name: str, expected: Any, seen: Any) -> None:
+    """Records an answer that is not an object's value, beside the only right one."""
+    recorder.note("compared", about=about, name=name, expected=expected, seen=seen)
 
 
 def look(held: Mapping[str, Any]) -> None:
@@ -134,13 +142,16 @@ def stream(names: list[str], size: int, keep_trying: Callable[[], bool]) -> None
     """Reads a generator. Each item is recorded under the expected name, so a skip or a repeat shows as wrong bytes."""
     recorder.note("declare", names=names, pure=True, streamed=True)
     items: Any = _generate.options(scheduling_strategy="SPREAD").remote(names, size)
+    all(get([item]) for item in items_of(items, names, keep_trying))
+
+
+def items_of(items: Any, names: Sequence[str], keep_trying: Callable[[], bool]) -> Iterator[Named]:
     for name in names:
         # A lost error from the generator itself is not final, so the same item is asked for until it comes.
         while not (item := _next(items, name)):
             if not keep_trying():
                 return
-        if not get(item):
-            return
+        yield item[0]
 
 
 def _next(items: Any, name: str) -> list[Named]:

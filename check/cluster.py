@@ -15,6 +15,7 @@ import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Any
 
 import psutil
 
@@ -33,7 +34,9 @@ _DRAIN_S = 60
 _DISK_BYTES = 2 << 30
 # Probing between every two hosts would take about 20 cores for 72 of them.
 _MOST_PROBED = 16
-_NODES_ON_THE_LARGE_MACHINE = 3
+# The job history must hold more records than one message carries, and fewer than its limit of 2,000.
+_EARLY_JOBS = 1000
+_JOBS_S = 120
 # The forwarded driver's host lets nothing out but its connections to the forwarder.
 _FIREWALL = """
 table ip firewall {{
@@ -99,9 +102,18 @@ class Cluster(contextlib.ExitStack):
     the fourth.
     """
 
-    def __init__(self, history: Path, nodes: int, *, networked: bool, disks: bool = False) -> None:
+    def __init__(
+        self,
+        history: Path,
+        nodes: int,
+        *,
+        networked: bool,
+        disks: bool = False,
+        large_machine: int = 3,
+        basic: bool = True,
+    ) -> None:
         super().__init__()
-        self.history = history
+        self.history, self.is_basic = history, basic
         self._folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="check-", dir="/tmp")))
         self.network = self.enter_context(contextlib.closing(Network())) if networked else None
         self.nodes = [self._machine(f"n{index}") for index in range(nodes)]
@@ -113,7 +125,7 @@ class Cluster(contextlib.ExitStack):
         self.forwarder: Forwarder | None = None
         if self.network:
             large = self.nodes[2]
-            large.others = [replace(large, port=large.port + at) for at in range(1, _NODES_ON_THE_LARGE_MACHINE)]
+            large.others = [replace(large, port=large.port + at) for at in range(1, large_machine)]
             self.forwarded = self._machine("forwarded")
             self.clients.append(self.forwarded)
             gateway = self.network.add_host()
@@ -130,6 +142,7 @@ class Cluster(contextlib.ExitStack):
             self.start_probe(machine, [other for other in self.machines if other is not machine])
         for machine in self.nodes:
             self.start_node(machine)
+        self.check_job_history(self.nodes[0], _EARLY_JOBS)
         for machine in self.clients:
             self.start_driver(machine)
 
@@ -147,7 +160,7 @@ class Cluster(contextlib.ExitStack):
         seeds = [f"--join={other.address}" for other in sorted(running, key=lambda other: other.name == machine.name)]
         options = [f"--listen={machine.ip}", f"--port={machine.port}", f"--dir={machine.node_folder}", *seeds[:1]]
         sizes = ["--cpus=2", "--gpus=0", "--object-store-memory=64MiB", f"--resources=host:{machine.name}=1"]
-        machine.node = self.launch(machine, [_TREADLE, "node", *options, *sizes])
+        machine.node = self.launch(machine, [_TREADLE, "node", *options, *sizes, f"--labels=host={machine.name}"])
         deadline = time.time() + _START_S
         while self.launch(machine, [_TREADLE, "status", "--brief", f"--address={machine.address}"], quiet=True).wait():
             if time.time() > deadline or machine.node.poll() is not None:
@@ -158,12 +171,35 @@ class Cluster(contextlib.ExitStack):
 
     def lists_all_as_alive(self, machine: Machine) -> bool:
         """Whether `treadle status`, asked through this machine, shows every node as alive and none as catching up."""
-        command = [_TREADLE, "status", "--json", f"--address={machine.address}"]
+        return self._listed_as_alive(machine) >= {node.address for node in self.every_node()}
+
+    def lists_itself_as_alive(self, machine: Machine) -> bool:
+        return self._listed_as_alive(machine) >= {node.address for node in (machine, *machine.others)}
+
+    def check_job_history(self, machine: Machine, new_jobs: int) -> None:
+        """Runs short jobs beside this machine's node, and then records the job history as that node lists it."""
+        if self.is_basic:
+            return
+        if new_jobs:
+            jobs = self.launch(machine, [sys.executable, "-m", "check", "jobs", machine.address, str(new_jobs)])
+            signal_all(psutil.wait_procs([jobs], timeout=_JOBS_S)[1], "kill")
+        if listing := self._ask(machine, "jobs", "--all"):
+            outcomes = {job["name"]: job["outcome"] for job in listing["jobs"]}
+            recorder.append(self.history, "nemesis", "listed", outcomes=outcomes)
+        else:
+            message = f"`treadle jobs` failed on {machine.name} at {time.time():.2f}"
+            recorder.append(self.history, "nemesis", "surprise", message=message)
+
+    def _listed_as_alive(self, machine: Machine) -> set[str]:
+        nodes = self._ask(machine, "status").get("nodes", [])
+        return {node["address"] for node in nodes if node["alive"] and node.get("state", "alive") == "alive"}
+
+    def _ask(self, machine: Machine, *arguments: str) -> dict[str, Any]:
+        """Returns what a command printed on this machine, or nothing if it failed."""
+        command = [_TREADLE, *arguments, "--json", f"--address={machine.address}"]
         with _on_its_host(machine):
-            status = subprocess.run(command, env=self._environment(machine), capture_output=True, text=True)
-        nodes = json.loads(status.stdout)["nodes"] if status.returncode == 0 else []
-        alive = {node["address"] for node in nodes if node["alive"] and node.get("state", "alive") == "alive"}
-        return alive >= {node.address for node in self.every_node()}
+            done = subprocess.run(command, env=self._environment(machine), capture_output=True, text=True)
+        return dict(json.loads(done.stdout)) if done.returncode == 0 else {}
 
     def kill_node(self, machine: Machine) -> None:
         """Kills the machine's daemons but not their workers, which have to notice by themselves."""
@@ -215,6 +251,7 @@ class Cluster(contextlib.ExitStack):
         address = (machine if machine.node else self.nodes[2]).address
         if self.forwarder and machine is self.forwarded:
             address, options = self.forwarder.address, [*options, f"--via={self.nodes[3].name}"]
+        options = [*options, "--basic"] if self.is_basic else options
         name = f"{machine.name}-{len(self._started)}"
         return self.launch(machine, [sys.executable, "-m", "check", "drive", address, name, *options])
 

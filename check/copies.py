@@ -6,7 +6,7 @@ there and that a second is on another machine. This module is as strict as those
 
 from collections.abc import Set
 
-from check.history import HEAL_S, REPAIR_S, Fault, History, process_of
+from check.history import HEAL_S, REPAIR_S, Fault, History
 
 
 def may_all_be_on(history: History, name: str, hosts: Set[str], time: float) -> bool:
@@ -41,9 +41,8 @@ def had_one_copy(history: History, name: str, time: float) -> bool:
 
 
 def can_be_recomputed(history: History, name: str, time: float) -> bool:
-    """Whether the task is deterministic and its first owner lives. An heir is not promised the task's lineage."""
-    declared = history.objects[name]
-    return bool(declared.get("pure")) and not history.has_died(process_of(declared), declared["time"], time)
+    """Whether the task is deterministic, and its owner or an heir lives."""
+    return bool(history.objects[name].get("pure")) and not history.is_ownerless(name, time)
 
 
 def _may_move(history: History, name: str, fault: Fault, hosts: Set[str]) -> bool:

@@ -44,6 +44,8 @@ def _due_after(history: History, request: Request, fault: Fault, due: float, res
     """Returns the deadline after a fault that is not known to have made anything unreachable."""
     needed = [(name, each) for name in request.ask["names"] for each in history.lineage(name)]
     overlap = fault.end - max(fault.start, request.start)
+    if fault.kind == "slow":  # A value takes its time on a slow link, and so does whatever its job sends after it.
+        return due + overlap if history.hits(fault, history.driver_of(request.ask["names"][0])) else due
     is_pending = any(history.saved_at(name) > max(fault.start, request.start) for name in request.ask["names"])
     if is_pending and _leaves_job_no_slots(history, request, fault):
         return max(due + overlap, due if fault.harmless else restarted_due)
@@ -102,7 +104,8 @@ def _takes(history: History, request: Request, fault: Fault, name: str) -> bool:
     if fault.kind == "cut" and history.hits(fault, reader):
         return True
     is_fragile = declared.get("copies") == 1 and not can_be_recomputed(history, name, fault.start)
-    return is_fragile and fault.kind not in ("drain", "damage") and bool(fault.nodes & history.makers(name))
+    is_on_it = bool(fault.nodes & history.makers(name)) and not history.moved_during_put(name)
+    return is_fragile and fault.kind not in ("drain", "damage") and is_on_it
 
 
 def _takes_actor(history: History, request: Request, fault: Fault, name: str) -> bool:

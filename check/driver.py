@@ -10,7 +10,7 @@ from functools import partial, update_wrapper
 from random import Random
 
 import treadle
-from check import client, recorder, targeted_partition
+from check import client, ownership, recorder, results, settings, targeted_partition
 from check.clock import now
 from check.flood import flood
 from check.rereads import Rereads
@@ -25,8 +25,10 @@ _REST_S = 0.3
 _Workload = Callable[[str, Random], None]
 
 
-def drive(address: str, name: str, *, floods: bool, target_host: str | None = None, via: str | None = None) -> None:
-    """Runs the driver until SIGTERM.
+def drive(
+    address: str, name: str, *, floods: bool, basic: bool, target_host: str | None = None, via: str | None = None
+) -> None:
+    """Runs the driver until SIGTERM. A `basic` driver runs only what `workloads` has.
 
     `target_host` is a host that is about to be partitioned, and SIGUSR1 says when it has been. If `address` is a
     forwarder's, `via` is the host of the only node that this driver can reach.
@@ -35,7 +37,7 @@ def drive(address: str, name: str, *, floods: bool, target_host: str | None = No
     signal.signal(signal.SIGUSR1, lambda *_: targeted_partition.PARTITION_MADE.set())
     treadle.init(address=address)
     recorder.note("hello", job=name, floods=floods, cpus=client.cpus_by_host(), via=via)
-    rows = [[flood]] if floods else [[_targeted_workload(target_host)]] if target_host else _rows(via)
+    rows = [[flood]] if floods else [[_targeted_workload(target_host)]] if target_host else _rows(via, basic)
     threads = [
         threading.Thread(target=_run_workloads, args=(f"{name}/{index}", row), daemon=True)
         for index, row in enumerate(rows)
@@ -58,7 +60,7 @@ def _targeted_workload(target_host: str) -> _Workload:
     return targeted_partition.start_actors if recorder.host() == target_host else read_across_partition
 
 
-def _rows(via: str | None) -> Sequence[Sequence[_Workload]]:
+def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
     """Returns the workloads for each thread.
 
     `many_owners` needs many processes, so in a small cluster only the driver with no node of its own runs it.
@@ -67,7 +69,15 @@ def _rows(via: str | None) -> Sequence[Sequence[_Workload]]:
         return FORWARDED_THREADS
     hosts = client.cpus_by_host()
     runs_many_owners = len(hosts) >= MANY_OWNERS or recorder.host() not in hosts
-    return [*THREADS, [many_owners], [endless]] if runs_many_owners else THREADS
+    rows: list[Sequence[_Workload]] = [*THREADS, [many_owners], [endless]] if runs_many_owners else [*THREADS]
+    if not basic:
+        rows += [[ownership.kept_refs], [results.varying_stream], [results.files]]
+        rows += [[results.ended_stream, settings.environments, settings.placement]]
+    # These workloads need large or many workers, so only the driver with no node of its own runs them.
+    if not basic and recorder.host() not in hosts:
+        rows += [[results.table], [results.dask_files], [settings.children]]
+        rows += [[ownership.long_calls], [ownership.large_reads]]
+    return rows
 
 
 def _run_workloads(name: str, row: Sequence[_Workload]) -> None:

@@ -45,12 +45,13 @@ def process_of(event: Event) -> Process:
 class Fault:
     """One injected fault.
 
-    `kind` is kill, power, drain, freeze, cut (a partition), loss (of some packets), clock, or one of the disk faults:
-    full, stall or damage. Reads that fail for a while count as a stall.
+    `kind` is kill, power, drain, freeze, cut (a partition), loss (of some packets), slow (a link), clock, or one of the
+    disk faults: full, stall or damage. Reads that fail for a while count as a stall.
 
     A kill, a freeze or a drain of a node spares its drivers, and a disk fault spares every process. A partition
     separates its `nodes`, or its `processes`, from all others. If it has two `sides`, it separates only those from each
     other. `repaired` is when an operator could go on, because `treadle status` had listed the restarted nodes as alive.
+    `stopped` is when the nodes of a drain had exited, which is before their successors were started.
     """
 
     kind: str
@@ -61,6 +62,7 @@ class Fault:
     processes: frozenset[Process]
     sides: tuple[frozenset[str], ...]
     repaired: float
+    stopped: float
 
     def beyond(self, host: str) -> frozenset[str]:
         """Returns the far side of a partial partition from this host. It is empty if the host is on neither side."""
@@ -69,11 +71,17 @@ class Fault:
     @property
     def harmless(self) -> bool:
         """Whether the fault must cause no error, because it destroys nothing and silences nothing for over 10 s."""
-        return not self.destroys and (self.kind in ("full", "clock") or self.end - self.start <= PAUSE_S + SKEW_S)
+        is_short = self.end - self.start <= PAUSE_S + SKEW_S
+        return not self.destroys and (self.kind in ("full", "clock", "slow") or is_short)
 
     @property
     def destroys(self) -> bool:
         return self.kind in ("kill", "power", "drain", "damage")
+
+    @property
+    def crashes(self) -> bool:
+        """Whether processes ended with no chance to hand anything over. A drain is no crash."""
+        return self.kind in ("kill", "power")
 
     @property
     def destroys_copies(self) -> bool:
@@ -194,11 +202,20 @@ class History:
         """Returns when the object was first made or put."""
         return min((float(event["time"]) for event in self._made.get(name, [])), default=math.inf)
 
+    def makings(self, name: str) -> list[Event]:
+        return self._made.get(name, [])
+
     def makers(self, name: str) -> set[str]:
-        """Returns the nodes on which the object was made or put."""
+        """Returns the nodes on which the object was made, or may have been put.
+
+        A driver that moves before its put is saved may store the value on any of the nodes that it used meanwhile.
+        """
         # A driver records a move to another node up to a second late.
-        spans = [(process_of(event), event["time"], event["time"] + 1) for event in self._made.get(name, [])]
+        spans = [(process_of(each), each["time"], self.saved_at(name) + 1) for each in self._made.get(name, [])]
         return {node for span in spans for node in self.nodes_of(*span)}
+
+    def moved_during_put(self, name: str) -> bool:
+        return len(self._made.get(name, [])) == 1 and len(self.makers(name)) > 1
 
     def attempts(self, name: str) -> list[Event]:
         """Returns the `started` events of the task that makes the object."""
@@ -228,7 +245,13 @@ class History:
 
     def is_in_owners_memory(self, name: str, time: float) -> bool:
         declared = self.objects[name]
-        return self.is_small(name) and not self.has_died(process_of(declared), declared["time"], time)
+        return self.is_small(name) and not self.has_ended(process_of(declared), declared["time"], time)
+
+    def is_ownerless(self, name: str, time: float) -> bool:
+        """Whether the object's owner had died by then, before the driver had acknowledged its record."""
+        declared = self.objects[name]
+        died = self.death_of(process_of(declared), declared["time"])
+        return died < time and not self.inherited_at(name) < died
 
     def is_small(self, name: str) -> bool:
         return any(int(each["digests"][name].partition(":")[0]) < _SMALL_BYTES for each in self._made.get(name, []))
@@ -243,13 +266,27 @@ class History:
         return self._participants[_workload_run(name)]
 
     def death_of(self, process: Process, alive: float) -> float:
-        """Returns the earliest time at which a process that was running at the time `alive` may have ended.
+        """Returns the earliest time at which a process that was running at the time `alive` may have died.
 
         A process may go on for a moment after that. Any earlier death was that of another process with the same pid.
+        Neither a drain nor the orderly exit of an actor is a death, since Treadle must first hand over what they own.
         """
-        kills = (each for each in self.harmful_faults if each.destroys and self.hits(each, process))
-        times = [each.start - SKEW_S for each in kills if alive < each.takes_effect_at + DYING_S]
-        return min([*times, *(end for end in self._ends.get(process, []) if alive < end + HEAL_S)], default=math.inf)
+        kills = (each for each in self.harmful_faults if each.crashes and self.hits(each, process))
+        times = [each.start - SKEW_S for each in kills if alive < each.start + DYING_S]
+        ends = [end for end in self._ends.get(process, []) if alive < end + HEAL_S]
+        died = min([*times, *ends], default=math.inf)
+        # A process that a drain has ended is not there to be killed, nor to be given up on.
+        drains = self._drains_of(process, alive)
+        is_gone = any(each.stopped < died or (each.start < died and died in ends) for each in drains)
+        return math.inf if is_gone else died
+
+    def has_retired(self, process: Process, alive: float, time: float) -> bool:
+        """Whether Treadle itself may have ended the process by then: in a drain, or as an actor that was dropped."""
+        is_released = any(alive < each + HEAL_S and each < time for each in self._releases.get(process, []))
+        return is_released or any(each.start - SKEW_S < time for each in self._drains_of(process, alive))
+
+    def has_ended(self, process: Process, alive: float, time: float) -> bool:
+        return self.has_died(process, alive, time) or self.has_retired(process, alive, time)
 
     def has_died(self, process: Process, alive: float, time: float) -> bool:
         return self.death_of(process, alive) < time
@@ -296,7 +333,7 @@ class History:
         A driver leaves a node that is isolated or frozen, unless a forwarder leads it to that node alone. It may stay
         with a node that only loses packets.
         """
-        if fault.of_disks or fault.sides or fault.kind == "clock":
+        if fault.of_disks or fault.sides or fault.kind in ("clock", "slow"):
             return False
         if self._forwarded.get(process) in fault.nodes:
             return fault.end - fault.start > PAUSE_S
@@ -307,6 +344,19 @@ class History:
     def time_awake(self, process: Process, start: float, end: float) -> float:
         freezes = (each for each in self.faults if self.pauses(each, process))
         return end - start - sum(max(0, min(end, each.end) - max(start, each.start)) for each in freezes)
+
+    def _drains_of(self, process: Process, alive: float) -> list[Fault]:
+        drains = (each for each in self.harmful_faults if each.kind == "drain" and alive < each.stopped + DYING_S)
+        return [each for each in drains if self.hits(each, process)]
+
+    @cached_property
+    def _releases(self) -> dict[Process, list[float]]:
+        """When the last handle of the actor in each process was dropped."""
+        times = defaultdict(list)
+        for event in self.events["released"]:
+            for birth in self.births[event["actor"]]:
+                times[process_of(birth)].append(event["time"])
+        return times
 
     @cached_property
     def _attempts(self) -> dict[str, list[Event]]:
@@ -332,10 +382,8 @@ class History:
 
     @cached_property
     def _ends(self) -> dict[Process, list[float]]:
-        """When each driver exited, and when each actor's process ended because it was dropped or replaced."""
+        """When each driver exited, and when each actor's process was replaced by another."""
         ends = [(process_of(event), event["time"]) for event in self.events["bye"]]
-        for event in self.events["released"]:
-            ends += [(process_of(birth), event["time"]) for birth in self.births[event["actor"]]]
         for births in self.births.values():
             ends += [(process_of(old), new["time"]) for old, new in pairwise(births)]
         times = defaultdict(list)
@@ -404,7 +452,8 @@ def _fault(event: Event) -> Fault:
     processes = frozenset((host, pid) for host, pid in event.get("processes", []))
     nodes, sides = frozenset(event["nodes"]), tuple(map(frozenset, event.get("sides", [])))
     repaired = event.get("repaired") or math.inf
-    return Fault(event["kind"], event["label"], event["start"], event["time"], nodes, processes, sides, repaired)
+    start, end, stopped = event["start"], event["time"], event.get("stopped") or event["time"]
+    return Fault(event["kind"], event["label"], start, end, nodes, processes, sides, repaired, stopped)
 
 
 def _workload_run(name: str) -> str:

@@ -16,6 +16,7 @@ class HistoryTail:
         # When each unanswered request was made, and last known to be waiting.
         self._open: dict[str, tuple[float, float]] = {}
         self._lenders: list[int] = []
+        self._long_callees: list[int] = []
         self._endless_host: str | None = None
         self._endless_since = 0.0
         self._attached: dict[str, str] = {}
@@ -25,6 +26,11 @@ class HistoryTail:
         """Returns the pids of the workers that have lent their objects to other processes, with the latest last."""
         self._catch_up()
         return self._lenders
+
+    def long_callees(self) -> list[int]:
+        """Returns the pids of the actors that have begun a long call, with the latest last."""
+        self._catch_up()
+        return self._long_callees
 
     def endless_host(self) -> str | None:
         """Returns the host on which an endless task last started."""
@@ -78,5 +84,7 @@ class HistoryTail:
                 self._attached[event["host"]] = event["node"]
             case "lending":
                 self._lenders.append(event["pid"])
+            case "long_call":
+                self._long_callees.append(event["pid"])
             case "hello" | "probing" | "poised":
                 self._announced[event["event"]].add(event["pid"])

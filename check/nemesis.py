@@ -7,8 +7,10 @@ kills two machines at once, because there is no earlier loss for it to hide.
 """
 
 import contextlib
+import itertools
 import os
 import signal
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -36,7 +38,11 @@ _DIRECTIONS = ("both", "in", "out")
 _OPERATOR_S = 3
 _CATCH_UP_S = 60
 _SHORT_DRAIN_S = 5
+# The driver's load fills a link of this speed within a few seconds.
+_SLOW_MBIT_S, _CLOGGED_S = 2, 3
 _Fault = Callable[[float], None]
+# An impairment of a machine lasts until the function that it is given returns.
+_Impairment = Callable[[Machine, Callable[[], object]], None]
 
 
 @dataclass(frozen=True)
@@ -57,6 +63,7 @@ class Nemesis:
         self._cluster, self._rng = cluster, Random(seed)
         self._tail = HistoryTail(cluster.history)
         self._repaired_at = 0.0
+        self._history_readers = itertools.cycle(cluster.nodes)
         self._first_schedule = self._schedule_for(seed)
 
     def run(self, seconds: float, only: Sequence[str] = ()) -> None:
@@ -77,7 +84,9 @@ class Nemesis:
                 schedule.remove(entry)
                 entry.inject(entry.seconds)
                 self._tail.await_waiters()
+                self._cluster.check_job_history(next(self._history_readers), 2)
         time.sleep(HEAL_S + 1)
+        self._cluster.check_job_history(next(self._history_readers), 0)
         if self._cluster.network and (not only or "targeted-partition" in only):
             for _ in range(int(seconds // _TARGETED_PARTITION_EVERY_S)):
                 self._targeted_partition()
@@ -99,8 +108,24 @@ class Nemesis:
         """Draws a shuffled schedule. Every kind of fault is in it briefly, and most outages also for over 30 s."""
         schedule = self._kills() + self._pauses() + self._disk_faults() + self._network_faults()
         schedule += [_ScheduledFault("clocks", self._jump_clocks, 3)] * 2
+        schedule += [] if self._cluster.is_basic else self._further_faults()
         self._rng.shuffle(schedule)
         return schedule
+
+    def _further_faults(self) -> list[_ScheduledFault]:
+        """Returns the faults that a basic run leaves out."""
+        entries = [_ScheduledFault("drain-owner", self._drain_owner, 10, True)] * 2
+        if self._cluster.nodes[0].disk:
+            beside = partial(self._restart_beside, self._fail_reads_of)
+            entries += [_ScheduledFault("restart-beside-bad-disk", beside, BOUND_S, True)]
+            entries += [_ScheduledFault("read-errors", self._fail_reads, _LONG_S)]
+        if self._cluster.network:
+            beside = partial(self._restart_beside, partial(self._lose_packets_of, "large"))
+            entries += [_ScheduledFault("restart-beside-degraded", beside, BOUND_S, True)]
+            entries += [_ScheduledFault("slow-driver", self._slow_driver, _LONG_S + 7)]
+            power_off = partial(self._power_off_machine, self._cluster.nodes[2])
+            entries += [_ScheduledFault("power-large", power_off, 3, True)]
+        return entries
 
     def _kills(self) -> list[_ScheduledFault]:
         nodes: list[_Fault] = [partial(self._kill_nodes, 1, empty) for empty in (False, True) * 3]
@@ -189,10 +214,35 @@ class Nemesis:
                 self._cluster.start_node(machine, empty=empty)
             self._await_catching_up(machines, fault)
 
-    def _await_catching_up(self, machines: Sequence[Machine], fault: dict[str, Any]) -> None:
-        """Waits until `status` lists the restarted nodes as alive, which means that their lost copies are replaced."""
+    def _restart_beside(self, impair: _Impairment, seconds: float) -> None:
+        """Restarts a machine while another is impaired, and then that one as soon as the first is listed as alive."""
+        # A node joins through one of the first two machines.
+        impaired = self._rng.choice(self._cluster.nodes[2:])
+        first = self._rng.choice([each for each in self._cluster.nodes if each is not impaired])
+        is_killed = threading.Event()
+        impairment = threading.Thread(target=impair, args=(impaired, partial(is_killed.wait, seconds)))
+        impairment.start()
+        time.sleep(4)
+        with self._recorded("kill", "1 killed beside an impaired machine", [first]) as fault:
+            self._cluster.kill_node(first)
+            self._cluster.start_node(first)
+            self._await_catching_up([first], fault, alone=True)
+        time.sleep(max(0, self._repaired_at - time.time()))
+        with self._recorded("kill", "1 impaired machine killed in a rolling restart", [impaired]) as fault:
+            self._cluster.kill_node(impaired)
+            is_killed.set()
+            impairment.join()
+            self._cluster.start_node(impaired, empty=True)
+            self._await_catching_up([impaired], fault)
+
+    def _await_catching_up(self, machines: Sequence[Machine], fault: dict[str, Any], *, alone: bool = False) -> None:
+        """Waits until `status` lists the restarted nodes as alive, which means that their lost copies are replaced.
+
+        Unless they may be alive `alone`, it must list every other node as alive too.
+        """
         deadline = time.time() + _CATCH_UP_S
-        while not all(map(self._cluster.lists_all_as_alive, machines)):
+        is_alive = self._cluster.lists_itself_as_alive if alone else self._cluster.lists_all_as_alive
+        while not all(map(is_alive, machines)):
             if time.time() > deadline:
                 message = f"`status` did not list every node as alive at {deadline:.2f}, {_CATCH_UP_S} s after a start"
                 recorder.append(self._cluster.history, "nemesis", "surprise", message=message)
@@ -223,6 +273,9 @@ class Nemesis:
         """Powers off the machine with several nodes, or the machine to which the remote driver is attached."""
         attached = self._tail.node_of_driver_on("outside")
         machine = self._rng.choice([each for each in self._cluster.nodes if each.others or each.name == attached])
+        self._power_off_machine(machine, seconds)
+
+    def _power_off_machine(self, machine: Machine, seconds: float) -> None:
         with self._recorded("power", f"machine of {1 + len(machine.others)} powered off", [machine]) as fault:
             self._cluster.power_off(machine)
             time.sleep(seconds)
@@ -231,7 +284,10 @@ class Nemesis:
         self._await_drivers()
 
     def _lose_packets(self, which: str, seconds: float) -> None:
-        network, machine = self._cluster.network, self._rng.choice(self._cluster.nodes)
+        self._lose_packets_of(which, self._rng.choice(self._cluster.nodes), partial(time.sleep, seconds))
+
+    def _lose_packets_of(self, which: str, machine: Machine, last: Callable[[], object]) -> None:
+        network = self._cluster.network
         assert network
         assert machine.network_host
         faults: dict[str, tuple[str, Callable[..., None]]] = {
@@ -242,8 +298,20 @@ class Nemesis:
         label, lose = faults[which]
         with self._recorded("loss", label, [machine]):
             lose(machine.network_host)
-            time.sleep(seconds)
+            last()
             network.heal()
+
+    def _slow_driver(self, seconds: float) -> None:
+        """Slows the remote driver's link, and kills an actor that it waits for once values have queued on it."""
+        network, outside = self._cluster.network, self._cluster.machines[-1]
+        assert network
+        assert outside.network_host
+        with self._recorded("slow", "driver's link slowed", [outside]):
+            network.throttle(outside.network_host, _SLOW_MBIT_S)
+            time.sleep(_CLOGGED_S)
+            self._kill_processes("actor killed in a long call", self._latest_worker(self._tail.long_callees()))
+            time.sleep(seconds - _CLOGGED_S)
+            network.unthrottle(outside.network_host)
 
     def _reset_driver(self, seconds: float) -> None:
         """Resets the remote driver's link. Its node sees that at once, and it cannot reconnect for `seconds`."""
@@ -265,11 +333,13 @@ class Nemesis:
             time.sleep(seconds)
 
     def _fail_reads(self, seconds: float) -> None:
-        machine = self._fullest()
+        self._fail_reads_of(self._fullest(), partial(time.sleep, seconds))
+
+    def _fail_reads_of(self, machine: Machine, last: Callable[[], object]) -> None:
         assert machine.disk
         with self._recorded("stall", "reads of spilled files failed", [machine]):
             machine.disk.fail_reads(machine.node_folder / "spill")
-            time.sleep(seconds)
+            last()
             machine.disk.resume()
 
     def _exhaust_descriptors(self, seconds: float) -> None:
@@ -391,9 +461,14 @@ class Nemesis:
             self._drain_machine(machine, _SHORT_DRAIN_S)
             time.sleep(_OPERATOR_S)
 
+    def _drain_owner(self, _seconds: float) -> None:
+        for machine, _ in self._latest_lender():
+            self._drain_machine(machine, _SHORT_DRAIN_S)
+
     def _drain_machine(self, machine: Machine, timeout_s: int | None) -> None:
         with self._recorded("drain", "machine drained", [machine]) as fault:
             self._cluster.drain_node(machine, timeout_s)
+            fault["stopped"] = time.time()
             self._cluster.start_node(machine)
             self._await_catching_up([machine], fault)
 
@@ -455,9 +530,11 @@ class Nemesis:
         return [(machine, worker) for worker in machine.workers()[self._rng.randrange(2) :: 2]]
 
     def _latest_lender(self) -> list[tuple[Machine, psutil.Process]]:
-        lenders = self._tail.lenders()
+        return self._latest_worker(self._tail.lenders())
+
+    def _latest_worker(self, pids: Sequence[int]) -> list[tuple[Machine, psutil.Process]]:
         workers = {worker.pid: (machine, worker) for machine in self._cluster.nodes for worker in machine.workers()}
-        return [workers[pid] for pid in lenders if pid in workers][-1:]
+        return [workers[pid] for pid in pids if pid in workers][-1:]
 
     def _sample(self, machines: Sequence[Machine], count: int) -> list[Machine]:
         """Picks machines at random. In a large cluster, the first is a driver's host at least half of the time."""

@@ -1,6 +1,5 @@
 """The rules for what a partition may only delay: a read that has to be relayed, and an actor that is starting."""
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
@@ -8,26 +7,13 @@ from check.actors import may_have_died
 from check.history import HEAL_S, Fault, Findings, History, Request, process_of
 from check.reachability import BYPASS_S, RELAY_AFTER_S
 
-# A first read that is relayed around a partition takes 3 s longer, and 10 s more if only large packets are lost.
-_FIRST_READ_S = 18
-
 
 def reads_bypass_partitions(history: History) -> Findings:
     """A read across a partial partition succeeds in time. An actor's read is timed from the driver's call."""
     for partition in history.faults:
-        opened: dict[tuple[str, ...], float] = {}
-        for request in sorted(_reads_across(history, partition), key=lambda each: each.end):
-            [name] = request.ask["names"]
-            route = (request.ask["host"], *sorted(history.makers(name)))
-            took = request.end - (request.ask.get("since") or request.start)
-            # The history names the two nodes only for an only copy, and only where a host has one node.
-            known = history.objects[name]["copies"] == 1 and all(history.node_counts[host] == 1 for host in route)
-            later = known and opened.get(route, math.inf) < request.start
-            # A quick read proves no relay, since it may have found a copy that an earlier read left on this side.
-            if known and took >= BYPASS_S:
-                opened.setdefault(route, request.end)
-            if "ObjectLostError" in request.error or took > (RELAY_AFTER_S if later else _FIRST_READ_S):
-                yield f"{'A later' if later else 'A first'} read did not bypass a partition in time: {request}"
+        for request in _reads_across(history, partition):
+            if request.tells_of_loss or request.end - (request.ask.get("since") or request.start) > RELAY_AFTER_S:
+                yield f"A read did not bypass a partition in time: {request}"
 
 
 def starting_actors_answer(history: History) -> Findings:
@@ -85,7 +71,7 @@ def _reads_across(history: History, partition: Fault) -> Iterator[Request]:
             and set() < history.makers(name) <= partition.beyond(request.ask["host"])
             and history.nodes_of(process_of(request.ask), partition.start, request.end) == {request.ask["host"]}
             and not history.nodes_of(owner, partition.start, request.end) & partition.nodes
-            and not history.has_died(owner, declared["time"], request.end)
+            and not history.has_ended(owner, declared["time"], request.end)
             and not any(
                 each.overlaps(
                     declared["time"] if each.nodes and not each.harmless else request.start,

@@ -10,7 +10,7 @@ from check.history import HEAL_S, PAUSE_S, SKEW_S, Fault, History, Process, Requ
 OWNER = "not final: its owner or its actor was out of reach"
 COPIES = "not final: every copy may have been out of reach"
 LATE_HEAL = "not final: the probe found the network still partitioned"
-# A reader that has heard from no holder for this long must have found a relay.
+# A read across a partial partition must have been relayed within this time.
 RELAY_AFTER_S = 10
 # A partition is bypassed after this long, so a quicker read may not have met it.
 BYPASS_S = 3
@@ -117,9 +117,14 @@ def _requesters(history: History, request: Request, name: str, *, with_worker: b
 
 
 def _owners(history: History, request: Request, name: str) -> set[Process]:
-    """Returns the object's owner and heirs and, while it waits for an actor, that actor and the actor's owner."""
+    """Returns the object's owner and heirs and, while it waits for an actor, that actor and the actor's owner.
+
+    The driver is the heir of a process that Treadle itself has ended.
+    """
     declared = history.objects[name]
     owners = {process_of(declared), *history.heirs(name)}
+    if history.has_retired(process_of(declared), declared["time"], request.end):
+        owners.add(history.driver_of(name))
     actor = declared.get("actor") or declared.get("calls")
     if actor and history.saved_at(name) > request.start:
         births = [each for each in history.births[actor] if each["time"] <= request.end]

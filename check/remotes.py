@@ -10,10 +10,10 @@ from check import client, recorder
 from check.client import SMALL, STORED, Named
 
 
-def spawn(body: Any, name: str, *arguments: Any) -> Named:
+def spawn(body: Any, name: str, *arguments: Any, **options: Any) -> Named:
     """Runs `body` in a task, with a new name and `arguments`. The task's result does not depend on what `body` saw."""
     recorder.note("declare", names=[name], pure=True)
-    return Named(name, _run.options(scheduling_strategy="SPREAD").remote(name, body, arguments))
+    return Named(name, _run.options(scheduling_strategy="SPREAD", **options).remote(name, body, arguments))
 
 
 @treadle.remote
@@ -78,7 +78,7 @@ def puts_of_a_task(name: str, depth: int) -> list[Named]:
     """Returns objects that a task put and returned through `depth` other tasks, or an empty list on failure."""
     recorder.note("declare", names=[name], pure=True)
     receipt, puts = _put_and_return.options(scheduling_strategy="SPREAD").remote(name, depth)
-    return _open([Named(name, receipt)], [puts])
+    return open_loans([Named(name, receipt)], [puts])
 
 
 @treadle.remote(num_returns=2)
@@ -129,7 +129,7 @@ class Handle:
         """Returns objects that the actor owns, one of them still pending. The list is empty if the call failed."""
         recorder.note("declare", names=[name], actor=self.name)
         receipt, loan = self.actor.lend.options(num_returns=2).remote(name)
-        return _open([Named(name, receipt)], [loan])
+        return open_loans([Named(name, receipt)], [loan])
 
 
 def collect(name: str, lenders: Sequence[Handle], size: int) -> list[Named]:
@@ -141,10 +141,10 @@ def collect(name: str, lenders: Sequence[Handle], size: int) -> list[Named]:
         receipt, loan = lender.actor.offer.options(num_returns=2).remote(each, size, exposed=lender is lenders[0])
         receipts.append(Named(each, receipt))
         loans.append(loan)
-    return _open(receipts, loans)
+    return open_loans(receipts, loans)
 
 
-def _open(receipts: list[Named], loans: list[Any]) -> list[Named]:
+def open_loans(receipts: list[Named], loans: list[Any]) -> list[Named]:
     """Returns the objects in `loans`. Only the receipts are recorded, since a list of refs has no digest."""
     if not client.get(receipts):
         return []

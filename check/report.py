@@ -10,6 +10,7 @@ from check import partition_rules
 from check.allowed_errors import ALLOWED_ERRORS, justify_error
 from check.history import BOUND_S, History, process_of
 from check.reachability import was_relayed
+from check.result_rules import RESULT_RULES
 from check.rules import RULES, is_planned
 from check.work_rules import WORK_RULES
 
@@ -32,7 +33,7 @@ def report(folders: Sequence[Path]) -> bool:
 
 def _judge(folder: Path) -> tuple[Counter[str], dict[str, list[str]]]:
     history = History.load(folder)
-    rules = RULES + WORK_RULES + partition_rules.PARTITION_RULES
+    rules = RULES + WORK_RULES + partition_rules.PARTITION_RULES + RESULT_RULES
     findings = {rule.__name__: [_with_context(history, each) for each in rule(history)] for rule in rules}
     lines = [f"{rule}: {finding}\n" for rule, found in findings.items() for finding in found]
     (folder / "violations.txt").write_text("".join(lines))
@@ -70,6 +71,11 @@ def _coverage(history: History) -> Counter[str]:
     counts["pairs of hosts that a heal reached over 1 s late"] = sum(
         each.end - each.start > 1 for each in history.late_heals
     )
+    counts.update(f"comparisons: {each['about']}" for each in history.events["compared"])
+    counts["files read back"] = len(history.events["file"])
+    counts["short jobs"] = len(history.events["job"])
+    counts["listings of the job history"] = len(history.events["listed"])
+    counts["nondeterministic streams"] = sum(bool(each.get("varies")) for each in history.events["declare"])
     counts["objects"] = len(history.objects)
     counts["actor calls run"] = len(history.events["called"])
     counts["actor restarts"] = sum(len(births[1:]) for births in history.births.values())
@@ -95,6 +101,6 @@ def _coverage(history: History) -> Counter[str]:
             declared, saved = history.objects[name], history.saved_at(name)
             if not declared.get("pure") and any(saved < each.start < request.start for each in node_failures):
                 counts["reads, after a node failed, of what was saved and cannot be recomputed"] += 1
-            if history.heirs(name) and history.has_died(process_of(declared), declared["time"], request.start):
+            if history.heirs(name) and history.has_ended(process_of(declared), declared["time"], request.start):
                 counts["reads of what a task or an actor returned, after its process had died"] += 1
     return counts

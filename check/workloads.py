@@ -6,6 +6,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -88,10 +89,10 @@ def mixed_cpus(name: str, rng: Random) -> None:
 
 
 def stream(name: str, rng: Random) -> None:
-    client.stream([f"{name}/{index}" for index in range(10)], rng.choice([SMALL, STORED]), _after_a_rest)
+    client.stream([f"{name}/{index}" for index in range(10)], rng.choice([SMALL, STORED]), after_a_rest)
 
 
-def _after_a_rest() -> bool:
+def after_a_rest() -> bool:
     return not STOPPING.wait(3)
 
 
@@ -156,20 +157,34 @@ def repeated_reads(name: str, rng: Random) -> None:
 
 def archive(name: str, rng: Random) -> None:
     """Saves what cannot be computed again, and reads it only a minute later, or when the last fault has healed."""
-    batches: deque[tuple[float, list[Named]]] = deque()
-    for turn in itertools.count():
+
+    def save(turn: int) -> Callable[[], None]:
         objects = client.put(f"{name}/{turn}/put", rng.choice([STORED, LARGE]))
         objects += client.put(f"{name}/{turn}/only-copy", STORED, copies=1)
         objects += client.submit([f"{name}/{turn}/drawn"], STORED, pure=False)
         objects += remotes.puts_of_a_task(f"{name}/{turn}/task", 0)
         client.wait(objects, len(objects))
-        batches.append((time.monotonic() + _ARCHIVED_S, objects))
-        is_over = STOPPING.wait(4)
-        while batches and (is_over or batches[0][0] < time.monotonic()):
-            for each in batches.popleft()[1]:
-                client.get([each])
+        return partial(read_each, objects)
+
+    revisit(save, every_s=4, after_s=_ARCHIVED_S)
+
+
+def revisit(begin: Callable[[int], Callable[[], None]], *, every_s: float, after_s: float) -> None:
+    """Calls `begin` for turn after turn, and calls what it returned later, or when the last fault has healed."""
+    visits: deque[tuple[float, Callable[[], None]]] = deque()
+    for turn in itertools.count():
+        visit = begin(turn)
+        visits.append((time.monotonic() + after_s, visit))
+        is_over = STOPPING.wait(every_s)
+        while visits and (is_over or visits[0][0] < time.monotonic()):
+            visits.popleft()[1]()
         if is_over:
             return
+
+
+def read_each(objects: list[Named]) -> None:
+    for each in objects:
+        client.get([each])
 
 
 def returned_puts(name: str, rng: Random) -> None:
@@ -193,7 +208,7 @@ def dependents(name: str, rng: Random) -> None:
         # The actor has to outlive a task that is still waiting to run again.
         for task in tasks:
             for _ in range(20):
-                if "ObjectLostError" not in client.error_of(task) or not _after_a_rest():
+                if "ObjectLostError" not in client.error_of(task) or not after_a_rest():
                     break
         if STOPPING.is_set():
             return

@@ -167,6 +167,8 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [storms](runs/storms.md) | A million waits, 50,000 readers of one object, and other overloads. |
 | [faults](runs/faults.md) | What each fault costs the main job, and the bugs that those trials found. |
 | [black-box-check](runs/black-box-check.md) | Every run of the fault-injection check up to 2f282e7, and every finding. |
+| [promises](runs/promises.md) | The fixed list of everything that was promised at a92818d, and which promises were broken. |
+| [stricter-check](runs/stricter-check.md) | What the fault-injection check finds with fewer excuses and a wider load. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
 | [simulator-searches](runs/simulator-searches.md) | The early searches of the simulator, and the bugs that they found. |
 | [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |

@@ -519,6 +519,7 @@ FINAL_LOSSES: Cases = {
 
 RETURNED = [declare(X, 1, "n1"), made(X, "n1"), *get(2, 2.5, "n1", ready=[X]), event("received", 3, names=[X])]
 PENDING = [declare(X, 1, "n1", pure=True), event("received", 1.5, names=[X]), made(X, "n2")]
+REPLACED = [event("born", 0, "n1", actor="job/a"), event("born", 20, "n2", actor="job/a")]
 HEIRS: Cases = {
     "a returned put dies with its worker": (
         lost_after(kill_owner(10), of=LENT),
@@ -529,8 +530,32 @@ HEIRS: Cases = {
         lost_after(kill(10, "n1"), of=RETURNED),
     ),
     "a returned put dies in a drain": (
-        lost_after(fault("drain", 10, 40, "n1"), of=LENT),
+        lost_after(kill(10, "n1"), of=LENT),
         lost_after(fault("drain", 10, 40, "n1"), of=RETURNED),
+    ),
+    "a put that was not returned dies in a drain": (
+        lost_after(kill(10, "n1"), of=LENT),
+        lost_after(fault("drain", 10, 40, "n1"), of=LENT),
+    ),
+    "an owner that a drain had ended is killed with its machine": (
+        lost_after(fault("drain", 10, 40, "n2"), kill(100, "n1"), of=LENT),
+        lost_after(fault("drain", 10, 40, "n1"), kill(100, "n1"), of=LENT),
+    ),
+    "an owner is replaced because of a drain": (
+        lost_after(*REPLACED, kill(10, "n1"), of=LENT),
+        lost_after(*REPLACED, fault("drain", 10, 40, "n1"), of=LENT),
+    ),
+    "a worker sees an error during its node's drain": (
+        [*PUT, kill(10, "n2"), *get(9, 10.5, "n2", error=LOST)],
+        [*PUT, fault("drain", 10, 40, "n2"), *get(9, 10.5, "n2", error=LOST)],
+    ),
+    "an heir computes a result again": (
+        lost_after(kill(10, "n1", "n2"), of=RETURNED),
+        lost_after(kill(10, "n1", "n2"), of=PENDING + SAVED),
+    ),
+    "the driver holds what a drained owner left": (
+        lost_after(fault("drain", 5, 9, "n1"), fault("cut", 10, 48, "n0"), of=LENT, reader="n2", at=30),
+        lost_after(fault("drain", 5, 9, "n3"), fault("cut", 10, 48, "n0"), of=LENT, reader="n2", at=30),
     ),
     "a returned put survives one failure, though not two": (
         lost_after(kill(10, "n1", "n2"), of=RETURNED),
@@ -539,6 +564,42 @@ HEIRS: Cases = {
     "a returned ref that was saved later": (
         lost_after(kill_owner(10), of=PENDING),
         lost_after(kill_owner(10), of=PENDING + SAVED),
+    ),
+}
+
+
+def put_while_moving(moved: float) -> list[Event]:
+    """The driver puts an only copy at 2, knows at 9 that it is saved, and moves from n1 to n2."""
+    moves = [event("attached", 0, node="n1"), event("attached", moved, node="n2")]
+    return [declare(X, copies=1), event("made", 2, digests={X: "200000:0"}), *moves, *get(3, 9, ready=[X])]
+
+
+VARYING = [declare(X, streamed=True, varies=True), started(X, 1), made(X, "n1")]
+FURTHER_LOSSES: Cases = {
+    "a driver moved before its put was saved": (
+        lost_after(kill(30, "n2"), of=put_while_moving(6)),
+        lost_after(kill(30, "n2"), of=put_while_moving(12)),
+    ),
+    "a slow link gives an error": (
+        lost_after(fault("cut", 10, 48, "n0"), at=30),
+        lost_after(fault("slow", 10, 48, "n0"), at=30),
+    ),
+    "a stream that could be repeated ends with its run": (
+        lost_after(kill(10, "n1"), of=VARYING),
+        lost_after(kill(10, "n1"), of=[declare(X, streamed=True, pure=True), *VARYING[1:]]),
+    ),
+    "a stream ends in a short pause": (
+        lost_after(fault("freeze", 10, 48, "n1"), of=VARYING),
+        lost_after(fault("freeze", 10, 19, "n1"), of=VARYING),
+    ),
+    "a stream ends with another node": (lost_after(kill(10, "n1"), of=VARYING), lost_after(kill(10, "n2"), of=VARYING)),
+}
+SLOW_LINK = fault("slow", 4, 50, "n0")
+SLOW_LINKS: Cases = {
+    "another job's link is slow": (wait_of(50, SLOW_LINK), wait_of(50, fault("slow", 4, 50, "far"))),
+    "news of a loss waits behind a value": (
+        [declare(X, 1, "n1"), SLOW_LINK, kill_owner(6), *get(5, 35, error=LOST)],
+        [declare(X, 1, "n1"), SLOW_LINK, kill_owner(6), *get(5, 50, error=LOST)],
     ),
 }
 
@@ -657,9 +718,9 @@ READY: Cases = {
 CASES = {
     name: (rule, *histories)
     for rule, cases in [
-        (rules.thirty_seconds, QUEUES | FURTHER_FAULTS),
+        (rules.thirty_seconds, QUEUES | FURTHER_FAULTS | SLOW_LINKS),
         (rules.no_needless_error, CLOCKS | LATE_HEALS | UNSEEN_CUTS | WAYS_ROUND | STARTS),
-        (rules.no_needless_error, FINAL_LOSSES | HEIRS | PASSING_ERRORS),
+        (rules.no_needless_error, FINAL_LOSSES | HEIRS | FURTHER_LOSSES | PASSING_ERRORS),
         (rules.nothing_stays_lost, REREADS),
         (rules.ready_means_saved, READY),
         (work_rules.failures_have_a_cause, RETRIES),

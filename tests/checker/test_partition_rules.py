@@ -35,28 +35,16 @@ def call(start: float, end: float, error: list[str] | None = None) -> list[Event
 PARTITION = fault("cut", 10, 48, "n1", "n2", "n3", sides=[["n1"], ["n2", "n3"]])
 BASE = [event("cluster", 0, nodes=["n0", "n1", "n2", "n3"]), event("hello", 0, job="job"), PARTITION]
 BASE += saved("job/two", "n2", 2) + saved("job/one", "n2", 1) + saved("job/next", "n2", 1) + saved("job/other", "n3", 1)
-FIRST, UNREAD = get("job/one", 11, 23), get("job/two", 11, 29, error=LOST)
+FIRST, UNREAD = get("job/one", 11, 20), get("job/two", 11, 20, error=LOST)
 READS: Cases = {
-    "a reader is told of a loss": (get("job/two", 11, 23), UNREAD),
-    "the relay is slow": (get("job/two", 11, 28), get("job/two", 11, 30)),
+    "a reader is told of a loss": (get("job/two", 11, 20), UNREAD),
+    "the relay is slow": (get("job/two", 11, 21), get("job/two", 11, 22)),
     "a reader hangs": (
-        get("job/two", 11, 23),
-        [get("job/two", 11, 23)[0], event("waiting", 40, request="job/two 11")],
+        get("job/two", 11, 20),
+        [get("job/two", 11, 20)[0], event("waiting", 40, request="job/two 11")],
     ),
-    "a later read waits all over again": (FIRST + get("job/next", 24, 25), FIRST + get("job/next", 24, 36)),
-    "only a new holder may take as long": (FIRST + get("job/other", 24, 36), FIRST + get("job/next", 24, 36)),
-    "a quick read does not show that the way is open": (
-        get("job/one", 11, 11.1) + get("job/next", 24, 36),
-        FIRST + get("job/next", 24, 36),
-    ),
-    "a read of 3 s shows that the way is open": (
-        get("job/one", 11, 13.5) + get("job/next", 24, 36),
-        get("job/one", 11, 14) + get("job/next", 24, 36),
-    ),
-    "only another node of the host may take as long": (
-        [*FIRST, *get("job/next", 24, 36), event("cluster", 0, nodes=["n1"])],
-        [*FIRST, *get("job/next", 24, 36), event("cluster", 0, nodes=["n0"])],
-    ),
+    "a later read is slow": (FIRST + get("job/next", 24, 25), FIRST + get("job/next", 24, 36)),
+    "a read from another holder is slow": (FIRST + get("job/other", 24, 28), FIRST + get("job/other", 24, 36)),
     "its owner's node reaches both sides": ([*UNREAD, event("attached", 5, node="n1")], UNREAD),
     "a wrong clock is no second fault": (
         [*UNREAD, fault("kill", 5, 6, "n2")],

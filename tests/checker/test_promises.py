@@ -108,6 +108,7 @@ BROKEN = {
     ),
     "an error from a pause": ("no_needless_error", [fault("freeze", 5, 15, "n0"), *lost("job/lent", 12)]),
     "an owner ends too soon": ("no_needless_error", [event("released", 9, actor="job/mortal"), *OWNER_DIED]),
+    "an owner is let go": ("no_needless_error", [event("released", 6, actor="job/mortal"), *OWNER_DIED]),
     "lost to one failure": ("no_needless_error", [fault("kill", 5, 6, "n0"), *lost("job/put", 7)]),
     "lost with the driver's node": ("no_needless_error", [fault("kill", 5, 6, "outside"), *lost("job/put", 7)]),
     "not repaired": (
@@ -166,7 +167,6 @@ BROKEN = {
 ALLOWED = {
     "nothing happens": [],
     "the owner is killed": [fault("kill", 5, 5, processes=[WORKER]), *lost("job/lent", 7)],
-    "the owner is let go": [event("released", 6, actor="job/mortal"), *OWNER_DIED],
     "two nodes are killed": [fault("kill", 5, 6, "n0"), fault("kill", 8, 9, "n1"), *lost("job/put", 10)],
     "the reader is isolated": [fault("cut", 5, 125, "outside"), *lost("job/put", 30)],
     "a flood is refused": [flooded(760), refusal(5, 15)],
@@ -198,7 +198,7 @@ def test_what_the_design_allows_breaks_no_rule(case: str) -> None:
 
 @pytest.mark.timeout(300)
 def test_promises_hold_through_a_minute_of_faults(tmp_path: Path) -> None:
-    command = [sys.executable, "-m", "check", "run", "--nodes=4", "--seconds=55", f"--out={tmp_path}"]
+    command = [sys.executable, "-m", "check", "run", "--basic", "--nodes=4", "--seconds=55", f"--out={tmp_path}"]
     root = Path(__file__).parents[2]
     environment = os.environ | {"PYTHONPATH": str(root / "tests")}
     run = subprocess.run(command, cwd=root, env=environment, capture_output=True, text=True)

@@ -163,6 +163,10 @@ class Network:
         host.run(f"tc qdisc replace dev eth0 {bucket}")
         self._router.run(f"tc qdisc replace dev {self._port(host)} {bucket}")
 
+    def unthrottle(self, host: Host) -> None:
+        host.run("tc qdisc delete dev eth0 root")
+        self._router.run(f"tc qdisc delete dev {self._port(host)} root")
+
     def close(self) -> None:
         for host in [*self.hosts, self._router]:
             os.close(host.descriptor)

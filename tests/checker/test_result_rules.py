@@ -1,0 +1,83 @@
+"""Tests the rules on streams, files and the job history. Each case has a sound history and a broken one."""
+
+from typing import Any
+
+import pytest
+
+from check import result_rules
+from check.history import Event, History
+from support.histories import event, fault
+
+Cases = dict[str, tuple[list[Event], list[Event]]]
+ITEMS, FILE = ["job/stream/0", "job/stream/1"], "job/file"
+BASE = [event("cluster", 0, nodes=["n0", "n1", "n2"]), event("hello", 0, job="job")]
+BASE += [event("declare", 1, names=ITEMS), event("declare", 1, names=[FILE])]
+BASE += [event("yielded", 2, name=name, digest=run, run=run) for name in ITEMS for run in ("first", "second")]
+
+
+def stream_of(*runs: str) -> list[Event]:
+    return [event("answer", 3, request=name, digests={name: run}) for name, run in zip(ITEMS, runs, strict=True)]
+
+
+STREAMS: Cases = {"a retry continues another run": (stream_of("second", "second"), stream_of("first", "second"))}
+
+
+def file_after(*events: Event, is_whole: bool = False) -> list[Event]:
+    """The run on n1 never reached its end, and the one on n2 did."""
+    runs = [event("started", 2, "n1", names=[FILE]), event("started", 5, "n2", names=[FILE])]
+    made = event("made", 6, "n2", digests={FILE: "200:0"})
+    return [*runs, made, *events, event("file", 60, name=FILE, is_whole=is_whole)]
+
+
+PAUSE = fault("freeze", 2.5, 9, "n1")
+FILES: Cases = {
+    "a run that was superseded is interrupted": (file_after(PAUSE, is_whole=True), file_after(PAUSE)),
+    "only a run that is still paused may have left it short": (
+        file_after(fault("freeze", 2.5, 58, "n1")),
+        file_after(fault("freeze", 2.5, 40, "n1")),
+    ),
+    "a kill comes long after the run": (file_after(fault("kill", 3, 4, "n1")), file_after(fault("kill", 30, 31, "n1"))),
+    "the run that was killed had ended": (file_after(fault("kill", 3, 4, "n1")), file_after(fault("kill", 7, 8, "n2"))),
+}
+
+
+def compared(seen: Any) -> list[Event]:
+    return [event("compared", 3, about="a host", name="job/task", expected="n1", seen=seen)]
+
+
+ANSWERS: Cases = {"a task runs on another host": (compared("n1"), compared("n2"))}
+
+
+def listings(*outcomes: tuple[float, str | None]) -> list[Event]:
+    lists = [event("listed", time, outcomes={"nightly": outcome} if outcome else {}) for time, outcome in outcomes]
+    return [event("job", 10, name="nightly", outcome="failed"), *lists]
+
+
+JOBS: Cases = {
+    "a job never appears": (listings((11, None), (20, "failed")), listings((11, None), (20, None))),
+    "a job disappears": (listings((11, None), (12, "failed")), listings((11, "failed"), (12, None))),
+    "a failure is listed as a success": (listings((20, "failed")), listings((20, "succeeded"))),
+    "a job stays lost": (listings((11, "lost"), (20, "failed")), listings((11, "lost"), (20, "lost"))),
+}
+
+CASES = {
+    name: (rule, *histories)
+    for rule, cases in [
+        (result_rules.streams_are_one_run, STREAMS),
+        (result_rules.files_stay_whole, FILES),
+        (result_rules.answers_match, ANSWERS),
+        (result_rules.jobs_stay_listed, JOBS),
+    ]
+    for name, histories in cases.items()
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_rule_accepts_the_sound_history_and_rejects_the_broken_one(case: str) -> None:
+    rule, sound, broken = CASES[case]
+    assert not list(rule(History(BASE + sound)))
+    assert list(rule(History(BASE + broken)))
+
+
+def test_every_rule_is_broken_by_some_case() -> None:
+    assert {rule for rule, *_ in CASES.values()} == set(result_rules.RESULT_RULES)
