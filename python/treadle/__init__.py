@@ -24,6 +24,7 @@ tests/project/test_python_layers.py holds the package to that.
 import importlib
 from typing import TYPE_CHECKING
 
+from treadle import _hooks as _hooks  # The extension may need this at a moment when nothing can safely be imported.
 from treadle import _native, actor, exceptions, job_config, util
 from treadle._ids import ActorID, JobID, NodeID, TaskID, WorkerID
 from treadle._native import ObjectRef

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import concurrent.futures
 import contextlib
-import pickle
 import threading
 from collections.abc import Callable
 from typing import Any, ParamSpec, TypeVar, Unpack
@@ -14,6 +13,7 @@ from treadle._native import ObjectRef
 from treadle._objects import futures
 from treadle._options import TaskOptions
 from treadle._remote import remote
+from treadle._serialization.imports import loads
 from treadle._serialization.pickling import dumps
 from treadle._session.cluster_info import cluster_resources
 from treadle.exceptions import RayError
@@ -29,7 +29,7 @@ class _Copied:
         self._value = value
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return pickle.loads, (dumps(self._value),)
+        return loads, (dumps(self._value),)
 
 
 def _by_value(argument: object) -> object:

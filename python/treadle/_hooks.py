@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, TypeVar
 from treadle import exceptions
 from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.pickling import pickle_parts
-from treadle._serialization.tables import polars_frame_maker, polars_survives_arrow, polars_writes_to_foreign_memory
+from treadle._serialization.tables import polars_frame_maker, polars_survives_arrow
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected
 from treadle._worker.process import encode_error
@@ -27,7 +27,6 @@ __all__ = [
     "pickle_parts",
     "polars_frame_maker",
     "polars_survives_arrow",
-    "polars_writes_to_foreign_memory",
     "problem_error",
     "ref_asyncio_future",
     "ref_future",
@@ -44,6 +43,7 @@ _PROBLEMS: dict[_Problem, type[exceptions.RayError]] = {
     "corrupt": exceptions.ObjectLostError,
     "unreachable": exceptions.ClusterUnreachableError,
     "refused": exceptions.AuthenticationError,
+    "out_of_memory": exceptions.OutOfMemoryError,
 }
 
 

@@ -35,6 +35,7 @@ _Problem: TypeAlias = Literal[
     "corrupt",  # No copy of a value passes its checksum.
     "unreachable",  # `connect_driver` found no node, or could not reach it.
     "refused",  # The key is missing or wrong, or the node runs another version of Treadle.
+    "out_of_memory",  # This process can map no more large values.
 ]
 
 @type_check_only
@@ -55,9 +56,6 @@ class Hooks(Protocol):
 
     def polars_survives_arrow(self, names: list[str], dtypes: list[Any], /) -> bool:
         """Whether Polars columns of these names and types may be encoded through Arrow's C data interface."""
-
-    def polars_writes_to_foreign_memory(self) -> bool:
-        """Whether the installed Polars must be given its own copy of a stored frame."""
 
     def problem_error(self, problem: _Problem, message: str, /) -> BaseException:
         """Returns the exception for a problem that the extension found. The message tells the user what to do."""
@@ -217,6 +215,12 @@ def table_buffers(value: object) -> list[Buffer] | None:
 
 def restore_table(*buffers: Buffer) -> Any:
     """Rebuilds the value that `table_buffers` encoded. Buffers that lie in a stored object are read in place."""
+
+def writable_view(array: object) -> Buffer | None:
+    """Returns the items of a contiguous NumPy array as writable memory, if the array was decoded in place.
+
+    The memory is private to the decoded value, so a write changes nothing else.
+    """
 
 def put(value: _T, second_copy: bool = True) -> ObjectRef[_T]:
     """Returns once the value is saved, or raises if it cannot be. Raises `TypeError` if `value` is itself a ref."""

@@ -44,7 +44,7 @@ def polars_values(draw):
     return value[draw(st.integers(0, 9)) :]
 
 
-VALUES = {"arrow": frames.ARROW_VALUES, "polars": polars_values(), "pandas": frames.pandas_values()}
+VALUES = {"arrow": frames.ARROW_VALUES, "polars": polars_values(), "polars chunks": frames.polars_chunks(), "pandas": frames.pandas_values()}
 each_library = pytest.mark.parametrize("library", VALUES)
 
 
@@ -57,12 +57,19 @@ def is_valid(arrow_value):
     return True
 
 
+def hidden_state(value):
+    """What pandas' results depend on, and its comparisons ignore: the values under masks."""
+    arrays = [value.array] if value.ndim == 1 else [column.array for _, column in value.items()]
+    return [array._data.tobytes() for array in arrays if hasattr(array, "_mask")]
+
+
 def assert_same(copy, value):
     assert type(copy) is type(value)
     if isinstance(value, pd.DataFrame | pd.Series):
         compare = pd.testing.assert_frame_equal if value.ndim == 2 else pd.testing.assert_series_equal
         compare(copy, value, check_exact=True, check_index_type=True)
         assert copy.attrs == value.attrs
+        assert hidden_state(copy) == hidden_state(value)
         assert repr([(type(axis), axis.names) for axis in copy.axes]) == repr(
             [(type(axis), axis.names) for axis in value.axes]
         )
@@ -112,6 +119,9 @@ NEARLY_EQUAL = {
     "arrow item names": [pa.array([[1]], pa.list_(pa.field(name, pa.int8()))) for name in ("item", "element")],
     "arrow nullability": [pa.table([[1]], pa.schema([pa.field("a", "int8", nullable)])) for nullable in (True, False)],
     "arrow classes": [pa.table({"a": [1]}), pa.record_batch({"a": [1]}), pa.array([1]), pa.chunked_array([[1]])],
+    "arrow item names in a dictionary": [
+        pa.DictionaryArray.from_arrays([0], pa.array([[1]], pa.list_(pa.field(name, pa.int8())))) for name in "ab"
+    ],
     "polars enums": [pl.Series(["a"], dtype=pl.Enum(order)) for order in (["a", "b"], ["b", "a"])],
     "polars zones": [pl.Series([1], dtype=pl.Datetime("us", zone)).to_frame() for zone in (None, "UTC", "Asia/Tokyo")],
     "pandas labels": [pd.DataFrame([[1]], columns=pd.Index([label], dtype=object)) for label in (1, 1.0, True, "1")],
@@ -125,6 +135,7 @@ def test_returns_whose_schemas_nearly_agree_are_told_apart(values):
     for copy, value in zip(treadle.get(echo.options(num_returns=len(values)).remote(values)), values, strict=True):
         assert_same(copy, value)
         assert repr(copy).splitlines()[1:] == repr(value).splitlines()[1:]
+        assert str(getattr(copy, "type", None)) == str(getattr(value, "type", None))
 
 
 class Metres(pa.ExtensionType):
@@ -263,7 +274,6 @@ def with_garbage(garbage):
         pa.Array.from_buffers(pa.bool_(), 3, [valid, pa.py_buffer(bytes([garbage | 0b101]))]),
         pa.Array.from_buffers(pa.string_view(), 3, [valid, pa.py_buffer(view + 16 * junk + view)]),
         pa.array(np.resize(np.uint8([1, garbage]), 100 * KIB), mask=np.resize([False, True], 100 * KIB)),
-        pd.Series(pd.arrays.IntegerArray(np.array([1, garbage]), np.array([False, True]))),
     ]
 
 

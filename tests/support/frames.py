@@ -1,4 +1,4 @@
-"""Hypothesis strategies for the tables and columns of pyarrow and pandas. Polars has its own."""
+"""Hypothesis strategies for the tables and columns of pyarrow, Polars and pandas."""
 
 import datetime as dt
 import decimal
@@ -6,7 +6,9 @@ import uuid
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
+from hypothesis import reject
 from hypothesis import strategies as st
 
 MOST_ROWS = 20
@@ -102,6 +104,8 @@ _PANDAS_TYPES = [
     ("timedelta64[s]", st.none() | SMALL.map(lambda seconds: dt.timedelta(seconds=seconds))),
     (pd.ArrowDtype(pa.list_(pa.int8())), st.none() | st.lists(SMALL, max_size=2)),
     (pd.ArrowDtype(pa.decimal128(5, 2)), st.none() | HUNDREDTHS),
+    (pd.ArrowDtype(pa.dictionary(pa.int8(), pa.string())), st.none() | TEXT),
+    ("object", st.none() | st.lists(SMALL, max_size=2)),
     ("interval[int64, right]", SMALL.map(lambda start: pd.Interval(start, start + 1))),
     *[("object", st.none() | values) for values in (TEXT, HUNDREDTHS, st.dates(), st.booleans())],
     ("object", st.none() | TEXT | SMALL | st.just(uuid.UUID(int=1))),
@@ -116,13 +120,35 @@ def _pandas_values(draw, rows):
 
 
 @st.composite
+def _made_by_operations(draw, rows):
+    """Draws a column of a kind that pandas' operations make, and that its constructors do not."""
+    numbers = np.array(draw(st.lists(st.integers(0, 2), min_size=rows, max_size=rows)), np.int64)
+    mask = np.array(draw(st.lists(st.booleans(), min_size=rows, max_size=rows)), bool)
+    many = pd.Categorical.from_codes(np.where(mask, -1, numbers), range(draw(st.sampled_from([200, 40_000]))))
+    dictionary = draw(st.sampled_from([pa.date32(), pa.timestamp("s"), pa.float32()]))
+    values = pa.array([0, 1, 2], dictionary)
+    choices = [
+        many.set_categories(list("abc"), rename=True),
+        pd.arrays.IntegerArray(numbers, mask),
+        pd.arrays.FloatingArray(numbers / 2, mask),
+        pd.arrays.BooleanArray(numbers > 0, mask),
+        pd.arrays.ArrowExtensionArray(pa.DictionaryArray.from_arrays(pa.array(numbers, mask=mask), values)),
+    ]
+    return pd.Series(choices[draw(st.integers(0, len(choices) - 1))])
+
+
+def _has_no_lists(series):
+    return series.dtype != object or list not in map(type, series)
+
+
+@st.composite
 def _pandas_indexes(draw, rows):
     choices = [
         st.just(pd.RangeIndex(rows)),
         st.just(pd.RangeIndex(3 * rows, 0, -3)),
         st.just(pd.date_range("2020-01-01", periods=rows, tz="UTC")),
         st.just(pd.Index([f"label {row}" for row in range(rows)])),
-        _pandas_values(rows).map(lambda series: pd.Index(series, dtype=series.dtype)),
+        _pandas_values(rows).filter(_has_no_lists).map(lambda series: pd.Index(series, dtype=series.dtype)),
     ]
     if draw(st.integers(0, 9)) == 9:
         return pd.MultiIndex.from_arrays([range(rows), [row % 2 for row in range(rows)]], names=["outer", None])
@@ -133,7 +159,7 @@ def _pandas_indexes(draw, rows):
 def pandas_values(draw):
     """Draws a frame or a series that is a slice of a longer one."""
     rows = draw(st.integers(0, MOST_ROWS))
-    columns = draw(st.lists(_pandas_values(rows), max_size=4))
+    columns = draw(st.lists(_pandas_values(rows) | _made_by_operations(rows), max_size=4))
     if len(columns) == 1 and draw(st.booleans()):
         value = columns[0].rename(draw(_LABELS))
     else:
@@ -144,3 +170,41 @@ def pandas_values(draw):
         value.attrs["unit"] = "metres"
     ends = st.none() | st.integers(0, rows)
     return value.iloc[draw(ends) : draw(ends) : draw(st.sampled_from([1, 1, 2, -1]))]
+
+
+_FLAT_POLARS_TYPES = [
+    (pl.Int16(), SMALL),
+    (pl.Boolean(), st.booleans()),
+    (pl.String(), TEXT),
+    (pl.Null(), st.none()),
+    (pl.Categorical(), st.sampled_from("abc")),
+    (pl.Enum(["c", "b", "a", "unused"]), st.sampled_from("abc")),
+]
+
+
+@st.composite
+def _nested_polars_type(draw, inner):
+    kind, values = draw(inner)
+    values = st.none() | values
+    choices = [
+        (pl.List(kind), st.lists(values, max_size=2)),
+        (pl.Array(kind, 2), st.lists(values, min_size=2, max_size=2)),
+        (pl.Struct({"field": kind, "number": pl.Int8}), st.fixed_dictionaries({"field": values, "number": SMALL})),
+    ]
+    return draw(st.sampled_from(choices))
+
+
+@st.composite
+def polars_chunks(draw):
+    """Draws a series or a frame of several chunks. Some have no rows, only nulls, or only empty lists."""
+    flat = st.sampled_from(_FLAT_POLARS_TYPES)
+    kind, values = draw(flat | _nested_polars_type(flat) | _nested_polars_type(_nested_polars_type(flat)))
+    hollow = st.sampled_from([None, []]) if kind == pl.List else st.none()
+    chunks = draw(st.lists(st.lists(hollow, max_size=3) | st.lists(st.none() | values, max_size=3), min_size=1, max_size=3))
+    try:
+        series = pl.concat([pl.Series(draw(st.sampled_from(["a", ""])), chunk, kind) for chunk in chunks], rechunk=False)
+        series = series[draw(st.integers(0, 2)) :]
+        series.to_list()
+    except (Exception, pl.exceptions.PanicException):
+        reject()  # Polars cannot build every nested value from Python's objects.
+    return series.to_frame() if draw(st.booleans()) else series

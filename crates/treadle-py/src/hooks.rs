@@ -4,13 +4,12 @@
 use std::fmt::Display;
 
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 
-use crate::interpreter::{self, Arguments};
+use crate::interpreter::{self, Arguments, Cached};
 
 pub fn call<'py>(py: Python<'py>, name: &str, arguments: impl Arguments<'py>) -> PyResult<Bound<'py, PyAny>> {
-    static HOOKS: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
-    let hooks = HOOKS.get_or_try_init(py, || py.import("treadle._hooks").map(Bound::unbind))?;
+    static HOOKS: Cached<Py<PyAny>> = Cached::new();
+    let hooks = HOOKS.get_or_compute(|| interpreter::import(py, "treadle._hooks").map(Bound::unbind))?;
     interpreter::call(&hooks.bind(py).getattr(name)?, arguments, None)
 }
 
@@ -30,6 +29,7 @@ pub enum Problem {
     Corrupt,
     Unreachable,
     Refused,
+    OutOfMemory,
 }
 
 impl Problem {
@@ -44,6 +44,7 @@ impl Problem {
             Self::Corrupt => "corrupt",
             Self::Unreachable => "unreachable",
             Self::Refused => "refused",
+            Self::OutOfMemory => "out_of_memory",
         };
         Python::attach(|py| error(py, "problem_error", (name, message.to_string())))
     }

@@ -2,14 +2,17 @@
 //!
 //! Before Python 3.14, a daemon thread that asks for the GIL while the program exits is ended by unwinding its stack.
 //! If the unwinding reaches a foreign call that Rust assumes cannot unwind, the whole process aborts with no message.
-//! [`call`] stops the unwinding before that happens.
+//! [`call`] stops the unwinding before that happens. Anything that may run Python code on such a thread, an import or a
+//! property included, must go through it.
 
+use std::sync::OnceLock;
 use std::{hint, mem, ptr, thread};
 
 use pyo3::IntoPyObjectExt;
 use pyo3::ffi::PyObject;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
+use pyo3::{PyTypeCheck, intern};
 
 type Call = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject, *mut PyObject) -> *mut PyObject;
 
@@ -50,9 +53,58 @@ pub fn call<'py>(
     unsafe { Bound::from_owned_ptr_or_err(py, result) }
 }
 
+/// Reads an attribute that may be a property.
+pub fn attribute<'py>(object: &Bound<'py, PyAny>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+    static GETATTR: Cached<Py<PyAny>> = Cached::new();
+    call(GETATTR.import(object.py(), "builtins", "getattr")?, (object, name), None)
+}
+
+/// Compares two objects whose `__eq__` may be written in Python.
+pub fn are_equal(one: &Bound<'_, PyAny>, other: &Bound<'_, PyAny>) -> PyResult<bool> {
+    static EQ: Cached<Py<PyAny>> = Cached::new();
+    call(EQ.import(one.py(), "operator", "eq")?, (one, other), None)?.is_truthy()
+}
+
+/// Imports a module in the way that is safe while other threads decode values too.
+pub fn import<'py>(py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+    // The package imports this module before anything can call the extension, so looking it up runs no Python code.
+    let imports = py.import(intern!(py, "treadle._serialization.imports"))?;
+    call(&imports.getattr(intern!(py, "import_module"))?, (name,), None)
+}
+
+/// A value that Python code computes when it is first needed.
+///
+/// Unlike a once-cell, this holds no lock meanwhile, because a finalizer or a signal handler may ask for the same value
+/// in the middle of that code. The value may therefore be computed more than once, and the first to finish is kept.
+#[derive(Debug)]
+pub struct Cached<T>(OnceLock<T>);
+
+impl<T> Cached<T> {
+    pub const fn new() -> Self {
+        Self(OnceLock::new())
+    }
+
+    pub fn get(&self) -> Option<&T> {
+        self.0.get()
+    }
+
+    pub fn get_or_compute(&self, compute: impl FnOnce() -> PyResult<T>) -> PyResult<&T> {
+        if self.get().is_none() {
+            let _computed_twice = self.0.set(compute()?);
+        }
+        Ok(self.get().expect("the value has been set"))
+    }
+}
+
+impl<T: PyTypeCheck> Cached<Py<T>> {
+    pub fn import<'py>(&self, py: Python<'py>, module: &str, name: &str) -> PyResult<&Bound<'py, T>> {
+        Ok(self.get_or_compute(|| Ok(import(py, module)?.getattr(name)?.cast_into()?.unbind()))?.bind(py))
+    }
+}
+
 /// Runs Python's cycle collector on a new thread, because the caller may not wait for the GIL, and the main thread may
 /// be blocked for a long time. If the thread cannot be started, the collection is skipped.
 pub fn collect_garbage_in_background() {
-    let collect = |py: Python<'_>| call(&py.import("gc")?.getattr("collect")?, (), None).map(drop);
+    let collect = |py: Python<'_>| call(&import(py, "gc")?.getattr("collect")?, (), None).map(drop);
     _ = thread::Builder::new().name("treadle-gc".to_owned()).spawn(move || drop(Python::try_attach(collect)));
 }

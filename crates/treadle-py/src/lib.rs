@@ -4,7 +4,7 @@
 //! about tasks and objects is left to the owner. `python/treadle/_native.pyi` documents what Python can call.
 //!
 //! One rule keeps the extension free of deadlock: no thread asks for the GIL, or runs any Python code, while it holds
-//! one of this crate's locks. So the owner is only ever given plain Rust data, and dropping a ref only queues its id.
+//! one of this crate's locks or once-cells. So the owner is only ever given plain Rust data, and dropping a ref only queues its id.
 //!
 //! Each module uses only the modules in the rows below its own, as `layers.txt` declares.
 //!
@@ -58,7 +58,10 @@ mod _native {
         set_job_setup,
     };
     #[pymodule_export]
-    use crate::values::table::{restore_table, table_buffers};
+    use crate::values::{
+        table::{restore_table, table_buffers},
+        view::writable_view,
+    };
     #[pymodule_export]
     use crate::worker::{
         output::{drain_output, label_output, print_at_driver, relay_output},

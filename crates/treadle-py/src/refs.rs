@@ -14,13 +14,13 @@ use std::sync::Arc;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyGenericAlias, PyList, PyTuple, PyType};
 use rustc_hash::FxBuildHasher;
 use treadle_core::protocol::ids::{NodeId, ObjectId, OwnerId, RecordId, Span};
 use treadle_core::protocol::wire;
 
 use crate::hooks::{self, Problem};
+use crate::interpreter::Cached;
 use crate::session::drop_queue::DropQueue;
 use crate::session::{self, ClusterId, Session};
 
@@ -212,7 +212,7 @@ pub fn collect_pickled<T>(pickle: impl FnOnce() -> T) -> (T, Vec<Py<ObjectRef>>)
 }
 
 fn reduce<'py>(reference: &Bound<'py, ObjectRef>) -> PyResult<Bound<'py, PyTuple>> {
-    static RESTORE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static RESTORE: Cached<Py<PyAny>> = Cached::new();
     let py = reference.py();
     let cluster = if reference.get().is_nil() { None } else { Some(keep_alive(reference)?) };
     let state = PyBytes::new(py, &wire::to_bytes(&(cluster, reference.get().object())));

@@ -130,12 +130,19 @@ def _to_arrow(column: Any, expected_dtype: Any) -> tuple[Any, Any]:
             raise _InexactError
         name, array = _AS_META, pa.array(column.array.codes)
     elif type(column.array) in _BACKED_BY_ARROW + _MASKED or isinstance(dtype, pd.DatetimeTZDtype):
-        name, array = _AS_META, pa.array(column.array)
+        name, array = _AS_META, _extension_to_arrow(column.array)
         if type(dtype) is not type(expected_dtype) or dtype != expected_dtype:
             name, metadata = _OWN_DTYPE, {_OWN_DTYPE: pickle.dumps(dtype)}
     else:
         raise _InexactError
     return pa.field(name, array.type, metadata=metadata), array
+
+
+def _extension_to_arrow(values: Any) -> Any:
+    if type(values) not in _MASKED:
+        return pa.array(values)
+    # Arrow's nulls would lose the values under the mask, on which some of pandas' results depend.
+    return pa.StructArray.from_arrays([pa.array(values._data), pa.array(values._mask)], ["data", "mask"])
 
 
 def _numpy_to_arrow(values: Any) -> Any:
@@ -190,4 +197,7 @@ def _from_arrow(field: Any, column: Any, expected_dtype: Any) -> Any:
     dtype = expected_dtype if field.name == _AS_META else pickle.loads(field.metadata[_OWN_DTYPE.encode()])
     if isinstance(dtype, pd.CategoricalDtype):
         return pd.Categorical.from_codes(column.to_numpy().copy(), dtype=dtype, validate=False)
-    return dtype.__from_arrow__(column)
+    if (kind := dtype.construct_array_type()) in _MASKED:
+        parts = column.combine_chunks().flatten()
+        return kind(*(part.to_numpy(zero_copy_only=False, writable=True) for part in parts))
+    return dtype.__from_arrow__(column).copy()

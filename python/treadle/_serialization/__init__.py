@@ -6,6 +6,7 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 | Module | What it is for |
 |---|---|
 | `pickling` | Pickles values and function definitions with cloudpickle, and holds the registered serializers. |
+| `imports` | Unpickles values, and imports what they need, safely on several threads at once. |
 | `tables` | Pickles the tables of pyarrow, Polars and pandas, so that a slice stores only its own rows. |
 | `pandas_frames` | Splits a pandas frame into arrays, and assembles it again without copying. |
 | `code` | Pickles code with its file's name, and a remote function's code with its source. |

@@ -9,6 +9,7 @@ import traceback
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native, exceptions
+from treadle._serialization.imports import loads
 from treadle._serialization.pickling import dumps
 from treadle.exceptions import ObjectLostError, RayError, RayTaskError
 
@@ -144,7 +145,7 @@ def decode(payload: bytes) -> RayTaskError:
     task_name, pickles, pid, host, interruption = pickle.loads(fields)
     for pickled in pickles:
         try:
-            cause = pickle.loads(pickled)
+            cause = loads(pickled)
             break
         except Exception as error:
             cause = RayError(f"The task's exception cannot be unpickled here: {error!r}")

@@ -1,9 +1,9 @@
 """Takes pandas frames and series apart into NumPy arrays and Arrow columns, and assembles them again.
 
-A frame becomes a list of items. The first is its schema: the labels, the dtypes, and which columns each block holds.
-That is serialised once for consecutive frames that share it, and parsed once in each process. The other items are the
-rows of the index and of each block. An assembled frame reads them in place, and pandas copies a block before it first
-writes to it, so the frame can be changed like any other.
+A frame becomes a list of items. The first is its schema, which says how each axis and each block is made from the
+items that follow. Those hold exactly what pandas holds, with the same widths and the same values under a mask, because
+pandas' results depend on both. An assembled frame reads them in place. Its memory is private to it and writable, and it
+shares no object with another frame, so it can be changed like any other.
 
 Whatever is not known to come back equal is declined, and the caller pickles it: columns of arbitrary objects, a
 `MultiIndex`, `attrs`, subclasses, other libraries' arrays. This module uses the internals of pandas, so it declines
@@ -12,110 +12,55 @@ every frame of a release that it was not tested with. It is imported only once a
 
 from __future__ import annotations
 
-import functools
 import pickle
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
+from treadle import _native
 from treadle._serialization import pickling
 
 _IS_SUPPORTED = pd.__version__.startswith(("3.0.", "3.1."))
-# A schema larger than this is parsed each time instead of being cached. Only many categories make one so large.
-_LARGEST_CACHED_SCHEMA = 1 << 20
 # Columns of these kinds of object are pickled block by block. Other objects might refer to each other, or to the frame
 # that holds them, so their frame is pickled whole.
 _SCALAR_OBJECTS = ("string", "bytes", "boolean", "decimal", "date", "time", "empty")
+_INTERNAL_MODULES = ("pandas.core.internals", "pandas._libs.internals")
 
 if _IS_SUPPORTED:
+    from pandas._libs.arrays import NDArrayBacked
     from pandas._libs.internals import BlockPlacement
-    from pandas.core.internals.blocks import get_block_type, new_block
+    from pandas.core.internals.blocks import get_block_type
     from pandas.core.internals.managers import BlockManager, SingleBlockManager
 
     _BACKED_BY_NUMPY = (pd.arrays.DatetimeArray, pd.arrays.TimedeltaArray, pd.arrays.PeriodArray, pd.Categorical)
     _MASKED = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
-    _BACKED_BY_ARROW = (pd.arrays.ArrowStringArray, pd.arrays.ArrowExtensionArray)
     _INDEXES = (pd.Index, pd.DatetimeIndex, pd.TimedeltaIndex, pd.CategoricalIndex)
-    # pandas copies a block before writing to it if another live block shares its memory. Stored bytes are read-only, so
-    # every assembled block is told that this block shares its memory.
-    _SHARING_BLOCK = new_block(np.empty(0), BlockPlacement(slice(0, 0)), ndim=1)
 
-_Reader = Callable[[Iterator[Any]], Any]
-"""A function that makes one array or index out of the next items."""
+_Layout = tuple[Any, ...]
+"""The name of an array's or an index's class, followed by whatever else is needed to make it from its items."""
 
 
 class _DeclinedError(Exception):
     """The value must be pickled."""
 
 
-class Splitter:
-    """Takes apart the frames that one task returns. It remembers the last schema, so that each is serialised once."""
-
-    def __init__(self) -> None:
-        self._key: list[object] = []
-        self._schema = b""
-        self._kept: list[object] = []
-
-    def split(self, frame: Any) -> list[Any] | None:
-        """Returns the arguments from which `assemble` rebuilds the value, or `None` if it must be pickled."""
-        if not _IS_SUPPORTED or frame._attrs or not frame._flags.allows_duplicate_labels:
-            return None
-        try:
-            return self._split(frame)
-        except _DeclinedError:
-            return None
-
-    def _split(self, frame: Any) -> list[Any]:
-        items: list[Any] = [b""]
-        manager = frame._mgr
-        index = manager.axes[-1]
-        index_dtype = _add_index(index, items)
-        dtypes = [_add_values(block.values, items) for block in manager.blocks]
-        places = [block.mgr_locs.as_array.tobytes() for block in manager.blocks]
-        if frame.ndim == 1:
-            columns, labels, name = None, None, frame._name
-        else:
-            columns = manager.axes[0]
-            if type(columns) not in (pd.Index, pd.RangeIndex):
-                raise _DeclinedError
-            labels, name = columns._values, columns._name
-        names = _plain_name(name), _plain_name(index._name)
-
-        # Labels and categories are compared by identity, because values that compare equal may differ in type or in
-        # order. The slices of one frame share them. `_kept` holds them, so that no other object can take their ids.
-        key = [type(columns), id(labels), names, type(index), places, *map(_dtype_key, (index_dtype, *dtypes))]
-        if key != self._key:
-            blocks = [
-                (np.frombuffer(place, np.intp).tolist(), dtype) for place, dtype in zip(places, dtypes, strict=True)
-            ]
-            described = None if columns is None else _describe_labels(columns)
-            for dtype in (index_dtype, *dtypes):
-                if isinstance(dtype, pd.CategoricalDtype):
-                    _check_labels(dtype.categories)
-            self._schema = pickling.dumps((described, names, type(index).__name__, index_dtype, blocks))
-            self._key, self._kept = key, [labels, index_dtype, dtypes]
-        items[0] = self._schema
-        return items
-
-
-def reduce(value: Any, splitter: Splitter) -> Any:
-    """Returns what `Pickler.reducer_override` should return for any object of pandas."""
-    if type(value) in (pd.DataFrame, pd.Series) and (items := splitter.split(value)) is not None:
-        return assemble, tuple(items)
-    if isinstance(value, pd.api.extensions.ExtensionDtype | pd.api.extensions.ExtensionArray):
-        # pandas would pickle the properties that it has cached, which depend on what this process has done before.
-        getattr(value, "__dict__", {}).pop("_cache", None)
-    return NotImplemented
-
-
-def _dtype_key(dtype: Any) -> object:
-    if dtype is None or type(dtype) is str:
-        return dtype
-    if type(dtype) is pd.StringDtype:
-        return dtype.storage, dtype.na_value is pd.NA
-    return id(dtype)
+def split(frame: Any) -> list[Any] | None:
+    """Returns the arguments from which `assemble` rebuilds the value, or `None` if it must be pickled."""
+    if not _IS_SUPPORTED or frame._attrs or not frame._flags.allows_duplicate_labels:
+        return None
+    items: list[Any] = []
+    try:
+        name = _plain_name(frame._name) if frame.ndim == 1 else None
+        axes = [_add_index(axis, items) for axis in frame._mgr.axes]
+        blocks = [
+            (_add_values(block.values, items), None if frame.ndim == 1 else block.mgr_locs.as_array.tolist())
+            for block in frame._mgr.blocks
+        ]
+    except _DeclinedError:
+        return None
+    return [pickling.dumps((name, axes, blocks)), *items]
 
 
 def _plain_name(name: object) -> object:
@@ -124,113 +69,150 @@ def _plain_name(name: object) -> object:
     raise _DeclinedError
 
 
-def _check_labels(labels: Any) -> None:
-    """Declines labels that could hold refs, or objects that must not be shared among the frames of one process."""
-    _plain_name(labels.name)
-    if labels.dtype == object and not all(type(label) in (str, int) for label in labels):
+def _add_index(index: Any, items: list[Any]) -> _Layout:
+    kind, name = type(index), _plain_name(index._name)
+    if kind is pd.RangeIndex:
+        return kind.__name__, name, (index.start, index.stop, index.step)
+    if kind not in _INDEXES or getattr(index, "freq", None) is not None:
         raise _DeclinedError
+    return kind.__name__, name, _add_values(index._data, items)
 
 
-def _describe_labels(columns: Any) -> Any:
-    _check_labels(columns)
-    # A list of strings takes a fraction of the bytes of a pickled index.
-    return (columns.tolist(), columns.dtype) if type(columns.dtype) is pd.StringDtype else columns
-
-
-def _add_index(index: Any, items: list[Any]) -> Any:
-    if type(index) is pd.RangeIndex:
-        rows = index._range
-        items += rows.start, rows.stop, rows.step
-        return None
-    if type(index) not in _INDEXES or getattr(index, "freq", None) is not None:
-        raise _DeclinedError
-    return _add_values(index._data, items)
-
-
-def _add_values(values: Any, items: list[Any]) -> Any:
-    """Appends the arrays that hold these values, and returns the dtype that `_values_reader` needs for them."""
+def _add_values(values: Any, items: list[Any]) -> _Layout:
+    """Appends the arrays that hold these values, and returns what `_read_values` needs besides."""
     kind, dtype = type(values), values.dtype
-    if kind is np.ndarray:
-        if dtype.kind not in "biufc" and pd.api.types.infer_dtype(values.ravel()) not in _SCALAR_OBJECTS:
-            raise _DeclinedError
-        items.append(np.ascontiguousarray(values))
-        return None
-    if kind in _BACKED_BY_ARROW:
+    if kind is np.ndarray and (dtype.kind in "biufc" or _holds_scalars(values)):
+        items.append(_stored(values))
+        return (kind.__name__,)
+    if kind is pd.arrays.ArrowStringArray:
         items.append(values._pa_array)
-    elif kind in _BACKED_BY_NUMPY and getattr(values, "_freq", None) is None:
-        numbers = np.ascontiguousarray(values._ndarray)
+        return kind.__name__, dtype.na_value is pd.NA
+    if kind is pd.arrays.ArrowExtensionArray and values._pa_array.type.equals(dtype.pyarrow_dtype):
+        items.append(values._pa_array)
+        return (kind.__name__,)
+    if kind in _MASKED:
+        items += _stored(values._data), _stored(values._mask)
+        return (kind.__name__,)
+    if kind in _BACKED_BY_NUMPY and getattr(values, "_freq", None) is None:
+        if kind is pd.Categorical:
+            _check_categories(dtype.categories)
+        numbers = _stored(values._ndarray)
         items.append(numbers if numbers.dtype.kind == "i" else numbers.view(np.int64))
-    elif kind in _MASKED:
-        data, mask = values._data, values._mask
-        # What lies under the mask may be uninitialised, and would make the bytes differ from run to run.
-        data = np.where(mask, data.dtype.type(0), data) if mask.any() else np.ascontiguousarray(data)
-        items += data, np.ascontiguousarray(mask)
-    else:
+        return kind.__name__, dtype, numbers.dtype.str
+    raise _DeclinedError
+
+
+def _holds_scalars(values: Any) -> bool:
+    return values.dtype == object and pd.api.types.infer_dtype(values.ravel()) in _SCALAR_OBJECTS
+
+
+def _check_categories(categories: Any) -> None:
+    """Declines categories that could hold refs, which would not be tracked inside the schema."""
+    _plain_name(categories.name)
+    if categories.dtype == object and not all(type(label) in (str, int) for label in categories):
         raise _DeclinedError
-    return dtype.str if isinstance(dtype, np.dtype) else dtype
 
 
-def _values_reader(dtype: Any) -> _Reader:
-    if dtype is None:
-        return next
-    empty = pd.array([], dtype=dtype)
-    if type(empty) in _BACKED_BY_ARROW:
-        return lambda items: empty._from_pyarrow_array(next(items))
-    if type(empty) in _MASKED:
-        return lambda items: type(empty)(next(items), next(items))
-    backing = empty._ndarray.dtype
-    return lambda items: empty._from_backing_data(next(items).view(backing))
+def _stored(array: Any) -> Any:
+    """Returns the array in the form in which it is pickled.
+
+    Its axes keep their order in memory, which decides the order in which floats are added. It is a new object, since
+    two frames that a pickle gave one array would see each other's changes. It is read-only, since a pickle records
+    that, and the bytes must not depend on it.
+    """
+    array = array.view() if array.flags.forc else array.copy(order="K")
+    array.flags.writeable = False
+    return array
 
 
-def _index_reader(class_name: str, dtype: Any, name: object) -> _Reader:
-    new, read_values = getattr(pd, class_name)._simple_new, _values_reader(dtype)
-    if class_name == "RangeIndex":
-        return lambda items: new(range(next(items), next(items), next(items)), name=name)
-    return lambda items: new(read_values(items), name=name)
+def _writable(array: Any) -> Any:
+    """Undoes `_stored`, without a copy if the array was decoded in place."""
+    if array.flags.writeable:
+        return array
+    if (memory := _native.writable_view(array)) is None:
+        return array.copy(order="K")
+    return np.ndarray(array.shape, array.dtype, memory, strides=array.strides)
 
 
-class _Assembler:
-    """A parsed schema, which assembles the frames or series that have that schema."""
-
-    def __init__(self, schema: bytes) -> None:
-        labels, (self._name, index_name), index_class, index_dtype, blocks = pickle.loads(schema)
-        self._columns = pd.Index(labels[0], dtype=labels[1], name=self._name) if type(labels) is tuple else labels
-        self._read_index = _index_reader(index_class, index_dtype, index_name)
-        self._blocks = [
-            (
-                _values_reader(dtype),
-                get_block_type(pd.api.types.pandas_dtype(float if dtype is None else dtype)),
-                BlockPlacement(np.array(places, np.intp)),
-            )
-            for places, dtype in blocks
-        ]
-
-    def assemble(self, items: Iterator[Any]) -> Any:
-        index = self._read_index(items)
-        if self._columns is None:
-            ((read, block_class, _),) = self._blocks
-            block = block_class(read(items), BlockPlacement(slice(0, len(index))), 1)
-            block.refs.add_reference(_SHARING_BLOCK)
-            series = pd.Series._from_mgr(SingleBlockManager(block, index), [index])
-            series._name = self._name
-            return series
-        blocks = tuple([block_class(read(items), places, 2) for read, block_class, places in self._blocks])
-        for block in blocks:
-            block.refs.add_reference(_SHARING_BLOCK)
-        # Each frame has its own view of the labels, because an index's name can be changed.
-        axes = [self._columns.view(), index]
-        return pd.DataFrame._from_mgr(BlockManager(blocks, axes, verify_integrity=False), axes)
+def _read_values(layout: _Layout, items: Iterator[Any]) -> Any:
+    match layout:
+        case ("ndarray",):
+            return _writable(next(items))
+        case "ArrowStringArray", has_na:
+            return pd.arrays.ArrowStringArray(next(items), dtype=pd.StringDtype("pyarrow", pd.NA if has_na else np.nan))
+        case ("ArrowExtensionArray",):
+            return pd.arrays.ArrowExtensionArray(next(items))
+        case (masked,):
+            return getattr(pd.arrays, masked)(_writable(next(items)), _writable(next(items)))
+    class_name, dtype, backing = layout
+    # The public constructors would change the width of a categorical's codes.
+    values = NDArrayBacked.__new__(getattr(pd.arrays, class_name))
+    NDArrayBacked.__init__(values, _writable(next(items)).view(backing), dtype)
+    return values
 
 
-_cached_assembler = functools.lru_cache(maxsize=32)(_Assembler)
+def _read_index(layout: _Layout, items: Iterator[Any]) -> Any:
+    class_name, name, inner = layout
+    values = range(*inner) if class_name == "RangeIndex" else _read_values(inner, items)
+    return getattr(pd, class_name)._simple_new(values, name=name)
 
 
 def assemble(schema: bytes, *items: Any) -> Any:
-    """Rebuilds the frame or series that `Splitter.split` took apart."""
+    """Rebuilds the frame or series that `split` took apart."""
     if not _IS_SUPPORTED:
         raise pickle.UnpicklingError(
             f"This frame was made with another release of pandas, and cannot be read with {pd.__version__}. "
             "Install the same pandas for the driver and on every node."
         )
-    assembler = _cached_assembler(schema) if len(schema) <= _LARGEST_CACHED_SCHEMA else _Assembler(schema)
-    return assembler.assemble(iter(items))
+    (name, axis_layouts, block_layouts), unread = pickle.loads(schema), iter(items)
+    axes, blocks = [_read_index(layout, unread) for layout in axis_layouts], []
+    for layout, places in block_layouts:
+        values = _read_values(layout, unread)
+        placement = BlockPlacement(slice(0, len(values)) if places is None else np.array(places, np.intp))
+        blocks.append(get_block_type(values.dtype)(values, placement, len(axes)))
+    if len(axes) == 2:
+        return pd.DataFrame._from_mgr(BlockManager(tuple(blocks), axes, verify_integrity=False), axes)
+    series = pd.Series._from_mgr(SingleBlockManager(blocks[0], axes[0]), axes)
+    series._name = name
+    return series
+
+
+def reduce(value: Any) -> Any:
+    """Returns what `Pickler.reducer_override` should return for any object of pandas."""
+    if type(value) in (pd.DataFrame, pd.Series) and (items := split(value)) is not None:
+        return assemble, tuple(items)
+    is_array = isinstance(value, pd.api.extensions.ExtensionArray)
+    if is_array or isinstance(value, pd.api.extensions.ExtensionDtype):
+        # pandas would pickle the properties that it has cached, which depend on what this process has done before.
+        getattr(value, "__dict__", {}).pop("_cache", None)
+    is_internal = type(value).__module__.startswith(_INTERNAL_MODULES)
+    if is_array or is_internal or isinstance(value, pd.Index):
+        return _with_own_arrays(value.__reduce_ex__(pickle.HIGHEST_PROTOCOL), is_internal, {})
+    return NotImplemented
+
+
+class _Call:
+    """Is unpickled as the result of a call."""
+
+    def __init__(self, function: Any, argument: Any) -> None:
+        self._reduced = function, (argument,)
+
+    def __reduce__(self) -> Any:
+        return self._reduced
+
+
+def _with_own_arrays(state: Any, holds_columns: bool, seen: dict[int, Any]) -> Any:
+    """Rewrites the pickled state of one of pandas' objects, so that it comes back with writable arrays of its own."""
+    if type(state) in (tuple, list):
+        return type(state)(_with_own_arrays(item, holds_columns, seen) for item in state)
+    if type(state) is dict:
+        return {key: _with_own_arrays(item, holds_columns, seen) for key, item in state.items()}
+    if id(state) in seen:
+        return seen[id(state)]
+    if type(state) is np.ndarray:
+        return seen.setdefault(id(state), _Call(_writable, _stored(state)))
+    if holds_columns and isinstance(state, pd.api.extensions.ExtensionArray):
+        # Only another library itself knows where its array keeps its memory.
+        is_foreign = type(state).__module__.partition(".")[0] != "pandas"
+        return seen.setdefault(id(state), _Call(type(state).copy, state) if is_foreign else state.view())
+    return state

@@ -60,7 +60,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, out_of_band: bool) -> None:
         self._chunks: list[bytes] = []
         self._buffers: list[pickle.PickleBuffer] = []
-        self._tables: tables.Reducer | None = None
         # The classes of the objects in the present value, apart from builtin ones and those of the table libraries.
         self._kinds: set[type] = set()
         file = SimpleNamespace(write=self._chunks.append)
@@ -92,7 +91,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._chunks.clear()
         self._buffers.clear()
         self._kinds.clear()
-        self._tables = None
 
     def continue_from(self, start: PickledClass) -> None:
         """Makes the next pickle begin with the class that `start` has pickled, and refer to that definition."""
@@ -114,8 +112,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._kinds.add(kind)
             return reducer(obj)
         if str(kind.__module__).startswith(tables.LIBRARIES):
-            self._tables = self._tables or tables.Reducer()
-            return self._tables.reduce(obj)
+            return tables.reduce(obj)
         self._kinds.add(kind)
         return NotImplemented
 

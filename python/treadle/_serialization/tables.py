@@ -9,44 +9,35 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from pickle import PickleBuffer
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from treadle import _native
-
-if TYPE_CHECKING:
-    from treadle._serialization.pandas_frames import Splitter
+from treadle._serialization.imports import import_module
 
 LIBRARIES = ("pyarrow", "polars", "pandas")
-"""`Reducer` handles only values whose class is in a module whose name starts with one of these."""
+"""`reduce` handles only values whose class is in a module whose name starts with one of these."""
 
 _SIMPLE_POLARS_TYPES = frozenset(
     {f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)}
-    | {"Float32", "Float64", "Decimal", "Boolean", "String", "Binary", "Null", "Enum"}
+    | {"Float32", "Float64", "Decimal", "Boolean", "String", "Binary", "Null"}
     | {"Date", "Time", "Datetime", "Duration"}
 )
+# Earlier releases change nested types and categories on their way through Arrow, or abort the process.
+_TESTED_POLARS = (1, 38)
 
 
-class Reducer:
-    """Reduces the tables inside one pickle. Consecutive pandas frames that share a schema store it only once."""
-
-    def __init__(self) -> None:
-        self._splitter: Splitter | None = None
-
-    def reduce(self, value: Any) -> Any:
-        """Returns what `Pickler.reducer_override` should return. `NotImplemented` leaves the value to its own class."""
-        if (buffers := _native.table_buffers(value)) is not None:
-            return _native.restore_table, tuple(map(PickleBuffer, buffers))
-        match type(value).__module__.partition(".")[0]:
-            case "pyarrow":
-                return _reduce_pyarrow(value)
-            case "polars":
-                return _reduce_polars(value)
-            case "pandas":
-                from treadle._serialization import pandas_frames
-
-                self._splitter = self._splitter or pandas_frames.Splitter()
-                return pandas_frames.reduce(value, self._splitter)
-        return NotImplemented
+def reduce(value: Any) -> Any:
+    """Returns what `Pickler.reducer_override` should return. `NotImplemented` leaves the value to its own class."""
+    if (buffers := _native.table_buffers(value)) is not None:
+        return _native.restore_table, tuple(map(PickleBuffer, buffers))
+    match type(value).__module__.partition(".")[0]:
+        case "pyarrow":
+            return _reduce_pyarrow(value)
+        case "polars":
+            return _reduce_polars(value)
+        case "pandas":
+            return import_module("treadle._serialization.pandas_frames").reduce(value)
+    return NotImplemented
 
 
 def _reduce_pyarrow(value: Any) -> Any:
@@ -69,18 +60,25 @@ def _reduce_pyarrow(value: Any) -> Any:
     except (pa.ArrowException, NotImplementedError):
         pass  # pyarrow cannot measure or copy every type, and the whole buffers are still a correct encoding.
     restore, arguments = value.__reduce__()
-    return restore, tuple(map(_without_null_counts, arguments))
+    return restore, tuple(map(_with_null_counts, arguments))
 
 
-def _without_null_counts(data: Any) -> Any:
-    """Sets every null count in a pickled array to -1, so that equal arrays give equal bytes.
+def _with_null_counts(data: Any) -> Any:
+    """Fills in every null count in a pickled array, so that equal arrays give equal bytes.
 
-    pyarrow counts an array's nulls when it first needs them, and pickles -1 until then.
+    pyarrow counts an array's nulls when it first needs them, and pickles -1 until then. Before its release 26, it also
+    aborts the process that loads a map whose keys have not been counted.
     """
+    import pyarrow as pa
+
     match data:
-        case (kind, rows, int(), offset, buffers, list(children), dictionary):
-            children = list(map(_without_null_counts, children))
-            return kind, rows, -1, offset, buffers, children, _without_null_counts(dictionary)
+        case (kind, rows, int(nulls), offset, buffers, list(children), dictionary):
+            if nulls < 0 and buffers and buffers[0] is not None:
+                nulls = pa.Array.from_buffers(pa.bool_(), rows, [None, buffers[0]], offset=offset).false_count
+            elif nulls < 0:
+                nulls = rows if pa.types.is_null(getattr(kind, "storage_type", kind)) else 0
+            children = list(map(_with_null_counts, children))
+            return kind, rows, nulls, offset, buffers, children, _with_null_counts(dictionary)
     return data
 
 
@@ -112,11 +110,6 @@ def polars_frame_maker() -> Callable[[Any], Any]:
     return lambda stream: wrap(unnest(read(stream)))
 
 
-def polars_writes_to_foreign_memory() -> bool:
-    """Whether Polars may change a column in place even if its memory is another library's, and read-only."""
-    return _polars_release() < (1, 38)
-
-
 def _polars_release() -> tuple[int, ...]:
     import polars as pl
 
@@ -125,20 +118,30 @@ def _polars_release() -> tuple[int, ...]:
 
 def polars_survives_arrow(names: list[str], dtypes: list[Any]) -> bool:
     """Whether Polars can export columns of these names and types to Arrow, and import them again unchanged."""
-    return bool(names) and not any("\0" in name for name in names) and all(map(_dtype_survives_arrow, dtypes))
+    return _are_plain(names) and all(_is_simple(dtype) or _is_known_dictionary(dtype) for dtype in dtypes)
 
 
-def _dtype_survives_arrow(dtype: Any) -> bool:
-    match type(dtype).__name__:
+def _are_plain(names: list[str]) -> bool:
+    return bool(names) and not any("\0" in name for name in names)
+
+
+def _is_simple(dtype: Any) -> bool:
+    """Whether the type is made only of simple ones. Polars loses rows when it imports lists of categories."""
+    name = type(dtype).__name__
+    if name in _SIMPLE_POLARS_TYPES or _polars_release() < _TESTED_POLARS:
+        return name in _SIMPLE_POLARS_TYPES
+    match name:
         case "List":
-            return _dtype_survives_arrow(dtype.inner)
+            return _is_simple(dtype.inner)
         case "Array":
-            return dtype.size > 0 and _dtype_survives_arrow(dtype.inner)
+            return dtype.size > 0 and _is_simple(dtype.inner)
         case "Struct":
             fields = dtype.fields
-            return polars_survives_arrow([field.name for field in fields], [field.dtype for field in fields])
-        case "Categorical":
-            # Some earlier releases export every category that the process has seen.
-            return _polars_release() >= (1, 36) and bool(dtype == type(dtype)())
-        case name:
-            return name in _SIMPLE_POLARS_TYPES
+            return _are_plain([field.name for field in fields]) and all(_is_simple(field.dtype) for field in fields)
+    return False
+
+
+def _is_known_dictionary(dtype: Any) -> bool:
+    name = type(dtype).__name__
+    is_known = name == "Enum" or (name == "Categorical" and dtype == type(dtype)())
+    return is_known and _polars_release() >= _TESTED_POLARS

@@ -57,8 +57,8 @@ enum Expecting {
 }
 
 impl FrameReader {
-    /// Returns a reader for a process that stores attachments and passes them on. Each shared attachment costs such a
-    /// process a descriptor, and attachments that come through an arena are copied out of the arena.
+    /// Returns a reader for a process that stores attachments and passes them on. Attachments that come through an
+    /// arena are copied out of the arena.
     pub fn for_a_store() -> Self {
         Self { stores: true, ..Self::default() }
     }
@@ -179,7 +179,7 @@ impl FrameReader {
             Kind::Shareable if self.stores => Buffer::shared(header.len)?,
             Kind::Shareable | Kind::Private => Buffer::private(header.len)?,
             Kind::Descriptor { offset } => {
-                let view = memory::map(self.next_file()?, offset, header.len, self.stores)?;
+                let view = memory::map(self.next_file()?, offset, header.len)?;
                 return self.attached(view, frames);
             }
             Kind::Block { offset } => {

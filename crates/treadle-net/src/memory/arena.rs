@@ -30,7 +30,7 @@ const KEEP_WARM: Duration = Duration::from_secs(1);
 
 /// One process's mapping of an arena. The sender and the receiver each have one.
 #[derive(Debug)]
-pub(super) struct ArenaMapping {
+struct ArenaMapping {
     mapping: Mapping,
     /// The process that made the mapping. A forked child shares these pages, and must not change their reference
     /// counts.
@@ -203,19 +203,10 @@ impl Allocations {
 #[derive(Debug)]
 pub(crate) struct PeerArena(Arc<ArenaMapping>);
 
-/// Lists every other process's arena in which this process may have a block.
-pub(super) fn peer_mappings() -> MutexGuard<'static, Vec<Weak<ArenaMapping>>> {
-    static MAPPINGS: Mutex<Vec<Weak<ArenaMapping>>> = Mutex::new(Vec::new());
-    MAPPINGS.lock().expect("nothing panics with the mappings locked")
-}
-
 impl PeerArena {
     pub fn open(file: &OwnedFd) -> io::Result<Self> {
         super::shared::check_length(file, CAPACITY as u64)?;
-        let (memory, mut mappings) = (ArenaMapping::open(file)?, peer_mappings());
-        mappings.retain(|memory| memory.strong_count() > 0);
-        mappings.push(Arc::downgrade(&memory));
-        Ok(Self(memory))
+        ArenaMapping::open(file).map(Self)
     }
 
     /// Takes over the reference to a block that the sender counted for this process. Returns `None` if no block can
@@ -224,13 +215,4 @@ impl PeerArena {
         let inside = offset.is_multiple_of(page_size()) && offset.checked_add(COUNT_BYTES + len)? <= CAPACITY;
         inside.then(|| Bytes::from_owner(Block { memory: self.0.clone(), offset, len, is_cold: false }))
     }
-}
-
-/// Returns the same bytes, copied if they lie in another process's arena. Use this for any bytes that the user's code
-/// can keep, because a child that the code forks would have an uncounted reference to the block, and would see the
-/// block change.
-pub fn copy_out_of_arena(bytes: Bytes) -> io::Result<Bytes> {
-    let holds = |memory: Arc<ArenaMapping>| memory.mapping.addresses.contains(&bytes.as_ptr().addr());
-    let is_borrowed = peer_mappings().iter().filter_map(Weak::upgrade).any(holds);
-    if is_borrowed { Buffer::copy_of(&bytes) } else { Ok(bytes) }
 }

@@ -6,7 +6,7 @@ use std::any::Any;
 use std::cell::Cell;
 use std::sync::Once;
 
-use super::{arena, memfd_cache, pool, shared, sweeper};
+use super::{memfd_cache, pool, shared, sweeper};
 
 thread_local!(static HELD: Cell<Option<Box<dyn Any>>> = const { Cell::new(None) });
 
@@ -19,13 +19,7 @@ pub fn expect_forks() {
 
 /// The sweep list is locked last, because it is the only lock that is ever taken while another is held.
 extern "C" fn hold() {
-    HELD.set(Some(Box::new((
-        memfd_cache::locked_cache(),
-        pool::pool(),
-        shared::registry(),
-        arena::peer_mappings(),
-        sweeper::sweep_list(),
-    ))));
+    HELD.set(Some(Box::new((memfd_cache::locked_cache(), pool::pool(), shared::registry(), sweeper::sweep_list()))));
 }
 
 extern "C" fn let_go() {

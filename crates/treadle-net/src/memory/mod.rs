@@ -22,12 +22,12 @@ use rustix::param::page_size;
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
 pub(crate) use arena::PeerArena;
-pub use arena::{SharedArena, copy_out_of_arena};
+pub use arena::SharedArena;
 pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
 pub use pool::{has_freed_pages, keep_freed_pages_for};
-pub use shared::raise_descriptor_limit;
 pub(crate) use shared::{FileLocation, locate, map};
+pub use shared::{private_view, raise_descriptor_limit};
 
 /// Below this size, rounding up to whole pages would waste too much memory.
 const POOL_FROM_BYTES: usize = 32 << 10;

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use rustix::fs::{self, MemfdFlags, SealFlags};
 use rustix::param::page_size;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
-use super::mapping::{Mapping, pointer};
-use super::memfd_cache;
+use super::mapping::{Mapping, fewer_than_eighths, pointer};
+use super::{Buffer, memfd_cache};
 use crate::BURST_STACK_BYTES;
 
 /// Freeing takes the kernel about 0.1 ms for each MiB. From this size on, a view is freed on a background thread.
@@ -44,7 +45,7 @@ pub fn raise_descriptor_limit() -> u64 {
 /// mappings, are left for other uses.
 fn has_room() -> bool {
     static MOST_FILES: LazyLock<usize> = LazyLock::new(|| raise_descriptor_limit().min(65_530) as usize / 2);
-    registry().len() < *MOST_FILES
+    registry().len() < *MOST_FILES && fewer_than_eighths(7)
 }
 
 /// Returns the location of `bytes`, if they lie in a memory file that can be passed on.
@@ -66,14 +67,37 @@ pub(super) fn check_length(file: &OwnedFd, least: u64) -> io::Result<()> {
     }
 }
 
-/// Returns a read-only view of part of another process's file. The pages are not touched until they are read.
-pub(crate) fn map(file: OwnedFd, offset: u64, len: usize, to_pass_on: bool) -> io::Result<Bytes> {
+/// Returns a read-only view of part of another process's file. The pages are not touched until they are read, unless
+/// mappings are so scarce that the bytes must be copied.
+pub(crate) fn map(file: OwnedFd, offset: u64, len: usize) -> io::Result<Bytes> {
     check_length(&file, offset.saturating_add(len as u64))?;
     let lead = offset as usize % page_size();
     let offset = offset - lead as u64;
     let mapping = Mapping::read_only(file.as_fd(), offset, lead + len)?;
-    let location = (to_pass_on && has_room()).then(|| FileLocation { file: Arc::new(file), offset });
-    Ok(View::publish(Arc::new(mapping), location).slice(lead..))
+    let location = has_room().then(|| FileLocation { file: Arc::new(file), offset });
+    let view = View::publish(Arc::new(mapping), location).slice(lead..);
+    if fewer_than_eighths(7) { Ok(view) } else { Buffer::copy_of(&view) }
+}
+
+/// Returns the same bytes in memory that is writable and that nothing else reads. Use this for any bytes that the
+/// user's code can keep, since that code may ignore that they are read-only, or fork.
+///
+/// Large bytes that lie in a memory file are mapped again, so that only a page that is written to is ever copied.
+/// Returns `None` for large bytes if the process already holds as many mappings as it safely can. Copying them instead
+/// would let many views of one value use up the machine's memory.
+pub fn private_view(bytes: &[u8]) -> io::Result<Option<Bytes>> {
+    if bytes.len() < SHARE_FROM_BYTES {
+        return Buffer::copy_of(bytes).map(Some);
+    }
+    if !fewer_than_eighths(6) {
+        return Ok(None);
+    }
+    let map_again = |FileLocation { file, offset }| {
+        let lead = offset as usize % page_size();
+        let mapping = Mapping::copy_on_write(file.as_fd(), offset - lead as u64, lead + bytes.len()).ok()?;
+        Some(View::publish(Arc::new(mapping), None).slice(lead..))
+    };
+    locate(bytes).and_then(map_again).map_or_else(|| Buffer::copy_of(bytes), Ok).map(Some)
 }
 
 /// A memory file that is still being written.

@@ -21,6 +21,7 @@ use treadle_core::protocol::time::Time;
 
 use super::completion_queue::{CHECK_FOR_LOSSES_EVERY, CompletionQueue};
 use super::failure::Failure;
+use crate::interpreter;
 use crate::refs::ObjectRef;
 use crate::session::waiting::{Poll, SlotPolicy};
 use crate::session::{self, CHUNK, Session};
@@ -131,7 +132,7 @@ fn ref_of(item: Bound<'_, PyAny>) -> PyResult<Bound<'_, ObjectRef>> {
     item.cast_into_exact().or_else(|other| {
         let other = other.into_inner();
         let method = other.getattr_opt(intern!(other.py(), "_ref_to_wait_on"))?.ok_or_else(|| not_refs(&other))?;
-        Ok(method.call0()?.cast_into_exact()?)
+        Ok(interpreter::call(&method, (), None)?.cast_into_exact()?)
     })
 }
 

@@ -8,17 +8,17 @@ use bytes::Bytes;
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyTuple, PyType};
 use treadle_core::protocol::piece::ALIGNMENT;
 
 use super::format::{Part, malformed};
 use super::view::View;
+use crate::interpreter::{self, Cached};
 
 /// The format letters that mean the same type in Python's buffer protocol and in NumPy.
 const PLAIN_FORMATS: &[u8] = b"?bBhHiIlLqQefd";
 
-static NDARRAY: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+static NDARRAY: Cached<Py<PyType>> = Cached::new();
 
 /// Returns `None` unless the value is exactly an `ndarray`, in C order, whose format letter and shape describe it
 /// fully.
@@ -40,15 +40,15 @@ pub(super) fn encode(value: &Bound<'_, PyAny>) -> Option<[Part; 2]> {
 /// Compares the class's name first, so that a program that uses no arrays never imports NumPy.
 fn is_ndarray(class: &Bound<'_, PyType>) -> bool {
     let py = class.py();
-    let may_be = NDARRAY.get(py).is_some() || class.name().is_ok_and(|name| name == "ndarray");
+    let may_be = NDARRAY.get().is_some() || class.name().is_ok_and(|name| name == "ndarray");
     may_be && NDARRAY.import(py, "numpy", "ndarray").is_ok_and(|ndarray| ndarray.is(class))
 }
 
-/// Returns a read-only array that reads the body's bytes in place.
+/// Returns a read-only array that reads the body's bytes in place. They must be private to this value.
 pub(super) fn decode<'py>(py: Python<'py>, body: &Bytes) -> PyResult<Bound<'py, PyAny>> {
     let [letter, dimensions, rest @ ..] = body.as_chunks::<8>().0 else { return Err(malformed("it has no shape")) };
     let dimensions = u64::from_le_bytes(*dimensions) as usize;
     let shape = PyTuple::new(py, rest[..dimensions].iter().map(|word| u64::from_le_bytes(*word)))?;
-    let items = View::long_lived(body.slice((8 * (2 + dimensions)).next_multiple_of(ALIGNMENT)..))?;
-    NDARRAY.import(py, "numpy", "ndarray")?.call1((shape, char::from(letter[0]), items))
+    let items = View::private(body.slice((8 * (2 + dimensions)).next_multiple_of(ALIGNMENT)..));
+    interpreter::call(NDARRAY.import(py, "numpy", "ndarray")?, (shape, char::from(letter[0]), items), None)
 }

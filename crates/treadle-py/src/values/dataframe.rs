@@ -5,39 +5,24 @@
 //! follow, each aligned. An item is a scalar, a NumPy array or an Arrow column, and is encoded as it would be alone.
 
 use bytes::Bytes;
-use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 use smallvec::smallvec;
 use treadle_core::protocol::piece::ALIGNMENT;
 
 use super::format::{Part, Parts, Tag, malformed};
-use crate::interpreter;
+use crate::interpreter::{self, Cached};
 
 /// Takes a frame or a series apart into its items. Returns `None` for any other value, or if it must be pickled.
-///
-/// `splitter` caches the `split` method of a `Splitter`, which remembers the schema of the last frame.
-pub(super) fn split<'py>(
-    value: &Bound<'py, PyAny>,
-    splitter: &mut Option<Py<PyAny>>,
-) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
-    static SPLITTER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+pub(super) fn split<'py>(value: &Bound<'py, PyAny>) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
+    static SPLIT: Cached<Py<PyAny>> = Cached::new();
     let (py, class) = (value.py(), value.get_type());
     // Before pandas 3, whose internals differ, these classes had longer module names, so they do not match here.
     let is_named = |names: &[&str]| class.name().is_ok_and(|name| names.iter().any(|wanted| name == *wanted));
     if !class.module().is_ok_and(|module| module == "pandas") || !is_named(&["DataFrame", "Series"]) {
         return Ok(None);
     }
-    let split = match splitter {
-        Some(split) => split,
-        None => {
-            let new =
-                interpreter::call(SPLITTER.import(py, "treadle._serialization.pandas_frames", "Splitter")?, (), None)?;
-            splitter.insert(new.getattr(intern!(py, "split"))?.unbind())
-        }
-    };
-    interpreter::call(split.bind(py), (value,), None)?.extract()
+    interpreter::call(SPLIT.import(py, "treadle._serialization.pandas_frames", "split")?, (value,), None)?.extract()
 }
 
 /// Builds a frame's body from its encoded items.
@@ -69,9 +54,7 @@ pub(super) fn decode<'py>(
     body: &Bytes,
     decode_item: impl Fn(Tag, Bytes) -> PyResult<Bound<'py, PyAny>>,
 ) -> PyResult<Bound<'py, PyAny>> {
-    static ASSEMBLE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    // The body leaves the shared arena as a whole, because each column would otherwise be copied separately.
-    let body = treadle_net::memory::copy_out_of_arena(body.clone())?;
+    static ASSEMBLE: Cached<Py<PyAny>> = Cached::new();
     let [count, words @ ..] = body.as_chunks::<8>().0 else { return Err(malformed("it has no items")) };
     let count = u64::from_le_bytes(*count) as usize;
     let (mut items, mut end) = (Vec::with_capacity(count), 8 * (1 + count));

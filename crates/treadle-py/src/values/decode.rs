@@ -3,16 +3,15 @@
 use bytes::{Buf, Bytes};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString};
 use treadle_core::protocol::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
 use treadle_core::protocol::wire;
 use treadle_net::memory;
 
 use super::format::{Envelope, RELEASE_GIL_FROM_BYTES, Tag, malformed};
-use super::view::View;
+use super::view::{View, make_private};
 use super::{array, dataframe, table};
-use crate::interpreter;
+use crate::interpreter::{self, Cached};
 use crate::refs::ObjectRef;
 use crate::session::Session;
 
@@ -28,6 +27,8 @@ pub struct VerifiedPiece {
     /// The decoded value, if it is a `bytes` object. It is copied straight after the checksum, while the body is still
     /// in the CPU's cache.
     copy: Option<Py<PyBytes>>,
+    /// Whether the body is part of memory that was made private to the value that is being decoded.
+    is_private: bool,
 }
 
 impl VerifiedPiece {
@@ -47,9 +48,9 @@ impl VerifiedPiece {
         (found == ids).then_some(all)
     }
 
-    /// Wraps a value that lies inside a piece which has already been verified.
+    /// Wraps a value that lies inside a piece which has already been verified, and made private.
     fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
-        Self { tag, copy: (tag == Tag::Bytes).then(|| PyBytes::new(py, &body).unbind()), body }
+        Self { tag, copy: (tag == Tag::Bytes).then(|| PyBytes::new(py, &body).unbind()), body, is_private: true }
     }
 
     /// Computes a piece's checksum, and derives from it the hash of the id that the piece was written for. The piece is
@@ -61,7 +62,7 @@ impl VerifiedPiece {
         let copy = (tag == Tag::Bytes).then(|| PyBytes::new(py, body).unbind());
         piece.advance(HEADER_BYTES);
         piece.truncate(header.body_bytes);
-        Some((header.id_hash(computed), Self { tag, body: piece, copy }))
+        Some((header.id_hash(computed), Self { tag, body: piece, copy, is_private: false }))
     }
 
     pub fn decode<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
@@ -72,21 +73,26 @@ impl VerifiedPiece {
             Tag::Float => PyFloat::new(py, f64::from_le_bytes(self.word()?)).into_any(),
             Tag::Bytes => self.copy.as_ref().expect("it was copied as it was checked").bind(py).clone().into_any(),
             Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
-            Tag::Array => array::decode(py, &self.body)?,
-            Tag::Table => table::decode(py, &self.body)?,
-            Tag::Frame => {
-                dataframe::decode(py, &self.body, |tag, body| Self::inside_another(py, tag, body).decode(py, session))?
-            }
+            Tag::Array => array::decode(py, &self.private_body(py, 0)?)?,
+            Tag::Table => table::decode(py, self.private_body(py, 0)?)?,
+            Tag::Frame => dataframe::decode(py, &self.private_body(py, 0)?, |tag, body| {
+                Self::inside_another(py, tag, body).decode(py, session)
+            })?,
             Tag::Refs => {
                 let (Envelope { refs, hints, .. }, _) = self.envelope()?;
                 session.acquire(&refs, hints)?;
                 session.flush_later();
                 ObjectRef::adopt_all(py, session, &refs)?.into_any()
             }
-            Tag::Pickle => interpreter::call(loads(py)?, (View::temporary(self.body.clone()),), None)?,
+            Tag::Pickle => unpickle(py, self.body.clone(), None)?,
             Tag::PickleWithEnvelope => self.unpickle_with_envelope(py, session)?,
             Tag::Inputs | Tag::Keyword => return Err(malformed("it is part of a task's arguments")),
         })
+    }
+
+    /// Returns the body from `start` on, in memory that the decoded value may keep.
+    fn private_body(&self, py: Python<'_>, start: usize) -> PyResult<Bytes> {
+        if self.is_private { Ok(self.body.slice(start..)) } else { make_private(py, &self.body[start..]) }
     }
 
     pub fn has_refs(&self) -> PyResult<bool> {
@@ -94,21 +100,24 @@ impl VerifiedPiece {
     }
 
     fn unpickle_with_envelope<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
-        let (Envelope { refs, hints, lengths }, mut end) = self.envelope()?;
-        let mut parts = lengths.into_iter().map(|length| {
+        let (Envelope { refs, hints, lengths }, envelope_end) = self.envelope()?;
+        let (pickle_bytes, buffer_lengths) = lengths.split_first().ok_or_else(|| malformed("it has no pickle"))?;
+        let pickle_start = envelope_end.next_multiple_of(ALIGNMENT);
+        let pickle = self.body.slice(pickle_start..pickle_start + pickle_bytes);
+        let buffers_start = (pickle_start + pickle_bytes).next_multiple_of(ALIGNMENT).min(self.body.len());
+        let (memory, mut end) = (self.private_body(py, buffers_start)?, 0_usize);
+        let buffers = buffer_lengths.iter().map(|length| {
             let start = end.next_multiple_of(ALIGNMENT);
             end = start + length;
-            self.body.slice(start..end)
+            View::private(memory.slice(start..end)).into_memoryview(py)
         });
-        let pickle = View::temporary(parts.next().ok_or_else(|| malformed("it has no pickle"))?);
-        let buffers = parts.map(|buffer| View::long_lived(buffer)?.into_memoryview(py));
         let options = PyDict::new(py);
         options.set_item(intern!(py, "buffers"), buffers.collect::<PyResult<Vec<_>>>()?)?;
         // Each ref adds its own reference count as it is unpickled. These extra counts only keep the hints until then.
         if !refs.is_empty() {
             session.acquire(&refs, hints)?;
         }
-        let value = loads(py).and_then(|loads| interpreter::call(loads, (pickle,), Some(&options)));
+        let value = unpickle(py, pickle, Some(&options));
         refs.into_iter().for_each(|span| session.drop_queue.release(span));
         value
     }
@@ -133,7 +142,15 @@ fn header_of(tag: u8, body: &[u8]) -> Header {
     Header::from_block_sums(tag, body.len(), memory::read_blocks(body, BLOCK_BYTES, piece::block_sum))
 }
 
-fn loads(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
-    static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    LOADS.import(py, "pickle", "loads")
+fn unpickle<'py>(py: Python<'py>, pickle: Bytes, options: Option<&Bound<'py, PyDict>>) -> PyResult<Bound<'py, PyAny>> {
+    /// The opcode with which a pickle names a class or a function. A pickle without this byte imports nothing.
+    const STACK_GLOBAL: u8 = 0x93;
+    static WITH_IMPORTS: Cached<Py<PyAny>> = Cached::new();
+    static PLAIN: Cached<Py<PyAny>> = Cached::new();
+    let loads = if pickle.contains(&STACK_GLOBAL) {
+        WITH_IMPORTS.import(py, "treadle._serialization.imports", "loads")?
+    } else {
+        PLAIN.import(py, "pickle", "loads")?
+    };
+    interpreter::call(loads, (View::temporary(pickle),), options)
 }

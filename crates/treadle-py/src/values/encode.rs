@@ -5,7 +5,6 @@
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use smallvec::smallvec;
 use treadle_core::protocol::ids::Span;
@@ -15,9 +14,10 @@ use treadle_core::protocol::wire;
 use super::format::{Envelope, Part, Parts, Tag};
 use super::table::{self, LastSchema};
 use super::{array, dataframe};
+use crate::hooks;
+use crate::interpreter::{self, Cached};
 use crate::refs::{self, ObjectRef};
 use crate::session::Session;
-use crate::{hooks, interpreter};
 
 const PICKLE_PROTOCOL: u8 = 5;
 /// The search for a value that the C pickler can take directly stops at this many items, and at this depth. In a larger
@@ -31,8 +31,6 @@ pub struct EncodingCache {
     pickled_classes: Option<Py<PyDict>>,
     /// The schema of the last value of pyarrow or Polars.
     last_schema: LastSchema,
-    /// The `split` method of a `treadle._serialization.pandas_frames.Splitter`.
-    split_pandas: Option<Py<PyAny>>,
 }
 
 impl EncodingCache {
@@ -112,8 +110,9 @@ impl Encoded {
             return Self::enveloped(Tag::Refs, Vec::new(), nested, hints_from);
         }
         if is_plain(value, PLAIN_DEPTH, &mut { PLAIN_ITEMS }) {
-            static DUMPS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-            let pickle = DUMPS.import(value.py(), "pickle", "dumps")?.call1((value, PICKLE_PROTOCOL))?;
+            static DUMPS: Cached<Py<PyAny>> = Cached::new();
+            let pickle =
+                interpreter::call(DUMPS.import(value.py(), "pickle", "dumps")?, (value, PICKLE_PROTOCOL), None)?;
             return Ok(Self::simple(Tag::Pickle, Part::Bytes(pickle.extract()?)));
         }
         if has_serializer(value)? {
@@ -201,7 +200,7 @@ impl Encoded {
 
 /// Returns `None` if the value is not exactly a pandas frame or series, or if it must be pickled.
 fn encode_pandas(value: &Bound<'_, PyAny>, cache: &mut EncodingCache) -> PyResult<Option<Parts>> {
-    let Some(items) = dataframe::split(value, &mut cache.split_pandas)? else { return Ok(None) };
+    let Some(items) = dataframe::split(value)? else { return Ok(None) };
     let mut body = dataframe::Body::new(items.len());
     for item in &items {
         let encoded = Encoded::deterministic_with_cache(item, cache)?;
@@ -238,7 +237,7 @@ fn is_plain(value: &Bound<'_, PyAny>, depth: usize, items_left: &mut usize) -> b
 
 /// Whether the user has registered a serializer for the value's class. Only the pickler applies those.
 fn has_serializer(value: &Bound<'_, PyAny>) -> PyResult<bool> {
-    static SERIALIZERS: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+    static SERIALIZERS: Cached<Py<PyDict>> = Cached::new();
     let serializers = SERIALIZERS.import(value.py(), "treadle._serialization.pickling", "serializers")?;
     Ok(!serializers.is_empty() && serializers.contains(value.get_type())?)
 }

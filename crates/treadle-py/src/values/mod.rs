@@ -12,4 +12,4 @@ pub mod encode;
 mod format;
 pub mod pack;
 pub mod table;
-mod view;
+pub mod view;

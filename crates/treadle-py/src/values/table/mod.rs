@@ -26,7 +26,6 @@ use bytes::Bytes;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use treadle_net::memory;
 
 use self::schema::Class;
 pub use self::schema::LastSchema;
@@ -46,19 +45,15 @@ pub(super) fn encode(value: &Bound<'_, PyAny>, last: &mut LastSchema) -> PyResul
     }
 }
 
-pub(super) fn decode<'py>(py: Python<'py>, body: &Bytes) -> PyResult<Bound<'py, PyAny>> {
-    assemble(py, Arc::new([View::aligned(memory::copy_out_of_arena(body.clone())?)]))
+/// The body must be private to this value.
+pub(super) fn decode(py: Python<'_>, body: Bytes) -> PyResult<Bound<'_, PyAny>> {
+    assemble(py, Arc::new([View::aligned(body)]))
 }
 
 fn assemble(py: Python<'_>, parts: Arc<[Bytes]>) -> PyResult<Bound<'_, PyAny>> {
-    let (schema, mut batches) = read::table(&parts)?;
-    if !schema.class.is_polars() {
-        return pyarrow::assemble(py, &schema, batches);
-    }
-    if polars::writes_to_foreign_memory(py)? {
-        (_, batches) = read::table(&parts.iter().map(|part| View::aligned_copy(part)).collect())?;
-    }
-    polars::assemble(py, &schema, batches)
+    let (schema, batches) = read::table(&parts)?;
+    let assemble = if schema.class.is_polars() { polars::assemble } else { pyarrow::assemble };
+    assemble(py, &schema, batches)
 }
 
 /// Encodes a table that is inside a value being pickled. [`restore_table`] rebuilds the table from the buffers.

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{IntoPyDict, PyList};
 
 use super::ffi::{ArrowArray, ArrowDeviceArray, ArrowSchema, address};
 use super::schema::{Class, LastSchema, Schema, Source};
-use crate::interpreter::call;
+use crate::interpreter::{self, Cached, call};
 use crate::values::format::malformed;
 
 /// The functions of pyarrow that this module calls. They are looked up once.
@@ -23,9 +22,9 @@ struct Functions {
 }
 
 fn functions(py: Python<'_>) -> PyResult<&Functions> {
-    static FUNCTIONS: PyOnceLock<Functions> = PyOnceLock::new();
-    FUNCTIONS.get_or_try_init(py, || {
-        let pyarrow = py.import("pyarrow")?;
+    static FUNCTIONS: Cached<Functions> = Cached::new();
+    FUNCTIONS.get_or_compute(|| {
+        let pyarrow = interpreter::import(py, "pyarrow")?;
         let method = |class, name| pyarrow.getattr(class)?.getattr(name).map(Bound::unbind);
         Ok(Functions {
             import_schema: method("Schema", "_import_from_c")?,
@@ -90,7 +89,7 @@ fn are_equal(one: &Bound<'_, PyAny>, other: &Bound<'_, PyAny>) -> PyResult<bool>
 }
 
 fn in_pyarrow<'a, 'py>(py: Python<'py>, schema: &'a Schema) -> PyResult<&'a Bound<'py, PyAny>> {
-    let imported = schema.in_pyarrow.get_or_try_init(py, || {
+    let imported = schema.in_pyarrow.get_or_compute(|| {
         let functions = functions(py)?;
         let import = if has_columns(schema.class) { &functions.import_schema } else { &functions.import_type };
         call(import.bind(py), (address(&mut schema.root.export()),), None).map(Bound::unbind)

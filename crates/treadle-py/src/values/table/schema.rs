@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex};
 use std::{fmt, mem, ptr};
 
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use treadle_core::protocol::wire;
 
 use super::ffi::{ArrowArray, ArrowSchema, Dependents, items};
+use crate::interpreter::Cached;
 use crate::sync::lock;
 use crate::values::format::malformed;
 
@@ -188,6 +188,10 @@ impl std::ops::Deref for Field {
 impl Field {
     fn parse(Description { format, name, metadata, flags, is_dictionary, dependents }: Description) -> Option<Self> {
         let layout = Layout::of(format.to_str().ok()?)?;
+        // When pyarrow compares two dictionary types, it ignores the names and the metadata of their values' children.
+        if is_dictionary && dependents.iter().any(|values| !values.dependents.is_empty()) {
+            return None;
+        }
         let dependents = dependents.into_iter().map(Self::parse).collect::<Option<_>>()?;
         Some(Self(Arc::new(ParsedField { layout, is_dictionary, dependents, format, name, metadata, flags })))
     }
@@ -217,7 +221,7 @@ pub struct Schema {
     pub class: Class,
     pub root: Field,
     /// pyarrow's own `Schema` or `DataType` for `root`, which every value that is decoded with this schema shares.
-    pub in_pyarrow: PyOnceLock<Py<PyAny>>,
+    pub in_pyarrow: Cached<Py<PyAny>>,
 }
 
 impl fmt::Debug for Schema {
@@ -252,7 +256,7 @@ impl Schema {
         }
         let (class, description) = wire::from_bytes(stored).ok()?;
         let root = Field::parse(description)?;
-        let schema = Arc::new(Self { stored: stored.into(), class, root, in_pyarrow: PyOnceLock::new() });
+        let schema = Arc::new(Self { stored: stored.into(), class, root, in_pyarrow: Cached::new() });
         let mut cache = lock(&CACHE);
         let evicted = (cache.bytes > CACHE_BYTES).then(|| mem::replace(&mut *cache, Cache::EMPTY));
         cache.bytes += stored.len();

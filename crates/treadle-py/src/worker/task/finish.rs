@@ -7,7 +7,6 @@ use std::time::Duration;
 use pyo3::exceptions::asyncio::CancelledError;
 use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output};
@@ -17,6 +16,7 @@ use treadle_core::protocol::wire;
 
 use super::Task;
 use crate::cancellation::interruption;
+use crate::interpreter::Cached;
 use crate::session::WakeKey;
 use crate::sync::lock;
 use crate::values::encode::{Encoded, EncodingCache};
@@ -123,7 +123,7 @@ fn encode_returns(task: &Task, value: Bound<'_, PyAny>) -> PyResult<Values> {
 
 /// A generator cannot be stored, so its items become the task's return values even if only one is expected.
 fn is_generator(value: &Bound<'_, PyAny>) -> PyResult<bool> {
-    static GENERATOR: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    static GENERATOR: Cached<Py<PyType>> = Cached::new();
     Ok(value.is_exact_instance(GENERATOR.import(value.py(), "types", "GeneratorType")?))
 }
 

@@ -1,0 +1,78 @@
+"""Imports the modules that values need, on any number of threads at once.
+
+Python locks each module while it is imported. Two threads that enter one package by different modules would each wait
+for the other's lock, and Python settles that by handing one of them a half-made module, which can break the package
+for good. So threads take turns at first imports, and a package is always imported before the modules inside it.
+"""
+
+from __future__ import annotations
+
+import importlib
+import os
+import pickle
+import sys
+import threading
+from collections.abc import Iterable
+from types import ModuleType
+from typing import Any
+
+# The thread whose turn it is may be waiting for this one, in a finalizer or in the code of a module. So a thread waits
+# only this long, and then relies on Python's own locks.
+_LONGEST_WAIT_SECONDS = 5.0
+
+_turn = threading.RLock()
+
+
+def import_module(name: str) -> ModuleType:
+    module = sys.modules.get(name)
+    if module is not None and not getattr(getattr(module, "__spec__", None), "_initializing", False):
+        return module
+    turn = _turn
+    has_turn = turn.acquire(timeout=_LONGEST_WAIT_SECONDS)
+    try:
+        if package := name.rpartition(".")[0]:
+            import_module(package)
+        return importlib.import_module(name)
+    finally:
+        if has_turn:
+            turn.release()
+
+
+def _forget_parent() -> None:
+    global _turn
+    _turn = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_forget_parent)
+
+
+class _Source:
+    """A file that reads a pickle in place. `io.BytesIO` would first copy all of it."""
+
+    def __init__(self, pickled: Any) -> None:
+        self._rest = memoryview(pickled)
+
+    def peek(self, _size: int) -> memoryview:
+        return self._rest
+
+    def read(self, size: int, /) -> Any:
+        taken, self._rest = self._rest[:size], self._rest[size:]
+        return taken
+
+    def readinto(self, target: memoryview) -> int:
+        target[:] = self.read(len(target))
+        return len(target)
+
+    def readline(self) -> bytes:
+        raise pickle.UnpicklingError("The pickle is cut short.")
+
+
+class _Unpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str, /) -> Any:
+        import_module(module)
+        return super().find_class(module, name)
+
+
+def loads(pickled: Any, buffers: Iterable[Any] | None = None) -> Any:
+    """Does what `pickle.loads` does, for a pickle that Treadle wrote."""
+    return _Unpickler(_Source(pickled), buffers=buffers).load()

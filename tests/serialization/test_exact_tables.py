@@ -1,0 +1,164 @@
+"""A table that was read gives the answers that the original gives, and belongs to its reader alone."""
+
+import datetime
+import decimal
+import io
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import treadle
+from support import MIB
+from support.tasks import echo, on
+
+pytestmark = [pytest.mark.usefixtures("job"), pytest.mark.treadle_only("they follow our own encoding")]
+
+
+def copies_of(value):
+    """Returns the value as it is read alone, inside another value, and after a task has returned it."""
+    return [treadle.get(treadle.put(value)), treadle.get(treadle.put([value]))[0], treadle.get(echo.remote(value))]
+
+
+def test_the_codes_of_a_categorical_keep_their_width():
+    names = [f"k{number:03}" for number in range(200)]
+    renamed = pd.Series(names, dtype="category")[:6].cat.set_categories(list("abcdef"), rename=True)
+    missing = pd.DataFrame({"key": pd.Categorical([None, None], categories=names), "cents": [1, 2]})
+    grouped = missing.groupby("key", observed=True, dropna=False, as_index=False).sum()["key"]
+    for series in (renamed, grouped, pd.Series(range(6), index=renamed)):
+        for copy in copies_of(series):
+            assert repr(list(copy.items())) == repr(list(series.items()))
+
+
+@pytest.mark.parametrize("inner", [pl.Categorical(), pl.Enum(["a", "b", "c"])], ids=["categorical", "enum"])
+def test_chunks_of_polars_lists_of_categories_keep_their_rows(inner):
+    parts = [pl.Series("tags", rows, pl.List(inner)) for rows in ([[], None, []], [["a"], ["b", "c"]])]
+    series = pl.concat(parts, rechunk=False)
+    assert [copy.to_list() for copy in copies_of(series)] == [series.to_list()] * 3
+
+
+@pytest.mark.parametrize("labels", [[2021, 2019, 2020], range(3, 0, -1), pd.Index(list("cab"), dtype=object)], ids=repr)
+def test_frames_with_one_schema_share_no_labels_or_categories(labels):
+    frame = pd.DataFrame({"a": [1], "b": [2], "c": pd.Categorical([7], [7, 5])}).set_axis(labels, axis=1)
+    ref = treadle.put(frame)
+    earlier, meddled = treadle.get(ref), treadle.get(treadle.put(frame))
+    categories = meddled.iloc[:, 2].cat.categories
+    categories.name = "meddled"
+    for index in (meddled.columns, categories):
+        np.add.at(np.asarray(index), [0], np.asarray(index)[1:2])
+    for copy in (earlier, treadle.get(ref)):
+        pd.testing.assert_frame_equal(copy, frame)
+        assert np.asarray(copy.columns).tolist() == list(labels)
+
+
+@pytest.mark.parametrize("under_mask", [0, 1])
+def test_nullable_integers_divide_as_they_did(under_mask):
+    steps = pd.arrays.IntegerArray(np.array([7, under_mask]), np.array([False, True]))
+    frame = pd.DataFrame({"ns": [1_700_000_000_123_456_789] * 2, "step": steps})
+    for copy in copies_of(frame):
+        pd.testing.assert_series_equal(copy.ns // copy.step, frame.ns // frame.step, check_exact=True)
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_floats_add_up_as_they_did(order):
+    frame = pd.DataFrame(np.random.default_rng(0).random((1000, 20)).copy(order), copy=False)
+    for copy in copies_of(frame):
+        assert [copy.sum(axis=axis).tolist() for axis in (0, 1)] == [frame.sum(axis=axis).tolist() for axis in (0, 1)]
+
+
+ARROW_COLUMNS = {
+    "dictionary of dates": pa.array([datetime.date(2020, 1, 1)] * 2).dictionary_encode(),
+    "dictionary of decimals": pa.array([decimal.Decimal("1.50")] * 2).dictionary_encode(),
+    "union": pa.UnionArray.from_sparse(pa.array([0, 1], pa.int8()), [pa.array([1, 2]), pa.array(["a", "b"])]),
+}
+
+
+@pytest.mark.parametrize("column", ARROW_COLUMNS.values(), ids=ARROW_COLUMNS)
+def test_a_frame_backed_by_arrow_can_be_read(column):
+    frame = pa.table({"c": column}).to_pandas(types_mapper=pd.ArrowDtype)
+    for copy in copies_of(frame):
+        assert (copy["c"].dtype, copy["c"].tolist()) == (frame["c"].dtype, column.to_pylist())
+
+
+def changeable_frames(rows):
+    plain = pd.DataFrame({"n": np.arange(rows)})
+    columns = {
+        "plain": plain,
+        "nullable": plain.astype("Int64"),
+        "zoned": plain.assign(n=pd.to_datetime(plain.n, utc=True)),
+        "categorical": (plain % 2).astype(pd.CategoricalDtype([0, 1], ordered=True)),
+        "intervals": plain.assign(n=pd.arrays.IntervalArray.from_breaks(np.arange(rows + 1))),
+    }
+    for frame in columns.values():
+        yield frame
+        yield frame.set_axis(pd.date_range("2020", periods=rows, freq="s"))
+        yield frame.set_axis(pd.MultiIndex.from_arrays([plain.n % 2, plain.n]))
+        yield frame.assign(tags=[["x"]] * rows)
+
+
+@pytest.mark.parametrize("rows", [3, MIB // 8 + 1])
+def test_every_pandas_frame_can_be_changed_and_only_that_frame_changes(rows):
+    for frame in changeable_frames(rows):
+        alone, inside = treadle.put(frame), treadle.put([frame, frame["n"]])
+        for copy in (treadle.get(alone), (pair := treadle.get(inside))[0]):
+            if frame["n"].dtype == "Int64":
+                pd.testing.assert_series_equal(copy["n"].cumsum(), frame["n"].copy().cumsum())
+            copy.iloc[0, 0] = frame.iloc[1, 0]
+            assert copy.iloc[0, 0] == frame.iloc[1, 0]
+        assert pair[1].iloc[0] == treadle.get(alone).iloc[0, 0] == treadle.get(inside)[0].iloc[0, 0] == frame.iloc[0, 0]
+        pair[1].iloc[2] = frame.iloc[1, 0]
+        assert pair[0].iloc[2, 0] == frame.iloc[2, 0]
+
+
+HOLDERS = {
+    "array": (lambda array: array, lambda value: value),
+    "dict": (lambda array: {"a": array}, lambda value: value["a"]),
+    "arrow": (lambda array: pa.table({"a": array}), lambda value: value["a"].to_numpy()),
+    "polars": (lambda array: [pl.Series(array)], lambda value: value[0].to_numpy()),
+    "pandas": (lambda array: pd.Series(array), lambda value: value.to_numpy()),
+}
+
+
+@pytest.mark.parametrize("length", [5, 20_000, MIB])
+@pytest.mark.parametrize(("wrap", "unwrap"), HOLDERS.values(), ids=HOLDERS)
+def test_a_write_that_ignores_the_read_only_flag_changes_only_that_readers_array(wrap, unwrap, length):
+    @treadle.remote(max_retries=0)
+    def meddle(first, second, refs):
+        third = treadle.get(refs[0])
+        np.add.at(unwrap(first), [0, 0, 1], 1)
+        np.add.at(unwrap(treadle.get(refs[0])), [2], 1)
+        own = treadle.put(wrap(np.zeros(length)))
+        np.add.at(unwrap(treadle.get(own)), [2], 1)
+        return [unwrap(value).any() for value in (second, third, treadle.get(refs[0]), treadle.get(own))]
+
+    for ref in (treadle.put(wrap(np.zeros(length))), on("b", treadle.remote(lambda: wrap(np.zeros(length)))).remote()):
+        assert treadle.get(on("b", meddle).remote(ref, ref, [ref])) == [False] * 4
+        np.add.at(unwrap(treadle.get(ref)), [0], 1)
+        assert not unwrap(treadle.get(ref)).any()
+
+
+def test_a_map_column_from_parquet_is_pickled_with_its_nulls_counted():
+    """Before its release 26, pyarrow aborts the process that loads a map whose keys have not been counted."""
+    from treadle._serialization import tables
+
+    file = io.BytesIO()
+    pq.write_table(pa.table({"tags": pa.array([[("a", 1)], None], pa.map_(pa.string(), pa.int64()))}), file)
+    table = pq.read_table(file)
+
+    def counts(data):
+        return [data[2], *(count for child in data[5] for count in counts(child))]
+
+    assert counts(tables._reduce_pyarrow(table["tags"].chunk(0))[1][0]) == [1, 0, 0, 0]
+    assert [copy.to_pylist() for copy in copies_of(table)] == [table.to_pylist()] * 3
+
+
+def test_an_older_polars_is_given_only_flat_columns_through_arrow(monkeypatch):
+    monkeypatch.setattr(pl, "__version__", "1.30.0")
+    frame = pl.DataFrame({"key": [1, 1], "tag": pl.Series(["a", "b"], dtype=pl.Enum(["a", "b"]))})
+    assert treadle._native.table_buffers(frame["key"])
+    for value in (frame[:0], frame.group_by("key").agg("tag"), frame["key"].implode()):
+        assert treadle._native.table_buffers(value) is None
+        assert treadle.get(treadle.put(value)).equals(value)
