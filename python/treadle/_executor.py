@@ -44,22 +44,23 @@ def _call(function: Callable[..., object], /, *args: object, **kwargs: object) -
 class _Future(futures.Future[T]):
     """A future that cancels its task when it is cancelled."""
 
-    def __init__(self, ref: ObjectRef[Any]) -> None:
-        super().__init__()
-        self._ref: ObjectRef[Any] | None = ref
+    def follow(self, ref: ObjectRef[Any]) -> None:
+        super().follow(ref)
+        if self.cancelled():
+            _cancel_task(ref)
 
     def cancel(self) -> bool:
         ref = self._ref
         if not super().cancel():
             return False
         if ref is not None:
-            with contextlib.suppress(RayError):  # The job has ended, and the task with it.
-                _native.cancel(ref, False, True)
+            _cancel_task(ref)
         return True
 
-    def settle(self, value: Any, error: Exception | None) -> None:
-        self._ref = None
-        super().settle(value, error)
+
+def _cancel_task(ref: ObjectRef[Any]) -> None:
+    with contextlib.suppress(RayError):  # The job has ended, and the task with it.
+        _native.cancel(ref, False, True)
 
 
 class Executor(concurrent.futures.Executor):
@@ -74,9 +75,10 @@ class Executor(concurrent.futures.Executor):
         if "num_returns" in options or "max_calls" in options:
             raise ValueError("An Executor takes neither 'num_returns' nor 'max_calls'.")
         self._options = _options.merged({}, _options.checked("task", options))
-        self._unfinished: set[concurrent.futures.Future[Any]] = set()
+        # Each unfinished future, with the thread that is still submitting it, if one is. There is no lock, because a
+        # finalizer or a signal handler may call the executor in the middle of `submit`.
+        self._unfinished: dict[concurrent.futures.Future[Any], int | None] = {}
         self._is_open = True
-        self._lock = threading.Lock()
 
     @property
     def _max_workers(self) -> int:
@@ -87,25 +89,30 @@ class Executor(concurrent.futures.Executor):
         """Starts `fn(*args, **kwargs)` somewhere on the cluster."""
         options: dict[str, Any] = {"name": getattr(fn, "__name__", type(fn).__name__)} | self._options
         task: Any = _call.options(**options)
-        with self._lock:
+        future: _Future[T] = _Future()
+        try:
+            # The future is listed before the check, so `shutdown` either sees it or has this call refused.
+            self._unfinished[future] = threading.get_ident()
             if not self._is_open:
                 raise RuntimeError("cannot schedule new futures after shutdown")
             named = {name: _by_value(argument) for name, argument in kwargs.items()}
-            ref = task.remote(_Copied(fn), *map(_by_value, args), **named)
-            future: _Future[T] = _Future(ref)
-            # The future is listed only after `resolve` has returned. Otherwise, after a Ctrl-C in between, `shutdown`
-            # would wait for a future that nothing will ever settle.
-            futures.resolve(ref, now=future.settle, later=future.settle)
-            self._unfinished.add(future)
-        future.add_done_callback(self._unfinished.discard)
+            future.follow(task.remote(_Copied(fn), *map(_by_value, args), **named))
+            self._unfinished[future] = None
+        except BaseException:
+            future.cancel()
+            raise
+        finally:
+            future.add_done_callback(self._unfinished.pop)
         return future
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Refuses further calls. The job itself goes on."""
-        with self._lock:
-            self._is_open = False
-            unfinished = self._unfinished.copy()
+        self._is_open = False
+        unfinished = self._unfinished.copy()
         for future in unfinished if cancel_futures else ():
             future.cancel()
-        if wait:
-            concurrent.futures.wait(unfinished)
+        for future, submitter in unfinished.items() if wait else ():
+            # A `submit` that this call has interrupted cannot go on until this call returns.
+            if submitter != threading.get_ident():
+                with contextlib.suppress(concurrent.futures.CancelledError):
+                    future.exception()

@@ -5,7 +5,9 @@ from __future__ import annotations
 from typing import TYPE_CHECKING, TypeVar
 
 from treadle import exceptions
+from treadle._objects import futures
 from treadle._serialization.errors import failure_error, lost_error
+from treadle._serialization.imports import import_module
 from treadle._serialization.pickling import pickle_parts
 from treadle._serialization.tables import polars_frame_maker, polars_survives_arrow
 from treadle._session.current import coroutine_task
@@ -52,12 +54,9 @@ def problem_error(problem: _Problem, message: str) -> exceptions.RayError:
 
 
 def ref_future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:
-    from treadle._objects import futures
-
     return futures.future(ref)
 
 
 def ref_asyncio_future(ref: ObjectRef[T]) -> asyncio.Future[T]:
-    from treadle._objects import asyncio_futures
-
-    return asyncio_futures.value(ref)
+    future: asyncio.Future[T] = import_module("treadle._objects.asyncio_futures").value(ref)
+    return future

@@ -260,6 +260,9 @@ class CompletionQueue:
         The caller must keep `ref` alive until it has taken the token.
         """
 
+    def unwatch(self, ref: ObjectRef[Any], token: int) -> None:
+        """Undoes `watch`. The token may still come, if `ref` is no longer pending."""
+
     def take(self, most: int, timeout: float | None = None) -> list[int]:
         """Blocks until there are tokens, and returns them. Returns an empty list if the time runs out.
 

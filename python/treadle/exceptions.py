@@ -15,6 +15,10 @@ if TYPE_CHECKING:
     from treadle._native import ObjectRef
 
 
+# A class may hide its exceptions' `args` behind a property of its own.
+_ARGS: Any = vars(BaseException)["args"]
+
+
 class RayError(Exception):
     """The base of every error that Treadle defines."""
 
@@ -28,14 +32,18 @@ TreadleError = RayError
 class RayTaskError(RayError):
     """A task raised `cause`. What `get` raises is an instance of the cause's class too, where that is possible."""
 
+    function_name: str
+    traceback_str: str
+    cause: BaseException
+    pid: int
+    ip: str
+    __fields: tuple[str, str, BaseException, int, str]
+
     def __init__(self, function_name: str, traceback_str: str, cause: BaseException, pid: int = 0, ip: str = ""):
         # A private copy is kept, because `as_instanceof_cause` lets the cause's attributes overwrite the public ones.
-        self.__fields = (function_name, traceback_str, cause, pid, ip)
-        self.function_name = function_name
-        self.traceback_str = traceback_str
-        self.cause = cause
-        self.pid = pid
-        self.ip = ip
+        # They are not assigned in the usual way, because the cause's class may have a property of the same name.
+        vars(self).update(function_name=function_name, traceback_str=traceback_str, cause=cause, pid=pid, ip=ip)
+        vars(self)["_RayTaskError__fields"] = (function_name, traceback_str, cause, pid, ip)
 
     def __str__(self) -> str:
         function_name, traceback_str, _, pid, ip = self.__fields
@@ -48,7 +56,7 @@ class RayTaskError(RayError):
         """Returns this error as one that `except` also catches under the cause's class."""
         cause = self.cause
         # A remote SystemExit or KeyboardInterrupt must not end the process that reads it.
-        if isinstance(self, type(cause)) or not isinstance(cause, Exception):
+        if isinstance(self, type(cause)) or isinstance(cause, SystemExit | KeyboardInterrupt):
             return self
         try:
             combined = _new_combined_error(cause)
@@ -63,7 +71,7 @@ def _as_instanceof_cause(*fields: Any) -> RayTaskError:
     return RayTaskError(*fields).as_instanceof_cause()
 
 
-def _new_combined_error(cause: Exception) -> RayTaskError:
+def _new_combined_error(cause: BaseException) -> RayTaskError:
     """Returns an uninitialised instance of a new class that derives from both `RayTaskError` and the cause's class.
 
     The instance forwards the attributes that it lacks to the cause.
@@ -72,20 +80,32 @@ def _new_combined_error(cause: Exception) -> RayTaskError:
     members: dict[str, Any] = {
         "__module__": __name__,
         "__getattr__": lambda _self, name: getattr(cause, name),
+        # Python and Treadle set attributes on an error as it is raised, even if its class is a frozen dataclass.
+        "__setattr__": BaseException.__setattr__,
+        "__bool__": lambda _self: True,  # A future whose error was false would return `None`.
+        "cause": cause,
     }
     # Slots such as `errno` exist, empty, on the new instance, so `__getattr__` would never be asked for them.
     members |= {name: property(attrgetter(f"cause.{name}")) for name in _slots_of(kind) if name != "cause"}
     combined: Any = type(f"RayTaskError({kind.__name__})", (RayTaskError, kind), members)
-    if isinstance(cause, ExceptionGroup):
-        error: RayTaskError = ExceptionGroup.__new__(combined, cause.message, cause.exceptions)
+    if isinstance(cause, BaseExceptionGroup):
+        error: RayTaskError = ExceptionGroup.__new__(combined, cause.message, _as_exceptions(cause))
     else:
         # The cause's own `__new__` may need arguments, so this uses that of the builtin whose layout the class has.
         layout = combined
         while layout.__module__ != "builtins":
             layout = layout.__base__
         error = layout.__new__(combined)
-    error.args = cause.args
+    _ARGS.__set__(error, _ARGS.__get__(cause))
     return error
+
+
+def _as_exceptions(group: BaseExceptionGroup[Any]) -> list[Exception]:
+    """Returns the group's members. A group that is a `RayTaskError` is an `Exception`, so each must be one too."""
+    return [
+        member if isinstance(member, Exception) else _as_instanceof_cause("task", repr(member), member)
+        for member in group.exceptions
+    ]
 
 
 def _slots_of(kind: type[BaseException]) -> list[str]:

@@ -1,5 +1,7 @@
 """An exception in a task reaches whoever reads its result."""
 
+import asyncio
+import dataclasses
 import errno
 import threading
 
@@ -206,3 +208,56 @@ def test_a_message_may_hold_any_character():
     with pytest.raises(Boom, match="zero") as caught:
         treadle.get(fail.remote("a \0 zero, é"))
     assert caught.value.cause.args == ("a \0 zero, é",)
+
+
+class QueryFailed(Exception):
+    def __init__(self, query):
+        self.query = query
+
+    args = property(lambda self: (self.query,))
+    cause = pid = property(lambda self: "its own")
+
+
+@dataclasses.dataclass(frozen=True)
+class Frozen(Exception):
+    reason: str
+
+
+class StopEarly(BaseException):
+    pass
+
+
+class NoProblems(Exception):
+    def __len__(self):
+        return 0
+
+
+UNUSUAL_ERRORS = [QueryFailed, Frozen, StopEarly, NoProblems, GeneratorExit, asyncio.CancelledError]
+
+
+@pytest.mark.treadle_only("Ray loses the class of some of these")
+@pytest.mark.parametrize("kind", [*UNUSUAL_ERRORS, BaseExceptionGroup])
+def test_an_unusual_exception_is_caught_by_its_own_class(kind):
+    @treadle.remote
+    def refuse():
+        raise kind("why", [StopEarly()]) if kind is BaseExceptionGroup else kind("why")
+
+    for read in (treadle.get, lambda ref: ref.future().result()):
+        with pytest.raises(kind) as caught:
+            read(refuse.remote())
+        assert isinstance(caught.value, RayTaskError)
+        assert type(caught.value.cause) is kind
+        assert "in refuse" in str(caught.value)
+
+
+@pytest.mark.treadle_only("the error is Treadle's own")
+def test_the_error_for_an_unreachable_actor_names_the_ref():
+    from types import SimpleNamespace
+
+    from treadle._serialization.errors import failure_error
+
+    failure = SimpleNamespace(kind="lost", loss="actor_silent", interruption=b"?", actor_id="a1", object_id="0b1ec7")
+    error = failure_error(failure)
+    assert isinstance(error, exceptions.ActorUnreachableError)
+    assert error.object_ref_hex == "0b1ec7"
+    assert "0b1ec7" in str(error)

@@ -218,3 +218,16 @@ def test_a_join_that_was_lost_with_two_nodes_is_made_again(cluster):
             cluster.remove_node(node, allow_graceful=False)
         cluster.add_node(num_cpus=2)
         assert_frame_equal(unordered(joined.compute()), unordered(pd.concat(map(make, range(4)))))
+
+
+def test_a_shuffled_partition_computes_and_changes_as_the_original_does():
+    def use(partition):
+        if len(partition):
+            partition.loc[partition.index[0], "when"] = partition.when.max()
+        return (partition.ns // partition.step).astype(str)
+
+    frame = pd.DataFrame({"key": 0, "ns": 1_700_000_000_123_456_789, "step": pd.array([7, None] * 2, "Int64")})
+    frame["when"] = pd.date_range("2020", periods=4, tz="UTC")
+    lazy = dd.from_pandas(frame, npartitions=2)
+    assert lazy.shuffle("key").map_partitions(use, meta=(None, str)).compute().equals(use(frame.copy()))
+    assert lazy.step.cumsum().compute().equals(frame.step.copy().cumsum())

@@ -233,3 +233,23 @@ def test_several_returns_whose_reducers_fill_one_shared_array_each_keep_their_ow
         return rows
 
     assert [row.cells[-1] for row in treadle.get(make.remote())] == [0, 1, 2]
+
+
+@pytest.mark.parametrize("is_used", [False, True], ids=["unused", "used"])
+def test_the_remote_method_itself_can_be_passed_as_a_callback(is_used):
+    @treadle.remote(max_pending_calls=10)
+    class Doubler:
+        def double(self, number=0):
+            return 2 * number
+
+        def count(self, number=0):
+            yield number
+
+    @treadle.remote
+    def use(make, double, count, echo):
+        return treadle.get([make().double.remote(1), double(2), next(count(5)), echo(6)])
+
+    actor, echo = Doubler.remote(), treadle.remote(lambda number=0: number)
+    if is_used:
+        treadle.get([actor.double.remote(), next(actor.count.remote()), echo.remote()])
+    assert treadle.get(use.remote(Doubler.remote, actor.double.remote, actor.count.remote, echo.remote)) == [2, 4, 5, 6]

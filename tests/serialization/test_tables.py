@@ -44,7 +44,12 @@ def polars_values(draw):
     return value[draw(st.integers(0, 9)) :]
 
 
-VALUES = {"arrow": frames.ARROW_VALUES, "polars": polars_values(), "polars chunks": frames.polars_chunks(), "pandas": frames.pandas_values()}
+VALUES = {
+    "arrow": frames.ARROW_VALUES,
+    "polars": polars_values(),
+    "polars chunks": frames.polars_chunks(),
+    "pandas": frames.pandas_values(),
+}
 each_library = pytest.mark.parametrize("library", VALUES)
 
 

@@ -200,9 +200,13 @@ def polars_chunks(draw):
     flat = st.sampled_from(_FLAT_POLARS_TYPES)
     kind, values = draw(flat | _nested_polars_type(flat) | _nested_polars_type(_nested_polars_type(flat)))
     hollow = st.sampled_from([None, []]) if kind == pl.List else st.none()
-    chunks = draw(st.lists(st.lists(hollow, max_size=3) | st.lists(st.none() | values, max_size=3), min_size=1, max_size=3))
+    chunks = draw(
+        st.lists(st.lists(hollow, max_size=3) | st.lists(st.none() | values, max_size=3), min_size=1, max_size=3)
+    )
     try:
-        series = pl.concat([pl.Series(draw(st.sampled_from(["a", ""])), chunk, kind) for chunk in chunks], rechunk=False)
+        series = pl.concat(
+            [pl.Series(draw(st.sampled_from(["a", ""])), chunk, kind) for chunk in chunks], rechunk=False
+        )
         series = series[draw(st.integers(0, 2)) :]
         series.to_list()
     except (Exception, pl.exceptions.PanicException):

@@ -10,21 +10,24 @@ from functools import partial
 from typing import Any, TypeVar
 
 from treadle._native import ObjectRef
-from treadle._objects.callbacks import when_ready
+from treadle._objects.callbacks import Stop, when_ready
 from treadle._objects.futures import resolve
-from treadle.exceptions import RayTaskError
+from treadle.exceptions import RaySystemError, RayTaskError
 
 T = TypeVar("T")
+
+# asyncio would mistake these errors for a return, or for the end of the coroutine that awaits.
+_MISTAKEN = (StopIteration, GeneratorExit, asyncio.CancelledError)
 
 
 class _LoopInbox:
     """Carries results from other threads to one event loop, and wakes the loop only once for each batch of them."""
 
     def __init__(self) -> None:
-        self._results: deque[tuple[asyncio.Future[Any], object, Exception | None]] = deque()
+        self._results: deque[tuple[asyncio.Future[Any], object, BaseException | None]] = deque()
         self._woken = False
 
-    def post(self, future: asyncio.Future[Any], value: object, error: Exception | None) -> None:
+    def post(self, future: asyncio.Future[Any], value: object, error: BaseException | None) -> None:
         self._results.append((future, value, error))
         if not self._woken:
             self._woken = True
@@ -45,15 +48,21 @@ _inboxes: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _LoopInbox] = wea
 
 def value(ref: ObjectRef[T]) -> asyncio.Future[T]:
     future, inbox = _new_future()
-    resolve(ref, now=partial(_settle, future), later=partial(inbox.post, future))
+    _stop_when_done(future, resolve(ref, now=partial(_settle, future), later=partial(inbox.post, future)))
     return future
 
 
 def readiness(ref: ObjectRef[Any]) -> asyncio.Future[None]:
     """Returns a future that is done when the ref is ready. The ref's value is not read."""
     future, inbox = _new_future()
-    when_ready(ref, partial(inbox.post, future, None))
+    _stop_when_done(future, when_ready(ref, partial(inbox.post, future, None)))
     return future
+
+
+def _stop_when_done(future: asyncio.Future[Any], stop: Stop) -> None:
+    """A future that is cancelled, as by a timeout, must not be kept until its ref is ready."""
+    if not future.done():
+        future.add_done_callback(lambda _: stop())
 
 
 def _new_future() -> tuple[asyncio.Future[Any], _LoopInbox]:
@@ -61,10 +70,12 @@ def _new_future() -> tuple[asyncio.Future[Any], _LoopInbox]:
     return loop.create_future(), _inboxes.get(loop) or _inboxes.setdefault(loop, _LoopInbox())
 
 
-def _settle(future: asyncio.Future[Any], value: object, error: Exception | None) -> None:
-    if isinstance(error, RayTaskError) and isinstance(error, StopIteration):
-        # `await` would mistake a `StopIteration` for a return, so the error is rebuilt as a plain `RayTaskError`.
+def _settle(future: asyncio.Future[Any], value: object, error: BaseException | None) -> None:
+    if isinstance(error, RayTaskError) and isinstance(error, _MISTAKEN):
         error = RayTaskError(error.function_name, error.traceback_str, error.cause, error.pid, error.ip)
+    elif isinstance(error, (*_MISTAKEN, SystemExit, KeyboardInterrupt)):
+        raised, error = error, RaySystemError(f"Unpickling the value raised {error!r}.")
+        error.__cause__ = raised
     with contextlib.suppress(asyncio.InvalidStateError):  # The future has been cancelled.
         if error is None:
             future.set_result(value)

@@ -1,7 +1,11 @@
 """Runs a callback when a ref is ready. `ref.future()` and `await ref` are built on this.
 
-One thread reads a completion queue, and runs no user code. The callbacks run on a pool of threads, which grows whenever
-all of its threads are stuck. So a callback that blocks, even on another future, delays the others only briefly.
+The callbacks run on a pool of threads, which grows whenever all of its threads are stuck. So a callback that blocks,
+even on another future, delays the others only briefly.
+
+Two dispatching threads read a completion queue and feed the pool. They call no user code, but Python's collector may
+run a finalizer on any thread, and the finalizer may wait for a future. Only one collection runs at a time, so the other
+dispatching thread is then free. For the same reason, nothing here holds a lock.
 """
 
 from __future__ import annotations
@@ -11,21 +15,30 @@ import os
 import queue
 import threading
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 from treadle import _native
 from treadle._native import ObjectRef
 from treadle._session import lifecycle
+from treadle.exceptions import RaySystemError
+
+T = TypeVar("T")
 
 # A callback is given `None` once its ref is ready, or the error that explains why the ref never will be.
 Callback = Callable[[Exception | None], object]
+# A function that withdraws a callback, and frees what it holds. It does nothing once the callback has started.
+Stop = Callable[[], None]
 
 _BATCH = 1024
 _STUCK_SECONDS = 0.02
 _IDLE_SECONDS = 2.0
 _MOST_THREADS = 4096
+# How soon a dispatching thread takes over the work that the other one has left half done.
+_TAKE_OVER_SECONDS = 1.0
+_THREAD_NAME = "treadle-futures"
 
 
 class _ElasticThreadPool:
@@ -46,9 +59,13 @@ class _ElasticThreadPool:
         queued, running = self._queue.qsize(), len(self._threads)
         if not running or time.monotonic() - self._last_progress > _STUCK_SECONDS:
             for _ in range(min(queued, max(running, 1), _MOST_THREADS - running)):
-                thread = threading.Thread(target=self._run, name="treadle-futures-runner", daemon=True)
+                thread = threading.Thread(target=self._run, name=f"{_THREAD_NAME}-runner", daemon=True)
                 self._threads.add(thread)
-                thread.start()
+                try:
+                    thread.start()
+                except (RuntimeError, MemoryError):  # The process can start no more threads just now.
+                    self._threads.remove(thread)
+                    break
             self._last_progress = time.monotonic()
         return queued > 0
 
@@ -72,10 +89,12 @@ class _Dispatcher:
         self._completions = _native.CompletionQueue()
         self._tokens = itertools.count()
         self._waiting: dict[int, tuple[ObjectRef[Any], Callback]] = {}
+        self._ready: deque[int] = deque()
         self._pool = _ElasticThreadPool()
-        threading.Thread(target=self._dispatch, name="treadle-futures", daemon=True).start()
+        self._unstarted = [self._dispatch] * 2
 
-    def watch(self, ref: ObjectRef[Any], callback: Callback) -> None:
+    def watch(self, ref: ObjectRef[Any], callback: Callback) -> Stop:
+        self._start_threads()
         token = next(self._tokens)
         self._waiting[token] = (ref, callback)
         try:
@@ -83,36 +102,68 @@ class _Dispatcher:
         except Exception:
             self._waiting.pop(token, None)
             raise
+        return partial(self._stop, token)
+
+    def _stop(self, token: int) -> None:
+        if waiting := self._waiting.pop(token, None):
+            self._completions.unwatch(waiting[0], token)
+
+    def _start_threads(self) -> None:
+        for target in _drain(self._unstarted.pop) if self._unstarted else ():
+            try:
+                threading.Thread(target=target, name=_THREAD_NAME, daemon=True).start()
+            except BaseException:
+                self._unstarted.append(target)
+                raise
 
     def _dispatch(self) -> None:
         try:
             while True:
-                for token in self._completions.take(_BATCH, _STUCK_SECONDS if self._pool.grow_if_stuck() else None):
-                    self._pool.add(partial(self._waiting.pop(token)[1], None))
-        except Exception as session_ended:
-            while self._waiting:
-                _, (_, callback) = self._waiting.popitem()
-                self._pool.add(partial(callback, session_ended))
+                self._dispatch_batch()
+        except RaySystemError as session_ended:
+            for token in list(self._waiting):
+                self._pool.add(partial(self._call, token, session_ended))
         while self._pool.grow_if_stuck():
             time.sleep(_STUCK_SECONDS)
+
+    def _dispatch_batch(self) -> None:
+        try:
+            timeout = _STUCK_SECONDS if self._pool.grow_if_stuck() else _TAKE_OVER_SECONDS
+            self._ready.extend(self._completions.take(_BATCH, timeout))
+            for token in _drain(self._ready.popleft):
+                self._pool.add(partial(self._call, token, None))
+        except MemoryError:
+            time.sleep(_STUCK_SECONDS)
+
+    def _call(self, token: int, error: Exception | None) -> None:
+        if waiting := self._waiting.pop(token, None):
+            waiting[1](error)
 
     def _end_session(self) -> None:
         _by_process.pop(os.getpid(), None)
 
 
+def _drain(pop: Callable[[], T]) -> Iterator[T]:
+    """Yields the items of a list or a deque, from which other threads may be taking items too."""
+    while True:
+        try:
+            item = pop()
+        except IndexError:
+            return
+        yield item
+
+
 # The dispatchers are keyed by pid, because a forked child has none of its parent's threads.
 _by_process: dict[int, _Dispatcher] = {}
-_starting = threading.RLock()
 
 
-def when_ready(ref: ObjectRef[Any], callback: Callback) -> None:
-    dispatcher = _by_process.get(os.getpid()) or _start()
-    dispatcher.watch(ref, callback)
+def when_ready(ref: ObjectRef[Any], callback: Callback) -> Stop:
+    dispatcher = _by_process.get(os.getpid())
+    if dispatcher is None:
+        dispatcher = _by_process.setdefault(os.getpid(), _Dispatcher())
+        lifecycle.reset_at_shutdown(dispatcher)
+    return dispatcher.watch(ref, callback)
 
 
-def _start() -> _Dispatcher:
-    with _starting:
-        if os.getpid() not in _by_process:
-            dispatcher = _by_process[os.getpid()] = _Dispatcher()
-            lifecycle.reset_at_shutdown(dispatcher)
-        return _by_process[os.getpid()]
+def is_callback_thread() -> bool:
+    return threading.current_thread().name.startswith(_THREAD_NAME)

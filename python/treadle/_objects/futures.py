@@ -9,13 +9,13 @@ from typing import Any, TypeVar
 
 from treadle import _native
 from treadle._native import ObjectRef
-from treadle._objects.callbacks import when_ready
+from treadle._objects import callbacks
 from treadle.exceptions import GetTimeoutError
 
 T = TypeVar("T")
 
 # A function that settles a future. It is given a value and `None`, or `None` and an error.
-Settle = Callable[[Any, Exception | None], object]
+Settle = Callable[[Any, BaseException | None], object]
 
 
 class Future(concurrent.futures.Future[T]):
@@ -27,6 +27,15 @@ class Future(concurrent.futures.Future[T]):
     def __init__(self) -> None:
         super().__init__()
         self._settled = threading.Lock()
+        self._ref: ObjectRef[Any] | None = None
+        self._stop_watching: callbacks.Stop = _do_nothing
+
+    def follow(self, ref: ObjectRef[Any]) -> None:
+        """Has the future settled with the ref's value."""
+        self._ref = ref
+        self._stop_watching = resolve(ref, now=self.settle, later=self.settle)
+        if self.done():
+            self._let_go()
 
     def cancel(self) -> bool:
         if not super().cancel():
@@ -34,8 +43,9 @@ class Future(concurrent.futures.Future[T]):
         self.settle(None, None)  # `cancel` alone would not wake `concurrent.futures.wait` or `as_completed`.
         return True
 
-    def settle(self, value: Any, error: Exception | None) -> None:
+    def settle(self, value: Any, error: BaseException | None) -> None:
         """Sets the result or the error. Any later call does nothing."""
+        self._let_go()
         if not self._settled.acquire(blocking=False) or not self.set_running_or_notify_cancel():
             return
         if error is None:
@@ -43,25 +53,52 @@ class Future(concurrent.futures.Future[T]):
         else:
             self.set_exception(error)
 
+    def result(self, timeout: float | None = None) -> T:
+        self._settle_if_left_to_this_thread(timeout)
+        return super().result(timeout)
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        self._settle_if_left_to_this_thread(timeout)
+        return super().exception(timeout)
+
+    def _settle_if_left_to_this_thread(self, timeout: float | None) -> None:
+        """A finalizer may wait for a future on the very thread that was about to settle it."""
+        if (ref := self._ref) is not None and callbacks.is_callback_thread() and _native.is_ready(ref):
+            _settle_if_read(ref, None if timeout is None else max(timeout, 0), self.settle)
+
+    def _let_go(self) -> None:
+        stop, self._stop_watching, self._ref = self._stop_watching, _do_nothing, None
+        stop()
+
 
 def future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:
     result: Future[T] = Future()
-    resolve(ref, now=result.settle, later=result.settle)
+    result.follow(ref)
     return result
 
 
-def resolve(ref: ObjectRef[Any], now: Settle, later: Settle) -> None:
+def resolve(ref: ObjectRef[Any], now: Settle, later: Settle) -> callbacks.Stop:
     """Calls `now` before returning if the value is available at once. Otherwise calls `later`, on another thread."""
-    if _native.is_ready(ref):
-        value, error = _read(ref, timeout=0)
-        if type(error) is not GetTimeoutError:
-            now(value, error)
-            return
-    when_ready(ref, lambda ended: later(None, ended) if ended else later(*_read(ref, timeout=None)))
+    if _native.is_ready(ref) and _settle_if_read(ref, 0, now):
+        return _do_nothing
+    return callbacks.when_ready(ref, lambda ended: later(None, ended) if ended else later(*_read(ref, timeout=None)))
 
 
-def _read(ref: ObjectRef[T], timeout: float | None) -> tuple[T | None, Exception | None]:
+def _do_nothing() -> None:
+    pass
+
+
+def _settle_if_read(ref: ObjectRef[Any], timeout: float | None, settle: Settle) -> bool:
+    value, error = _read(ref, timeout)
+    if isinstance(error, KeyboardInterrupt) and threading.current_thread() is threading.main_thread():
+        raise error
+    if is_read := type(error) is not GetTimeoutError:
+        settle(value, error)
+    return is_read
+
+
+def _read(ref: ObjectRef[T], timeout: float | None) -> tuple[T | None, BaseException | None]:
     try:
         return _native.get(ref, timeout), None
-    except Exception as error:
+    except BaseException as error:  # Unpickling runs the value's own code, which may raise anything.
         return None, error

@@ -124,14 +124,14 @@ class _WithoutInit:
         slots = {name: getattr(error, name, None) for name in exceptions._slots_of(type(error))}
         if isinstance(error, AttributeError):
             del slots["obj"]  # This is the object that lacked the attribute, which is often a whole actor.
-        return _rebuild, (type(error), error.args, vars(error), slots)
+        return _rebuild, (type(error), exceptions._ARGS.__get__(error), vars(error), slots)
 
 
 def _rebuild(
     kind: type[BaseException], args: tuple[Any, ...], fields: dict[str, Any], slots: dict[str, Any]
 ) -> BaseException:
     error = kind.__new__(kind)
-    error.args = args
+    exceptions._ARGS.__set__(error, args)
     vars(error).update(fields)
     for name, value in slots.items():
         if value is not getattr(error, name, ...):
@@ -233,7 +233,8 @@ def _loss(failure: Failure, preamble: str = "") -> ObjectLostError:
     if failure.interruption is None:
         message = f"Object {failure.object_id} is lost: {explanation}."
     elif failure.actor_id is not None:
-        message = f"Actor {failure.actor_id} is unavailable: {explanation}. {_NOT_FINAL}"
+        message = f"Actor {failure.actor_id} is unavailable: {explanation}. "
+        message += f"Object {failure.object_id} waits for it. {_NOT_FINAL}"
     else:
         message = f"Object {failure.object_id} is lost for now: {explanation}. {_NOT_FINAL}"
     error = kind(preamble + message)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, TypeVar, cast, overload
 
@@ -16,6 +17,15 @@ B = TypeVar("B")
 C = TypeVar("C")
 D = TypeVar("D")
 E = TypeVar("E")
+
+
+class _PreparedRemote(functools.partial[Any]):
+    """Takes the place of a submitter's `remote` method. It can be pickled, as the method can."""
+
+    _origin: object
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return getattr, (self._origin, "remote")
 
 
 class Submitter(Generic[Target_co, Out_co]):
@@ -73,8 +83,15 @@ class Submitter(Generic[Target_co, Out_co]):
         """Submits a call, and returns at once. A ref given as a whole argument is replaced by its value."""
         # The first call stores the native template as an instance attribute that hides this method, so later calls run
         # no Python code here.
-        submit = vars(self).get("remote") or vars(self).setdefault("remote", self._prepare())
+        submit = vars(self).get("remote") or vars(self).setdefault("remote", self._prepared_remote())
         return submit(*args, **kwargs)
+
+    def _prepared_remote(self) -> _PreparedRemote:
+        remote = _PreparedRemote(self._prepare())
+        # The origin is a copy, because a cycle through this object would keep an actor alive after its last handle.
+        remote._origin = object.__new__(type(self))
+        vars(remote._origin).update(vars(self))
+        return remote
 
     def _remote(
         self, args: Iterable[Any] | None = None, kwargs: Mapping[str, Any] | None = None, **options: Any

@@ -130,6 +130,11 @@ impl Owner {
         self.route_component_events();
     }
 
+    /// Undoes [`Self::follow`]. The token still comes if the record has already stopped being pending.
+    pub fn unfollow(&mut self, queue: OperationId, record: RecordId, token: u64) {
+        super::reads::Reads::unfollow(&mut self.objects, queue, record, token);
+    }
+
     pub fn take_tokens(&mut self, queue: OperationId, most: usize) -> Vec<u64> {
         self.reads.take_tokens(queue, most)
     }

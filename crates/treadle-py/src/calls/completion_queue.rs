@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pyo3::prelude::*;
+use treadle_core::owner::Owner;
 use treadle_core::protocol::ids::{OperationId, RecordId, Span};
 use treadle_core::protocol::time::Time;
 
@@ -74,6 +75,11 @@ impl CompletionQueue {
 
     fn watch(&self, r#ref: &ObjectRef, token: u64) -> PyResult<()> {
         self.watch_all([(r#ref.id()?.record, token)])
+    }
+
+    fn unwatch(&self, r#ref: &ObjectRef, token: u64) {
+        let unfollow = |owner: &mut Owner| owner.unfollow(self.operation, r#ref.object().record, token);
+        let _an_ended_session_watches_nothing = self.session.with(unfollow);
     }
 
     #[pyo3(signature = (most, timeout = None))]

@@ -11,8 +11,8 @@ use std::{io, process, thread};
 use treadle_core::protocol::member::Member;
 use treadle_net::Connection;
 
+use super::Session;
 use super::failover::Failover;
-use super::{Session, warn};
 use crate::{clock, threads};
 
 pub fn start(session: Arc<Session>) -> io::Result<()> {
@@ -43,15 +43,16 @@ fn serve(session: &Arc<Session>) {
 fn start_failover_if_requested(session: &Arc<Session>) {
     let Some(failover) = &session.failover else { return };
     let Some(candidates) = failover.begin_dialling() else { return };
-    let session = Arc::clone(session);
+    let dialling = Arc::clone(session);
     let dial = move || {
+        let session = dialling;
         let failover = session.failover.as_ref().expect("only a session with a failover starts this thread");
         move_to_first_that_answers(&session, failover, &candidates);
         failover.end_dialling();
     };
     if let Err(error) = thread::Builder::new().name("treadle-dial".into()).spawn(dial) {
         failover.end_dialling();
-        warn(&format!("cannot start a thread to reach another node: {error}"));
+        session.warnings.add(format!("cannot start a thread to reach another node: {error}"));
     }
 }
 

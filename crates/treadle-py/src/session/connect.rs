@@ -119,6 +119,7 @@ fn start(
         submit_queue: SubmitQueue::new(owner.id()),
         state: FairMutex::new(State::new(owner)),
         printed: Condvar::new(),
+        warnings: Arc::default(),
         last_active: AtomicU64::new(0),
         stopped: AtomicBool::new(false),
         failover,

@@ -11,7 +11,7 @@ use treadle_core::owner::Effect;
 use treadle_core::protocol::time::Time;
 use treadle_net::framing::Received;
 
-use super::{Session, warn};
+use super::Session;
 use crate::{clock, interpreter};
 
 /// A call that comes within this time of the last packet or the last call is part of a burst, and shares a packet.
@@ -25,6 +25,8 @@ const POLL_FOR: Duration = Duration::from_micros(500);
 /// outrun the owner, so that the backlog forms in the owner's inbound queue and not in the socket. Urgent questions can
 /// overtake the backlog only in that queue.
 const READ_FOR: Duration = Duration::from_millis(8);
+/// How long a worker that has lost its link waits for its last warning to be written.
+const LAST_WARNING_WITHIN: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Has the background thread flush within a millisecond, which costs the caller almost nothing.
@@ -57,6 +59,7 @@ impl Session {
     pub(super) fn flush_by(&self, deadline: Instant) {
         while self.poll_once().is_some_and(|due| due <= clock::now()) && Instant::now() < deadline {}
         self.link.write_by(deadline);
+        self.warnings.finish_by(deadline);
     }
 
     /// Polls the owner once and carries out its effects. Returns when the owner should next be polled.
@@ -84,7 +87,7 @@ impl Session {
         for effect in effects {
             match effect {
                 Effect::Send(frame) => sent |= outbound.queue(&frame),
-                Effect::Warn(warning) => warn(&warning),
+                Effect::Warn(warning) => self.warnings.add(warning),
                 Effect::Reattach(nodes) => {
                     if self.failover.as_ref().is_some_and(|failover| failover.request(&nodes)) {
                         self.drop_queue.alarm.ring_by(now);
@@ -132,9 +135,10 @@ impl Session {
     /// Ends a worker, which never outlives its link. In a driver, this tells the owner, which then asks for a failover.
     fn lose_link(&self, error: &treadle_net::Error) {
         if !matches!(error, treadle_net::Error::Closed) {
-            warn(&format!("the link to this process's node broke: {error}"));
+            self.warnings.add(format!("the link to this process's node broke: {error}"));
         }
         if self.is_worker && self.is_connected() {
+            self.warnings.finish_by(Instant::now() + LAST_WARNING_WITHIN);
             // SAFETY: `_exit` ends the process without running any other code, so it needs neither the GIL nor any
             // lock.
             unsafe { libc::_exit(1) }

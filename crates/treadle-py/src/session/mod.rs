@@ -4,7 +4,7 @@
 //! owner made them, and that a blocked thread is woken when its answer arrives. It knows nothing of refs or values.
 //!
 //! The fields of [`Session`] are separate components, in `drop_queue`, `submit_queue`, `state`, `blocked_threads`,
-//! `link` and `failover`. The modules `exchange`, `waiting`, `submitting`, `background` and `connect` drive them.
+//! `link`, `failover` and `warnings`. The modules `exchange`, `waiting`, `submitting`, `background` and `connect` drive them.
 //!
 //! Locks are taken in this order: the link's outbound half, its inbound half, the state, and then any other.
 
@@ -22,8 +22,8 @@ mod state;
 mod submit_queue;
 mod submitting;
 pub mod waiting;
+mod warnings;
 
-use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, MutexGuard};
 
@@ -39,6 +39,7 @@ use self::failover::Failover;
 use self::link::Link;
 pub use self::state::State;
 use self::submit_queue::SubmitQueue;
+use self::warnings::Warnings;
 use crate::hooks::Problem;
 use crate::sync::FairMutex;
 
@@ -62,6 +63,7 @@ pub struct Session {
     /// waits for the whole session, and so must never become the link's leader.
     printed: Condvar,
     link: Link,
+    warnings: Arc<Warnings>,
     /// The time at which something was last sent, or was left to be sent soon.
     last_active: AtomicU64,
     /// Whether the cluster has stopped the job. The session then stays until `shutdown`, so that no call silently
@@ -185,9 +187,4 @@ impl Session {
         }
         state.owner.take_printed()
     }
-}
-
-/// Writes a warning straight to standard error, because Python's logging would need the GIL.
-fn warn(warning: &str) {
-    let _nobody_to_tell = io::stderr().write_all(format!("treadle: warning: {warning}\n").as_bytes());
 }

@@ -68,6 +68,10 @@ impl Reads {
         self.waits.follow(ctx, objects, queue, record, token);
     }
 
+    pub fn unfollow(objects: &mut Objects, queue: OperationId, record: RecordId, token: u64) {
+        Waits::unfollow(objects, queue, record, token);
+    }
+
     pub fn take_tokens(&mut self, queue: OperationId, most: usize) -> Vec<u64> {
         self.waits.take_tokens(queue, most)
     }

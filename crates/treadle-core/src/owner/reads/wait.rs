@@ -94,6 +94,10 @@ impl Waits {
         }
     }
 
+    pub fn unfollow(objects: &mut Objects, queue: OperationId, record: RecordId, token: u64) {
+        objects.retain_watchers(record, |watcher| watcher != Watcher::CompletionQueue { queue: queue.0 as u32, token });
+    }
+
     /// The queue's caller is woken only when the queue stops being empty. A queue that is closed ignores the token.
     pub fn push_token(&mut self, ctx: &mut Context, queue: OperationId, token: u64) {
         if let Some(tokens) = self.queues.get_mut(&queue) {
