@@ -81,10 +81,13 @@ These were timed on a busy machine, with the variants taking turns on one core s
 
 ## Wrong guesses
 
+The schema of a pandas frame is no longer cached, and what lies under its masks is now stored.
+[bugs/pandas-frames-came-back-changed.md](bugs/pandas-frames-came-back-changed.md) says why, and what that cost.
+
 Property tests, and runs against older releases of the libraries, found these mistakes.
 
-- We took imported memory to be read-only. Before 1.38, Polars writes into it, which spoiled the stored object. Those
-  releases now get a copy.
+- We took imported memory to be read-only. Before 1.38, Polars writes into it, which spoiled the stored object. Every
+  reader now has private memory.
 - We took a library's own pickle to be repeatable. pandas pickles the cached properties of a dtype, and pyarrow pickles
   a count of nulls only once something has asked for it. Polars 1.32 exports every category that the process has seen.
 - We took such a pickle to be faithful too, but pyarrow's loses the name of a fixed-size list's field.

@@ -234,7 +234,7 @@ def test_a_driver_whose_standard_error_is_blocked_goes_on_working(run):
         os.set_blocking(pipe, True)
         os.dup2(pipe, 2)
         unschedulable = echo.options(resources={"absent": 1}).remote()
-        until = time.monotonic() + 6  # The warning comes within this time.
+        until = time.monotonic() + 4  # The warning comes within this time.
         while time.monotonic() < until:
             assert treadle.get(echo.remote(1)) == 1
             time.sleep(0.05)

@@ -220,7 +220,7 @@ def test_a_join_that_was_lost_with_two_nodes_is_made_again(cluster):
         assert_frame_equal(unordered(joined.compute()), unordered(pd.concat(map(make, range(4)))))
 
 
-def test_a_shuffled_partition_computes_and_changes_as_the_original_does():
+def test_a_shuffled_partition_computes_and_changes_as_the_original_does(enabled):
     def use(partition):
         if len(partition):
             partition.loc[partition.index[0], "when"] = partition.when.max()

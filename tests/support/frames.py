@@ -138,7 +138,7 @@ def _made_by_operations(draw, rows):
 
 
 def _has_no_lists(series):
-    return series.dtype != object or list not in map(type, series)
+    return list not in map(type, series.tolist())
 
 
 @st.composite

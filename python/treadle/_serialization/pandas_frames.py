@@ -129,7 +129,8 @@ def _writable(array: Any) -> Any:
     """Undoes `_stored`, without a copy if the array was decoded in place."""
     if array.flags.writeable:
         return array
-    if (memory := _native.writable_view(array)) is None:
+    memory: Any = _native.writable_view(array)
+    if memory is None:
         return array.copy(order="K")
     return np.ndarray(array.shape, array.dtype, memory, strides=array.strides)
 

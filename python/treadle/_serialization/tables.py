@@ -77,6 +77,8 @@ def _with_null_counts(data: Any) -> Any:
                 nulls = pa.Array.from_buffers(pa.bool_(), rows, [None, buffers[0]], offset=offset).false_count
             elif nulls < 0:
                 nulls = rows if pa.types.is_null(getattr(kind, "storage_type", kind)) else 0
+            if nulls == 0 and buffers:
+                buffers = [None, *buffers[1:]]  # pyarrow keeps a needless bitmap only until it has counted.
             children = list(map(_with_null_counts, children))
             return kind, rows, nulls, offset, buffers, children, _with_null_counts(dictionary)
     return data

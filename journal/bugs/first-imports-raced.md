@@ -1,0 +1,26 @@
+# First imports raced with each other, and with the exit
+
+## How it showed
+
+A threaded actor whose first calls brought an array and a dict of arrays was left with a broken NumPy. A driver that
+ended while a daemon thread was in `get` sometimes aborted.
+
+## The cause
+
+Two threads entered NumPy by different modules, and Python broke their deadlock by handing one a half-made module. At
+exit, the daemon thread imported the hooks outside the guard that keeps Python from unwinding it through Rust.
+
+## The fix
+
+Decoding imports through `_serialization.imports`, in which threads take turns and a package comes before its modules. A
+thread waits at most 5 s for its turn, so this cannot deadlock. Imports, properties and comparisons go through
+`interpreter::call`.
+
+## The cost
+
+A pickle that names a class takes a few microseconds longer to load.
+
+## The test
+
+`test_threads_may_meet_a_library_at_the_same_moment` and
+`test_a_daemon_thread_that_is_waiting_does_not_abort_a_driver_that_ends` in `tests/api/test_reentrancy.py`.

@@ -1,0 +1,24 @@
+# Polars lost rows and types on the way through Arrow
+
+## How it showed
+
+A series of lists of categories in two chunks had five rows, and came back with three. With Polars 1.30, lists of an
+`Enum` aborted the reader, and an empty `Enum` column lost its categories.
+
+## The cause
+
+These types took the path through Arrow's C data interface, on which Polars does not always give them back.
+
+## The fix
+
+Categories inside any nested type are pickled. Before Polars 1.38, so is every nested or categorical column. An Arrow
+dictionary of nested values is pickled too, because pyarrow calls two such types equal when their fields' names differ.
+
+## The cost
+
+Those columns are slower to store, and are copied when they are read.
+
+## The test
+
+The two tests of Polars in `tests/serialization/test_exact_tables.py`, and the generated `polars chunks` of
+`test_tables.py`.
