@@ -162,7 +162,7 @@ fn a_block_is_not_filled_again_while_it_is_held_and_a_full_arena_holds_nobody_up
     thread::sleep(Duration::from_millis(1600));
     assert!((0..).zip(&held).all(|(nth, bytes)| bytes.iter().all(|&byte| byte == nth)));
 
-    let kept = memory::copy_out_of_arena(held[1].clone()).unwrap();
+    let kept = memory::private_view(&held[1]).unwrap().unwrap();
     assert!(kept == held[1] && file_behind(&kept).is_none());
 }
 
