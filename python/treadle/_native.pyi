@@ -443,6 +443,9 @@ class Task:
         If the task is `cancelled`, a `KeyboardInterrupt` or an `asyncio.CancelledError` counts as its cancellation.
         """
 
+def hand_over() -> None:
+    """Returns when no process needs this worker any more. Call it after `serve`. No Python code runs meanwhile."""
+
 def serve(
     dispatch: Callable[[Task], Callable[..., object] | None],
     on_cancel: Callable[[str], object],

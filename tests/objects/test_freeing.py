@@ -187,14 +187,22 @@ READERS = {
 }
 
 
+class BecomesItsPickle:
+    """A ref that is pickled while Treadle encodes a value is kept only for as long as that value is."""
+
+    def __init__(self, ref):
+        self.ref = ref
+
+    def __reduce__(self):
+        return bytes, (pickle.dumps(self.ref),)
+
+
 def one_of_two_freed(task):
     """Returns a ref to the task's first return, which has been freed, and a ref to its second, which has not."""
     dropped, kept = task.options(num_returns=2).remote()
     treadle.wait([kept])
-    # A ref that is pickled by hand is kept for as long as the process that did it lives.
-    pickler = Keeper.remote()
-    pickled = treadle.get(pickler.call.remote(lambda _, refs=[dropped]: pickle.dumps(refs[0])))
-    del pickler, dropped
+    pickled = treadle.get(treadle.put(BecomesItsPickle(dropped)))
+    del dropped
     eventually(lambda: metrics.stored_bytes() < 3 * SIZE, AFTER_GRACE_S)
     return pickle.loads(pickled), kept
 

@@ -65,7 +65,7 @@ mod _native {
     #[pymodule_export]
     use crate::worker::{
         output::{drain_output, label_output, print_at_driver, relay_output},
-        serve::{exit_actor, serve, set_concurrency},
+        serve::{exit_actor, hand_over, serve, set_concurrency},
         task::{Task, running::current_task},
     };
 

@@ -4,12 +4,11 @@
 //! index, and the garbage collector does not track them. The owner keeps the counts themselves.
 //!
 //! When Treadle's own encoder pickles a value, the refs inside are collected, and the encoded value keeps them alive.
-//! When any other code pickles a ref, there is no telling when the pickle is gone. The ref is then leaked, which keeps
-//! its object for as long as this process lives.
+//! When any other code pickles a ref, there is no telling when the pickle is gone. The object is then kept until
+//! the job ends.
 
 use std::cell::RefCell;
 use std::hash::BuildHasher;
-use std::mem;
 use std::sync::Arc;
 
 use pyo3::exceptions::PyValueError;
@@ -220,12 +219,11 @@ fn reduce<'py>(reference: &Bound<'py, ObjectRef>) -> PyResult<Bound<'py, PyTuple
 }
 
 fn keep_alive(reference: &Bound<'_, ObjectRef>) -> PyResult<ClusterId> {
-    let (_, session) = reference.get().locate()?;
-    let held = reference.clone().unbind();
-    COLLECTED.with_borrow_mut(|collected| match collected {
-        Some(collected) => collected.push(held),
-        None => mem::forget(held),
-    });
+    let (object, session) = reference.get().locate()?;
+    let collect = |collected: &mut Vec<_>| collected.push(reference.clone().unbind());
+    if COLLECTED.with_borrow_mut(|collected| collected.as_mut().map(collect)).is_none() {
+        session.with(|owner| owner.mark_escaped(object))?;
+    }
     Ok(session.cluster)
 }
 

@@ -37,7 +37,7 @@ class PackedArchive(NamedTuple):
         refs = _refs_by_digest(_native.identity()["owner_id"])
         refs |= {package.digest: package.ref for package in inherited}
         if digest not in refs:
-            # A ref that is pickled with plain `pickle` keeps its object for as long as this process lives.
+            # A ref that is pickled with plain `pickle` keeps its object until the job ends.
             refs[digest] = pickle.dumps(_native.put(self.archive)).hex()
         return CodePackage(str(self.source), self.is_working_dir, digest, refs[digest])
 

@@ -10,5 +10,6 @@ for each task, and on which thread.
 | `actor_host` | Holds an actor's instance, and runs its calls on the main thread or on a pool of threads. |
 | `async_actor_host` | Runs the calls of an actor that has `async def` methods, on an event loop. |
 | `generators` | Wraps generator functions for `num_returns="dynamic"` and for backpressure. |
+| `wind_down` | Ends a worker's program as Python would: its threads, its `atexit` functions and its open files. |
 | `output_pipes` | The pipes that capture a worker's standard output and standard error. |
 """

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import atexit
 import contextlib
 import os
 import sys
@@ -19,6 +18,7 @@ from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators
 from treadle._worker.actor_host import ActorHost, ThreadedHost
+from treadle._worker.wind_down import wind_down
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -174,8 +174,8 @@ def main(
     worker = _Worker(code_cache, output)
     try:
         _native.serve(worker.dispatch, worker.cancel, worker.install_packages)
-        worker.close()
-        atexit._run_exitfuncs()
+        wind_down(worker.close)
     finally:
         _flush_output()
+    _native.hand_over()
     _native.disconnect()

@@ -1,10 +1,10 @@
 //! Takes the node out of the cluster without losing anything.
 //!
-//! A draining node publishes that status, and accepts no new tasks or replicas. It leaves when its work has finished or
-//! has run out of time, and every replica that it holds is also on nodes that are staying. As the last step, those
-//! nodes verify their replicas against their checksums, and the history's replicas confirm that they have this
-//! node's job records. The wait for replicas has no time limit. The node keeps its own
-//! replicas to the end, and goes on serving reads from them.
+//! A draining node publishes that status, and accepts no new tasks or replicas. Its work is stopped when the drain runs
+//! out of time. The node leaves when each worker has handed over what it owns and has exited, and every replica that the
+//! node holds is also on nodes that are staying. As the last step, those nodes verify their replicas against their
+//! checksums, and the history's replicas confirm that they have this node's job records. The waits for workers and for
+//! replicas have no time limit. The node keeps its own replicas to the end, and goes on serving reads from them.
 //!
 //! This component only decides when the node may leave. The replicator makes the copies, so a drain needs no owner to
 //! be awake. A new condition for leaving belongs in [`Drain::tick`].
@@ -22,7 +22,7 @@ use crate::protocol::message::{GossipUpdate, Message, NodeToNode, NodeToOwner};
 use crate::protocol::report::DrainReport;
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, SUSPECT_AFTER};
+use crate::protocol::timing::DEFAULT_DRAIN_TIMEOUT;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -30,8 +30,28 @@ pub(crate) struct Drain {
     phase: Phase,
     /// The number of submitted commands that are running on this node.
     submitted_jobs: usize,
-    /// The number of submitted commands that were ended because the drain ran out of time.
-    ended_jobs: usize,
+    /// The work that was stopped when the drain ran out of time.
+    stopped_work: Option<Work>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Work {
+    retryable_tasks: usize,
+    unretryable_tasks: usize,
+    actors: usize,
+    submitted_jobs: usize,
+}
+
+impl Work {
+    fn of(executor: &Executor, submitted_jobs: usize) -> Self {
+        let functions = || executor.task_templates().filter(|template| template.kind == Kind::Function);
+        Self {
+            retryable_tasks: functions().filter(|template| template.retries > 0).count(),
+            unretryable_tasks: functions().filter(|template| template.retries == 0).count(),
+            actors: executor.actor_count(),
+            submitted_jobs,
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -46,8 +66,7 @@ enum Phase {
 
 #[derive(Debug)]
 struct Draining {
-    started_at: Time,
-    /// After this time the node no longer waits for tasks, actors, workers or submitted jobs.
+    /// At this time the node stops its tasks, actors and submitted jobs.
     deadline: Time,
     /// The machine is shutting down, so the node does not wait if every other node is leaving too.
     is_shutdown: bool,
@@ -72,23 +91,18 @@ impl Drain {
         executor: &mut Executor,
         timeout: Duration,
     ) {
-        let (started_at, deadline) = (ctx.now(), ctx.now() + timeout);
+        let deadline = ctx.now() + timeout;
         match &mut self.phase {
             Phase::Staying => {
                 let co_holders_told = Map::default();
-                self.phase = Phase::Draining(Draining {
-                    started_at,
-                    deadline,
-                    is_shutdown: false,
-                    co_holders_told,
-                    ready_since: None,
-                });
+                self.phase =
+                    Phase::Draining(Draining { deadline, is_shutdown: false, co_holders_told, ready_since: None });
                 cluster.publish_own_status(ctx, MemberStatus::Draining);
                 executor.begin_drain(ctx);
                 replicator.assess(ctx, cluster.peers_mut());
             }
-            Phase::Draining(draining) => draining.deadline = deadline,
-            Phase::SayingGoodbye | Phase::Gone => {}
+            Phase::Draining(draining) if self.stopped_work.is_none() => draining.deadline = deadline,
+            Phase::Draining(_) | Phase::SayingGoodbye | Phase::Gone => {}
         }
     }
 
@@ -116,21 +130,30 @@ impl Drain {
     ) {
         let Phase::Draining(draining) = &mut self.phase else { return };
         executor.retire_idle_workers(ctx);
-        if ctx.now() >= draining.deadline && self.submitted_jobs > self.ended_jobs {
-            self.ended_jobs = self.submitted_jobs;
+        let co_holders_know = draining.tell_co_holders(ctx, cluster.peers(), replicator);
+        let is_out_of_time = ctx.now() >= draining.deadline;
+        if is_out_of_time && self.stopped_work.is_none() {
+            self.stopped_work = Some(Work::of(executor, self.submitted_jobs));
+            executor.stop_all_work(ctx);
             ctx.emit(Effect::EndSubmittedJobs);
         }
-        let co_holders_know = draining.tell_co_holders(ctx, cluster.peers(), replicator);
+        // A command that was accepted just before the drain began may be counted only now.
+        if let Some(work) = self.stopped_work.as_mut().filter(|work| self.submitted_jobs > work.submitted_jobs) {
+            work.submitted_jobs = self.submitted_jobs;
+            ctx.emit(Effect::EndSubmittedJobs);
+        }
+        // A driver's puts are first stored on its own node, so a driver that stayed could add replicas for ever.
+        if is_out_of_time && replicator.shortfall().to_move > 0 {
+            cluster.peers().processes().send_drivers_away(ctx);
+        }
         let is_idle = !is_delivering_results(ctx, cluster.peers_mut())
             && executor.worker_count() == 0
             && !executor.has_results_awaiting_commit();
-        // However short the timeout, an idle worker is given a moment to hand over what it owns and to exit.
-        let is_exiting = |idle_since: Time| ctx.now() - idle_since.max(draining.started_at) < SUSPECT_AFTER;
-        let is_out_of_time = ctx.now() >= draining.deadline && !executor.idle_since_of_each_worker().any(is_exiting);
         let is_safe = co_holders_know && replicator.shortfall().to_move == 0;
         // A silent node counts as a possible target for replicas, because it may be behind a partition that heals.
         let has_no_target = cluster.peers().membership().others().next().is_none();
-        let is_ready = is_safe && self.submitted_jobs == 0 && (is_idle || is_out_of_time);
+        let is_done = is_idle || (is_out_of_time && executor.attached_worker_count() == 0);
+        let is_ready = is_safe && self.submitted_jobs == 0 && is_done;
         if is_ready && draining.ready_since.is_none() {
             replicator.confirm_job_records(ctx);
         }
@@ -205,17 +228,19 @@ impl Drain {
         executor: &Executor,
     ) -> Option<DrainReport> {
         let time_left = self.time_left(ctx)?;
+        let Work { retryable_tasks, unretryable_tasks, actors, submitted_jobs } =
+            self.stopped_work.unwrap_or_else(|| Work::of(executor, self.submitted_jobs));
         let ready_since = if let Phase::Draining(draining) = &self.phase { draining.ready_since } else { None };
-        let functions = || executor.task_templates().filter(|template| template.kind == Kind::Function);
+        let is_stopped = self.stopped_work.is_some();
         Some(DrainReport {
             time_left,
-            retryable_tasks: functions().filter(|template| template.retries > 0).count(),
-            unretryable_tasks: functions().filter(|template| template.retries == 0).count(),
-            actors: executor.actor_count(),
-            submitted_jobs: self.submitted_jobs.max(self.ended_jobs),
+            retryable_tasks,
+            unretryable_tasks,
+            actors,
+            submitted_jobs,
             is_moving_job_records: ready_since
                 .is_some_and(|since| !replicator.are_job_records_copied(ctx, peers, since)),
-            needed_workers: executor.idle_since_of_each_worker().count(),
+            needed_workers: if is_stopped { executor.attached_worker_count() } else { executor.idle_worker_count() },
             undelivered_results: owners_of_undelivered_results(ctx).count(),
             bytes_to_move: replicator.shortfall().to_move,
             last_copy_bytes: replicator.shortfall().last_copies,

@@ -174,6 +174,7 @@ impl Node {
                 executor.reread_inputs(ctx, cluster.peers(), owner, id, attempt_id)
             }
             OwnerToNode::ExitActor => executor.on_exit_actor(ctx, owner),
+            OwnerToNode::ProgramStopped => executor.on_program_stopped(ctx, owner),
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),
             OwnerToNode::WorkerOwnsRecords => executor.on_worker_owns_records(owner),
             OwnerToNode::OfferPut { attempt_id, bytes } => {

@@ -37,6 +37,12 @@ impl Owner {
         self.route_component_events();
     }
 
+    /// A ref to this object has been pickled by hand, so there is no telling where it is. The object is kept until the
+    /// job ends. The caller has a ref to the object.
+    pub fn mark_escaped(&mut self, object: ObjectId) {
+        self.objects.mark_escaped(&self.ctx, object);
+    }
+
     /// Returns the known outcomes to send along with these refs, so that the receiver need not ask for them. Such hints
     /// differ between attempts, so they must be kept out of tasks' results.
     pub fn hints(&mut self, spans: &[Span]) -> Hints {
@@ -333,6 +339,13 @@ impl Owner {
     pub fn exit_actor(&mut self) {
         self.worker.exit_actor(&mut self.ctx);
     }
+
+    /// Answers `Effect::WindDown`. No user code may run after this call.
+    pub fn wound_down(&mut self) {
+        self.worker.on_wound_down(&self.ctx);
+        self.exit_if_ready();
+        self.route_component_events();
+    }
 }
 
 /// These calls concern the process as a whole: its job's setup, its link to its node, and its exit.
@@ -360,7 +373,7 @@ impl Owner {
         let Self { ctx, session, objects, tasks, .. } = self;
         if ctx.is_driver() {
             session.say_goodbye(ctx);
-        } else if tasks.unfinished_count() == 0 && objects.in_transit().is_empty() && objects.borrowers().is_empty() {
+        } else if tasks.unfinished_count() == 0 && !objects.has_lent_any() {
             objects.release_all_borrows(ctx);
         }
     }

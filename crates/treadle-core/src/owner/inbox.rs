@@ -139,6 +139,7 @@ impl Owner {
             ActorFrozen { actor, epoch, is_frozen } => {
                 actors.on_frozen(ctx, objects, placement, tasks, (actor, epoch), is_frozen)
             }
+            CallsWillBeAnswered { actor, epoch } => tasks.expect_answers_from(actor, epoch),
             RenewLease { asked } => actors.on_renew_lease(ctx, node, asked),
 
             Subscribe(records) => objects.on_subscribe(ctx, node, records.unfold()),
@@ -185,6 +186,7 @@ impl Owner {
                 worker.on_retire(ctx, when);
                 self.exit_if_ready();
             }
+            Halt => worker.on_halt(ctx),
 
             Report(operation, report) => queries.on_report(ctx, operation, *report),
             Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),

@@ -9,7 +9,10 @@
 
 use super::Owner;
 use super::types::Effect;
-use crate::protocol::ids::Endpoint;
+use super::worker::OwnTasks;
+use crate::protocol::ids::{Endpoint, RecordId};
+use crate::protocol::message::{ChildPolicy, RetirePolicy};
+use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 use crate::protocol::timing::TICK;
 use crate::steps::steps;
@@ -331,7 +334,7 @@ impl Owner {
             Periodic::Printing => self.printing.needs_ticks(),
             Periodic::SupersededAttempts => !tasks.superseded().is_empty(),
             Periodic::Interrupts => worker.has_interrupted_tasks(),
-            Periodic::Retirement => worker.is_retiring(),
+            Periodic::Retirement => worker.retire_policy().is_some(),
             // These steps matter only while there is a record or an operation, for which `Link` needs ticks anyway.
             Periodic::RegistrationDeferral
             | Periodic::BorrowBarrier
@@ -352,10 +355,48 @@ impl Owner {
     }
 
     pub(super) fn exit_if_ready(&mut self) {
+        let Some(policy) = self.worker.retire_policy() else { return };
+        let are_any_awaited = match policy {
+            RetirePolicy::WhenIdle if self.worker.children_of_halted_tasks().next().is_none() => {
+                self.tasks.unfinished_count() > self.actors.living_count()
+            }
+            RetirePolicy::WhenIdle | RetirePolicy::OutOfTime => self.end_unneeded_tasks(policy),
+            _ => self.tasks.unfinished_count() > 0,
+        };
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
         // The exit of their owner would have the superseded attempts interrupted.
-        let awaits_superseded = !tasks.superseded().is_empty() && worker.is_in_no_hurry_to_exit();
-        worker.exit_if_ready(ctx, objects, inheritance, tasks.unfinished_count() > 0 || awaits_superseded);
+        let awaits_superseded = !tasks.superseded().is_empty() && policy <= RetirePolicy::WhenItsTasksEnd;
+        let (are_any_unfinished, has_lineage) =
+            (tasks.unfinished_count() > 0 || awaits_superseded, tasks.has_lineage());
+        let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited, has_lineage };
+        worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| tasks.lent_records(objects));
+    }
+
+    /// Ends the actors, and the children of halted tasks, that no other process needs. Returns whether the worker must
+    /// wait for any other task or actor. A halted task keeps its refs for ever, so the counts of refs cannot tell.
+    fn end_unneeded_tasks(&mut self, policy: RetirePolicy) -> bool {
+        let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
+        if !worker.has_program_stopped() {
+            return tasks.unfinished_count() > 0;
+        }
+        let children: Set<RecordId> = worker.children_of_halted_tasks().collect();
+        let accepted =
+            tasks.unfinished().map(|(id, _)| id).filter(|&id| !children.contains(&id) && !actors.is_alive(id));
+        let mut wanted = tasks.lent_records(objects);
+        wanted.retain(|&id| policy == RetirePolicy::OutOfTime || !actors.is_alive(id));
+        let needed = tasks.with_dependencies(accepted.chain(wanted).collect());
+        let unfinished = tasks.unfinished().map(|(id, task)| (id, task.template.kind, task.is_cancelled));
+        let (awaited, unneeded): (Vec<_>, Vec<_>) = unfinished.partition(|(id, ..)| needed.contains(id));
+        for (id, kind, is_cancelled) in unneeded {
+            match kind {
+                Kind::Actor => actors.on_last_handle_dropped(ctx, objects, placement, tasks, id),
+                Kind::Function if !is_cancelled => {
+                    _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Unwanted);
+                }
+                Kind::Function | Kind::Method => {}
+            }
+        }
+        !awaited.is_empty()
     }
 
     /// Asks this process's node about the health of every node and process that some component depends on.

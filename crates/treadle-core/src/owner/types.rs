@@ -37,7 +37,11 @@ pub enum Effect {
     Reattach(Vec<Arc<Member>>),
     /// The cluster has ended this driver's job, so nothing that the driver waits for will arrive.
     Stopped,
-    /// This worker is no longer needed. Release its refs, call `leave`, send the remaining frames, and exit.
+    /// This worker will get no more tasks. Clean up as a program does when it ends, and then call `wound_down`.
+    WindDown,
+    /// Stop all user code in this worker where it is, for good. The owner must go on being polled.
+    Halt,
+    /// No process needs this worker any more. Call `leave`, send the remaining frames, and exit.
     Exit,
     /// Run Python's cycle collector, because a store is nearly full.
     CollectGarbage,

@@ -58,10 +58,11 @@ pub struct Counters {
     pub bytes_fetched: u64,
 }
 
-/// Lists what a draining node is waiting for. Once the node has left, it lists what ended with the node.
+/// Lists what a draining node is waiting for. Once the drain has run out of time, the tasks, actors and submitted jobs
+/// are those that it ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DrainReport {
-    /// How much longer tasks, actors and workers are waited for.
+    /// How much longer tasks, actors and submitted jobs are waited for.
     pub time_left: Duration,
     /// Tasks that their owners would run again elsewhere, without spending a retry.
     pub retryable_tasks: usize,

@@ -278,8 +278,10 @@ const _: () = assert!(fit_within(
 pub const RENEW_LEASE_EVERY: Duration = Duration::from_secs(2);
 /// How long past the end of a lease an owner waits before a restart, since clocks run at slightly different rates.
 pub const LEASE_SLACK: Duration = Duration::from_secs(1);
-/// How long an actor that was asked to exit may take over it.
-pub const ACTOR_EXIT_LIMIT: Duration = Duration::from_secs(5);
+/// How long an exiting worker's user code may take before it is halted. An actor's running calls get this long, and then
+/// the clean-up of the program gets this long.
+pub const WIND_DOWN_LIMIT: Duration = Duration::from_secs(25);
+const _: () = assert!(fit_within(&[WIND_DOWN_LIMIT, TICK, TICK], PROMISED_LIMIT));
 /// How long answers, or news from the actor's owner, are waited for once an actor is not where it was.
 pub const LATE_ANSWERS_WITHIN: Duration = Duration::from_secs(4);
 /// How long an actor may run after its node asked for a lease that was then granted.

@@ -15,8 +15,8 @@ const BETWEEN_PROGRESS_LINES: Duration = Duration::from_secs(5);
 pub struct Drain {
     /// The node's address or id, as `treadle status` lists them
     node: String,
-    /// How long its running tasks, actors and submitted jobs are given before they are ended. Its copies are always moved first,
-    /// however long that takes
+    /// How long its running tasks, actors and submitted jobs are given before they are ended. Its copies, and the futures
+    /// that its workers own, are always handed over first, however long that takes
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_DRAIN_TIMEOUT.as_secs() as u32)]
     timeout: u32,
     #[command(flatten)]
@@ -29,6 +29,7 @@ impl Drain {
         let address = node.member().address();
         let (mut said_at, mut moved_at, mut bytes_left) = (None::<Instant>, Instant::now(), 0);
         let mut records_awaited_since = Instant::now();
+        let mut had_other_reason_at = Instant::now();
         let ended = node.drain(Duration::from_secs(self.timeout.into()), |report| {
             if std::mem::replace(&mut bytes_left, report.bytes_to_move) != report.bytes_to_move {
                 moved_at = Instant::now();
@@ -40,6 +41,12 @@ impl Drain {
                 records_awaited_since = Instant::now();
             } else if report.time_left.is_zero() && records_awaited_since.elapsed() > PROMISED_LIMIT {
                 return Err(Error::HistoryNotMoved(address.clone()));
+            }
+            if !report.time_left.is_zero() || bytes_left > 0 {
+                had_other_reason_at = Instant::now();
+            }
+            if let Some(workers) = needed_workers(report).filter(|_| had_other_reason_at.elapsed() > PROMISED_LIMIT) {
+                return Err(Error::StillNeeded { address: address.clone(), workers });
             }
             if said_at.is_none_or(|at| at.elapsed() >= BETWEEN_PROGRESS_LINES) {
                 said_at = Some(Instant::now());
@@ -84,9 +91,10 @@ fn say_what_is_awaited(report: &DrainReport) -> Result<(), Error> {
     if report.is_moving_job_records {
         say("Waiting for the job history to move to other nodes.")?;
     }
-    match list(work(report).chain(undelivered_results(report)).chain(needed_workers(report)))
-        .filter(|_| !report.time_left.is_zero())
-    {
+    if let Some(workers) = needed_workers(report) {
+        say(format_args!("Waiting for {workers}."))?;
+    }
+    match list(work(report).chain(undelivered_results(report))).filter(|_| !report.time_left.is_zero()) {
         Some(work) => say(format_args!("Waiting up to {} s more for {work}.", report.time_left.as_secs())),
         None => Ok(()),
     }

@@ -68,6 +68,12 @@ pub enum Error {
     )]
     HistoryNotMoved(String),
     #[error(
+        "the node at {address} cannot leave, because it has {workers}. It goes on draining, and will leave once the \
+         tasks and actors that those workers created have ended and their values have found room. To leave without \
+         them, stop their job, or send the node SIGINT"
+    )]
+    StillNeeded { address: String, workers: String },
+    #[error(
         "lost touch with the node at {address} before it had finished draining: {cause}. Stop no other node until \
          `treadle status` shows that no object is short of a copy"
     )]

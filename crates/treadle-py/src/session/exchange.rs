@@ -74,12 +74,18 @@ impl Session {
         let mut state = self.state.lock();
         let now = clock::now();
         let more_drops = self.apply_drop_batch(&mut state.owner);
+        // No Python thread can end a worker that has been halted.
+        let must_exit_here = state.is_halted && state.should_exit;
+        if must_exit_here {
+            state.owner.leave();
+        }
         let due = state.owner.poll(now, &mut effects);
         let woken: Vec<_> = effects.iter().filter_map(|effect| state.record_effect(effect)).collect();
         let woken: Vec<_> = woken.into_iter().flat_map(|key| state.blocked_threads.take(key)).collect();
         if state.owner.has_printed() || !self.is_connected() {
             self.printed.notify_all();
         }
+        let is_last_poll_next = state.is_halted && state.should_exit;
         drop(state);
 
         woken.iter().for_each(|blocked| blocked.wake(&self.link));
@@ -94,6 +100,7 @@ impl Session {
                     }
                 }
                 Effect::CollectGarbage => interpreter::collect_garbage_in_background(),
+                Effect::Halt => interpreter::halt(),
                 Effect::Stopped => {
                     self.stopped.store(true, Ordering::SeqCst);
                     self.wake_everyone();
@@ -102,14 +109,19 @@ impl Session {
                 | Effect::TaskArrived
                 | Effect::InstallPackages(_)
                 | Effect::Interrupt(_)
+                | Effect::WindDown
                 | Effect::Exit => {}
             }
         }
         self.link.write(&mut outbound);
+        if must_exit_here {
+            // SAFETY: `_exit` ends the process without running any other code.
+            unsafe { libc::_exit(0) }
+        }
         if sent {
             self.last_active.store(clock::now().0, Ordering::Relaxed);
         }
-        if more_drops { Some(now) } else { due }
+        if more_drops || is_last_poll_next { Some(now) } else { due }
     }
 
     /// Reads the frames that have arrived, and hands them to the owner. The caller must flush afterwards.

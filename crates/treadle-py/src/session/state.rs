@@ -23,6 +23,10 @@ pub struct State {
     pub concurrency: ConcurrencyGroups,
     /// The settings of the environment whose packages the node has asked this worker to install, until Python is told.
     pub packages_to_install: Option<Blob>,
+    /// Whether the owner has told this worker's program to end.
+    pub should_wind_down: bool,
+    /// Whether this worker's Python threads have been stopped, so that none of them can end the process.
+    pub(super) is_halted: bool,
     /// Whether the owner has told this worker to exit.
     pub should_exit: bool,
 }
@@ -36,6 +40,8 @@ impl State {
             newly_cancelled: vec![],
             concurrency: ConcurrencyGroups::default(),
             packages_to_install: None,
+            should_wind_down: false,
+            is_halted: false,
             should_exit: false,
         }
     }
@@ -46,6 +52,8 @@ impl State {
             Effect::Wake(operation) => return Some(WakeKey::Operation(*operation)),
             Effect::TaskArrived => {}
             Effect::InstallPackages(settings) => self.packages_to_install = Some(settings.clone()),
+            Effect::WindDown => self.should_wind_down = true,
+            Effect::Halt => self.is_halted = true,
             Effect::Exit => self.should_exit = true,
             Effect::Interrupt(task) => {
                 self.running.get(task)?.request();

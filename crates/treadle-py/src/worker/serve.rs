@@ -4,12 +4,15 @@
 //! are called directly, with no Python code in between.
 
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use pyo3::prelude::*;
 use treadle_core::Map;
 use treadle_core::owner::{Assignment, Owner};
 use treadle_core::protocol::ids::{FunctionId, RecordId};
 use treadle_core::protocol::task::{Kind, Template};
+use treadle_core::protocol::timing::TICK;
 use treadle_core::protocol::wire::Blob;
 
 use super::functions;
@@ -24,7 +27,7 @@ enum Next {
     Run(Assignment, Arc<Cancellation>),
     ReportCancellation(RecordId),
     InstallPackages(Blob),
-    Exit,
+    WindDown,
 }
 
 fn next(state: &mut State) -> Poll<Next> {
@@ -43,7 +46,7 @@ fn next(state: &mut State) -> Poll<Next> {
             Poll::Ready(Next::Run(assignment, cancellation))
         }
         None if let Some(settings) = state.packages_to_install.take() => Poll::Ready(Next::InstallPackages(settings)),
-        None if state.should_exit => Poll::Ready(Next::Exit),
+        None if state.should_wind_down => Poll::Ready(Next::WindDown),
         None => Poll::Pending(WakeKey::WorkerLoop),
     }
 }
@@ -105,9 +108,26 @@ pub fn serve<'py>(
                 session.with(|owner| owner.packages_installed(error.map_or(Ok(()), |error| Err(error.into()))))?;
                 session.flush();
             }
-            Some(Next::Exit) | None => return Ok(()),
+            Some(Next::WindDown) | None => return Ok(()),
         }
     }
+}
+
+/// Tells the owner that the program has ended, and returns when no process needs this one any more. The GIL is held
+/// throughout, so that no daemon thread runs meanwhile.
+#[pyfunction]
+pub fn hand_over(py: Python<'_>) -> PyResult<()> {
+    let session = session::connect::current(py)?;
+    session.apply_drops()?;
+    session.flush();
+    session.with(Owner::wound_down)?;
+    session.flush();
+    let mut pause = Duration::from_micros(100);
+    while !session.state()?.should_exit {
+        thread::sleep(pause);
+        pause = (pause * 2).min(TICK);
+    }
+    Ok(())
 }
 
 /// What Python said to call for a task. It also serves later tasks with the same template and the same GPUs.

@@ -74,7 +74,7 @@ impl Oracle {
 
     pub(super) fn an_instance_ended_by(&self, id: RecordId, time: Time) -> bool {
         let mut instances = self.actors.get(&id).into_iter().flat_map(|actor| &actor.instances);
-        instances.any(|&worker| self.lives[&worker.into()].ended.is_some_and(|(at, _)| at <= time))
+        instances.any(|&worker| self.had_stopped_work(worker.into(), time))
     }
 
     pub(super) fn actor_was_frozen(&self, id: RecordId, time: Time) -> bool {
@@ -82,7 +82,7 @@ impl Oracle {
         current.is_some_and(|(_, worker)| self.was_paused(worker.into(), time))
     }
 
-    pub(super) fn hosts_an_actor(&self, worker: OwnerId) -> bool {
+    pub fn hosts_an_actor(&self, worker: OwnerId) -> bool {
         self.actors.values().any(|actor| actor.instances.contains(&worker))
     }
 }

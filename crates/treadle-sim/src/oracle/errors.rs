@@ -189,7 +189,9 @@ impl Oracle {
         {
             return Some(ProgramAskedForIt);
         }
-        if self.owner_died_without_heir(id.object(0)) || self.actor_died_for_good(id) {
+        // An actor ends with the actor that created it.
+        let has_ended_with_its_creator = self.hosts_an_actor(id.owner) && !self.is_alive(id.owner.into());
+        if has_ended_with_its_creator || self.owner_died_without_heir(id.object(0)) || self.actor_died_for_good(id) {
             return Some(Allowed(AllowedError::ActorStateHasNoCopy));
         }
         let by_input = self.justify_lost_input(id).filter(|allowed_error| allowed_error.is_final()).map(Allowed);

@@ -107,6 +107,8 @@ struct Life {
     born: Time,
     joined: Option<Time>,
     draining_since: Option<Time>,
+    /// When the node's drain ran out of time, or when the worker was halted.
+    stopped_work_at: Option<Time>,
     /// For a driver, each node to which it has moved, with the time of the move.
     attachments: Vec<(Time, NodeId)>,
     driver: Option<OwnerId>,
@@ -118,7 +120,7 @@ struct Life {
 pub enum End {
     /// An injected fault killed it.
     Fault,
-    /// A program had it killed, or its drain timed out, so the objects that it owned may be lost with it.
+    /// A program had it killed, so the objects that it owned may be lost with it.
     Forced,
     /// It ended in an orderly way, as an idle worker or a drained node does, so its end must cause no error.
     Requested,
@@ -154,6 +156,7 @@ impl Oracle {
             born: self.now,
             joined: None,
             draining_since: None,
+            stopped_work_at: None,
             attachments: Vec::new(),
             driver: None,
             ended: None,
@@ -175,6 +178,17 @@ impl Oracle {
         let now = self.now;
         self.life_mut(node.into()).draining_since.get_or_insert(now);
         self.changes.insert(now);
+    }
+
+    /// A node or a worker has stopped its tasks and actors. That excuses the loss of no object.
+    pub fn stopped_work(&mut self, endpoint: Endpoint) {
+        let now = self.now;
+        self.life_mut(endpoint).stopped_work_at.get_or_insert(now);
+    }
+
+    fn had_stopped_work(&self, endpoint: Endpoint, time: Time) -> bool {
+        let life = &self.lives[&endpoint];
+        life.stopped_work_at.or(life.ended.map(|(at, _)| at)).is_some_and(|at| at <= time)
     }
 
     pub fn attached(&mut self, driver: OwnerId, node: NodeId) {
@@ -215,7 +229,6 @@ impl Oracle {
     }
 
     pub fn process_ended(&mut self, owner: OwnerId, end: End) {
-        let end = if end == End::Requested && self.hosts_an_actor(owner) { End::Forced } else { end };
         self.ended(owner.into(), end);
         if end == End::Fault && !owner.is_driver() {
             self.worker_crashed(owner.home);

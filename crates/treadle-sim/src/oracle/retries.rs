@@ -37,7 +37,8 @@ impl Oracle {
         let (task, until) = (&self.tasks[&id], self.life_of(id).until);
         let is_spent = |attempt: &Dispatch| {
             let period = Period { from: attempt.sent_at.earlier_by(HEALING_TIME), until };
-            let was_drained = task.template.kind != Kind::Function && !self.is_alive(attempt.node.into());
+            let was_drained =
+                task.template.kind != Kind::Function && self.had_stopped_work(attempt.node.into(), self.now);
             was_drained
                 || self.process_may_have_died(attempt.node, period)
                 || self.may_have_been_given_up_on(id.owner, attempt.node, period)
@@ -61,7 +62,7 @@ impl Oracle {
 
     /// Whether one of the task's attempts may have outlasted the timeout of a drain.
     pub(super) fn met_a_drain(&self, id: RecordId) -> bool {
-        self.tasks[&id].attempts.iter().any(|attempt| self.lives[&attempt.node.into()].ended.is_some())
+        self.tasks[&id].attempts.iter().any(|attempt| self.had_stopped_work(attempt.node.into(), self.now))
     }
 
     /// Whether a fault ended this node before the period was over, or one of its workers during it.
@@ -101,7 +102,7 @@ impl Oracle {
         let period = self.life_of(call);
         let hosts = self.tasks.get(&actor).into_iter().flat_map(|task| &task.attempts).map(|attempt| attempt.node);
         let is_hit = |host: NodeId| {
-            self.lives[&host.into()].ended.is_some_and(|(at, _)| at <= period.until)
+            self.had_stopped_work(host.into(), period.until)
                 || self.may_have_been_given_up_on(call.owner, host, period)
                 || self.may_have_been_given_up_on(actor.owner, host, period)
         };
@@ -112,7 +113,7 @@ impl Oracle {
     pub(super) fn actor_died_for_good(&self, id: RecordId) -> bool {
         let died = |last: &Dispatch| {
             let period = Period { from: last.sent_at.earlier_by(HEALING_TIME), until: self.now };
-            !self.is_alive(last.node.into()) || self.process_may_have_died(last.node, period)
+            self.had_stopped_work(last.node.into(), self.now) || self.process_may_have_died(last.node, period)
         };
         self.tasks.get(&id).and_then(|task| task.attempts.last()).is_some_and(died) && self.used_every_retry(id)
     }

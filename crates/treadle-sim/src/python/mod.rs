@@ -64,6 +64,7 @@ pub struct Interpreter {
     /// When the installation that the node has asked for will end.
     installing_until: Option<Time>,
     may_have_task: bool,
+    told_to_wind_down: bool,
     told_to_exit: bool,
     left: bool,
 }
@@ -79,6 +80,12 @@ impl Interpreter {
     pub fn run(&mut self, ctx: &mut Context) {
         if self.told_to_exit {
             return self.leave(ctx);
+        }
+        if std::mem::take(&mut self.told_to_wind_down) {
+            if let Some(mut instance) = self.instance.take() {
+                instance.kept.release_all(ctx);
+            }
+            return ctx.owner.wound_down();
         }
         if self.installing_until.take_if(|until| *until <= ctx.now).is_some() {
             ctx.owner.packages_installed(Ok(()));
@@ -129,9 +136,6 @@ impl Interpreter {
     }
 
     fn leave(&mut self, ctx: &mut Context) {
-        if let Some(mut instance) = self.instance.take() {
-            instance.kept.release_all(ctx);
-        }
         if !std::mem::replace(&mut self.left, true) {
             ctx.owner.leave();
         }
@@ -157,6 +161,15 @@ impl Interpreter {
 
     pub fn interrupt(&mut self, task: RecordId) {
         self.threads.iter_mut().for_each(|thread| thread.interrupt(task));
+    }
+
+    pub fn wind_down(&mut self) {
+        self.told_to_wind_down = true;
+    }
+
+    /// Stops every thread where it is. The refs that the threads and the actor held are never released.
+    pub fn halt(&mut self) {
+        *self = Self::default();
     }
 
     pub fn exit(&mut self) {

@@ -20,8 +20,6 @@ use crate::event_queue::WakeTimer;
 use crate::oracle::End;
 use crate::python::ACTOR_RESOURCE;
 
-/// How long a drain promises to wait for workers that are still needed.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A slow node runs only in the first tenth of each period of this length.
 const THROTTLE_PERIOD_MICROS: u64 = 100_000;
@@ -235,18 +233,14 @@ impl World {
                 self.event_queue.after(self.rng.micros(20..20_000), SimEvent::DoIo(id, job_id, job));
             }
             Effect::Delete(file) => daemon.disk.delete(file),
-            Effect::Job { .. } | Effect::EndSubmittedJobs | Effect::ConfirmJobRecords => {}
+            Effect::Job { .. } | Effect::ConfirmJobRecords => {}
+            Effect::EndSubmittedJobs => self.oracle.stopped_work(id.into()),
             Effect::Joined => {
                 daemon.joined = true;
                 self.oracle.joined(id);
             }
             Effect::Left => {
-                let drained = daemon.draining_since.is_some_and(|since| self.event_queue.now() - since < DRAIN_TIMEOUT);
-                let end = match drained {
-                    _ if daemon.told_to_leave => End::Fault,
-                    true => End::Requested,
-                    _ => End::Forced,
-                };
+                let end = if daemon.told_to_leave { End::Fault } else { End::Requested };
                 self.end_node(id, end);
             }
         }

@@ -206,6 +206,11 @@ impl World {
             }
             Effect::Warn(_) | Effect::Stopped | Effect::CollectGarbage => {}
             Effect::Reattach(candidates) => self.reattach(id, candidates),
+            Effect::WindDown => python.wind_down(),
+            Effect::Halt => {
+                python.halt();
+                self.oracle.stopped_work(id.into());
+            }
             Effect::Exit => python.exit(),
         }
     }
@@ -276,7 +281,8 @@ impl World {
 
     pub(super) fn kill_on_request(&mut self, worker: OwnerId) {
         if self.processes.contains_key(&worker) {
-            let end = if self.oracle.may_be_killed_to_stop_a_task(worker) { End::Forced } else { End::Requested };
+            let is_forced = self.oracle.hosts_an_actor(worker) || self.oracle.may_be_killed_to_stop_a_task(worker);
+            let end = if is_forced { End::Forced } else { End::Requested };
             self.end_process(worker, end);
         } else if self.oracle.is_alive(worker.into()) {
             self.oracle.ended(worker.into(), End::Requested);

@@ -217,6 +217,7 @@ impl Cluster {
             match effect {
                 owner::Effect::Send(frame) => self.frames.push_back((id.into(), node.into(), frame)),
                 owner::Effect::Interrupt(task) => self.interrupts.push((id, task)),
+                owner::Effect::WindDown => self.owner(id).wound_down(),
                 owner::Effect::Exit => self.kill_worker(id),
                 _ => {}
             }

@@ -57,6 +57,11 @@ impl LocalProcesses {
         }
     }
 
+    /// Tells the drivers that are attached here to move to another node, as an isolated node does.
+    pub fn send_drivers_away(&self, ctx: &mut Context) {
+        self.drivers().for_each(|(driver, _)| self.send(ctx, driver, Frame::NodeIsolated { is_degraded: false }));
+    }
+
     pub(super) fn attached_drivers(&self) -> usize {
         self.last_attached_here.iter().filter(|(owner, process)| owner.is_driver() && process.is_attached).count()
     }

@@ -87,6 +87,14 @@ impl ActorHost {
         self.actors.get(&actor).map(|actor| actor.epoch)
     }
 
+    pub fn is_hosted_by(&self, actor: RecordId, worker: OwnerId) -> bool {
+        self.actors.get(&actor).is_some_and(|actor| actor.worker == worker)
+    }
+
+    pub fn count(&self) -> usize {
+        self.actors.len()
+    }
+
     fn in_worker(&mut self, actor: RecordId, worker: OwnerId) -> Option<&mut Actor> {
         self.actors.get_mut(&actor).filter(|actor| actor.worker == worker)
     }
@@ -98,9 +106,10 @@ impl ActorHost {
     }
 
     /// Removes the actor if `worker` still hosts it, and returns the actor's epoch and its queued calls.
-    pub fn remove(&mut self, actor: RecordId, worker: OwnerId) -> Option<(Attempt, Vec<AttemptId>)> {
+    pub fn remove(&mut self, ctx: &mut Context, actor: RecordId, worker: OwnerId) -> Option<(Attempt, Vec<AttemptId>)> {
         self.in_worker(actor, worker)?;
         let Actor { epoch, callers, .. } = self.actors.remove(&actor)?;
+        callers.keys().for_each(|&caller| ctx.send_to_owner(caller, NodeToOwner::CallsWillBeAnswered { actor, epoch }));
         Some((epoch, callers.into_values().flat_map(|queue| queue.calls).collect()))
     }
 

@@ -20,7 +20,6 @@ use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
 use crate::protocol::task::Job;
 use crate::protocol::time::Time;
-use crate::protocol::timing::ACTOR_EXIT_LIMIT;
 
 /// These methods handle the start and the end of jobs, and of the processes that send tasks here.
 impl Executor {
@@ -198,7 +197,6 @@ impl Executor {
             ctx.send_to_owner(actor.owner, NodeToOwner::ActorEnded { actor, epoch, reason, may_restart: false });
         }
         self.workers.retire(ctx, worker, RetirePolicy::WhenIdle);
-        self.workers.set_deadline(worker, Some(ctx.now() + ACTOR_EXIT_LIMIT));
     }
 
     /// Stops hosting the actor in this worker, and returns that actor and its epoch, if the worker still hosts one.
@@ -214,7 +212,7 @@ impl Executor {
         actor: RecordId,
         worker: OwnerId,
     ) -> Option<Attempt> {
-        let (epoch, calls) = self.actors.remove(actor, worker)?;
+        let (epoch, calls) = self.actors.remove(ctx, actor, worker)?;
         calls.into_iter().for_each(|call| self.end_task(ctx, call, AttemptResult::ActorGone { may_have_run: false }));
         Some(epoch)
     }

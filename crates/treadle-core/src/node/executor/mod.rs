@@ -56,7 +56,7 @@ use self::result_batcher::ResultBatcher;
 use self::result_reporter::{ResultReporter, Storage};
 use self::scheduler::Scheduler;
 use self::tasks::{Inputs, Task, TaskState, TaskTable};
-use self::worker_pool::{Release, WorkerPool};
+use self::worker_pool::{Release, Worker, WorkerPool};
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::reader::{InputRequest, Reader};
@@ -67,12 +67,11 @@ use crate::protocol::job::JobStats;
 use crate::protocol::member::Member;
 use crate::protocol::message::{
     AttemptReport, AttemptResult, ExplainTarget, Explanation, HistoryPage, InputIndices, InputPieces, NodeToOwner,
-    PendingReason, ReadMiss, RequestId, Sources,
+    PendingReason, ReadMiss, RequestId, RetirePolicy, Sources,
 };
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resources::Resources;
 use crate::protocol::task::Template;
-use crate::protocol::time::Time;
 use crate::{Map, Set};
 
 #[derive(Debug)]
@@ -302,10 +301,37 @@ impl Executor {
         !self.results.is_empty()
     }
 
-    /// Yields the time since which it has had nothing to do, for each attached worker that has neither tasks nor an
-    /// actor.
-    pub fn idle_since_of_each_worker(&self) -> impl Iterator<Item = Time> {
-        self.workers.iter().filter(|(_, worker)| worker.is_attached && !worker.has_work()).map(|(_, it)| it.idle_since)
+    /// Stops every task and actor, because the drain has run out of time. The workers exit once they have handed over.
+    pub fn stop_all_work(&mut self, ctx: &mut Context) {
+        let unsent = self.workers.iter().flat_map(|(_, worker)| &worker.unsent).copied();
+        for attempt_id in unsent.collect::<Vec<_>>() {
+            self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
+        }
+        for id in self.workers.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            let worker = self.workers.get(id).expect("the worker was just listed");
+            if !worker.is_attached {
+                self.workers.kill(ctx, id);
+                continue;
+            }
+            if !worker.sent.is_empty() || worker.actor.is_some_and(|actor| self.actors.is_hosted_by(actor, id)) {
+                ctx.send_to_owner(id, NodeToOwner::Halt);
+            }
+            self.workers.retire(ctx, id, RetirePolicy::OutOfTime);
+        }
+    }
+
+    /// The number of attached workers that have no task and host no actor.
+    pub fn idle_worker_count(&self) -> usize {
+        let is_idle = |(id, worker): &(OwnerId, &Worker)| {
+            let hosts_an_actor = worker.actor.is_some_and(|actor| self.actors.is_hosted_by(actor, *id));
+            worker.is_attached && worker.sent.is_empty() && worker.unsent.is_empty() && !hosts_an_actor
+        };
+        self.workers.iter().filter(is_idle).count()
+    }
+
+    /// The number of workers that have attached, and so may own something.
+    pub fn attached_worker_count(&self) -> usize {
+        self.workers.iter().filter(|(_, worker)| worker.is_attached).count()
     }
 }
 
@@ -347,7 +373,7 @@ impl Executor {
     }
 
     pub fn actor_count(&self) -> usize {
-        self.workers.iter().filter(|(_, worker)| worker.actor.is_some()).count()
+        self.actors.count()
     }
 
     pub fn has_tasks(&self) -> bool {

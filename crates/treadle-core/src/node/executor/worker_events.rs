@@ -217,6 +217,32 @@ impl Executor {
 
 /// These methods handle a worker that is stuck, must be stopped, or has died.
 impl Executor {
+    /// A worker will run no more user code, but stays to hand over what it owns. Its tasks and its actor end as they would
+    /// with this node, and its slot comes free.
+    pub fn on_program_stopped(&mut self, ctx: &mut Context, id: OwnerId) {
+        let Some(worker) = self.workers.get(id) else { return };
+        let actor = worker.actor;
+        for attempt_id in self.tasks.in_order_sent(&worker.sent) {
+            let template = &self.tasks[attempt_id].batch.template;
+            let result = match template.kind {
+                Kind::Method => AttemptResult::ActorGone { may_have_run: true },
+                // A drain is not the task's fault, so a task that may run twice at all spends no retry.
+                Kind::Function if template.retries > 0 => AttemptResult::NotStarted,
+                Kind::Function | Kind::Actor => {
+                    AttemptResult::Failed { failure: Failure::NodeDied(ctx.me()), retryable: true }
+                }
+            };
+            self.end_task_with(ctx, AttemptReport { borrower: Some(id), ..AttemptReport::new(attempt_id, result) });
+        }
+        if let Some(actor) = actor
+            && let Some(epoch) = self.hand_back_calls_to(ctx, actor, id)
+        {
+            let reason = format!("node {} was drained", ctx.me());
+            ctx.send_to_owner(actor.owner, NodeToOwner::ActorEnded { actor, epoch, reason, may_restart: true });
+        }
+        self.scheduler.release_slot(id);
+    }
+
     /// Acts on a change in the health of a process. It does nothing unless `id` is one of this node's workers.
     ///
     /// A frozen worker is not killed, because it may own objects or be an actor, and it may thaw. It gets no more
@@ -225,6 +251,11 @@ impl Executor {
     pub fn on_worker_health(&mut self, ctx: &mut Context, id: OwnerId, health: Health) {
         let Some(worker) = self.workers.get(id) else { return };
         if let Some(actor) = worker.actor {
+            // The callers of an actor that has ended were promised answers, which a frozen worker cannot give.
+            if health == Health::GivenUp && !self.actors.is_hosted_by(actor, id) {
+                self.results.on_worker_exited(ctx, id, &AttemptResult::ActorGone { may_have_run: true });
+                return self.on_program_stopped(ctx, id);
+            }
             return self.actors.set_frozen(ctx, actor, id, health == Health::GivenUp);
         }
         // An installer owns no objects, and its lock would keep every node of its machine from installing the packages.
@@ -286,8 +317,7 @@ impl Executor {
         self.workers.next_deadline()
     }
 
-    /// A worker's deadline is its task's timeout, the time that its actor was given to exit, or the end of a delayed
-    /// kill.
+    /// A worker's deadline is its task's timeout, or the end of a delayed kill.
     pub fn kill_overdue_workers(&mut self, ctx: &mut Context) {
         while let Some((id, worker)) = self.workers.next_overdue(ctx.now()) {
             let timeout = |&attempt_id: &AttemptId| Some((attempt_id, self.tasks[attempt_id].batch.template.timeout?));

@@ -79,6 +79,10 @@ impl Actors {
         !self.all.is_empty() && self.all.get(&id).is_some_and(Actor::is_alive)
     }
 
+    pub fn living_count(&self) -> usize {
+        self.all.values().filter(|actor| actor.is_alive()).count()
+    }
+
     /// The nodes that run this process's actors.
     pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
         self.all.values().filter_map(|actor| Some(actor.instance?.0))

@@ -20,6 +20,8 @@ use crate::protocol::message::{
 };
 use crate::protocol::outcome::Outcome;
 use crate::protocol::segment::{Contents, Segment};
+use crate::protocol::time::Time;
+use crate::protocol::timing::RETRY_REPAIR_AFTER;
 use crate::{Map, Set};
 
 /// The values that travel in one batch add up to no more than this, except for tiny values. The rest are stored.
@@ -64,6 +66,10 @@ pub(super) struct Creator {
     /// The values that are on their way to the store, each with the batches that wait for it.
     storing: Map<RecordId, (Attempt, SmallVec<[u64; 1]>)>,
     stores_begun: u32,
+    /// The records of one value that found no room for a handover. Such a value travels in the batch, however large.
+    unstorable: Set<RecordId>,
+    /// A record of several values has found no room for a handover, and is not stored again before this time.
+    store_again_at: Time,
     /// The heirs that have asked for each pending record, each with the largest value that it takes in a message.
     requests: Map<RecordId, SmallVec<[(OwnerId, u32); 1]>>,
     /// The processes that have accepted a standby record of each record.
@@ -99,9 +105,13 @@ impl Creator {
     }
 
     /// Collects the standby records that an exiting worker leaves to the driver. Returns the records if none of their
-    /// values must be stored first. Otherwise [`Self::on_stored`] returns them later.
-    pub fn collect_for_handover(&mut self, ctx: &mut Context, objects: &mut Objects) -> Option<Vec<SavedRecord>> {
-        let records = objects.borrowers().records().chain(objects.records_pinned_for_grace_period()).collect();
+    /// values must be stored first. Otherwise call this again after [`Self::is_waiting_for_store`] has turned false.
+    pub fn collect_for_handover(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        records: Vec<RecordId>,
+    ) -> Option<Vec<SavedRecord>> {
         Some(self.collect(ctx, objects, Recipient::Handover, records, inline_limit(0))?.saved)
     }
 
@@ -140,8 +150,9 @@ impl Creator {
             };
             let Some(mut saved) = objects.to_saved_record(id) else { continue };
             records.extend(saved.records_inside());
+            let is_unstorable = recipient == Recipient::Handover && self.unstorable.contains(&id);
             match record.piece(0).filter(|_| record.piece_count() == 1) {
-                Some(value) if value.len() <= room.min(inline_bytes as usize).max(TINY_BYTES) => {
+                Some(value) if is_unstorable || value.len() <= room.min(inline_bytes as usize).max(TINY_BYTES) => {
                     room = room.saturating_sub(value.len());
                     saved.outcome = Outcome::Value(value.clone().into());
                     batch.saved.push(saved);
@@ -192,18 +203,18 @@ impl Creator {
             && self.storing.get(&attempt_id.record).is_some_and(|(attempt, _)| *attempt == attempt_id.attempt)
     }
 
-    pub fn is_storing_any(&self) -> bool {
-        !self.incomplete.is_empty()
+    pub fn is_waiting_for_store(&self, now: Time) -> bool {
+        !self.incomplete.is_empty() || now < self.store_again_at
     }
 
-    /// Sends the batches that this value completes. If the handover's batch is among them, its records are returned.
+    /// Sends the batches that this value completes.
     pub fn on_stored(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         attempt_id: AttemptId,
         result: AttemptResult,
-    ) -> Option<Vec<SavedRecord>> {
+    ) {
         let id = attempt_id.record;
         let result = match result {
             AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. })
@@ -218,7 +229,6 @@ impl Creator {
                 Err(None)
             }
         };
-        let mut handover = None;
         for batch in self.complete_batches(id, &result) {
             match batch.recipient {
                 Recipient::Result(attempt_id) => {
@@ -226,14 +236,18 @@ impl Creator {
                     ctx.send_to_own_node(OwnerToNode::StandbyRecords { attempt_id, records });
                 }
                 Recipient::Heir(heir) => self.queue_for_heir(heir, batch),
-                Recipient::Handover => {
-                    // This process is about to exit, so a value that found no room travels in the batch, however large.
-                    let unstored = batch.declined.iter().filter_map(|&id| with_value_inline(objects, id));
-                    handover = Some(batch.saved.into_iter().chain(unstored).collect());
+                Recipient::Handover if batch.failure.is_some() => {
+                    for id in batch.declined {
+                        match inheritable(objects, id).map(Record::piece_count) {
+                            Some(1) => _ = self.unstorable.insert(id),
+                            Some(_) => self.store_again_at = ctx.now() + RETRY_REPAIR_AFTER,
+                            None => {}
+                        }
+                    }
                 }
+                Recipient::Handover => {}
             }
         }
-        handover
     }
 
     /// Notes how storing a record ended, and returns the batches that are now complete. The error is `None` if the record
@@ -370,12 +384,6 @@ impl Creator {
     }
 }
 
-/// A standby record that carries the record's value. Only a record of one piece, in this process's memory, has one.
-fn with_value_inline(objects: &Objects, id: RecordId) -> Option<SavedRecord> {
-    let value = inheritable(objects, id).filter(|record| record.piece_count() == 1)?.piece(0)?;
-    Some(SavedRecord { outcome: Outcome::Value(value.clone().into()), ..objects.to_saved_record(id)? })
-}
-
 /// Puts the pieces that are in this process into one buffer. The pieces that have been freed are left out.
 fn pack(state: &RecordState) -> Segment {
     let pieces = match state {
@@ -414,7 +422,7 @@ mod tests {
         assert_eq!(creator.complete_batches(one.id, &Ok(one.clone())), [expected]);
         let expected = StandbyBatch { saved: vec![one, two.clone()], ..for_heir(2) };
         assert_eq!(creator.complete_batches(two.id, &Ok(two)), [expected]);
-        assert!(!creator.is_storing_any() && !creator.is_storing(first[0]));
+        assert!(!creator.is_waiting_for_store(Time(0)) && !creator.is_storing(first[0]));
     }
 
     #[test]
@@ -432,12 +440,27 @@ mod tests {
         let (mut ctx, mut creator) = (Context::sample_worker(), Creator::default());
         let (mut objects, value) = (Objects::new(ctx.id()), Bytes::from(vec![7; 60 << 10]));
         let span = objects.put(&mut ctx, value.clone(), Vec::new(), true).span();
-        objects.add_borrows(&ctx, other_worker(2), &[span]);
-        assert_eq!(creator.collect_for_handover(&mut ctx, &mut objects), None);
+        assert_eq!(creator.collect_for_handover(&mut ctx, &mut objects, vec![span.record]), None);
         let attempt_id = AttemptId { record: span.record, attempt: creator.storing[&span.record].0 };
         let no_room = AttemptResult::failed(Failure::NoRoom { node: sample_node(1) });
-        let saved = creator.on_stored(&mut ctx, &mut objects, attempt_id, no_room).expect("the batch is complete");
+        creator.on_stored(&mut ctx, &mut objects, attempt_id, no_room);
+        let saved = creator.collect_for_handover(&mut ctx, &mut objects, vec![span.record]).expect("it is complete");
         assert_eq!(saved.into_iter().map(|record| record.outcome).collect::<Vec<_>>(), [Outcome::Value(value.into())]);
+    }
+
+    #[test]
+    fn a_handover_waits_for_room_for_a_record_of_several_values() {
+        let (mut ctx, mut creator) = (Context::sample_worker(), Creator::default());
+        let mut objects = Objects::new(ctx.id());
+        let [record, _] = [(); 2].map(|()| objects.put(&mut ctx, Bytes::from("value"), Vec::new(), true).record);
+        for _ in 0..2 {
+            assert_eq!(creator.collect_for_handover(&mut ctx, &mut objects, vec![record]), None);
+            let attempt_id = AttemptId { record, attempt: creator.storing[&record].0 };
+            let no_room = AttemptResult::failed(Failure::NoRoom { node: sample_node(1) });
+            creator.on_stored(&mut ctx, &mut objects, attempt_id, no_room);
+            assert!(creator.is_waiting_for_store(ctx.now()));
+            assert!(!creator.is_waiting_for_store(ctx.now() + RETRY_REPAIR_AFTER));
+        }
     }
 
     #[test]

@@ -1,15 +1,13 @@
 //! The steps by which a worker that is about to exit leaves its records to the driver. The worker exits once the driver
 //! has them, and the driver then inherits them as it would after any death.
 
-use crate::owner::session::Context;
-use crate::protocol::message::{Inheritance, RequestId, SavedRecord};
+use crate::protocol::message::RequestId;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Handover {
+    /// The handover begins only when no value that it covers is left in this process's memory alone.
     #[default]
     NotBegun,
-    /// The values that were only in this process's memory are on their way to the store.
-    Storing { no_other_borrowers: bool },
     Sent {
         id: RequestId,
         /// The driver had already accepted every one of the records, as the caller of the tasks that returned them.
@@ -22,13 +20,6 @@ pub(super) enum Handover {
 }
 
 impl Handover {
-    pub fn send(&mut self, ctx: &mut Context, saved: Vec<SavedRecord>, is_redundant: bool) {
-        let Self::Storing { no_other_borrowers } = *self else { unreachable!("a handover is sent once") };
-        let id = ctx.new_request();
-        ctx.send_inheritance(ctx.driver_id(), Inheritance::HandOver { id, saved, no_other_borrowers });
-        *self = Self::Sent { id, is_redundant };
-    }
-
     pub fn on_received(&mut self, id: RequestId) {
         if matches!(*self, Self::Sent { id: sent, .. } if sent == id) {
             *self = Self::Received;
@@ -40,7 +31,7 @@ impl Handover {
     /// one of the worker's records.
     pub fn is_over(self, may_stay: bool, driver_answers: impl FnOnce() -> bool) -> bool {
         match self {
-            Self::NotBegun | Self::Storing { .. } => false,
+            Self::NotBegun => false,
             Self::Sent { is_redundant, .. } => is_redundant && !may_stay && !driver_answers(),
             Self::Received => !may_stay || driver_answers(),
             Self::Needless => true,

@@ -30,6 +30,7 @@ use self::heir::Heir;
 use self::takeover::Takeovers;
 use super::objects::Objects;
 use super::session::Context;
+use crate::Set;
 use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{AttemptResult, Inheritance, SavedRecord};
@@ -58,8 +59,9 @@ impl InheritanceProtocol {
             Inheritance::Freed(records) => {
                 records.unfold().into_iter().for_each(|id| _ = objects.remove_standby_record(ctx, id));
             }
-            Inheritance::HandOver { id, saved, no_other_borrowers } => {
+            Inheritance::HandOver { id, saved, escaped, no_other_borrowers } => {
                 objects.accept_standby_records(ctx, from, saved);
+                escaped.iter().flat_map(|span| span.objects()).for_each(|object| objects.mark_escaped(ctx, object));
                 if no_other_borrowers {
                     self.takeovers.waive_grace_period(ctx.now(), from);
                 }
@@ -114,10 +116,6 @@ impl InheritanceProtocol {
         self.creator.is_storing(attempt_id)
     }
 
-    pub fn is_storing_any(&self) -> bool {
-        self.creator.is_storing_any()
-    }
-
     /// The node has finished storing a value for which [`Self::is_storing`] is true.
     pub fn on_stored(
         &mut self,
@@ -126,9 +124,7 @@ impl InheritanceProtocol {
         attempt_id: AttemptId,
         result: AttemptResult,
     ) {
-        if let Some(saved) = self.creator.on_stored(ctx, objects, attempt_id, result) {
-            self.send_handover(ctx, objects, saved);
-        }
+        self.creator.on_stored(ctx, objects, attempt_id, result);
     }
 
     /// A node has reported a replica of a record that this process does not know. If the record's creator is a dead worker
@@ -166,33 +162,35 @@ impl InheritanceProtocol {
         self.handover != Handover::NotBegun
     }
 
-    /// Leaves to the driver every saved record that another process borrows from this worker or that is pinned for a
-    /// grace period, and every standby record that this worker has. `may_lend_more` says whether the worker's tasks, or
-    /// refs in transit, can add a borrower.
-    pub fn begin_handover(&mut self, ctx: &mut Context, objects: &mut Objects, may_lend_more: bool) {
-        if objects.borrowers().is_empty()
-            && objects.records_pinned_for_grace_period().next().is_none()
-            && objects.standby().is_empty()
-            && self.heir.is_idle()
-            && !self.creator.has_heirs()
-        {
+    /// Leaves to the driver every saved record that is `lent`, every standby record that this worker has, and the
+    /// objects whose refs have escaped. Call this until the handover has begun, since values may have to be stored
+    /// first. `may_lend_more` says whether the worker's tasks, or refs in transit, can add a borrower.
+    pub fn advance_handover(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        may_lend_more: bool,
+        lent: impl FnOnce(&Objects) -> Set<RecordId>,
+    ) {
+        if self.has_handover_begun() || self.creator.is_waiting_for_store(ctx.now()) {
+            return;
+        }
+        let (lent, escaped) = (lent(objects), Vec::from_iter(objects.escaped()));
+        let is_an_heir = !objects.standby().is_empty() || !self.heir.is_idle();
+        if lent.is_empty() && escaped.is_empty() && !is_an_heir && !self.creator.has_heirs() {
             self.handover = Handover::Needless;
             return;
         }
-        let no_other_borrowers =
-            !may_lend_more && objects.borrowers().iter().all(|borrower| borrower == ctx.driver_id());
-        self.handover = Handover::Storing { no_other_borrowers };
-        if let Some(saved) = self.creator.collect_for_handover(ctx, objects) {
-            self.send_handover(ctx, objects, saved);
-        }
-    }
-
-    fn send_handover(&mut self, ctx: &mut Context, objects: &mut Objects, mut saved: Vec<SavedRecord>) {
+        let Some(mut saved) = self.creator.collect_for_handover(ctx, objects, Vec::from_iter(lent)) else { return };
         for creator in objects.standby().creators().collect::<Vec<_>>() {
             saved.extend(objects.take_standby_records_of(creator));
         }
-        let is_redundant = saved.iter().all(|record| self.creator.driver_has_accepted(ctx, objects, record.id));
-        self.handover.send(ctx, saved, is_redundant);
+        let (id, driver) = (ctx.new_request(), ctx.driver_id());
+        let no_other_borrowers = !may_lend_more && objects.borrowers().iter().all(|borrower| borrower == driver);
+        let is_redundant =
+            escaped.is_empty() && saved.iter().all(|record| self.creator.driver_has_accepted(ctx, objects, record.id));
+        ctx.send_inheritance(driver, Inheritance::HandOver { id, saved, escaped, no_other_borrowers });
+        self.handover = Handover::Sent { id, is_redundant };
         self.heir.check_creators(ctx, objects, &mut self.takeovers);
     }
 

@@ -7,8 +7,9 @@
 use super::state::borrowers::Borrowers;
 use super::state::in_transit::{ContainingMessage, InTransitPins, RefsInTransit};
 use super::{ObjectEvent, Objects};
+use crate::Set;
 use crate::owner::session::Context;
-use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::message::{OwnerToOwner, RequestId};
 use crate::protocol::time::Time;
 
@@ -139,13 +140,32 @@ impl Objects {
         &self.in_transit
     }
 
-    /// The records that are pinned until a grace period ends, because a process may have refs to them that it has yet to
-    /// register. A pin does not list the refs inside an attempt's inputs, so all refs inside values stand in for those.
-    pub fn records_pinned_for_grace_period(&self) -> impl Iterator<Item = RecordId> {
-        let has_inputs = self.in_transit.in_grace_period().any(|refs| refs.input_list.is_some());
-        let values = has_inputs.then(|| self.table.iter()).into_iter().flatten();
-        let inside_values = values.flat_map(|(_, record)| record.nested_refs()).flat_map(|(_, spans)| spans);
-        self.in_transit.in_grace_period().flat_map(|refs| &refs.spans).chain(inside_values).map(|span| span.record)
+    pub fn mark_escaped(&mut self, ctx: &Context, object: ObjectId) {
+        if self.escaped.insert(object) {
+            self.add_refs(ctx, &[object.span()]);
+        }
+    }
+
+    pub fn escaped(&self) -> impl Iterator<Item = Span> {
+        self.escaped.iter().map(|object| object.span())
+    }
+
+    /// Whether some other process may have a ref that only this process keeps alive.
+    pub fn has_lent_any(&self) -> bool {
+        !self.borrowers.is_empty() || !self.in_transit.is_empty() || !self.escaped.is_empty()
+    }
+
+    /// The owned records to which other processes may have refs, registered or not. `in_arguments` lists the refs in the
+    /// arguments of unfinished tasks. Nothing lists the refs inside an attempt's inputs, so all refs inside values stand
+    /// in for those. An actor's weak handles do not count.
+    pub fn lent_records(&self, in_arguments: impl Iterator<Item = Span>) -> Set<RecordId> {
+        let inside_values = self.table.iter().flat_map(|(_, record)| record.nested_refs()).flat_map(|(_, spans)| spans);
+        let unregistered = self.in_transit.spans().chain(inside_values.copied()).chain(in_arguments);
+        let is_lent = |span: &Span| {
+            self.owns(span.record)
+                && self.get(span.record).is_some_and(|record| !record.is_living_actor() || span.first().index == 0)
+        };
+        self.borrowers.spans().chain(unregistered).chain(self.escaped()).filter(is_lent).map(|it| it.record).collect()
     }
 
     /// Keeps the refs that an attempt was given alive beyond the attempt's end, until `to` has registered those that it

@@ -53,7 +53,8 @@ use self::state::unavailable::UnavailableRecords;
 pub use self::state::unavailable::{DeclaredLoss, Recheck};
 use self::state::unread_errors::UnreadErrors;
 pub use self::values::inline_limit;
-use crate::protocol::ids::{InputListId, NodeId, OwnerId, RecordId};
+use crate::Set;
+use crate::protocol::ids::{InputListId, NodeId, ObjectId, OwnerId, RecordId};
 use crate::protocol::time::Time;
 
 /// What this component needs a higher one to act on.
@@ -83,6 +84,8 @@ pub struct Objects {
     known_ready: KnownReady,
     borrowers: Borrowers,
     in_transit: InTransitPins,
+    /// The objects whose refs were pickled by hand. Each has one ref for as long as this process lives.
+    escaped: Set<ObjectId>,
     barrier: BorrowBarrier,
     unavailable: UnavailableRecords,
     blocked: BlockedRecords,
@@ -105,6 +108,7 @@ impl Objects {
             known_ready: Default::default(),
             borrowers: Default::default(),
             in_transit: Default::default(),
+            escaped: Default::default(),
             barrier: Default::default(),
             unavailable: Default::default(),
             blocked: Default::default(),

@@ -19,7 +19,7 @@ use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::types::Status;
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::RecordId;
+use crate::protocol::ids::{Attempt, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{ActorCall, ActorState, RequestId};
 
@@ -42,6 +42,11 @@ impl Tasks {
 
     pub fn on_kill_heard(&mut self, actor: RecordId, request: RequestId) {
         self.calls.on_kill_heard(actor, request);
+    }
+
+    /// This instance of the actor has ended, and its node will report on every call that it was sent.
+    pub fn expect_answers_from(&mut self, actor: RecordId, epoch: Attempt) {
+        self.calls.expect_answers_from(actor, epoch);
     }
 
     pub fn on_actor_handle_removed(&mut self, objects: &mut Objects, actor: RecordId) {
@@ -73,7 +78,8 @@ impl Tasks {
             if may_old_instance_answer == Some(false) {
                 self.abandon_calls_in_flight(ctx, objects, placement, actor);
             }
-            if may_old_instance_answer != Some(true) {
+            // The order of calls does not matter once the actor is dead, so the others need not wait for late answers.
+            if may_old_instance_answer != Some(true) || matches!(action, NextAction::Fail(_)) {
                 self.settle_calls_in_doubt(ctx, objects, placement, actor, &action);
                 self.work_off_queue(ctx, objects, placement, actor, &action);
             }

@@ -22,12 +22,14 @@
 //! - `results` and `streaming`: what an attempt's report means.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
+//! - `needed`: which tasks other processes need of a worker that is exiting.
 
 mod advancing;
 mod calls;
 mod ending;
 mod launching;
 mod missed_inputs;
+mod needed;
 mod results;
 mod retries;
 mod speculation;

@@ -28,7 +28,6 @@ use super::objects::{Objects, Record};
 use super::reads::RereadResult;
 use super::session::Context;
 use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimits};
-use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
 use crate::protocol::message::{
@@ -37,6 +36,7 @@ use crate::protocol::message::{
 };
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub struct Worker {
@@ -81,6 +81,16 @@ struct RunningTask {
     position: u64,
 }
 
+/// What has become of the tasks that an exiting worker submitted, and of the actors that it created.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OwnTasks {
+    pub are_any_unfinished: bool,
+    /// Whether an unfinished task or a living actor must not end with the worker.
+    pub are_any_awaited: bool,
+    /// Whether a finished task is kept so that its result can be computed again.
+    pub has_lineage: bool,
+}
+
 /// The tasks that a running task submitted, and that the caller must now cancel.
 #[derive(Debug)]
 #[must_use]
@@ -106,6 +116,10 @@ impl Worker {
         // A thread that an earlier task left behind may have created a record since that task ended.
         self.announce_first_record(ctx);
         let would_endanger_records = self.owns_records && batch.template.is_stopped_by_a_kill();
+        // The node ends these tasks when it hears that the program has stopped.
+        if self.retirement.has_program_stopped() {
+            return;
+        }
         self.queue.push(ctx, batch, executions);
         if self.is_tainted || would_endanger_records {
             self.queue.hand_back(ctx, AttemptResult::NotStarted);
@@ -173,6 +187,15 @@ impl Worker {
         if when == RetirePolicy::WhenIdle {
             self.queue.hand_back(ctx, AttemptResult::ActorGone { may_have_run: false });
         }
+    }
+
+    pub fn on_halt(&mut self, ctx: &mut Context) {
+        self.retirement.halt(ctx);
+        self.queue.clear();
+    }
+
+    pub fn on_wound_down(&mut self, ctx: &Context) {
+        self.retirement.on_wound_down(ctx.now());
     }
 }
 
@@ -247,6 +270,9 @@ impl Worker {
         task: RecordId,
         output: Output,
     ) {
+        if self.retirement.has_program_stopped() {
+            return;
+        }
         let running = self.running.get_mut(&task).expect("only a running task yields");
         running.yielded_items += 1;
         let attempt_id =
@@ -265,6 +291,10 @@ impl Worker {
         ending: Ending,
         (at, took): (Time, Duration),
     ) -> ChildrenToCancel {
+        // A thread may get this far just after a halt. The node has ended the task already.
+        if self.retirement.has_program_stopped() {
+            return ChildrenToCancel::None;
+        }
         let running = self.running.remove(&task).expect("only a running task finishes");
         self.interrupted.remove(&task);
         self.unread_items.on_task_ended(ctx, task, running.yielded_items);
@@ -397,29 +427,58 @@ impl Worker {
         !self.interrupted.is_empty()
     }
 
-    pub fn is_retiring(&self) -> bool {
-        self.retirement.is_requested()
+    /// The policy by which this worker is to exit, if it has been asked to and has yet to do so.
+    pub fn retire_policy(&self) -> Option<RetirePolicy> {
+        self.retirement.policy()
     }
 
     /// Whether the worker is to exit as soon as it is idle, and so must not wait for a tick.
     pub fn is_retiring_at_once(&self) -> bool {
-        self.retirement.is_requested() && self.retirement.refuses_tasks()
+        self.retirement.refuses_tasks() && self.retirement.policy().is_some()
     }
 
-    pub fn is_in_no_hurry_to_exit(&self) -> bool {
-        self.retirement <= Retirement::Requested(RetirePolicy::WhenItsTasksEnd)
+    pub fn has_program_stopped(&self) -> bool {
+        self.retirement.has_program_stopped()
     }
 
-    /// Begins the handover and then exits, as soon as the node's request allows that.
+    /// The tasks that were submitted by the tasks which a halt has stopped.
+    pub fn children_of_halted_tasks(&self) -> impl Iterator<Item = RecordId> {
+        let halted = self.running.values().filter(|_| self.retirement.has_program_stopped());
+        halted.flat_map(|task| &task.children).copied()
+    }
+
+    /// Ends the program, hands over and then exits, as soon as the node's request allows each step. `lent` lists the
+    /// records to which other processes may have refs.
     pub fn exit_if_ready(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         inheritance: &mut InheritanceProtocol,
-        has_active_tasks: bool,
+        own_tasks: OwnTasks,
+        lent: impl FnOnce(&Objects) -> Set<RecordId>,
     ) {
-        if self.running.is_empty() && self.queue.is_empty() {
-            self.retirement.exit_if_ready(ctx, objects, inheritance, has_active_tasks);
+        let Some(policy) = self.retirement.policy() else { return };
+        let in_transit = objects.in_transit();
+        let may_lend_more = own_tasks.are_any_unfinished || !in_transit.is_empty();
+        let is_needed = match policy {
+            // A worker that has begun its handover confirms no more borrows, so it must not stay on for a late borrower.
+            _ if inheritance.has_handover_begun() => false,
+            RetirePolicy::WhenUnneeded => may_lend_more || (own_tasks.has_lineage && !objects.borrowers().is_empty()),
+            RetirePolicy::WhenItsTasksEnd => may_lend_more,
+            // A grace period can outlast a drain. The records that are pinned for one are handed over, and the driver
+            // keeps them for a grace period of its own.
+            RetirePolicy::BeforeItsNodeLeaves | RetirePolicy::WhenIdle => {
+                own_tasks.are_any_awaited || in_transit.awaits_any_receiver()
+            }
+            RetirePolicy::OutOfTime => own_tasks.are_any_awaited,
+        };
+        self.retirement.end_program(ctx, self.running.is_empty() && self.queue.is_empty(), is_needed);
+        if !self.retirement.has_program_stopped() || is_needed || objects.has_unstored_puts() {
+            return;
+        }
+        inheritance.advance_handover(ctx, objects, may_lend_more, lent);
+        if inheritance.is_handover_over(ctx, policy < RetirePolicy::BeforeItsNodeLeaves) {
+            self.retirement.exit(ctx);
         }
     }
 }

@@ -117,6 +117,10 @@ impl TaskQueue {
         }
     }
 
+    pub fn clear(&mut self) {
+        self.tasks.clear();
+    }
+
     pub fn suspend_calls(&mut self, caller: OwnerId) {
         self.suspended_callers.insert(caller);
         self.tasks.retain(|(.., queued)| queued.attempt_id.record.owner != caller);

@@ -1,63 +1,89 @@
 //! When a worker that its node has asked to exit does so.
+//!
+//! A worker ends in two steps. First its program ends: it winds down by itself, or is halted if it takes too long. Then
+//! the worker waits for the tasks that it submitted, and hands its records over. Only the first step has a time limit.
 
-use crate::owner::inheritance::InheritanceProtocol;
-use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::owner::types::Effect;
-use crate::protocol::message::RetirePolicy;
+use crate::protocol::message::{OwnerToNode, RetirePolicy};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{SUSPECT_AFTER, TICK, WIND_DOWN_LIMIT};
 
-/// A worker only ever moves to a later state, or to a more urgent policy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Retirement {
+/// A worker only ever moves to a later stage, or to a more urgent policy.
+#[derive(Debug, Default)]
+pub(super) struct Retirement {
+    policy: Option<RetirePolicy>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Stage {
     #[default]
-    NotRequested,
-    Requested(RetirePolicy),
+    Running,
+    /// The actor has ended, and some of its calls are still running.
+    FinishingCalls(Time),
+    WindingDown(Time),
+    /// The program ended at this time. The node is told only if the worker stays for longer than a moment.
+    WoundDown(Time),
+    /// The node has been told that the program has stopped.
+    Stopped,
     Exiting,
 }
 
 impl Retirement {
     pub fn request(&mut self, when: RetirePolicy) {
-        *self = (*self).max(Self::Requested(when));
+        self.policy = self.policy.max(Some(when));
     }
 
-    pub fn is_requested(self) -> bool {
-        matches!(self, Self::Requested(_))
+    /// The policy by which the worker is to exit, unless it has not been asked to or is exiting already.
+    pub fn policy(&self) -> Option<RetirePolicy> {
+        self.policy.filter(|_| self.stage != Stage::Exiting)
     }
 
-    pub fn refuses_tasks(self) -> bool {
-        self >= Self::Requested(RetirePolicy::WhenIdle)
+    pub fn refuses_tasks(&self) -> bool {
+        self.policy == Some(RetirePolicy::WhenIdle)
     }
 
-    /// Call this only while the worker has no queued or running task. `has_active_tasks` says whether any task that the
-    /// worker submitted is unfinished.
-    pub fn exit_if_ready(
-        &mut self,
-        ctx: &mut Context,
-        objects: &mut Objects,
-        inheritance: &mut InheritanceProtocol,
-        has_active_tasks: bool,
-    ) {
-        let Self::Requested(policy) = *self else { return };
-        let may_lend_more = has_active_tasks || !objects.in_transit().is_empty();
-        let may_exit = match policy {
-            // A worker that has begun its handover confirms no more borrows, so it must not stay on for a late borrower.
-            _ if inheritance.has_handover_begun() => true,
-            RetirePolicy::WhenUnneeded => !may_lend_more && objects.borrowers().is_empty(),
-            RetirePolicy::WhenItsTasksEnd => !may_lend_more,
-            // A grace period can outlast a drain. The records that are pinned for one are handed over, and the driver
-            // keeps them for a grace period of its own.
-            RetirePolicy::BeforeItsNodeLeaves => !has_active_tasks && !objects.in_transit().awaits_any_receiver(),
-            RetirePolicy::WhenIdle => true,
-        };
-        if !may_exit || objects.has_unstored_puts() || inheritance.is_storing_any() {
-            return;
+    pub fn has_program_stopped(&self) -> bool {
+        matches!(self.stage, Stage::WoundDown(_) | Stage::Stopped | Stage::Exiting)
+    }
+
+    pub fn on_wound_down(&mut self, now: Time) {
+        if matches!(self.stage, Stage::WindingDown(_)) {
+            self.stage = Stage::WoundDown(now);
         }
-        if !inheritance.has_handover_begun() {
-            inheritance.begin_handover(ctx, objects, may_lend_more);
+    }
+
+    pub fn halt(&mut self, ctx: &mut Context) {
+        if !self.has_program_stopped() {
+            ctx.emit(Effect::Halt);
+            self.report_stop(ctx);
         }
-        if inheritance.is_handover_over(ctx, policy < RetirePolicy::BeforeItsNodeLeaves) {
-            *self = Self::Exiting;
-            ctx.emit(Effect::Exit);
+    }
+
+    fn report_stop(&mut self, ctx: &mut Context) {
+        self.stage = Stage::Stopped;
+        ctx.send_to_own_node(OwnerToNode::ProgramStopped);
+    }
+
+    /// Takes the program towards its end. `is_needed` says whether the worker could not exit yet anyway.
+    pub fn end_program(&mut self, ctx: &mut Context, is_idle: bool, is_needed: bool) {
+        let (now, is_urgent) = (ctx.now(), self.policy >= Some(RetirePolicy::WhenIdle));
+        let limit = if self.policy == Some(RetirePolicy::OutOfTime) { SUSPECT_AFTER } else { WIND_DOWN_LIMIT };
+        match self.stage {
+            Stage::Running | Stage::FinishingCalls(_) if is_idle && (is_urgent || !is_needed) => {
+                self.stage = Stage::WindingDown(now);
+                ctx.emit(Effect::WindDown);
+            }
+            Stage::Running if is_urgent => self.stage = Stage::FinishingCalls(now),
+            Stage::FinishingCalls(since) | Stage::WindingDown(since) if now - since >= limit => self.halt(ctx),
+            Stage::WoundDown(at) if now - at >= TICK => self.report_stop(ctx),
+            _ => {}
         }
+    }
+
+    pub fn exit(&mut self, ctx: &mut Context) {
+        self.stage = Stage::Exiting;
+        ctx.emit(Effect::Exit);
     }
 }

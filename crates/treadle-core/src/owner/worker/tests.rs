@@ -1,7 +1,6 @@
 use bytes::Bytes;
 
-use super::Worker;
-use super::retirement::Retirement;
+use super::{OwnTasks, Worker};
 use crate::owner::inheritance::InheritanceProtocol;
 use crate::owner::objects::Objects;
 use crate::owner::samples::{other_worker, sample_record};
@@ -35,8 +34,12 @@ impl IdleWorker {
     /// Returns whether the worker has decided to exit.
     fn retire(&mut self, when: RetirePolicy) -> bool {
         self.worker.on_retire(&mut self.ctx, when);
-        self.worker.exit_if_ready(&mut self.ctx, &mut self.objects, &mut self.inheritance, false);
-        self.worker.retirement == Retirement::Exiting
+        let Self { ctx, objects, inheritance, worker } = self;
+        for _ in 0..2 {
+            worker.exit_if_ready(ctx, objects, inheritance, OwnTasks::default(), |it| it.lent_records([].into_iter()));
+            worker.on_wound_down(ctx);
+        }
+        worker.retire_policy().is_none()
     }
 
     /// Returns a worker that is handing over its one object, that object, and the answer that the driver owes.
@@ -106,7 +109,8 @@ fn a_worker_whose_node_is_leaving_hands_over_the_refs_that_it_returned_to_a_call
     idle.objects.expire_in_transit_pins(&idle.ctx);
     assert!(!idle.retire(RetirePolicy::BeforeItsNodeLeaves));
     let sent = idle.ctx.take_sent_to_owners();
-    let [(_, OwnerToOwner::Inheritance(Inheritance::HandOver { id, saved, no_other_borrowers }))] = &sent[..] else {
+    let [(_, OwnerToOwner::Inheritance(Inheritance::HandOver { id, saved, no_other_borrowers, .. }))] = &sent[..]
+    else {
         panic!("the worker has not begun its handover: {sent:?}");
     };
     assert!(saved.iter().map(|record| record.id).eq([span.record]));

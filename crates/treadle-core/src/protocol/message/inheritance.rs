@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{IdRuns, RefsByPiece, RequestId, Sources};
-use crate::protocol::ids::{Attempt, OwnerId, RecordId};
+use crate::protocol::ids::{Attempt, OwnerId, RecordId, Span};
 use crate::protocol::outcome::Outcome;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +25,8 @@ pub enum Inheritance {
 
     /// From a worker to the driver: asks the driver to keep standby copies of these records. `no_other_borrowers` means
     /// that the worker is exiting, and that no process but the driver borrows from it. Answered by `HandedOver`.
-    HandOver { id: RequestId, saved: Vec<SavedRecord>, no_other_borrowers: bool },
+    /// The driver keeps the `escaped` objects until the job ends, because refs to them were pickled by hand.
+    HandOver { id: RequestId, saved: Vec<SavedRecord>, escaped: Vec<Span>, no_other_borrowers: bool },
     /// From the driver to a worker, in answer to `HandOver`: says that the driver has the records.
     HandedOver(RequestId),
 

@@ -38,6 +38,9 @@ pub enum NodeToOwner {
     QueuedTasksRecalled { resources: Resources, more: bool },
     /// To an actor's owner: says that the process of this instance of the actor has ended.
     ActorEnded { actor: RecordId, epoch: Attempt, reason: String, may_restart: bool },
+    /// To each process that has called this instance of an actor, which has ended: says that the node will still report
+    /// on every call that it was sent, however long a result takes to commit.
+    CallsWillBeAnswered { actor: RecordId, epoch: Attempt },
     /// To an actor's owner: says that this instance's process has been given up on while its node runs on, or that the
     /// process has answered again.
     ActorFrozen { actor: RecordId, epoch: Attempt, is_frozen: bool },
@@ -125,21 +128,26 @@ pub enum NodeToOwner {
     ResumeCalls(OwnerId),
     /// To a worker: tells it when to exit.
     Retire(RetirePolicy),
+    /// To a worker whose node's drain has run out of time: tells it to stop its tasks or its actor where they are.
+    /// Answered by `ProgramStopped`.
+    Halt,
 }
 
-/// Says when a worker is to exit. The variants go from the least urgent to the most. A worker always finishes the tasks
-/// that it is running.
+/// Says when a worker is to exit. The variants go from the least urgent to the most. Under every policy, the worker
+/// exits only after the driver has the records that other processes need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RetirePolicy {
-    /// The worker exits when no other process borrows from it, and the tasks that it submitted have ended.
+    /// The worker exits as for `WhenItsTasksEnd`, but stays while it could compute again what another process borrows.
     WhenUnneeded,
-    /// The worker exits when the tasks that it submitted have ended. The driver inherits the records that others still
-    /// borrow from it.
+    /// The worker exits when the tasks and the actors that it created have ended.
     WhenItsTasksEnd,
     /// The worker exits as for `WhenItsTasksEnd`. Its node is leaving, so it cannot stay to serve its objects while the
     /// driver is silent, or until the grace period of a dead process has ended.
     BeforeItsNodeLeaves,
-    /// The worker exits without waiting for the tasks that it submitted. The driver inherits those of its records that
-    /// are saved.
+    /// The worker's actor has ended in good order. The worker starts no more calls, and exits when the tasks and the
+    /// calls that it submitted have ended. The actors that it created end with it.
     WhenIdle,
+    /// The node's drain has run out of time. The worker ends those of its actors, and of its halted tasks' children,
+    /// that no other process needs. It exits when the rest have ended.
+    OutOfTime,
 }

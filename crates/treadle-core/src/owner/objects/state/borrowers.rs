@@ -37,9 +37,10 @@ impl Borrowers {
         self.all.iter().filter(move |(_, borrower)| borrower.borrows.contains_key(&id)).map(|(id, _)| *id)
     }
 
-    /// Every record that anyone borrows. A record may be listed more than once.
-    pub fn records(&self) -> impl Iterator<Item = RecordId> {
-        self.all.values().flat_map(|borrower| borrower.borrows.keys().copied())
+    /// Every object that anyone borrows. An object may be listed more than once.
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        let borrows = self.all.values().flat_map(|borrower| &borrower.borrows);
+        borrows.flat_map(|(id, counts)| counts.runs().map(|(indices, _)| id.span(indices)))
     }
 
     /// When the grace period of each dead borrower began.

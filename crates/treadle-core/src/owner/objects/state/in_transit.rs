@@ -48,14 +48,13 @@ impl InTransitPins {
         self.all.values().filter_map(|(_, since)| *since)
     }
 
-    /// The refs whose receivers will never answer, so that only the end of a grace period can unpin them.
-    pub fn in_grace_period(&self) -> impl Iterator<Item = &RefsInTransit> {
-        self.all.values().filter(|(_, since)| since.is_some()).map(|(refs, _)| refs)
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        self.all.values().flat_map(|(refs, _)| &refs.spans).copied()
     }
 
-    /// Whether some receiver may yet say that it has registered its refs.
+    /// Whether some receiver may yet say that it has registered its refs. Only a grace period can end the other pins.
     pub fn awaits_any_receiver(&self) -> bool {
-        self.in_grace_period().count() < self.len()
+        self.all.values().any(|(_, grace_since)| grace_since.is_none())
     }
 
     pub fn insert(&mut self, carrier: ContainingMessage, refs: RefsInTransit) {

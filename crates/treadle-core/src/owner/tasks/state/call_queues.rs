@@ -67,6 +67,8 @@ pub struct CallQueue {
     unanswered_kill: Option<RequestId>,
     /// The instance that the calls in flight were sent to.
     sent_to: Option<Attempt>,
+    /// An instance that has ended, and whose node has said that it will report on every call.
+    answering_epoch: Option<Attempt>,
     /// See [`ActorCall::round`].
     round: u32,
     /// While any call is unfinished, this process keeps a ref to the actor.
@@ -175,6 +177,10 @@ impl CallQueues {
             queue.unanswered_kill = None;
             self.mark_dirty(actor);
         }
+    }
+
+    pub fn expect_answers_from(&mut self, actor: RecordId, epoch: Attempt) {
+        self.by_actor.entry(actor).and_modify(|queue| queue.answering_epoch = queue.answering_epoch.max(Some(epoch)));
     }
 
     /// The transient loss that blocks a call, apart from any loss of its own inputs. `is_ready` says whether those inputs
@@ -303,6 +309,7 @@ impl CallQueue {
             ended_epoch: None,
             unanswered_kill: None,
             sent_to: None,
+            answering_epoch: None,
             round,
             unfinished: 0,
             in_flight: 0,
@@ -366,7 +373,7 @@ impl CallQueue {
         let node = self.sent.iter().find_map(|&serial| Some(in_flight.of(serial).last()?.node))?;
         Some(match action {
             NextAction::AwaitNews | NextAction::Block(_) => ctx.health(node) < Health::Dead,
-            _ => !has_waited && ctx.health(node) < Health::GivenUp,
+            _ => (!has_waited || self.answering_epoch == self.sent_to) && ctx.health(node) < Health::GivenUp,
         })
     }
 

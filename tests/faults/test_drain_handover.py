@@ -1,0 +1,188 @@
+"""A drain stops work at its timeout, but ends no process that others need before that process has handed over."""
+
+import collections
+import contextlib
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import treadle
+from support import KIB, MIB, ON_RAY, eventually
+from support.needs import need
+from support.processes import is_gone
+from support.tasks import Keeper, after, stays_pending
+from treadle.exceptions import NodeDiedError, ObjectStoreFullError, RayActorError
+
+if ON_RAY:
+    pytest.skip("treadle_only: the drains are those of Treadle's own nodes", allow_module_level=True)
+
+from drills.repair import drain
+from drills.waiters import pinned
+from faultkit import Fleet
+from support.fleets import connected_fleet
+
+VALUES = [b"a", b"b" * 50 * KIB, b"c" * 2 * MIB]
+
+
+@treadle.remote(max_retries=0)
+def run(function, *arguments):
+    return function(*arguments)
+
+
+def publish(keeper, values):
+    """Puts values, and passes their refs on without returning them, so that they have no heir."""
+    refs = [treadle.put(value) for value in values]
+    treadle.wait(refs, num_returns=len(refs))
+    treadle.get(keeper.add.remote(refs))
+
+
+def published(keeper):
+    return treadle.get(keeper.call.remote(lambda items: treadle.get(items[0])), timeout=40)
+
+
+@contextlib.contextmanager
+def draining_past_its_timeout(fleet, node):
+    """Drains a node that must stay for as long as the block runs, and must then leave."""
+    witness = pinned(Keeper, node).remote()
+    pid = treadle.get(witness.pid.remote())
+    with ThreadPoolExecutor() as pool:
+        done = pool.submit(drain, node, "--timeout=0")
+        try:
+            eventually(lambda: is_gone(pid))
+            time.sleep(3)
+            assert node.is_running()
+            yield
+            eventually(lambda: not node.is_running(), within_s=60)
+        finally:
+            if node.is_running():
+                fleet.kill(node)
+        assert done.result().returncode == 0 or "goes on draining" in done.result().stderr
+
+
+@pytest.mark.parametrize("owner", ["an idle actor", "a busy actor", "a running task"])
+def test_the_puts_of_work_that_a_drain_ends_stay_readable(owner, gate):
+    with connected_fleet(3) as fleet:
+        staying, _, leaving = fleet.members
+        keeper = pinned(Keeper, staying).remote()
+        if owner == "a running task":
+            work = pinned(run, leaving).remote(lambda: (publish(keeper, VALUES), gate.hold()))
+            gate.wait_for()
+        else:
+            work = pinned(Keeper, leaving).remote()
+            treadle.get(work.call.remote(lambda _: publish(keeper, VALUES)))
+            if owner == "a busy actor":
+                work.hold.remote(gate)
+                gate.wait_for()
+        assert drain(leaving, "--timeout=1").returncode == 0
+        assert published(keeper) == VALUES
+
+
+def test_a_drain_waits_for_a_task_whose_ref_was_returned(gate):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        child = pinned(after, staying)
+        [ref] = treadle.get(pinned(run, leaving).remote(lambda: [child.remote(gate, 42)]))
+        with draining_past_its_timeout(fleet, leaving):
+            assert stays_pending(ref)
+            gate.open()
+        assert treadle.get(ref) == 42
+
+
+def test_a_drain_fails_and_its_node_stays_while_an_actor_that_was_returned_is_needed():
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper_class = pinned(Keeper, staying)
+        keeper = treadle.get(pinned(run, leaving).remote(lambda: keeper_class.remote(42)))
+        done = drain(leaving, "--timeout=0")
+        assert done.returncode == 1 and "goes on draining" in done.stderr
+        assert treadle.get(keeper.all.remote()) == [42]
+        del keeper
+        eventually(lambda: not leaving.is_running())
+
+
+def test_a_worker_that_must_stay_runs_no_user_code_and_its_task_ends_at_the_timeout(gate, log):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper, child = pinned(Keeper, staying).remote(), pinned(after, staying)
+
+        def work():
+            treadle.get(keeper.add.remote([child.remote(gate, 42)]))
+            while True:
+                log.add()
+                time.sleep(0.01)
+
+        task = pinned(run, leaving).remote(work)
+        log.wait_for(1)
+        with draining_past_its_timeout(fleet, leaving):
+            with pytest.raises(NodeDiedError):
+                treadle.get(task, timeout=20)
+            count = len(log.lines())
+            time.sleep(1)
+            assert len(log.lines()) == count
+            gate.open()
+        assert published(keeper) == [42]
+
+
+def test_a_drain_does_not_wait_for_what_only_a_task_that_it_ended_needs(gate):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper_class, child = pinned(Keeper, staying), pinned(after, staying)
+
+        def work():
+            server = keeper_class.remote()
+            client = keeper_class.remote(server)
+            treadle.get(client.pid.remote())
+            treadle.get([child.remote(gate), server.hold.remote(gate)])
+
+        task = pinned(run, leaving).remote(work)
+        gate.wait_for(2)
+        assert drain(leaving, "--timeout=0").returncode == 0
+        with pytest.raises(NodeDiedError):
+            treadle.get(task)
+
+
+def test_small_values_that_find_no_room_keep_their_node_until_there_is_room():
+    need(disk=True)
+    values = [bytes([number]) * 60_000 for number in range(5)]
+    with Fleet(object_store_memory="16MiB") as fleet:
+        disk = fleet.add_disk(16 * MIB)
+        [staying] = fleet.start(dir=disk.path / "node")
+        with treadle.init(address=staying.address):
+            keeper, ballast = pinned(Keeper, staying).remote(), []
+            treadle.get(keeper.pid.remote())
+            disk.fill()
+            for size in (MIB, 70_000):
+                with contextlib.suppress(ObjectStoreFullError):
+                    while True:
+                        ballast.append(treadle.put(os.urandom(size), copies=1))
+                        treadle.get(ballast[-1])
+            [leaving] = fleet.start()
+            treadle.get(pinned(run, leaving).remote(publish, keeper, values))
+            with draining_past_its_timeout(fleet, leaving):
+                assert published(keeper) == values
+                ballast.clear()
+            assert published(keeper) == values
+
+
+@pytest.mark.parametrize("source", ["an actor", "a driver"])
+def test_a_drain_ends_beside_a_steady_source_of_results(source):
+    with connected_fleet(3) as fleet:
+        leaving = fleet.members[0 if source == "a driver" else 2]
+        camera = pinned(Keeper, leaving).remote()
+        treadle.get(camera.pid.remote())
+        recent, deadline = collections.deque(maxlen=50), time.monotonic() + 40
+        command = threading.Thread(target=drain, args=[leaving, "--timeout=2"])
+        command.start()
+        while leaving.is_running() and time.monotonic() < deadline:
+            time.sleep(0.01)
+            frame = bytes(200 * KIB)
+            recent.append(
+                treadle.put(frame) if source == "a driver" else camera.call.remote(lambda _: bytes(200 * KIB))
+            )
+            with contextlib.suppress(RayActorError):
+                assert treadle.get(recent[-1]) == frame
+        assert not leaving.is_running()
+        command.join()
