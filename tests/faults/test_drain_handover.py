@@ -146,7 +146,10 @@ def test_a_drain_does_not_wait_for_what_only_a_task_that_it_ended_needs(gate):
 
 def test_small_values_that_find_no_room_keep_their_node_until_there_is_room():
     need(disk=True)
-    values = [bytes([number]) * 60_000 for number in range(5)]
+
+    def values():
+        return [bytes([number]) * 60_000 for number in range(5)]
+
     with Fleet(object_store_memory="16MiB") as fleet:
         disk = fleet.add_disk(16 * MIB)
         [staying] = fleet.start(dir=disk.path / "node")
@@ -160,11 +163,11 @@ def test_small_values_that_find_no_room_keep_their_node_until_there_is_room():
                         ballast.append(treadle.put(os.urandom(size), copies=1))
                         treadle.get(ballast[-1])
             [leaving] = fleet.start()
-            treadle.get(pinned(run, leaving).remote(publish, keeper, values))
+            treadle.get(pinned(run, leaving).remote(lambda: publish(keeper, values())))
             with draining_past_its_timeout(fleet, leaving):
-                assert published(keeper) == values
+                assert treadle.get(keeper.call.remote(lambda items: treadle.get(items[0]) == values()))
                 ballast.clear()
-            assert published(keeper) == values
+            assert published(keeper) == values()
 
 
 @pytest.mark.parametrize("source", ["an actor", "a driver"])
