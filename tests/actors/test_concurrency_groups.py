@@ -66,3 +66,38 @@ def test_a_caller_is_refused_while_it_has_too_many_unfinished_calls(gate):
     gate.open()
     treadle.get([*refs, from_task])
     assert sorted(treadle.get(keeper.all.remote())) == ["accepted", "another caller"]
+
+
+@pytest.mark.disruptive
+@pytest.mark.treadle_only("this is about Treadle's limit on the calls in flight")
+def test_a_flood_of_calls_in_one_group_does_not_hold_back_a_call_in_another():
+    @treadle.remote(concurrency_groups={"control": 1})
+    class Valve:
+        def __init__(self):
+            self.is_open = threading.Event()
+
+        def work(self, *_):
+            self.is_open.wait()
+
+        @treadle.method(concurrency_group="control")
+        def open(self):
+            self.is_open.set()
+
+    for count, arguments in [(70_000, ()), (100, (treadle.put(bytes(1 << 20)),))]:
+        valve = Valve.remote()
+        calls = [valve.work.remote(*arguments) for _ in range(count)]
+        treadle.get([valve.open.remote(), calls[-1]], timeout=50)
+
+
+def test_calls_with_large_inputs_may_wait_for_each_other():
+    @treadle.remote(max_concurrency=12)
+    class Meeting:
+        def __init__(self):
+            self.barrier = threading.Barrier(12)
+
+        def join(self, data):
+            self.barrier.wait()
+            return len(data)
+
+    meeting, data = Meeting.remote(), treadle.put(bytes(16 << 20))
+    assert treadle.get([meeting.join.remote(data) for _ in range(12)], timeout=30) == [16 << 20] * 12

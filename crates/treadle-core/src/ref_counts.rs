@@ -50,6 +50,10 @@ impl RefCounts {
         self.ending_from(indices.start + 1).next().is_some_and(|run| run.start < indices.end)
     }
 
+    pub fn count_of(&self, index: u32) -> u32 {
+        self.runs().find(|(indices, _)| indices.contains(&index)).map_or(0, |(_, count)| count)
+    }
+
     pub fn contains(&self, index: u32) -> bool {
         self.overlaps(index..index + 1)
     }

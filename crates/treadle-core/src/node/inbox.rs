@@ -163,6 +163,10 @@ impl Node {
             OwnerToNode::Cancel { attempt_id, force, children } => executor.cancel(ctx, attempt_id, force, children),
             OwnerToNode::StopActor { actor, epoch, force } => executor.stop_actor(ctx, actor, epoch, force),
             OwnerToNode::CrashActor { actor, epoch } => executor.crash_actor(ctx, actor, epoch),
+            OwnerToNode::ActorUnreferenced { actor, epoch, is_unreferenced } => {
+                executor.on_actor_unreferenced(actor, epoch, is_unreferenced)
+            }
+            OwnerToNode::CallStarted(attempt_id) => executor.on_call_started(attempt_id),
             OwnerToNode::GrantLease { asked } => executor.on_lease_granted(ctx, owner, asked),
             OwnerToNode::AttemptEnded(report) => executor.on_worker_report(ctx, cluster.peers(), owner, report),
             OwnerToNode::StandbyRecords { attempt_id, records } => {

@@ -75,6 +75,7 @@ steps! {
         Workers,
         Demands,
         Leases,
+        Actors,
         /// This comes before `Drain`, which needs a fresh count of the bytes that must still be moved.
         Replicas,
         Drain,
@@ -236,6 +237,7 @@ impl Node {
             Periodic::Workers => executor.review_workers(ctx, reader),
             Periodic::Demands => sharing.tick(ctx, cluster),
             Periodic::Leases => executor.renew_leases(ctx),
+            Periodic::Actors => executor.review_actors(ctx),
             Periodic::Replicas => {
                 replicator.tick(ctx, cluster.peers_mut());
                 replicator.plan_background_scrub(ctx, store);
@@ -266,7 +268,7 @@ impl Node {
             Periodic::LinkTests => !peers.transfer_monitor().is_idle(),
             Periodic::Store | Periodic::Pushes => !self.store.parts().is_empty(),
             Periodic::Replicas => !self.store.parts().is_empty() || self.replicator.has_waiters(),
-            Periodic::Workers | Periodic::Leases => self.executor.has_jobs(),
+            Periodic::Workers | Periodic::Leases | Periodic::Actors => self.executor.has_jobs(),
             Periodic::IsolationWarnings | Periodic::Demands | Periodic::HealthReports => !peers.processes().is_empty(),
             Periodic::Drain => peers.is_leaving(),
             Periodic::FallbackPaths => self.router.has_fallback_paths_to_review(),

@@ -275,7 +275,7 @@ impl Owner {
     /// concurrency group is full.
     pub fn next_task_where(&mut self, now: Time, has_room: impl Fn(&Template) -> bool) -> Option<Assignment> {
         self.session.advance_clock(&mut self.ctx, now);
-        self.worker.next_task(&self.ctx, now, has_room)
+        self.worker.next_task(&mut self.ctx, now, has_room)
     }
 
     /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.

@@ -296,6 +296,7 @@ impl Owner {
         for endpoint in self.session.set_unhealthy(&mut self.ctx, report) {
             self.note_health_change(endpoint);
         }
+        self.worker.on_health_report(&mut self.ctx);
     }
 
     fn on_death(&mut self, endpoint: Endpoint) {

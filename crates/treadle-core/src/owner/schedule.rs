@@ -90,6 +90,7 @@ steps! {
         Functions,
         SupersededAttempts,
         Actors,
+        Loans,
         Calls,
         UnreadErrors,
         Printing,
@@ -309,6 +310,7 @@ impl Owner {
             Periodic::Functions => tasks.forget_unused_functions(ctx),
             Periodic::SupersededAttempts => tasks.expire_superseded_attempts(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
+            Periodic::Loans => actors.review_loans(ctx, objects),
             Periodic::Calls => tasks.recheck_calls(),
             Periodic::UnreadErrors => self.printing.print_errors(ctx, &objects.unread_errors_mut().take_dropped()),
             Periodic::Printing => self.printing.tick(ctx),
@@ -350,6 +352,7 @@ impl Owner {
             | Periodic::SchedulingClasses
             | Periodic::Functions
             | Periodic::Actors
+            | Periodic::Loans
             | Periodic::Calls => false,
         }
     }

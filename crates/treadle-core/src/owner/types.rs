@@ -162,6 +162,8 @@ pub struct Assignment {
     pub gpus: Vec<u32>,
     /// For a constructor, whether the actor has run before.
     pub restarted: bool,
+    /// Whether the node waits to hear that this call has started, so that the owner must be polled without delay.
+    pub ends_window: bool,
 }
 
 /// The values that a task returned or yielded.

@@ -90,6 +90,9 @@ pub fn serve<'py>(
         })?;
         match step {
             Some(Next::Run(assignment, cancellation)) => {
+                if assignment.ends_window {
+                    session.flush();
+                }
                 let Template { kind, name, .. } = &*assignment.template;
                 title.set(name);
                 if *kind == Kind::Actor {

@@ -146,7 +146,7 @@ impl Executor {
 
     /// Sends each actor the calls that have their inputs and are next in their caller's order.
     pub fn feed_actors(&mut self, ctx: &mut Context) {
-        while let Some(ReadyCalls { worker, calls, obstacle }) = self.actors.next_ready(&self.tasks) {
+        while let Some(ReadyCalls { worker, calls, obstacle }) = self.actors.next_ready(&mut self.tasks) {
             match obstacle {
                 Some(CallBlockedBy::AwaitsInputs(call)) => self.fetch_inputs(call),
                 Some(CallBlockedBy::InputMissing { call, miss, dropped }) => {

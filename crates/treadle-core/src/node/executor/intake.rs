@@ -108,7 +108,7 @@ impl Executor {
     }
 
     fn enqueue_call(&mut self, ctx: &mut Context, call: ActorCall, attempt_id: AttemptId) {
-        match self.actors.enqueue(call, attempt_id) {
+        match self.actors.enqueue(call, attempt_id, self.tasks[attempt_id].batch.template.concurrency_group) {
             Ok(()) => {}
             Err(CallRefused::ActorNotHere) => {
                 self.end_task(ctx, attempt_id, AttemptResult::ActorGone { may_have_run: false })
@@ -129,14 +129,14 @@ impl Executor {
         }
     }
 
-    /// Hands an attempt back to its owner if the attempt is still waiting for its inputs.
+    /// Hands an attempt back to its owner if the attempt is still waiting for its inputs. A call must keep its place, so
+    /// its inputs are fetched instead, and it goes back if they are missing.
     pub fn recall_attempt(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
-        if self
-            .tasks
-            .get(attempt_id)
-            .is_some_and(|task| !task.has_inputs() && !matches!(task.state, TaskState::Sent(_)))
+        match self.tasks.get(attempt_id).filter(|task| !task.has_inputs() && !matches!(task.state, TaskState::Sent(_)))
         {
-            self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
+            Some(task) if task.batch.call.is_some() => self.fetch_inputs(attempt_id),
+            Some(_) => self.end_task(ctx, attempt_id, AttemptResult::NotStarted),
+            None => {}
         }
     }
 
@@ -219,6 +219,34 @@ impl Executor {
 
     pub fn renew_leases(&mut self, ctx: &mut Context) {
         self.actors.tick(ctx);
+    }
+
+    /// Makes room for other work beside the actors that may never be used again. No actor is ended for that.
+    pub fn review_actors(&mut self, ctx: &mut Context) {
+        let silent = self.actors.take_lapsed_leases(ctx.now());
+        if !silent.is_empty() {
+            // A silent owner's own tasks must not take what its actors lend.
+            let queued = self.scheduler.queued_tasks().filter(|it| silent.contains(&it.record.owner));
+            for attempt_id in queued.collect::<Vec<_>>() {
+                self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
+            }
+        }
+        self.actors.workers().for_each(|(worker, is_out_of_reach)| self.scheduler.set_on_loan(worker, is_out_of_reach));
+        if self.has_actors()
+            && self.scheduler.has_task_that_waits_for(self.actors.workers().map(|(it, _)| it), &self.tasks)
+        {
+            self.actors.request_garbage_collection(ctx);
+        }
+    }
+
+    pub fn on_actor_unreferenced(&mut self, actor: RecordId, epoch: Attempt, is_unreferenced: bool) {
+        self.actors.set_unreferenced(actor, epoch, is_unreferenced);
+    }
+
+    pub fn on_call_started(&mut self, attempt_id: AttemptId) {
+        if let Some(call) = self.tasks.get(attempt_id).and_then(|task| task.batch.call) {
+            self.actors.on_call_left_queue_of_worker(call.actor, attempt_id);
+        }
     }
 
     pub fn on_lease_granted(&mut self, ctx: &mut Context, owner: OwnerId, asked: Time) {

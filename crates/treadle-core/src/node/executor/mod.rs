@@ -191,6 +191,9 @@ impl Executor {
         if let TaskState::AwaitingPackages(installer) = task.state {
             self.installations.remove_waiting(installer, attempt_id);
         }
+        if let Some(call) = task.batch.call {
+            self.actors.on_call_left_queue_of_worker(call.actor, attempt_id);
+        }
         match (task.worker(), task.batch.call) {
             (Some(worker), _) => self.release_from_worker(ctx, worker, attempt_id, Release::Ended),
             (None, Some(call)) => self.actors.mark_dirty(call.actor, attempt_id.record.owner),
@@ -243,6 +246,7 @@ impl Executor {
             (_, Inputs::Missing(ReadMiss { lacks_memory: true, .. }), _) => {
                 self.on_no_memory_for_inputs(ctx, attempt_id)
             }
+            (Some(call), Inputs::Missing(_), _) => self.actors.on_input_missing(call.actor, attempt_id.record.owner),
             (Some(call), ..) => self.actors.mark_dirty(call.actor, attempt_id.record.owner),
             (None, &Inputs::Missing(miss), _) => self.end_task(ctx, attempt_id, AttemptResult::InputMissing(miss)),
             (None, _, Some(worker)) => self.workers.mark_dirty(worker),

@@ -22,6 +22,7 @@ use crate::serial_map::SerialMap;
 
 /// At most this much input is fetched ahead for tasks that have no slot yet, or a quarter of the store if that is less.
 const PREFETCH_BYTES: u64 = 256 << 20;
+const LEAST_INPUT_BYTES: u64 = 32 << 10;
 /// The pause between two tasks is not worth hiding if the tasks take longer than this.
 const PIPELINE_BELOW: Duration = Duration::from_millis(40);
 
@@ -46,6 +47,8 @@ pub(super) struct Task {
     pub is_cancelled: bool,
     /// The task returns a stream, and its worker has reported an item.
     pub has_yielded: bool,
+    /// The task is the last call that its actor's worker is sent until the worker has started it.
+    pub ends_window: bool,
     pub state: TaskState,
     pub input_list: Option<(Arc<InputList>, InputIndices)>,
     pub inputs: Inputs,
@@ -86,7 +89,7 @@ pub(super) enum Inputs {
     NotRequested,
     Coming,
     Here(InputPieces),
-    /// Only an actor call stays in this state, until the calls before it have been sent and it can be handed back.
+    /// Only an actor call stays in this state, until its caller's queue is next looked at.
     Missing(ReadMiss),
 }
 
@@ -108,6 +111,7 @@ impl Task {
             may_spill_back: spec.may_spill_back,
             is_cancelled: false,
             has_yielded: false,
+            ends_window: false,
             state: TaskState::Queued,
             input_list,
             inputs: Inputs::NotRequested,
@@ -136,6 +140,12 @@ impl Task {
 
     pub fn needs_inputs(&self) -> bool {
         self.input_list.is_some() && matches!(self.inputs, Inputs::NotRequested)
+    }
+
+    /// About how much memory the task takes in a worker that has yet to start it. Only stored inputs have a known size.
+    pub fn queued_bytes(&self) -> u64 {
+        let inputs = self.input_list.as_ref().map_or(0, |(list, _)| list.expected_bytes.max(LEAST_INPUT_BYTES));
+        self.arguments.len() as u64 + inputs
     }
 
     pub fn has_bulk_inputs(&self) -> bool {
@@ -277,8 +287,9 @@ impl TaskTable {
             _ => InputPieces::default(),
         };
         let input_ids = task.input_list.as_ref().map(|(list, indices)| list.id_hash(indices)).unwrap_or_default();
-        let (depth, arguments) = (task.rank.depth.0, task.arguments.clone());
-        (&task.batch, Execution { attempt_id, depth, arguments, inputs, input_ids, gpus: gpus.to_vec() })
+        let (depth, arguments, ends_window) =
+            (task.rank.depth.0, task.arguments.clone(), mem::take(&mut task.ends_window));
+        (&task.batch, Execution { attempt_id, depth, arguments, inputs, input_ids, gpus: gpus.to_vec(), ends_window })
     }
 
     /// Marks the task as queued. If some of its inputs were streamed to a worker, this forgets all of them and returns
@@ -294,6 +305,10 @@ impl TaskTable {
         let task = self.tasks.get_mut(&attempt_id)?;
         task.is_cancelled = true;
         Some(task.state)
+    }
+
+    pub fn end_window_with(&mut self, attempt_id: AttemptId) {
+        self.known(attempt_id).ends_window = true;
     }
 
     pub fn note_yielded(&mut self, attempt_id: AttemptId) {

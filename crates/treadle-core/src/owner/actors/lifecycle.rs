@@ -30,8 +30,11 @@ impl Actors {
         objects.create(id, 1);
         objects.set_living_actor(id, true);
         let (state, subscribers) = (ActorState::Starting, Set::default());
-        let (instance, frozen, killed, early_end) = Default::default();
-        self.all.insert(id, Actor { state, instance, frozen, killed, early_end, subscribers, is_named });
+        let (instance, frozen, killed, early_end, unreferenced_since, on_loan) = Default::default();
+        self.all.insert(
+            id,
+            Actor { state, instance, frozen, killed, early_end, unreferenced_since, on_loan, subscribers, is_named },
+        );
     }
 
     pub fn on_subscribe(&mut self, ctx: &mut Context, subscriber: OwnerId, id: RecordId) {

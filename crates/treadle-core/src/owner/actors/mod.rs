@@ -11,12 +11,14 @@
 //! runs out.
 //!
 //! **Where a new rule goes.** A rule about when an actor is restarted or ended goes in `lifecycle`. `leases` decides when a
-//! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `names` is
-//! the driver's registry of names, together with every process's requests to it.
+//! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `loans` finds the
+//! actors that should lend their resources. `names` is the driver's registry of names, together with every process's
+//! requests to it.
 
 mod isolation;
 mod leases;
 mod lifecycle;
+mod loans;
 mod names;
 #[cfg(test)]
 mod tests;
@@ -56,6 +58,10 @@ struct Actor {
     killed: Option<Attempt>,
     /// The end of an instance whose constructor had yet to be reported on.
     early_end: Option<InstanceEnd>,
+    /// Since when only dead or silent processes have had handles.
+    unreferenced_since: Option<Time>,
+    /// The instance whose node has been told to lend its resources.
+    on_loan: Option<Attempt>,
     subscribers: Set<OwnerId>,
     is_named: bool,
 }

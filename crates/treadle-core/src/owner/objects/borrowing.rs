@@ -7,11 +7,11 @@
 use super::state::borrowers::Borrowers;
 use super::state::in_transit::{ContainingMessage, InTransitPins, RefsInTransit};
 use super::{ObjectEvent, Objects};
-use crate::Set;
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::message::{OwnerToOwner, RequestId};
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 /// These methods register and release this process's borrows of records that other processes own.
 impl Objects {
@@ -91,6 +91,22 @@ impl Objects {
 impl Objects {
     pub fn borrowers(&self) -> &Borrowers {
         &self.borrowers
+    }
+
+    /// Returns those of these actors whose every handle is kept only for processes that are dead or have been given up on.
+    pub fn actors_without_live_handles(&self, ctx: &Context, actors: impl Iterator<Item = RecordId>) -> Set<RecordId> {
+        let mut handles: Map<RecordId, u32> = actors.map(|id| (id, self[id].refs().count_of(0))).collect();
+        for borrows in self.borrowers.out_of_reach(ctx) {
+            for (id, count) in &mut handles {
+                *count = count.saturating_sub(borrows.get(id).map_or(0, |counts| counts.count_of(0)));
+            }
+        }
+        for span in self.in_transit.out_of_reach(ctx).filter(|span| span.start == 0) {
+            // A long list pins its records, and adds no refs to them.
+            let counted = handles.get_mut(&span.record).filter(|_| !self[span.record].is_pinned());
+            counted.into_iter().for_each(|count| *count = count.saturating_sub(1));
+        }
+        handles.into_iter().filter(|&(_, count)| count == 0).map(|(id, _)| id).collect()
     }
 
     /// Counts another process's borrows, without confirming them.

@@ -50,7 +50,7 @@ use self::class::{ClassKey, SchedulingClass};
 use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 use self::locality::{preference_by_inputs, sample_inputs};
-pub use self::round::DispatchOptions;
+pub use self::round::{DispatchOptions, Room};
 use super::objects::Objects;
 use super::session::Context;
 use crate::protocol::failure::Failure;
@@ -120,20 +120,20 @@ impl Placement {
     }
 
     /// An attempt no longer takes up room on its node. `took` is its run time, if it ran to its end.
-    pub fn vacate(&mut self, ctx: &Context, template: &Template, node: NodeId, work: Duration, took: Option<Duration>) {
-        self.update_capacity(template, node, |capacity| {
-            capacity.vacate(work);
+    pub fn vacate(&mut self, ctx: &Context, template: &Template, node: NodeId, room: Room, took: Option<Duration>) {
+        self.update_capacity(&ClassKey { strategy: room.strategy, ..ClassKey::of(template) }, node, |capacity| {
+            capacity.vacate(room.work);
             took.into_iter().for_each(|took| capacity.note_progress(ctx.now(), took));
         });
     }
 
     /// Gives a node no tasks of this template's class until the given time.
     pub fn exclude(&mut self, template: &Template, node: NodeId, until: Time) {
-        self.update_capacity(template, node, |capacity| capacity.exclude_until(until));
+        self.update_capacity(&ClassKey::of(template), node, |capacity| capacity.exclude_until(until));
     }
 
-    fn update_capacity(&mut self, template: &Template, node: NodeId, update: impl FnOnce(&mut NodeCapacity)) {
-        if let Some(class) = self.classes.get_mut(&ClassKey::of(template)) {
+    fn update_capacity(&mut self, key: &ClassKey, node: NodeId, update: impl FnOnce(&mut NodeCapacity)) {
+        if let Some(class) = self.classes.get_mut(key) {
             class.nodes.get_mut(&node).map(update);
             (class.is_dirty, self.is_dirty) = (true, true);
         }

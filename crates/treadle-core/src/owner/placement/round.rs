@@ -33,10 +33,18 @@ const MOST_SPILLBACKS: u8 = 2;
 /// The terms on which a task is sent to a node.
 #[derive(Clone, Copy, Debug)]
 pub struct DispatchOptions {
-    /// The room that the task takes up on the node. Pass it to [`Placement::vacate`] when the attempt ends.
-    pub work: Duration,
+    /// Pass this to [`Placement::vacate`] when the attempt ends.
+    pub room: Room,
     /// Whether the node should hand the task back if it cannot start the task soon.
     pub may_spill_back: bool,
+}
+
+/// The room that an attempt takes up on its node.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    pub(super) work: Duration,
+    /// The strategy of the class in which the room is counted. A task's own strategy changes when a soft affinity gives way.
+    pub(super) strategy: Strategy,
 }
 
 /// Which nodes a pass fills, and from which queue. A busy node has room in its window, although it has no idle slot.
@@ -174,7 +182,7 @@ impl Placement {
             class.first_node = (position + 1) % class.nodes.len();
         }
         self.demand.note_launch();
-        DispatchOptions { work, may_spill_back }
+        DispatchOptions { room: Room { work, strategy: key.strategy }, may_spill_back }
     }
 
     fn recall_waiting_tasks(&mut self, ctx: &mut Context, index: usize) {

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::capacity::WINDOW;
-use super::{Placement, ReadyTask};
+use super::{Placement, ReadyTask, Room};
 use crate::Set;
 use crate::owner::objects::{Objects, RecordState};
 use crate::owner::samples::{sample_node, sample_template, stored_on};
@@ -12,6 +12,10 @@ use crate::protocol::labels::{LabelRequirement, NODE_ID_LABEL};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::task::{Kind, Strategy, Template};
+
+fn room(work: Duration) -> Room {
+    Room { work, strategy: Strategy::Default }
+}
 
 struct Scheduler {
     ctx: Context,
@@ -59,7 +63,7 @@ fn idle_slots_are_filled_first_and_no_node_is_sent_more_than_its_window() {
     let mut scheduler = Scheduler::new(Strategy::Default);
     let nodes = scheduler.place(100, &[]);
     assert_eq!((nodes[..4].iter().collect::<Set<_>>().len(), nodes.len()), (4, 16));
-    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, sample_node(3), WINDOW / 4, None);
+    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, sample_node(3), room(WINDOW / 4), None);
     assert_eq!(scheduler.place(0, &[]), [sample_node(3)]);
 }
 
@@ -89,7 +93,7 @@ fn a_task_that_waits_on_a_full_node_is_recalled_once_another_node_is_idle() {
             .collect::<Vec<_>>()
     };
     assert_eq!(recalls(&mut scheduler), []);
-    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, nodes[1], WINDOW / 4, None);
+    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, nodes[1], room(WINDOW / 4), None);
     assert_eq!(recalls(&mut scheduler), [nodes[0]]);
 }
 
@@ -159,7 +163,7 @@ fn a_drivers_short_tasks_wait_for_their_warm_worker_but_a_workers_do_not() {
     for (ctx, expected_nodes) in [(Context::sample_driver(), 1), (Context::sample_worker(), 4)] {
         let mut scheduler = Scheduler { ctx, ..Scheduler::new(Strategy::Default) };
         let (first, took) = (scheduler.place(1, &[])[0], WINDOW / 4);
-        scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, first, took, Some(took));
+        scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, first, room(took), Some(took));
         scheduler.placement.note_run_time(scheduler.template.function, took);
         assert_eq!(scheduler.place(4, &[]).iter().collect::<Set<_>>().len(), expected_nodes);
     }

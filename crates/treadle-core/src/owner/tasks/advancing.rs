@@ -73,16 +73,16 @@ impl Tasks {
         self.set_blocked_by(ctx, objects, id, loss.as_ref());
     }
 
-    /// A call stays with its actor, and is blocked while the actor is out of reach. Any other task is recalled if it cannot
-    /// get its inputs, because it may be waiting for a slot on its node and not have looked for them yet.
+    /// A call is blocked while its actor is out of reach. Any task is recalled if it cannot get its inputs, because it may
+    /// be waiting for its turn on its node and not have looked for them yet.
     fn advance_placed(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
-        let task = &self.table[id];
-        if let Some(actor) = task.target.actor() {
-            return match self.loss_of_actor(ctx, objects, actor, id) {
-                Some(_) if task.is_cancelled => self.fail_as_cancelled(ctx, objects, placement, id),
+        if let Some(actor) = self.table[id].target.actor() {
+            match self.loss_of_actor(ctx, objects, actor, id) {
+                Some(_) if self.table[id].is_cancelled => return self.fail_as_cancelled(ctx, objects, placement, id),
                 loss => self.set_blocked_by(ctx, objects, id, loss.as_ref()),
-            };
+            }
         }
+        let task = &self.table[id];
         let Some(list) = task.input_list() else { return };
         let cannot_get_inputs = match self.input_lists.state(list) {
             _ if self.lost_piece_among_inputs(objects, task).is_some() => true,

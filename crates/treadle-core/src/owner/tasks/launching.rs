@@ -88,16 +88,16 @@ impl Tasks {
         if let Some(list) = task.input_list() {
             self.input_lists.send(ctx, objects, list, node);
         }
-        let (work, may_spill_back, call) = match destination {
-            Destination::Slot(DispatchOptions { work, may_spill_back }) => (Some(work), may_spill_back, None),
+        let (room, may_spill_back, call) = match destination {
+            Destination::Slot(DispatchOptions { room, may_spill_back }) => (Some(room), may_spill_back, None),
             Destination::Actor(call) => (None, false, Some(call)),
         };
         // The purpose of a rerun is to replace replicas, so its result is stored however small it is.
         let is_rerun = task.template.kind != Kind::Actor && !objects[id].is_pending();
         let inline_bytes = if is_rerun { 0 } else { inline_limit(objects.bytes_in_memory()) };
         let spec = task.begin_attempt(id.serial, may_spill_back);
-        self.in_flight.add(id.serial, spec.attempt, node, work);
-        let (template, restarted, is_retry) = (&task.template, task.has_constructed, task.has_spent_a_retry());
+        self.in_flight.add(id.serial, spec.attempt, node, room);
+        let (template, restarted, is_retry) = (&task.template, task.has_constructed(), task.has_spent_a_retry());
         let outgoing = OutgoingTask { spec, template, inline_bytes, call, restarted, is_retry };
         ctx.send_task(node, outgoing, || placement.estimate(template.function));
     }
@@ -114,10 +114,10 @@ impl Tasks {
         attempt_id: AttemptId,
         took: Option<Duration>,
     ) -> Option<NodeId> {
-        let AttemptInFlight { node, work, .. } = self.in_flight.remove(attempt_id)?;
+        let AttemptInFlight { node, room, .. } = self.in_flight.remove(attempt_id)?;
         let task = &self.table[attempt_id.record];
-        if let Some(work) = work {
-            placement.vacate(ctx, &task.template, node, work, took);
+        if let Some(room) = room {
+            placement.vacate(ctx, &task.template, node, room, took);
         }
         if let Some(actor) = task.target.actor() {
             self.calls.on_attempt_removed(actor);
@@ -127,8 +127,8 @@ impl Tasks {
 
     /// The attempt is blocked in `get` or `wait`, or its worker is frozen, so its node has room for another task.
     pub fn on_slot_released(&mut self, ctx: &Context, placement: &mut Placement, attempt_id: AttemptId) {
-        if let Some((node, work)) = self.in_flight.take_work(attempt_id) {
-            placement.vacate(ctx, &self.table[attempt_id.record].template, node, work, None);
+        if let Some((node, room)) = self.in_flight.take_room(attempt_id) {
+            placement.vacate(ctx, &self.table[attempt_id.record].template, node, room, None);
         }
     }
 

@@ -176,7 +176,7 @@ impl Tasks {
         self.calls.check_invariants(ctx, &self.table, &self.in_flight);
         self.parked.check_invariants(ctx, &self.table);
         self.streams.check_invariants(ctx, objects, &self.table);
-        let occupying = self.in_flight.iter().filter(|(_, attempt)| attempt.work.is_some()).count();
+        let occupying = self.in_flight.iter().filter(|(_, attempt)| attempt.room.is_some()).count();
         assert_eq!(placement.placed_count(), occupying, "the attempts that take up room on nodes are miscounted");
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use super::retries::release_source;
-use super::state::table::TaskState;
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
@@ -140,10 +139,9 @@ impl Tasks {
             objects.discard_result(ctx, attempt_id, AttemptResult::Succeeded(output));
         }
         release_source(ctx, objects, self.parked.forget(id.serial));
-        let task = &mut self.table[id];
-        task.set_state(TaskState::ActorRunning);
-        task.has_constructed = true;
-        if task.retries_left == 0
+        self.table.mark_constructed(id);
+        self.wake_submitters_if_room(ctx);
+        if self.table[id].retries_left == 0
             && let Some(dependencies) = self.table.drop_arguments(id)
         {
             objects.stop_keeping_alive(ctx, &dependencies.nested);

@@ -10,7 +10,7 @@ use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{ActorState, AttemptReport, AttemptResult, OwnerToNode};
-use crate::protocol::task::Kind;
+use crate::protocol::task::{Kind, Strategy, Template};
 
 /// A driver in a cluster of four nodes with one CPU each.
 struct Submitter {
@@ -132,6 +132,20 @@ fn a_straggler_costs_no_retry_and_only_the_first_result_counts() {
     driver.report(straggler, inline_result("first"));
     driver.report(speculative, inline_result("second"));
     assert!(driver.poll().is_empty() && driver.objects[task].piece(0).is_some_and(|piece| piece == "first"));
+}
+
+#[test]
+fn an_attempt_gives_back_the_room_that_it_took_even_if_a_soft_affinity_has_given_way_since() {
+    let mut driver = Submitter::new();
+    let strategy = Strategy::OnNode { node: sample_node(2), soft: true };
+    let template = Template { strategy, ..Template::clone(&sample_template(Kind::Function, 1)) };
+    let task = driver.submit(sample_submission(template.into(), Vec::new()));
+    let straggler = driver.only_attempt();
+    driver.set_health(straggler.0, Health::Suspect);
+    let speculative = driver.only_attempt();
+    driver.report(straggler, AttemptResult::NoWorker);
+    driver.report(speculative, inline_result("done"));
+    assert!(driver.poll().is_empty() && driver.status(task) == Status::Saved);
 }
 
 #[test]

@@ -121,6 +121,7 @@ impl Worker {
             return;
         }
         self.queue.push(ctx, batch, executions);
+        self.unread_items.wake_generators_if_a_caller_is_silent(ctx);
         if self.is_tainted || would_endanger_records {
             self.queue.hand_back(ctx, AttemptResult::NotStarted);
         } else if self.retirement.refuses_tasks() {
@@ -202,9 +203,17 @@ impl Worker {
 /// These methods follow one task from its start to the report on how it ended.
 impl Worker {
     /// Starts the next queued task that may run, and returns it. `now` is on the machine's clock.
-    pub fn next_task(&mut self, ctx: &Context, now: Time, has_room: impl Fn(&Template) -> bool) -> Option<Assignment> {
+    pub fn next_task(
+        &mut self,
+        ctx: &mut Context,
+        now: Time,
+        has_room: impl Fn(&Template) -> bool,
+    ) -> Option<Assignment> {
         let (batch, target, execution) = self.queue.pop(now, has_room, |task| self.running.contains_key(&task))?;
-        let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus } = execution;
+        let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus, ends_window } = execution;
+        if ends_window {
+            ctx.send_to_own_node(OwnerToNode::CallStarted(attempt_id));
+        }
         let AttemptId { record: task, attempt } = attempt_id;
         (self.tasks_started, self.last_started_at) = (self.tasks_started + 1, ctx.now());
         if self.running.is_empty() {
@@ -230,7 +239,7 @@ impl Worker {
         };
         self.running.insert(task, running);
         let (arguments, inputs) = (arguments.0, inputs.into_list());
-        Some(Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted })
+        Some(Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted, ends_window })
     }
 
     pub fn next_task_is_brief(&self) -> bool {
@@ -382,7 +391,8 @@ impl Worker {
         limits: UnreadLimits,
     ) -> Result<(), Backpressure> {
         let Some(running) = self.running.get(&task) else { return Ok(()) };
-        self.unread_items.reserve(ctx, task, running.yielded_items, limits)
+        self.unread_items
+            .reserve(ctx, task, running.yielded_items, limits, || self.queue.has_tasks_of_others(task.owner))
     }
 
     pub fn on_items_read(&mut self, ctx: &mut Context, task: RecordId, count: u32) {
@@ -391,6 +401,10 @@ impl Worker {
 
     pub fn stream_readers(&self) -> impl Iterator<Item = OwnerId> {
         self.unread_items.callers()
+    }
+
+    pub fn on_health_report(&mut self, ctx: &mut Context) {
+        self.unread_items.wake_generators_if_a_caller_is_silent(ctx);
     }
 
     pub fn forget_dead_stream_readers(&mut self, ctx: &mut Context) {

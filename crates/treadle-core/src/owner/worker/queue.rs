@@ -82,6 +82,10 @@ impl TaskQueue {
         self.tasks.is_empty()
     }
 
+    pub fn has_tasks_of_others(&self, than: OwnerId) -> bool {
+        self.tasks.iter().any(|(.., queued)| queued.attempt_id.record.owner != than)
+    }
+
     pub fn contains(&self, attempt_id: AttemptId) -> bool {
         self.tasks.iter().any(|(.., queued)| queued.attempt_id == attempt_id)
     }

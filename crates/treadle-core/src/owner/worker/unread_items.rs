@@ -1,13 +1,16 @@
 //! Applies backpressure to generators, by counting the items that they have yielded and their callers have not read.
 //!
 //! A generator reserves room for each item before it is resumed. The caller reports how many items it has read, and the
-//! room is then free again. A generator stops waiting if its caller drops the stream or dies. A caller that is only
-//! silent is waited for, since it may read on. Only the tasks that have a limit are known here.
+//! room is then free again. A generator stops waiting if its caller drops the stream or dies. A caller that has been
+//! given up on may yet read on, so its stream is kept whole. But it holds up no other caller: its items do not count
+//! against the actor's limit, and its generator runs on while others' calls are queued. Only the tasks that have a limit
+//! are known here.
 
 use crate::Map;
 use crate::owner::session::Context;
 use crate::owner::types::{Backpressure, UnreadLimits};
 use crate::protocol::ids::{OperationId, OwnerId, RecordId};
+use crate::protocol::member::Health;
 use crate::protocol::message::OwnerToOwner;
 
 #[derive(Debug, Default)]
@@ -51,6 +54,7 @@ impl UnreadItems {
         task: RecordId,
         yielded: u32,
         limits: UnreadLimits,
+        delays_others: impl FnOnce() -> bool,
     ) -> Result<(), Backpressure> {
         self.forget_dead_callers(ctx);
         if ctx.is_dead(task.owner) {
@@ -62,8 +66,12 @@ impl UnreadItems {
         });
         let mut counts =
             ItemCounts { produced: yielded, read, is_running: true, counts_for_actor: limits.of_actor.is_some() };
-        let unread_in_actor = || self.streams.values().chain([&counts]).map(|it| u64::from(it.unread())).sum::<u64>();
+        let is_silent = |caller| ctx.health(caller) >= Health::GivenUp;
+        let others = self.streams.iter().filter(|(other, _)| other.owner == task.owner || !is_silent(other.owner));
+        let unread_in_actor =
+            || others.map(|(_, it)| it).chain([&counts]).map(|it| u64::from(it.unread())).sum::<u64>();
         let has_room = read > yielded
+            || (is_silent(task.owner) && delays_others())
             || (limits.of_task.is_none_or(|limit| counts.unread() < limit)
                 && limits.of_actor.is_none_or(|limit| unread_in_actor() < u64::from(limit)));
         counts.produced += u32::from(has_room);
@@ -90,6 +98,13 @@ impl UnreadItems {
 
     pub fn forget_dead_callers(&mut self, ctx: &mut Context) {
         if self.streams.extract_if(|task, _| ctx.is_dead(task.owner)).count() > 0 {
+            self.wake_generators(ctx);
+        }
+    }
+
+    /// Call this when a caller may have been given up on, or when calls have been queued.
+    pub fn wake_generators_if_a_caller_is_silent(&mut self, ctx: &mut Context) {
+        if !self.waiting.is_empty() && self.callers().any(|caller| ctx.health(caller) >= Health::GivenUp) {
             self.wake_generators(ctx);
         }
     }
@@ -125,7 +140,9 @@ mod tests {
 
     /// Returns how many items the task has yielded when it has to wait.
     fn run_ahead(unread: &mut UnreadItems, ctx: &mut Context, task: RecordId, from: u32, limits: UnreadLimits) -> u32 {
-        (from..10).find(|&yielded| unread.reserve(ctx, task, yielded, limits).is_err()).expect("the task has a limit")
+        (from..10)
+            .find(|&yielded| unread.reserve(ctx, task, yielded, limits, || false).is_err())
+            .expect("the task has a limit")
     }
 
     #[test]
@@ -145,7 +162,9 @@ mod tests {
     fn the_unread_items_of_a_task_that_has_ended_count_for_its_actor_until_they_are_read() {
         let (unread, ctx) = (&mut UnreadItems::default(), &mut Context::sample_worker());
         let [ended, running] = [1, 2].map(|serial| RecordId { owner: ctx.driver_id(), serial, item: 0 });
-        (0..2).for_each(|yielded| unread.reserve(ctx, ended, yielded, TWO_FOR_THE_ACTOR).expect("there is room"));
+        (0..2).for_each(|yielded| {
+            unread.reserve(ctx, ended, yielded, TWO_FOR_THE_ACTOR, || false).expect("there is room")
+        });
         unread.on_task_ended(ctx, ended, 1);
         assert_eq!(run_ahead(unread, ctx, running, 0, TWO_FOR_THE_ACTOR), 1);
         unread.on_items_read(ctx, ended, 1);

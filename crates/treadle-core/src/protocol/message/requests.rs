@@ -48,6 +48,9 @@ pub enum OwnerToNode {
     /// From an actor's owner to its node: kills the actor's process as if it had crashed. Once the process is gone, the
     /// node answers with `ActorEnded`, or with the failure of the actor's constructor.
     CrashActor { actor: RecordId, epoch: Attempt },
+    /// From an actor's owner to its node: says that only dead or silent processes may still have a handle to the actor,
+    /// so that other work may use its resources, or that this is no longer so.
+    ActorUnreferenced { actor: RecordId, epoch: Attempt, is_unreferenced: bool },
     /// From the owner of actors to their node, in answer to `RenewLease`. The lease runs from `asked`.
     GrantLease { asked: Time },
 
@@ -117,6 +120,8 @@ pub enum OwnerToNode {
     /// From a worker: says that its task has begun (`true`) or ceased (`false`) to wait in `get` or `wait`. The node
     /// lends the task's CPUs to other tasks meanwhile.
     WorkerBlocked(bool),
+    /// From a worker: says that it has started a call that ends a window, and so has room for the inputs of more calls.
+    CallStarted(AttemptId),
     /// From a worker: answers `InstallPackages`. The error is an exception, as Python encoded it.
     PackagesInstalled(Result<(), Blob>),
     /// From a worker: says that an input of this attempt failed its checksum, and asks for the inputs again. Answered

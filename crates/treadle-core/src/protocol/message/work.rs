@@ -86,6 +86,8 @@ pub struct Execution {
     /// The hash of the ids of `inputs`, against which the worker verifies them.
     pub input_ids: IdHash,
     pub gpus: Vec<u32>,
+    /// Whether the node holds back the actor's further calls until it is sent `CallStarted` for this one.
+    pub ends_window: bool,
 }
 
 /// Reports how an attempt, a stream's item or a large put ended. It goes from the worker to its node, and from there to

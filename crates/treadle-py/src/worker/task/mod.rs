@@ -44,7 +44,8 @@ pub struct Task {
 
 impl Task {
     pub(super) fn new(session: &Arc<Session>, assignment: Assignment, cancellation: Arc<Cancellation>) -> Self {
-        let Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted } = assignment;
+        let Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted, .. } =
+            assignment;
         Self {
             session: Arc::clone(session),
             record: task,

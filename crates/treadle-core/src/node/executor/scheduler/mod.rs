@@ -414,6 +414,21 @@ impl Scheduler {
         }
     }
 
+    /// Lets other tasks use all of an actor's resources, or takes them back even if that overcommits them.
+    pub fn set_on_loan(&mut self, worker: OwnerId, is_on_loan: bool) {
+        if let Some((job, grant)) = self.grants.get_mut(&worker).filter(|(_, it)| it.is_on_loan() != is_on_loan) {
+            let (job, change) = (*job, self.slots.set_on_loan(grant, is_on_loan));
+            self.count_cpus(job, change);
+        }
+    }
+
+    /// Returns whether some queued task cannot start for as long as these workers keep their slots.
+    pub fn has_task_that_waits_for(&self, workers: impl Iterator<Item = OwnerId>, tasks: &TaskTable) -> bool {
+        let mut left = self.slots.total().clone();
+        workers.filter_map(|worker| self.grants.get(&worker)).for_each(|(_, grant)| left.subtract(&grant.in_use()));
+        self.jobs.values().flat_map(JobQueues::heads).any(|attempt_id| left.fits(tasks[attempt_id].resources()) == 0)
+    }
+
     /// If the worker holds an extra slot, its task counts against the node's CPUs from now on.
     fn move_to_regular_slot(&mut self, worker: OwnerId) {
         self.extra_slots.release(worker);

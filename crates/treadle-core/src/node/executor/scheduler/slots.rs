@@ -1,5 +1,6 @@
 //! Counts the node's resources, and how much of each is in use. A worker in an extra slot takes none of these CPUs.
 
+use std::cmp::Reverse;
 use std::mem;
 
 use crate::protocol::resources::{CPU, GPU, Resources, UNIT};
@@ -10,7 +11,7 @@ pub(super) struct Slots {
     total: Resources,
     /// The CPUs in use may exceed the total, because a task that wakes from `get` does not wait for its CPUs.
     used: Resources,
-    /// The unused fraction of each GPU.
+    /// The fraction of each GPU that is in use.
     gpus: Vec<u64>,
 }
 
@@ -23,6 +24,10 @@ pub(super) struct SlotGrant {
     is_lent: bool,
     /// The job's driver has fallen silent, so other jobs may use these CPUs until the driver is back.
     is_surrendered: bool,
+    /// The worker's actor is out of its users' reach, so other tasks may use all its resources meanwhile.
+    is_on_loan: bool,
+    /// Only such a grant can overcommit anything but CPUs, because an actor does not wait to have its resources back.
+    has_been_on_loan: bool,
     /// The grant is for one of the extra slots, which are counted apart from the node's CPUs.
     is_extra: bool,
     since: Time,
@@ -41,6 +46,10 @@ impl SlotGrant {
         self.is_lent
     }
 
+    pub fn is_on_loan(&self) -> bool {
+        self.is_on_loan
+    }
+
     pub fn is_extra(&self) -> bool {
         self.is_extra
     }
@@ -51,20 +60,24 @@ impl SlotGrant {
 
     /// Returns what the grant takes from the node's resources just now.
     pub fn in_use(&self) -> Resources {
-        let mut in_use = self.resources.clone();
+        let mut in_use = if self.is_on_loan { Resources::default() } else { self.resources.clone() };
         in_use.cpu = if self.is_extra { 0 } else { self.cpu_in_use() };
         in_use
     }
 
     /// Returns the CPUs that count against the grant's job just now, whether or not the slot is an extra one.
     pub fn cpu_in_use(&self) -> u64 {
-        if self.is_lent || self.is_surrendered { 0 } else { self.resources.cpu }
+        if self.is_lent || self.is_surrendered || self.is_on_loan { 0 } else { self.resources.cpu }
     }
 }
 
 impl Slots {
     pub fn new(total: Resources) -> Self {
-        Self { gpus: vec![UNIT; total.get(GPU).div_ceil(UNIT) as usize], total, used: Resources::default() }
+        Self { gpus: vec![0; total.get(GPU).div_ceil(UNIT) as usize], total, used: Resources::default() }
+    }
+
+    pub fn total(&self) -> &Resources {
+        &self.total
     }
 
     pub fn available(&self) -> Resources {
@@ -103,19 +116,21 @@ impl Slots {
             return Some(Vec::new());
         }
         let mut with_room: Vec<u32> = (0..self.gpus.len() as u32).collect();
-        with_room.retain(|&gpu| self.gpus[gpu as usize] >= wanted.min(UNIT));
-        with_room.sort_by_key(|&gpu| self.gpus[gpu as usize]);
+        with_room.retain(|&gpu| self.gpus[gpu as usize] + wanted.min(UNIT) <= UNIT);
+        with_room.sort_by_key(|&gpu| Reverse(self.gpus[gpu as usize]));
         with_room.get(..wanted.div_ceil(UNIT) as usize).map(<[u32]>::to_vec)
     }
 
     pub fn take(&mut self, now: Time, resources: &Resources, is_extra: bool) -> SlotGrant {
         let gpus = self.choose_gpus(resources).expect("the caller checked that the resources fit");
-        gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= resources.get(GPU).min(UNIT));
+        gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += resources.get(GPU).min(UNIT));
         let grant = SlotGrant {
             resources: resources.clone(),
             gpus,
             is_lent: false,
             is_surrendered: false,
+            is_on_loan: false,
+            has_been_on_loan: false,
             is_extra,
             since: now,
         };
@@ -152,24 +167,37 @@ impl Slots {
 
     /// Frees the grant's resources, and returns the change in the CPUs that the grant is using.
     pub fn give_back(&mut self, mut grant: SlotGrant) -> i64 {
-        let change = self.set_lent(&mut grant, true);
-        grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += grant.resources.get(GPU).min(UNIT));
-        grant.resources.cpu = 0;
-        self.used.subtract(&grant.resources);
-        change
+        if grant.is_on_loan { 0 } else { self.set_on_loan(&mut grant, true) }
+    }
+
+    /// Begins or ends the loan of all the grant's resources, and returns the change in the CPUs that the grant is using.
+    pub fn set_on_loan(&mut self, grant: &mut SlotGrant, is_on_loan: bool) -> i64 {
+        let (cpu_before, share) = (grant.cpu_in_use(), grant.resources.get(GPU).min(UNIT) as i64);
+        self.used.subtract(&grant.in_use());
+        (grant.is_on_loan, grant.has_been_on_loan) = (is_on_loan, true);
+        self.used.add(&grant.in_use());
+        for &gpu in &grant.gpus {
+            let used = &mut self.gpus[gpu as usize];
+            *used = used.strict_add_signed(if is_on_loan { -share } else { share });
+        }
+        grant.cpu_in_use() as i64 - cpu_before as i64
     }
 
     pub fn check_invariants<'g>(&self, grants: impl Iterator<Item = &'g SlotGrant>) {
-        let (mut granted, mut gpus) = (Resources::default(), self.gpus.clone());
+        let (mut granted, mut never_lent) = (Resources::default(), Resources::default());
+        let mut gpus = vec![0; self.gpus.len()];
         for grant in grants {
             granted.add(&grant.in_use());
-            grant.gpus.iter().for_each(|&gpu| gpus[gpu as usize] += grant.resources.get(GPU).min(UNIT));
+            if !grant.has_been_on_loan {
+                never_lent.add(&grant.in_use());
+            }
+            grant.gpus.iter().for_each(|&gpu| gpus[gpu as usize] += grant.in_use().get(GPU).min(UNIT));
         }
         for (name, total) in self.total.iter() {
             assert_eq!(self.used.get(name), granted.get(name), "a resource has leaked: {name}");
-            assert!(name == CPU || granted.get(name) <= total, "a resource is overcommitted: {name}");
+            assert!(name == CPU || never_lent.get(name) <= total, "a resource is overcommitted: {name}");
         }
-        assert!(gpus.iter().all(|&gpu| gpu == UNIT), "a share of a GPU has leaked");
+        assert_eq!(gpus, self.gpus, "a share of a GPU has leaked");
     }
 }
 

@@ -8,6 +8,7 @@ use super::table::ObjectTable;
 use crate::Map;
 use crate::owner::session::Context;
 use crate::protocol::ids::{ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::member::Health;
 use crate::protocol::time::Time;
 use crate::ref_counts::RefCounts;
 
@@ -46,6 +47,11 @@ impl Borrowers {
     /// When the grace period of each dead borrower began.
     pub fn grace_period_starts(&self) -> impl Iterator<Item = Time> {
         self.all.values().filter_map(|borrower| borrower.died_at)
+    }
+
+    /// The borrows of the processes that are dead or have been given up on.
+    pub fn out_of_reach(&self, ctx: &Context) -> impl Iterator<Item = &Map<RecordId, RefCounts>> {
+        self.all.iter().filter(|(id, _)| ctx.health(**id) >= Health::GivenUp).map(|(_, borrower)| &borrower.borrows)
     }
 
     pub fn add(&mut self, borrower: OwnerId, spans: &[Span]) {

@@ -57,6 +57,12 @@ impl InTransitPins {
         self.all.values().any(|(_, grace_since)| grace_since.is_none())
     }
 
+    /// The refs whose receivers are dead or have been given up on, or whose attempts were abandoned.
+    pub fn out_of_reach(&self, ctx: &Context) -> impl Iterator<Item = Span> {
+        let all = self.all.values().filter(|(refs, since)| since.is_some() || ctx.health(refs.to) >= Health::GivenUp);
+        all.flat_map(|(refs, _)| &refs.spans).copied()
+    }
+
     pub fn insert(&mut self, carrier: ContainingMessage, refs: RefsInTransit) {
         self.all.insert(carrier, (refs, None));
     }

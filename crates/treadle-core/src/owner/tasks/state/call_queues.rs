@@ -74,6 +74,8 @@ pub struct CallQueue {
     /// While any call is unfinished, this process keeps a ref to the actor.
     unfinished: usize,
     in_flight: usize,
+    /// The concurrency group of the latest call, and the serial from which all calls have been in that group.
+    latest_group: (u16, u64),
     unsent: VecDeque<u64>,
     /// The calls that have left `unsent` while they wait for their inputs, so that later calls can pass them.
     set_aside: BTreeSet<u64>,
@@ -205,8 +207,11 @@ impl CallQueues {
         to_advance.extend(sent.iter().chain(in_doubt.iter().map(|(serial, _)| serial)).chain(set_aside).chain(unsent));
     }
 
-    pub fn add_call(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId, serial: u64) {
+    pub fn add_call(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId, serial: u64, group: u16) {
         let queue = self.subscribe(ctx, objects, actor);
+        if queue.latest_group.0 != group {
+            queue.latest_group = (group, serial);
+        }
         queue.unsent.push_back(serial);
         queue.unfinished += 1;
         if queue.unfinished == 1 {
@@ -313,6 +318,7 @@ impl CallQueue {
             round,
             unfinished: 0,
             in_flight: 0,
+            latest_group: (0, 0),
             unsent: VecDeque::new(),
             set_aside: BTreeSet::new(),
             sent: VecDeque::new(),
@@ -395,8 +401,9 @@ impl CallQueue {
         self.unsent.front().copied()
     }
 
+    /// The limit never holds back a call to one concurrency group behind the calls to another, which may wait for it.
     pub fn has_room_in_flight(&self) -> bool {
-        self.in_flight < MOST_CALLS_IN_FLIGHT
+        self.in_flight < MOST_CALLS_IN_FLIGHT || self.first_unsent() <= Some(self.latest_group.1)
     }
 
     pub fn skip_first(&mut self) {

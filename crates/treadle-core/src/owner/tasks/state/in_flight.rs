@@ -1,10 +1,9 @@
 //! The attempts in flight, which have been sent to a node and have been neither reported on nor abandoned.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 
 use super::table::{Task, TaskTable};
+use crate::owner::placement::Room;
 use crate::owner::session::Context;
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 use crate::protocol::piece::fold_sums;
@@ -23,8 +22,8 @@ pub struct InFlight {
 pub struct AttemptInFlight {
     pub node: NodeId,
     pub attempt: Attempt,
-    /// The expected run time that the attempt counts for in `placement`, for as long as it takes up room there.
-    pub work: Option<Duration>,
+    /// What the attempt counts for in `placement`, for as long as it takes up room there.
+    pub room: Option<Room>,
     /// Whether the node had not acknowledged the attempt when the node died or was given up on. It is false until then.
     pub is_unacknowledged: bool,
     /// Whether the attempt has fallen silent, so that a speculative attempt has been queued.
@@ -91,9 +90,9 @@ impl InFlight {
         self.speculative_attempts
     }
 
-    pub fn add(&mut self, serial: u64, attempt: Attempt, node: NodeId, work: Option<Duration>) {
+    pub fn add(&mut self, serial: u64, attempt: Attempt, node: NodeId, room: Option<Room>) {
         let yielded = Yielded::default();
-        let attempt = AttemptInFlight { node, attempt, work, is_unacknowledged: false, is_straggler: false, yielded };
+        let attempt = AttemptInFlight { node, attempt, room, is_unacknowledged: false, is_straggler: false, yielded };
         self.by_task.entry(serial).or_default().push(attempt);
         *self.count_by_node.entry(node).or_default() += 1;
     }
@@ -109,9 +108,9 @@ impl InFlight {
     }
 
     /// Notes that the attempt takes up no more room on its node. Returns the node and that room, if it had any.
-    pub fn take_work(&mut self, attempt_id: AttemptId) -> Option<(NodeId, Duration)> {
+    pub fn take_room(&mut self, attempt_id: AttemptId) -> Option<(NodeId, Room)> {
         let attempt = self.get_mut(attempt_id)?;
-        Some((attempt.node, attempt.work.take()?))
+        Some((attempt.node, attempt.room.take()?))
     }
 
     /// Counts an item, and returns what its attempt had yielded before it, if that attempt is in flight.

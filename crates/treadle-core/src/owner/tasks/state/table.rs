@@ -39,7 +39,7 @@ pub struct Task {
     /// How often a node has handed the task back without starting it.
     pub spillbacks: u8,
     /// Whether the task is a constructor that has succeeded before.
-    pub has_constructed: bool,
+    has_constructed: bool,
 }
 
 /// What a task needs in order to run. Consecutive tasks that need the same share one of these.
@@ -110,6 +110,10 @@ impl Task {
 
     pub fn is_unfinished(&self) -> bool {
         self.state != TaskState::Lineage
+    }
+
+    pub fn has_constructed(&self) -> bool {
+        self.has_constructed
     }
 
     pub fn dependencies(&self) -> Option<&Arc<Dependencies>> {
@@ -184,8 +188,11 @@ impl Totals {
         if task.is_unfinished() {
             operation(&mut self.unfinished, 1);
             operation(&mut self.with_inline_inputs, usize::from(!task.inline_inputs.is_empty()));
-            operation(&mut self.backlog_bytes, task.bytes());
-            operation(&mut self.put_bytes, task.dependencies.as_ref().map_or(0, |it| it.put_bytes as usize));
+            // Waiting would never make room in a backlog that held the arguments of living actors.
+            if !task.has_constructed {
+                operation(&mut self.backlog_bytes, task.bytes());
+                operation(&mut self.put_bytes, task.dependencies.as_ref().map_or(0, |it| it.put_bytes as usize));
+            }
         } else {
             operation(&mut self.lineage_bytes, task.bytes());
         }
@@ -268,6 +275,11 @@ impl TaskTable {
             task.dependencies = Some(dependencies);
             mem::take(&mut task.inline_inputs)
         })
+    }
+
+    /// Takes a constructor that has succeeded out of the backlog, although it stays unfinished while its actor lives.
+    pub fn mark_constructed(&mut self, id: RecordId) {
+        self.update(id, |task| (task.state, task.has_constructed) = (TaskState::ActorRunning, true));
     }
 
     /// Drops the arguments of a constructor that will not run again, and returns what they depended on.
