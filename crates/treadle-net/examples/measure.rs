@@ -84,6 +84,7 @@ async fn links() -> Result<()> {
         store_bytes: 0,
         python: None,
         hash_seed: 0,
+        loopback: None,
     };
     let welcome = Welcome { member, owner: None };
     let answer = async || connector.answer_tcp(listener.accept().await?.0).await?.welcome(&welcome).await;

@@ -87,6 +87,7 @@ async fn echo<T: Serialize + DeserializeOwned>(caller: AuthenticatedCaller) -> R
         store_bytes: 4,
         python: Some((3, 11)),
         hash_seed: 0,
+        loopback: None,
     };
     let mut link = caller.welcome(&Welcome { member, owner: None }).await?;
     let mut frames = Vec::<T>::new();

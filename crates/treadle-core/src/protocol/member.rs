@@ -29,6 +29,17 @@ pub struct Member {
     pub python: Option<(u8, u8)>,
     /// The `PYTHONHASHSEED` of the node's workers. All the workers of one job must have the same.
     pub hash_seed: u32,
+    /// This is set if `host` is a loopback address at which the node itself listens.
+    pub loopback: Option<Loopback>,
+}
+
+/// Where a node listens on loopback. The same address leads elsewhere on every other machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loopback {
+    /// Identifies the loopback interface, of which each network namespace of each running machine has its own.
+    pub interface: u64,
+    /// Whether the address is `::1`. The name "localhost" may stand for two addresses, and the node has only one.
+    pub is_ipv6: bool,
 }
 
 impl Member {
@@ -62,6 +73,7 @@ impl Member {
             store_bytes: 4,
             python: None,
             hash_seed: 0,
+            loopback: None,
         })
     }
 }

@@ -21,7 +21,7 @@ pub(super) struct Datagram {
     pub from: NodeId,
     pub to: NodeId,
     /// The time at which the ping was due, on its sender's clock. No two pings between the same nodes have the same
-    /// stamp, and the answer repeats the stamp, so an answer cannot be replayed.
+    /// stamp, and the answer repeats the stamp, so a replay of either can be recognised.
     pub stamp: Time,
     pub notice: Option<StallNotice>,
 }

@@ -28,7 +28,7 @@ use treadle_core::protocol::timing::SUSPECT_AFTER;
 use self::datagram::{Datagram, Kind};
 use self::ping_table::PingTable;
 pub use self::slowest::SlowestRoundTrip;
-use self::socket::TimestampedSocket;
+use self::socket::{Received, TimestampedSocket};
 use crate::{ClusterKey, now};
 
 const NICENESS: i32 = -10;
@@ -76,8 +76,8 @@ struct Shared {
 }
 
 impl Heartbeats {
-    /// Starts the thread. `report` is called with each batch of nodes that have answered, and with each stall notice.
-    /// It must not block.
+    /// Starts the thread. `report` is called with each batch of nodes that have answered, and with the stall notice of
+    /// each datagram that is not a replay. It must not block.
     pub fn start(
         socket: UdpSocket,
         key: ClusterKey,
@@ -180,15 +180,26 @@ impl HeartbeatThread {
             else {
                 continue;
             };
-            datagram.notice.into_iter().for_each(|notice| report(Event::StallNotice(datagram.from, notice)));
-            match datagram.kind {
-                Kind::Ping if self.core_is_stuck() => _ = self.metrics.dropped.inc(),
+            let is_fresh = match datagram.kind {
+                // Even a ping that has been seen is answered, since the first copy may have come from an eavesdropper.
                 Kind::Ping => {
-                    self.send(Kind::Answer, datagram.from, datagram.stamp, received.from);
-                    self.metrics.handling.observe(received.at.elapsed().unwrap_or_default().as_secs_f64());
+                    self.answer(&datagram, &received);
+                    self.ping_table.pinged_by(datagram.from, datagram.stamp)
                 }
                 Kind::Answer => self.ping_table.answered(datagram.from, datagram.stamp, now()),
+            };
+            if let Some(notice) = datagram.notice.filter(|_| is_fresh) {
+                report(Event::StallNotice(datagram.from, notice));
             }
+        }
+    }
+
+    fn answer(&self, ping: &Datagram, received: &Received) {
+        if self.core_is_stuck() {
+            self.metrics.dropped.inc();
+        } else {
+            self.send(Kind::Answer, ping.from, ping.stamp, received.from);
+            self.metrics.handling.observe(received.at.elapsed().unwrap_or_default().as_secs_f64());
         }
     }
 

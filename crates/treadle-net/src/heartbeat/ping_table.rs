@@ -15,11 +15,16 @@ use super::Metrics;
 const GATHER_FOR: Duration = Duration::from_millis(50);
 /// An answer that took longer than this says too little about the node's present health, and is not reported.
 const STALE_AFTER: Duration = Duration::from_secs(5);
+/// The latest pings of this many nodes are remembered, which is far more than ever watch one node at a time.
+const MOST_PINGERS: usize = 1 << 16;
 
 #[derive(Debug)]
 pub(super) struct PingTable {
     watched: Map<NodeId, Watched>,
     newcomers: Vec<(NodeId, Time)>,
+    /// The stamp of the latest ping from each node, with the number of fresh pings that had arrived before it.
+    pingers: Map<NodeId, (Time, u64)>,
+    fresh_pings: u64,
     next_round: Time,
     /// The number of watched nodes that have not answered their latest ping.
     awaited: usize,
@@ -39,8 +44,18 @@ struct Watched {
 
 impl PingTable {
     pub fn new(metrics: Metrics) -> Self {
-        let (watched, newcomers, answered) = Default::default();
-        Self { watched, newcomers, next_round: Time(0), awaited: 0, answered, report_by: None, metrics }
+        let (watched, newcomers, pingers, fresh_pings, answered) = Default::default();
+        Self {
+            watched,
+            newcomers,
+            pingers,
+            fresh_pings,
+            next_round: Time(0),
+            awaited: 0,
+            answered,
+            report_by: None,
+            metrics,
+        }
     }
 
     pub fn watch(&mut self, nodes: Vec<(NodeId, SocketAddr)>, now: Time) {
@@ -85,17 +100,34 @@ impl PingTable {
         pings
     }
 
-    pub fn answered(&mut self, node: NodeId, stamp: Time, now: Time) {
+    /// Records another node's ping, and returns whether it is later than all that came from that node before.
+    pub fn pinged_by(&mut self, node: NodeId, stamp: Time) -> bool {
+        if self.pingers.get(&node).is_some_and(|&(latest, _)| stamp <= latest) {
+            return false;
+        }
+        if self.pingers.len() >= MOST_PINGERS {
+            let oldest_kept = self.fresh_pings - MOST_PINGERS as u64 / 2;
+            self.pingers.retain(|_, &mut (_, arrival)| arrival >= oldest_kept);
+        }
+        self.pingers.insert(node, (stamp, self.fresh_pings));
+        self.fresh_pings += 1;
+        true
+    }
+
+    /// Records an answer, and returns whether it is the first one to a recent ping.
+    pub fn answered(&mut self, node: NodeId, stamp: Time, now: Time) -> bool {
         let is_news = |watched: &&mut Watched| watched.last_answered < stamp && stamp <= watched.last_pinged;
-        let Some(watched) = self.watched.get_mut(&node).filter(is_news) else { return };
+        let Some(watched) = self.watched.get_mut(&node).filter(is_news) else { return false };
         watched.last_answered = stamp;
         self.awaited -= usize::from(stamp == watched.last_pinged);
         self.metrics.round_trips.observe((now - stamp).as_secs_f64());
         self.metrics.slowest.observe(now, now - stamp);
-        if now - stamp < STALE_AFTER {
+        let is_recent = now - stamp < STALE_AFTER;
+        if is_recent {
             self.answered.push((node, now - stamp));
             self.report_by.get_or_insert(now + GATHER_FOR);
         }
+        is_recent
     }
 
     pub fn take_answered(&mut self, now: Time) -> Option<Vec<(NodeId, Duration)>> {

@@ -1,5 +1,6 @@
 //! Accepts connections, runs their handshakes, and hands the resulting links to the core loop. Until a caller has
-//! proved that it has the cluster key, it is subject to a timeout and counts against a [`ConnectionLimiter`].
+//! proved that it has the cluster key, it is subject to a timeout. A caller over TCP also counts against a
+//! [`ConnectionLimiter`]. One on the Unix socket does not, because only the node's own user can reach that socket.
 
 use std::io;
 use std::net::IpAddr;
@@ -46,7 +47,8 @@ impl Acceptor {
         let mut handshakes = ConnectionLimiter::new(MOST_HANDSHAKES);
         loop {
             match self.clone().accept(&tcp, &unix).await {
-                Ok((from, handshake)) => handshakes.add(from, handshake),
+                Ok(Some((from, handshake))) => handshakes.add(from, handshake),
+                Ok(None) => {}
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a caller");
                     sleep(PAUSE_AFTER_FAILURE).await;
@@ -55,24 +57,25 @@ impl Acceptor {
         }
     }
 
+    /// Starts the next caller's handshake, and returns it if the caller may be a stranger.
     async fn accept(
         self: Arc<Self>,
         tcp: &TcpListener,
         unix: &UnixListener,
-    ) -> io::Result<(Option<IpAddr>, AbortHandle)> {
-        let (from, handshake) = tokio::select! {
+    ) -> io::Result<Option<(IpAddr, AbortHandle)>> {
+        tokio::select! {
             caller = tcp.accept() => {
                 let (socket, from) = caller?;
                 let greet = async move { self.greet(self.context.connector.answer_tcp(socket)).await };
-                (Some(from.ip()), tokio::spawn(greet))
+                Ok(Some((from.ip(), tokio::spawn(greet).abort_handle())))
             }
             caller = unix.accept() => {
                 let (socket, _) = caller?;
                 let greet = async move { self.greet(self.context.connector.answer_unix(socket)).await };
-                (None, tokio::spawn(greet))
+                tokio::spawn(greet);
+                Ok(None)
             }
-        };
-        Ok((from, handshake.abort_handle()))
+        }
     }
 
     async fn greet(&self, handshake: impl Future<Output = Result<AuthenticatedCaller, Error>>) {

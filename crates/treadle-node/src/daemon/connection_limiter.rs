@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Instant;
 
 use rustix::process::{Resource, getrlimit};
@@ -15,6 +15,8 @@ use tokio::task::AbortHandle;
 const DESCRIPTOR_SHARE: u64 = 4;
 /// One machine commonly has all the IPv6 addresses that share these bits, so such addresses count as one source.
 const IPV6_NETWORK: u128 = u128::MAX << 64;
+/// Any user of this machine can call from millions of loopback addresses, so all but the usual one count as this one.
+const OTHER_LOOPBACK: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 0);
 
 pub struct ConnectionLimiter {
     most: usize,
@@ -22,7 +24,7 @@ pub struct ConnectionLimiter {
     /// memory, so finished ones are removed whenever this number has doubled.
     len: usize,
     forget_at_len: usize,
-    sources: HashMap<Option<IpAddr>, VecDeque<(Instant, AbortHandle)>>,
+    sources: HashMap<IpAddr, VecDeque<(Instant, AbortHandle)>>,
 }
 
 impl ConnectionLimiter {
@@ -30,10 +32,9 @@ impl ConnectionLimiter {
         Self { most, len: 0, forget_at_len: 0, sources: HashMap::new() }
     }
 
-    /// Tracks a new connection, and evicts others if the limit is exceeded. `from` is `None` for a caller on the Unix
-    /// socket.
-    pub fn add(&mut self, from: Option<IpAddr>, caller: AbortHandle) {
-        self.sources.entry(from.map(source)).or_default().push_back((Instant::now(), caller));
+    /// Tracks a new connection, and evicts others if the limit is exceeded.
+    pub fn add(&mut self, from: IpAddr, caller: AbortHandle) {
+        self.sources.entry(source(from)).or_default().push_back((Instant::now(), caller));
         self.len += 1;
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let most = (descriptors / DESCRIPTOR_SHARE).min(self.most as u64) as usize;
@@ -64,6 +65,7 @@ impl ConnectionLimiter {
 fn source(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & IPV6_NETWORK).into(),
+        IpAddr::V4(address) if address.is_loopback() && address != Ipv4Addr::LOCALHOST => OTHER_LOOPBACK.into(),
         address => address,
     }
 }
@@ -79,10 +81,26 @@ mod tests {
         let mut limiter = ConnectionLimiter::new(200);
         for _ in 0..100 {
             let caller = tokio::spawn(async {});
-            limiter.add(None, caller.abort_handle());
+            limiter.add(Ipv4Addr::LOCALHOST.into(), caller.abort_handle());
             caller.await.unwrap();
         }
         assert!(limiter.len < 20, "{}", limiter.len);
+    }
+
+    #[tokio::test]
+    async fn a_flood_from_many_loopback_addresses_spares_this_machines_own_callers() {
+        let mut limiter = ConnectionLimiter::new(8);
+        let mut add = |from: [u8; 4]| {
+            let caller = tokio::spawn(pending::<()>());
+            limiter.add(from.into(), caller.abort_handle());
+            caller
+        };
+        let honest = [add([127, 0, 0, 1]), add([127, 0, 0, 1])];
+        let flood: Vec<_> = (0..20).map(|host| add([127, 1, host, 1])).collect();
+        for caller in flood.into_iter().take(12) {
+            assert!(caller.await.unwrap_err().is_cancelled());
+        }
+        assert!(honest.iter().all(|caller| !caller.is_finished()));
     }
 
     #[tokio::test]
@@ -90,7 +108,7 @@ mod tests {
         let mut limiter = ConnectionLimiter::new(4);
         let mut add = |from: &str| {
             let caller = tokio::spawn(pending::<()>());
-            limiter.add(Some(from.parse().unwrap()), caller.abort_handle());
+            limiter.add(from.parse().unwrap(), caller.abort_handle());
             caller
         };
         let honest = add("192.0.2.1");

@@ -20,6 +20,7 @@ mod io_pool;
 mod jobs;
 mod join;
 mod link_io;
+mod loopback;
 mod memory_sampler;
 mod owners;
 mod peers;
@@ -122,6 +123,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         store_bytes: config.store_bytes,
         python: zygote::python_version(&config).await,
         hash_seed: zygote::hash_seed(),
+        loopback: loopback::of_this_node(&config.advertise, config.listen.ip()),
     };
     let (inbox, inputs) = inbox::channel();
     let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());

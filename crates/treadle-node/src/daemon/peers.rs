@@ -3,7 +3,6 @@
 //!
 //! When both sides dial at once, each side sends on the link that it had first, and reads from both links.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,10 +17,10 @@ use treadle_core::protocol::link_quality::LinkSample;
 use treadle_core::protocol::member::Member;
 use treadle_net::{Error, Hello, Link, random};
 
-use super::Context;
 use super::accept::with_handshake_timeout;
 use super::link_io::{self, LinkIo, Outbox, Outgoing};
 use super::sampler::LinkSampler;
+use super::{Context, loopback};
 
 /// The pauses before the dials of the first attempt to reach a node. The dials follow each other quickly, because a
 /// process that is being killed still accepts connections for a moment after its links have closed.
@@ -205,23 +204,26 @@ impl Dialler {
     async fn dial(&self, pauses_ms: Vec<u64>) -> Option<Link> {
         let (node, inbox) = (self.member.id, &self.context.inbox);
         let hello = Hello::Node { member: self.context.member.clone(), lane: self.lane, to: Some(node) };
+        let own_socket = loopback::socket_of(&self.member);
+        let address = own_socket.map_or_else(|| self.member.address(), |socket| socket.to_string());
+        let refusal = || if own_socket.is_some() { Event::ProvedDead(node) } else { Event::Refused(node) };
         for pause in pauses_ms {
             let began = Instant::now();
             if pause > 0 {
                 sleep(with_jitter(Duration::from_millis(pause))).await;
             }
-            match with_handshake_timeout(self.context.connector.dial(&self.member.address(), &hello)).await {
+            match with_handshake_timeout(self.context.connector.dial(&address, &hello)).await {
                 Ok((link, welcome)) if welcome.member.id == node => {
                     inbox.send(Event::HandshakeCompleted(self.member.clone())).await;
                     return Some(link);
                 }
                 // An attacker on the path can redirect a connection to another node. So the answer proves a death only
                 // if the node that answered advertises the same address.
-                Ok((_, welcome)) if welcome.member.address() == self.member.address() => {
+                Ok((_, welcome)) if loopback::share_an_address(&welcome.member, &self.member) => {
                     inbox.send(Event::ProvedDead(node)).await;
                 }
-                Ok(_) => inbox.send(self.refusal()).await,
-                Err(error) if error.is_refused() || error.is_mismatch() => inbox.send(self.refusal()).await,
+                Ok(_) => inbox.send(refusal()).await,
+                Err(error) if error.is_refused() || error.is_mismatch() => inbox.send(refusal()).await,
                 Err(error) => {
                     tracing::debug!(%node, %error, "cannot dial");
                     let sample = LinkSample::stalled(began.elapsed());
@@ -230,15 +232,6 @@ impl Dialler {
             }
         }
         None
-    }
-
-    fn refusal(&self) -> Event {
-        if self.is_local() { Event::ProvedDead(self.member.id) } else { Event::Refused(self.member.id) }
-    }
-
-    /// Whether the peer is on loopback, where no firewall can fake a refused connection.
-    fn is_local(&self) -> bool {
-        self.member.host == "localhost" || self.member.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     }
 }
 

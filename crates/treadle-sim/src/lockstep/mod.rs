@@ -104,6 +104,7 @@ impl LockstepCluster {
             store_bytes: 1 << 30,
             python: Some((3, 11)),
             hash_seed: 0,
+            loopback: None,
         };
         self.members.push(Arc::new(member.clone()));
         let mut host = Host::new(Node::new(member, number.into(), self.now), self.members[number as usize].clone());

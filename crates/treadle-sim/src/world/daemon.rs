@@ -136,6 +136,7 @@ impl World {
             labels: Default::default(),
             python: None,
             hash_seed: 0,
+            loopback: None,
         }
     }
 

@@ -103,6 +103,7 @@ impl Cluster {
             labels: Default::default(),
             python: None,
             hash_seed: 0,
+            loopback: None,
         });
         let mut node = Node::new(Member::clone(&member), 0, self.now);
         if let Some(through) = self.members.iter().find(|member| self.nodes.contains_key(&member.id)) {

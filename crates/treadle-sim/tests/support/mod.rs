@@ -21,6 +21,7 @@ pub fn member(number: u16) -> Arc<Member> {
         labels: Default::default(),
         python: None,
         hash_seed: 0,
+        loopback: None,
     })
 }
 

@@ -50,7 +50,7 @@ pub async fn serve(listener: TcpListener, context: Arc<Context>) {
             continue;
         };
         let connection = http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes.clone()));
-        connections.add(Some(from.ip()), tokio::spawn(connection).abort_handle());
+        connections.add(from.ip(), tokio::spawn(connection).abort_handle());
     }
 }
 
