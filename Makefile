@@ -69,8 +69,10 @@ soak: build
 fuzz:
 	FUZZ_SECONDS=$$(( $(MINUTES) * 60 )) cargo test --profile checked --package treadle-net --test fuzz -- --test-threads 16 --show-output
 
+# The floods run afterwards, because they would take the CPUs from the attacks that are timed.
 check-attacks: build
-	PYTHONPATH=tests $(BIN)/pytest --numprocesses $(TEST_JOBS) check/attack
+	PYTHONPATH=tests $(BIN)/pytest --numprocesses $(TEST_JOBS) check/attack --ignore check/attack/test_floods.py
+	PYTHONPATH=tests $(BIN)/pytest --numprocesses $(TEST_JOBS) check/attack/test_floods.py
 
 check-libraries: build
 	test -x .venv-libraries/bin/pip || $(PYTHON) -m venv .venv-libraries

@@ -12,9 +12,11 @@ from faultkit import Fleet, Member
 from faultkit.fleet import await_membership
 from support import eventually
 
-# A node is given up on after 15 s of silence, or after 18 s or more if nothing but its heartbeats arrive.
+# A node is given up on 15 s after the last round trip of its messages, whatever becomes of its heartbeats.
 AFTER_GIVING_UP_S = 16.5
 BEFORE_GIVING_UP_S = 5
+# A silent node is suspect after 2 s. If its heartbeats still arrive, it is suspect 8 s after that last round trip.
+BETWEEN_SUSPICIONS_S = 5
 
 
 def during(seconds: float) -> Iterator[None]:
@@ -49,15 +51,21 @@ def forgeries(heartbeat: bytes) -> Iterator[bytes]:
 
 
 @pytest.mark.parametrize("genuine", [False, True], ids=["attack", "control"])
-def test_only_its_own_fresh_heartbeats_keep_a_node_alive(fleet: Fleet, genuine: bool) -> None:
+def test_only_its_own_fresh_heartbeats_speak_for_a_node(fleet: Fleet, genuine: bool) -> None:
+    """Genuine heartbeats are believed, and put suspicion off. Replayed and forged ones must do neither."""
     observer, victim = fleet.start(2)
     near, far = Tap(host_of(observer)), Tap(host_of(victim))
     time.sleep(2)
     recorded = sent(far, victim, observer)
     assert recorded
+    suspicions = observer.metrics()["peers_suspected_total"]
     fleet.cut_off(victim)
+    cut_at, trusted_for = time.monotonic(), 0.0
     before = answers_believed(observer)
     for _ in during(AFTER_GIVING_UP_S):
+        elapsed = time.monotonic() - cut_at
+        if observer.metrics()["peers_suspected_total"] == suspicions:
+            trusted_for = elapsed
         asked = sent(near, observer, victim)
         heartbeats = recorded + [forged for heartbeat in asked for forged in forgeries(heartbeat)]
         if genuine:
@@ -68,7 +76,8 @@ def test_only_its_own_fresh_heartbeats_keep_a_node_alive(fleet: Fleet, genuine: 
             near.deliver(Packet(address_of(victim), address_of(observer), heartbeat))
     # One answer may have been in flight when the partition began.
     assert (answers_believed(observer) > before + 1) == genuine
-    assert given_up_on(observer, victim) != genuine
+    assert (trusted_for > BETWEEN_SUSPICIONS_S) == genuine, trusted_for
+    assert given_up_on(observer, victim)
 
 
 def test_forged_and_misdelivered_heartbeats_get_no_node_given_up_on(fleet: Fleet) -> None:
@@ -99,11 +108,14 @@ def test_a_lie_about_who_is_at_an_address_proves_no_death(fleet: Fleet, lie: str
         chain old {{ type filter hook input priority 0; ip saddr {ip} ct mark 0 reject with tcp reset; }}
         chain new {{ type nat hook output priority -100; ip daddr {ip} tcp dport {port} ct mark set 1 {new}; }}
     }}"""
+    bypassed = observer.metrics()["partitions_bypassed_total"]
     here.run("nft -f -", rules)
     here.run(f"ss --kill --tcp dst {ip}")
     fleet.start()  # A new node gives the observer some gossip to send.
     time.sleep(BEFORE_GIVING_UP_S)
-    assert given_up_on(observer, victim)  # The control: the lie was heard, and treated as a partition.
+    # The control: the lie was heard, and treated as a partition.
+    eventually(lambda: observer.metrics()["partitions_bypassed_total"] > bypassed)
+    assert not given_up_on(observer, victim)
 
     here.run("nft delete table ip lies")
     await_membership(fleet.members)

@@ -50,6 +50,11 @@ Two attacks were wrong as first written. The control for heartbeats expected rel
 although the promises then said that it makes a node be given up on. That attack now demands that the node comes back.
 [test-reviews.md](test-reviews.md#two-attacks-that-were-corrected) has the review of both changes.
 
+Three controls later went out of date, because the system had become more patient. Nodes now relay round a lie about an
+address, so that control demands a bypassed partition, and the attack that the node is never given up on. Heartbeats no
+longer put off giving up, but only suspicion, from 2.6 s to 6.7 s. So that control demands the later suspicion, and the
+attack the earlier one.
+
 ## What remained
 
 - **Whoever could forge a refused connection had a node given up on at once,** without the usual 15 s, and although its

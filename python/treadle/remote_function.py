@@ -55,6 +55,9 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         """Returns the same function, with these options in place of its own."""
         if "max_calls" in _options.checked("task", options):
             raise ValueError("Setting 'max_calls' is not supported in .options(). Give it to @remote.")
+        # The same paths may lead to other files by now, so options that name files are never cached.
+        if task_environment.names_files(options.get("runtime_env", self._options.get("runtime_env"))):
+            return RemoteFunction(self._definition, _options.merged(self._options, options), self._signature)
         key = templates.as_cache_key(options)
         variant = self._variants.get(key)
         if variant is None:

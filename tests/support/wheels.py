@@ -17,6 +17,23 @@ def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
     return os.path.basename(shutil.copy({wheel!r}, wheel_directory))
 """
 
+# The build backend of `source_project`.
+_SOURCE_BACKEND = """
+import os, zipfile
+
+def build(wheel_directory, files):
+    with zipfile.ZipFile(os.path.join(wheel_directory, {wheel!r}), "w") as archive:
+        for path, content in ({metadata!r} | files).items():
+            archive.writestr(path, content)
+    return {wheel!r}
+
+def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
+    return build(wheel_directory, {{"{name}.py": open("src/{name}.py").read()}})
+
+def build_editable(wheel_directory, config_settings=None, metadata_directory=None):
+    return build(wheel_directory, {{"{name}.pth": os.path.abspath("src")}})
+"""
+
 
 def install(folder: Path, name: str, version: str, module: str | None = None) -> None:
     """Lays a package out in `folder`, as an installer would."""
@@ -39,6 +56,21 @@ def slow_project(folder: Path, name: str, gate: Gate) -> str:
     """Makes a source project of version 1.0, each build of which waits at `gate`. Returns the project's path."""
     made, opened = wheel(folder / "made", name, "1.0"), str(gate.path.with_suffix(".open"))
     (folder / "backend.py").write_text(_BACKEND.format(gate=str(gate.path), opened=opened, wheel=made))
+    return _with_pyproject(folder, name)
+
+
+def source_project(folder: Path, name: str, source: str) -> str:
+    """Makes or rewrites a source project of version 1.0, whose one module is in `src`. Returns the project's path."""
+    (folder / "src").mkdir(parents=True, exist_ok=True)
+    (folder / f"src/{name}.py").write_text(source)
+    metadata = {path: text for path, text in _files(name, "1.0", name, "").items() if ".dist-info/" in path}
+    metadata[f"{name}-1.0.dist-info/RECORD"] = ""
+    backend = _SOURCE_BACKEND.format(name=name, wheel=f"{name}-1.0-py3-none-any.whl", metadata=metadata)
+    (folder / "backend.py").write_text(backend)
+    return _with_pyproject(folder, name)
+
+
+def _with_pyproject(folder: Path, name: str) -> str:
     (folder / "pyproject.toml").write_text(
         f'[project]\nname = "{name}"\nversion = "1.0"\n'
         '[build-system]\nrequires = []\nbuild-backend = "backend"\nbackend-path = ["."]\n'

@@ -57,7 +57,7 @@ fn a_replayed_ping_or_answer_delivers_no_stall_notice() {
     eavesdropper.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     let (observer_id, observer_address) = (NodeId::from_bits(1), socket.local_addr().unwrap());
     let (notices, noticed) = channel();
-    let report = move |event| drop(matches!(event, Event::StallNotice(..)).then(|| notices.send(())));
+    let report = move |event| _ = matches!(event, Event::StallNotice(..)).then(|| notices.send(()));
     let observer = Heartbeats::start(socket, key.clone(), observer_id, Metrics::default(), report).unwrap();
     observer.note_progress(ALWAYS);
     let (victim, (victim_id, victim_address), _) = start(&key, 2);

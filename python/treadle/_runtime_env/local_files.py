@@ -52,6 +52,8 @@ class LocalFile(NamedTuple):
         """Returns the name and the digest of each file that uv would read. An index is known only by its place."""
         if self.kind == "index":
             return [(str(self.path), "")]
+        if not os.access(self.path, os.R_OK):
+            return []
         if not self.path.is_dir():
             return [("", _digest_of(self.path))] if self.path.is_file() else []
         if self.kind == "links":
@@ -71,27 +73,32 @@ class LocalFile(NamedTuple):
         except (OSError, ValueError):
             return {}  # It is no project, or else uv will say what is wrong with it.
 
-    def _named_inside(self, variables: Mapping[str, str]) -> Iterator[LocalFile]:
-        if self.kind == "requirements" and self.path.is_file():
-            yield from _named_in(self.path.read_text("utf-8-sig", "replace").splitlines(), variables, self.path.parent)
+    def _named_inside(self, variables: Mapping[str, str], start: str) -> Iterator[LocalFile]:
+        if self.kind == "requirements" and os.access(self.path, os.R_OK) and self.path.is_file():
+            yield from _named_in(
+                self.path.read_text("utf-8-sig", "replace").splitlines(), variables, self.path.parent, start
+            )
         if self.kind in ("package", "requirements"):
-            folder = self.path if self.path.is_dir() else self.path.parent
+            folder = self.path if os.path.isdir(self.path) else self.path.parent
             dependencies = self._pyproject().get("project", {}).get("dependencies", [])
-            yield from _named_in(dependencies, {**variables, "PROJECT_ROOT": str(folder)}, folder)
+            yield from _named_in(dependencies, {**variables, "PROJECT_ROOT": str(folder)}, folder, start)
             for sources in self.uv_sources().values():
                 for source in sources if isinstance(sources, list) else [sources]:
                     if "path" in source:
                         yield LocalFile(Path(os.path.abspath(folder / source["path"])), "package")
 
 
-def named_by(lines: Iterable[str], options: Iterable[str], variables: Mapping[str, str]) -> list[LocalFile]:
-    """Lists what the requirements, uv's options and its variables name, and whatever those files name in turn."""
+def named_by(lines: Iterable[str], options: Iterable[str], variables: Mapping[str, str], start: str) -> list[LocalFile]:
+    """Lists what the requirements, uv's options and its variables name, and whatever those files name in turn.
+
+    `start` is the folder in which uv runs.
+    """
     statements = [*lines, *(" ".join(statement) for statement in grouped(options))]
     for option, (name, separator) in VARIABLES.items():
         statements += [f"{option} {value}" for value in variables.get(name, "").split(separator) if value]
-    found = list(dict.fromkeys(_named_in(statements, variables, Path.cwd())))
+    found = list(dict.fromkeys(_named_in(statements, variables, Path(start), start)))
     for file in found:
-        found += [inner for inner in file._named_inside(variables) if inner not in found]
+        found += [inner for inner in file._named_inside(variables, start) if inner not in found]
     return found
 
 
@@ -117,7 +124,7 @@ def _split_option(statement: str) -> tuple[str, str]:
     return (match[1], match[2]) if match else ("", statement)
 
 
-def _named_in(lines: Iterable[str], variables: Mapping[str, str], folder: Path) -> Iterator[LocalFile]:
+def _named_in(lines: Iterable[str], variables: Mapping[str, str], folder: Path, start: str) -> Iterator[LocalFile]:
     """Yields what the lines of a requirements file name. That file is in `folder`."""
     text = re.sub(r"(^|\s)#.*", r"\1", "\n".join(lines)).replace("\\\n", " ")
     for statement in re.split(r"\n|\s+(?=--\w|-\w\s)", expanded(text, variables)):
@@ -125,9 +132,9 @@ def _named_in(lines: Iterable[str], variables: Mapping[str, str], folder: Path) 
         kind = _OPTIONS.get(option) if option else "package"
         if kind is None or (path := _path_in(value.strip("'\""), kind, is_certain=bool(option))) is None:
             continue
-        # Only some kinds of path start at the file that names them. The others start in the current folder.
+        # Only some kinds of path start at the file that names them. The others start where uv runs.
         is_beside = kind == "requirements" or (kind == "links" and (folder / path).exists())
-        yield LocalFile(Path(os.path.abspath(folder / path if is_beside else path)), kind)
+        yield LocalFile(Path(os.path.abspath(Path(folder if is_beside else start, path))), kind)
 
 
 def _path_in(value: str, kind: Kind, is_certain: bool) -> str | None:
@@ -144,8 +151,10 @@ def _path_in(value: str, kind: Kind, is_certain: bool) -> str | None:
 
 
 def _source_files(project: Path, folder: Path, above: tuple[Path, ...]) -> Iterator[Path]:
+    if not os.access(folder, os.R_OK | os.X_OK):
+        return
     real = folder.resolve()
-    if real in above or (above and (folder / "pyvenv.cfg").exists()) or real == Path(os.environ["TREADLE_HOME"]):
+    if real in above or (above and (folder / "pyvenv.cfg").exists()) or str(real) == os.environ.get("TREADLE_HOME"):
         return
     for path in sorted(folder.iterdir()):
         if path.is_file():

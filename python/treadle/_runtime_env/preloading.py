@@ -8,16 +8,20 @@ preloaded, because importing it starts threads. journal/preloading.md has the me
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import importlib
 import importlib.util
 import os
 import sys
+import time
 from collections.abc import Iterable
 from importlib.machinery import PathFinder
 from types import ModuleType
+from typing import NamedTuple
 
 from treadle import _native
+from treadle._runtime_env import package_versions
 from treadle._runtime_env.job_setup import JobSetup, split_at_standard_library
 
 # The node passes a request to its zygote in this environment variable, which the kernel limits to 128 KiB.
@@ -83,7 +87,37 @@ def _shadows_installed_module(name: str, installed: list[str]) -> bool:
     return name in _MODULES or PathFinder.find_spec(name, installed) is not None
 
 
-def preload() -> None:
+class Preloaded(NamedTuple):
+    """What a zygote's imports depended on. A zygote outlives jobs, so packages may be changed while it runs."""
+
+    variables: dict[str, str]  # The zygote's environment before the imports.
+    files: dict[str, object]  # The version of each module's file.
+    site_folders: dict[str, object]  # The names in each.
+
+    def is_current(self) -> bool:
+        """Whether importing the libraries now would give the same modules."""
+        return all(_version_of(file) == version for file, version in self.files.items()) and all(
+            _names_in(folder) == names for folder, names in self.site_folders.items()
+        )
+
+
+def _version_of(file: str, unless_after_ns: int | None = None) -> object:
+    """Only the kernel sets the time of a file's last change, so no rewrite keeps it, whatever its size and dates."""
+    try:
+        status = os.stat(file)
+    except OSError:
+        return None
+    is_too_recent = unless_after_ns is not None and status.st_ctime_ns >= unless_after_ns
+    return "unknown" if is_too_recent else (status.st_ino, status.st_size, status.st_ctime_ns)
+
+
+def _names_in(folder: str) -> set[str]:
+    with contextlib.suppress(OSError):
+        return set(os.listdir(folder)) - {"__pycache__"}
+    return set()
+
+
+def preload() -> Preloaded | None:
     """Imports the libraries in a zygote, if the node has requested that.
 
     A fork does not carry threads over, and a worker closes the files that it inherits. So if the imports fail, start a
@@ -92,14 +126,20 @@ def preload() -> None:
     """
     encoded = os.environ.pop(_VARIABLE, "")
     if not encoded:
-        return
-    variables, module_path = dict(os.environ), list(sys.path)
+        return None
+    variables, module_path, earlier_modules = dict(os.environ), list(sys.path), set(sys.modules)
+    setup, began_ns = JobSetup.decode(encoded.encode()), time.time_ns()
+    site_folders = package_versions.site_folders([*setup.module_path, *module_path])
+    names: dict[str, object] = {folder: _names_in(folder) for folder in site_folders}
     try:
-        _import_all(JobSetup.decode(encoded.encode()))
+        _import_all(setup)
     except Exception as error:
         print(f"Each worker will import pyarrow and pandas itself: {error!r}", file=sys.stderr, flush=True)
         os.execve(sys.executable, sys.orig_argv, variables)
     sys.path[:] = module_path
+    modules = [module for name, module in sys.modules.items() if name not in earlier_modules]
+    files = filter(None, (getattr(module, "__dict__", {}).get("__file__") for module in modules))
+    return Preloaded(variables, {file: _version_of(file, unless_after_ns=began_ns) for file in files}, names)
 
 
 def _import_all(setup: JobSetup) -> None:

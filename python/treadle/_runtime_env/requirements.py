@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -19,6 +20,7 @@ class Requirements(NamedTuple):
     options: list[str]  # These are added to the command line of `uv pip install`.
     check: bool  # Whether to run `uv pip check` afterwards.
     timeout_seconds: int  # -1 means no limit.
+    local_digest: str = ""  # See `with_local_digest`.
 
     @staticmethod
     def of(runtime_env: Mapping[str, Any]) -> Requirements | None:
@@ -33,6 +35,25 @@ class Requirements(NamedTuple):
         timeout = (runtime_env.get("config") or {}).get("setup_timeout_seconds") or _DEFAULT_TIMEOUT_SECONDS
         check = bool(settings.get(f"{field}_check"))
         return Requirements(field, lines, list(options), check, timeout) if lines else None
+
+    def with_local_digest(self, has_working_dir: bool) -> Requirements:
+        """Adds a digest of the files that these requirements name on this machine, other than in a `working_dir`.
+
+        A worker keeps the packages that it started with, so a task whose files have changed must not look as if it had
+        the same environment.
+        """
+        import hashlib
+
+        from treadle._runtime_env import local_files
+
+        # A relative path starts in the `working_dir`, if there is one, so it is made to lead nowhere.
+        files = local_files.named_by(
+            self.lines, self.options, os.environ, os.devnull if has_working_dir else os.getcwd()
+        )
+        contents = [file.contents() for file in files]
+        return self._replace(
+            local_digest=hashlib.sha256(repr(contents).encode()).hexdigest()[:32] if any(contents) else ""
+        )
 
 
 def _read_lines(field: str, path: str) -> list[str]:

@@ -65,11 +65,20 @@ def template_keywords(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) 
     job = JobSetup.of_this_job()
     setup = job.with_environment(_inherited)
     if runtime_env:
-        setup = PackedRuntimeEnv.of(runtime_env).laid_over(setup)
+        packed = PackedRuntimeEnv.of(runtime_env)
+        setup = packed.laid_over(setup)
+        if packed.requirements is not None:
+            has_working_dir = any(package.is_working_dir for package in setup.code_packages)
+            setup = setup._replace(requirements=packed.requirements.with_local_digest(has_working_dir))
     return {
         "environment": b"" if setup == job else setup.encode_environment(),
         "installs_packages": setup.requirements is not None,
     }
+
+
+def names_files(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) -> bool:
+    """Whether what a checked `runtime_env` stands for may depend on the contents of files."""
+    return isinstance(runtime_env, Mapping) and any(map(runtime_env.get, ("working_dir", "py_modules", "pip", "uv")))
 
 
 def portable(options: dict[str, Any]) -> dict[str, Any]:

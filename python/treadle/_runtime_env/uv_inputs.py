@@ -38,7 +38,7 @@ class UvInputs:
         self._folder = Path.cwd()
         self._variables = {**os.environ, _WORKING_DIR_VARIABLE: str(self._folder), "UV_NO_EDITABLE": "1"}
         options = [each.replace(f"${{{_WORKING_DIR_VARIABLE}}}", str(self._folder)) for each in requirements.options]
-        self._files = local_files.named_by(requirements.lines, options, self._variables)
+        self._files = local_files.named_by(requirements.lines, options, self._variables, str(self._folder))
         self.lines = [_EDITABLE.sub("", line) for line in requirements.lines]
         self.install_options: list[str] = []
         self._take_options(options)

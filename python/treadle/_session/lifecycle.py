@@ -253,8 +253,7 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
         if _driver.exiting and ending == (None, None) and _driver.embedded is None:
             _native.report_exit_status_later()
         _native.disconnect(*ending)
-        while _caches:
-            _caches.pop()._end_session()
+        _reset_caches()
         output_printer, _driver.output_printer = _driver.output_printer, None
         if output_printer is not None:
             output_printer.finish()
@@ -267,6 +266,11 @@ def reset_at_shutdown(cache: SessionCache) -> None:
     _caches.add(cache)
 
 
+def _reset_caches() -> None:
+    while _caches:
+        _caches.pop()._end_session()
+
+
 @atexit.register
 def _leave_at_exit() -> None:
     _driver.exiting = True
@@ -276,6 +280,7 @@ def _leave_at_exit() -> None:
 def _forget_parent() -> None:
     global _driver
     _driver = _Driver()
+    _reset_caches()
 
 
 os.register_at_fork(after_in_child=_forget_parent)

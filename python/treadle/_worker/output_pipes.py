@@ -10,6 +10,7 @@ import contextlib
 import io
 import os
 import sys
+from collections.abc import Sequence
 
 _STDOUT, _STDERR = 1, 2
 _PIPE_BYTES = 1 << 20
@@ -17,10 +18,13 @@ _QUOTED_CHARACTERS = 500
 
 
 class OutputPipes:
-    def __init__(self) -> None:
-        """Creates the pipes. The zygote does this before it forks the worker."""
-        self._readers: list[int] = []
-        self._writers: list[int] = []
+    def __init__(self, inherited: Sequence[int] = ()) -> None:
+        """Creates the pipes, or adopts those of `inheritable`. The zygote creates them before it forks the worker."""
+        self._readers, self._writers = list(inherited[:2]), list(inherited[2:])
+        for reader in self._readers:
+            os.set_inheritable(reader, False)
+        if inherited:
+            return
         try:
             for _ in (_STDOUT, _STDERR):
                 reader, writer = os.pipe()
@@ -30,6 +34,13 @@ class OutputPipes:
         except OSError:
             self.close()
             raise
+
+    def inheritable(self) -> list[int]:
+        """Returns the pipes' descriptors, which will stay open when this process starts another program."""
+        descriptors = [*self._readers, *self._writers]
+        for descriptor in descriptors:
+            os.set_inheritable(descriptor, True)
+        return descriptors
 
     def attach(self) -> tuple[int, int, int]:
         """Redirects the new worker's output to the pipes, and closes every other descriptor that it has inherited.

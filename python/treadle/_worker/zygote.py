@@ -3,6 +3,9 @@
 The node writes `fork N` and `kill N` to the zygote's standard input, and reads `exit N REASON` and `stopped N` from the
 zygote's descriptor 3. The zygote never starts a thread, so a child never inherits a lock that is held. A node may have
 several zygotes, which differ in the libraries that they have imported (see `_runtime_env.preloading`).
+
+If those libraries have changed on disk since, a new worker starts this program afresh, with its number and its pipes as
+further arguments.
 """
 
 from __future__ import annotations
@@ -39,7 +42,8 @@ class _Child(NamedTuple):
 
 
 class Zygote:
-    def __init__(self, socket: str, key_file: str, node_id: str) -> None:
+    def __init__(self, socket: str, key_file: str, node_id: str, preloaded: preloading.Preloaded | None) -> None:
+        self._preloaded = preloaded
         self._node = (socket, key_file, node_id)
         self._children: dict[int, _Child] = {}  # The key is the child's pid.
         self._code_cache = CodeCache(os.path.dirname(socket))
@@ -92,7 +96,7 @@ class Zygote:
             _report(number, f"could not be started: {error}")
             return
         if pid == 0:
-            self._become_worker(number, pipes)
+            self.become_worker(number, pipes)
         pipes.close_writers()
         self._children[pid] = _Child(number, pipes)
 
@@ -115,7 +119,7 @@ class Zygote:
                 _kill_descendants(pid)
                 _report(child.number, _describe(pid, status, child.pipes.unrelayed_output(pid)))
 
-    def _become_worker(self, number: int, pipes: OutputPipes) -> NoReturn:
+    def become_worker(self, number: int, pipes: OutputPipes) -> NoReturn:
         """Runs a worker in the child. It never returns, since the zygote's clean-up would kill the other workers."""
         status = 1
         try:
@@ -124,6 +128,9 @@ class Zygote:
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.signal(signal.SIGINT, signal.default_int_handler)
+            if self._preloaded is not None and not self._preloaded.is_current():
+                arguments = [*sys.orig_argv, *map(str, [number, *pipes.inheritable()])]
+                os.execve(sys.executable, arguments, self._preloaded.variables)
             output = pipes.attach()
             with open(os.devnull, "rb") as nothing:
                 os.dup2(nothing.fileno(), _COMMANDS)
@@ -168,10 +175,15 @@ def main() -> None:
     _offer_to_kernel(_ZYGOTE_OOM_SCORE)
     for module in _PRELOADED:
         importlib.import_module(module)
-    preloading.preload()
+    preloaded = preloading.preload()
     # The garbage collector writes to every object that it visits, so each worker would get its own copy of these pages.
     gc.freeze()
-    Zygote(*sys.argv[1:]).serve()
+    socket, key_file, node_id, *worker = sys.argv[1:]
+    zygote = Zygote(socket, key_file, node_id, preloaded)
+    if worker:
+        number, *pipes = map(int, worker)
+        zygote.become_worker(number, OutputPipes(pipes))
+    zygote.serve()
     os._exit(0)
 
 

@@ -1,0 +1,26 @@
+# A failed dial to a loopback address had healthy nodes declared dead
+
+## How it showed
+
+When a second machine joined, it declared dead the first machine's nodes that listened on loopback, and their actors
+died. A stranger who listened at `::1` could do the same to nodes that advertised `localhost`.
+
+## The cause
+
+The dialler took any refusal or wrong answer at a loopback address as proof of death, although that address may lead to
+another machine's loopback, or to another socket than the node's.
+
+## The fix
+
+A node says on which loopback interface it listens, and with which kind of address (`daemon/loopback.rs`). Only a node
+on that same interface takes a failed dial as proof, and it dials that very socket. Other machines reach the node
+over the links that it dials.
+
+## The cost
+
+`Member` has a new field. A node behind a tunnel on loopback is now only silent when the tunnel refuses a connection.
+
+## The test
+
+`test_nodes_on_loopback_survive_the_joining_of_another_machine` and
+`test_a_stranger_at_another_address_of_localhost_proves_no_death` in `tests/faults/test_false_proofs.py`.

@@ -1,0 +1,126 @@
+"""What happens at a loopback address proves a node's death only if that address is the node's own socket."""
+
+import contextlib
+import json
+import os
+import resource
+import select
+import socket
+import subprocess
+import threading
+
+import pytest
+
+import treadle
+from faultkit import Fleet
+from faultkit.fleet import Member
+from support import MIB, eventually
+from support.command import COMMAND, run
+from support.needs import need
+
+pytestmark = pytest.mark.treadle_only("these use Treadle's own nodes and ports")
+
+
+class Maker:
+    def make(self, number):
+        return number.to_bytes(4, "big") * 100_000
+
+
+def states_at(address):
+    return [node["state"] for node in json.loads(run("status", "--json", "--brief", "--address", address))["nodes"]]
+
+
+@pytest.mark.parametrize("has_namesake", [False, True], ids=["refused", "answered by another node"])
+def test_nodes_on_loopback_survive_the_joining_of_another_machine(has_namesake):
+    """With `has_namesake`, the other machine has a node of its own at the same loopback address."""
+    need(networked=True)
+    with Fleet(networked=True, object_store_memory="128MiB") as fleet:
+        [first] = fleet.start()
+
+        def start_on_loopback(seed, port, **options):
+            options |= {"join": seed.address, "key_file": fleet.key_file, "port": port, "cpus": 1}
+            with seed.host.entered():
+                fleet.members.append(_OnLoopback(seed.host, options | {"object_store_memory": "128MiB"}))
+            return fleet.members[-1]
+
+        hidden = [start_on_loopback(first, port, resources="hidden=1") for port in (7400, 7401)]
+        with treadle.init(first.address):
+            makers = [treadle.remote(Maker).options(resources={"hidden": 1}).remote() for _ in hidden]
+            refs = [makers[number % 2].make.remote(number) for number in range(20)]
+            treadle.wait(refs, num_returns=len(refs))
+
+            [other] = fleet.start(resources="other=1")
+            if has_namesake:
+                start_on_loopback(other, 7400)
+            # The other machine dials the hidden nodes, to watch them and to fetch their results.
+            size = treadle.remote(resources={"other": 1})(lambda value: len(value))
+            assert treadle.get([size.remote(ref) for ref in refs]) == [400_000] * 20
+            assert "dead" not in states_at(other.address) + states_at(first.address)
+            assert treadle.get(refs) == [Maker().make(number) for number in range(20)]
+            assert treadle.get([maker.make.remote(0) for maker in makers]) == [Maker().make(0)] * 2
+
+
+class _OnLoopback(Member):
+    def __init__(self, host, options):
+        super().__init__(None, options | {"advertise": "127.0.0.1"})
+        self.host = host
+
+
+def answer_as_a_web_server(listener):
+    with contextlib.suppress(OSError):
+        while True:
+            with listener.accept()[0] as caller:
+                caller.recv(4096)
+                caller.sendall(b"HTTP/1.1 400 Bad Request\r\n\r\n")
+
+
+def test_a_stranger_at_another_address_of_localhost_proves_no_death(tmp_path):
+    need(networked=True)
+    (tmp_path / "hosts").write_text("::1 localhost\n127.0.0.1 localhost\n")
+    with_both_addresses = [
+        "unshare",
+        "--mount",
+        "sh",
+        "-c",
+        f'mount --bind {tmp_path}/hosts /etc/hosts && exec "$@"',
+        "sh",
+    ]
+    options = ["--nodes=2", "--cpus=1", "--object-store-memory=64MiB", "--advertise=localhost", "--port=7400"]
+    with Fleet(networked=True), contextlib.ExitStack() as stack:
+        stack.callback(run, "down")
+        subprocess.run([*with_both_addresses, COMMAND, "up", *options], check=True, capture_output=True)
+        for port in (7400, 7401):
+            listener = stack.enter_context(socket.create_server(("::1", port), family=socket.AF_INET6))
+            stack.callback(listener.shutdown, socket.SHUT_RDWR)
+            threading.Thread(target=answer_as_a_web_server, args=[listener], daemon=True).start()
+        with treadle.init("auto"):  # A large result is the first use of the nodes' links for bulk data.
+            refs = [treadle.remote(os.urandom).remote(8 * MIB) for _ in range(4)]
+            assert [len(value) for value in treadle.get(refs, timeout=60)] == [8 * MIB] * 4
+        assert "dead" not in states_at("localhost:7400") + states_at("localhost:7401")
+
+
+def test_a_flood_from_loopback_addresses_evicts_no_handshake_of_the_nodes_own_user(cluster):
+    """The node's low limit on descriptors leaves room for 64 handshakes, and each starting worker has one."""
+    node = cluster.add_node(num_cpus=1)
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (256, 256))
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(socket.socket(socket.AF_UNIX)) for _ in range(4)]
+        for worker in workers:
+            worker.connect(str(node.folder / "node.sock"))
+        peers = [stack.enter_context(socket.create_connection(("127.0.0.1", node.port))) for _ in range(4)]
+        flood = [
+            stack.enter_context(
+                socket.create_connection(("127.0.0.1", node.port), source_address=(f"127.1.0.{nth}", 0))
+            )
+            for nth in range(1, 129)
+        ]
+
+        def closed(links):
+            poll = select.poll()
+            for link in links:
+                poll.register(link, select.POLLRDHUP)
+            return len(poll.poll(0))
+
+        eventually(lambda: closed(flood) >= 64)
+        # A handshake that is merely slow ends by itself in time, and the flood's newest is younger than all of ours.
+        assert closed([*workers, *peers]) == 0 or closed(flood[-1:])
