@@ -13,6 +13,7 @@ The command was among the arguments of the job's runner and of the waiting clien
 
 The runner reads the command from its standard input, and the client blanks its own arguments. uv gets every URL through
 its variables or its standard input.
+A job's default name, which a plain dashboard link shows, is a single word that sets no variable.
 
 ## The cost
 

@@ -14,7 +14,7 @@ import pytest
 
 import treadle
 from support import MIB, eventually, wheels
-from support.command import COMMAND, refusal, run, up
+from support.command import COMMAND, past_job, refusal, run, up
 from support.strangers import STRANGER, as_stranger, plant, public_folder
 from treadle.exceptions import RuntimeEnvSetupError, WorkerCrashedError
 
@@ -216,6 +216,12 @@ def test_a_key_that_a_stranger_may_know_is_refused(public, mode, owner, said):
 
 def command_lines():
     return as_stranger("cat /proc/[0-9]*/cmdline")
+
+
+def test_a_jobs_default_name_does_not_show_its_variables():
+    up(SMALL)
+    job_id = run("submit", "--no-wait", "--", "sh", "-c", "PASSWORD=hunter2 true nightly.py").strip()
+    assert past_job(job_id)["name"] == "nightly.py"
 
 
 def test_no_command_line_shows_the_variables_of_a_submitted_job(public, gate):

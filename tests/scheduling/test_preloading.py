@@ -84,6 +84,14 @@ def test_a_task_that_uses_neither_library_is_not_preloaded(check):
 
 
 @pytest.mark.usefixtures("job")
+def test_a_worker_keeps_the_preloaded_libraries_while_their_files_are_unchanged():
+    def is_only_forked():
+        return pd.NA is not None and sys.orig_argv == psutil.Process().parent().cmdline()
+
+    assert [in_new_worker(is_only_forked) for _ in range(2)] == [True, True]
+
+
+@pytest.mark.usefixtures("job")
 def test_each_worker_draws_its_own_random_numbers():
     draws = [in_new_worker(lambda: (np.random.random(), pc.random(1)[0].as_py())) for _ in range(3)]
     assert len({number for pair in draws for number in pair}) == 6

@@ -102,9 +102,11 @@ fn least_busy_node(history: &History) -> Option<Admin> {
     healthy.into_iter().take(CANDIDATES).filter_map(with_load).min_by_key(|(load, _)| *load).map(|(_, node)| node)
 }
 
-/// Names a job after the first Python script in its command, or else after its program.
+/// Names a job after the first Python script in its command, or else after its program. People who may not see the
+/// command can see the name, so that is a single word, and never a variable's setting.
 fn default_name(command: &[String]) -> String {
-    let word = command.iter().find(|word| word.ends_with(".py")).unwrap_or(&command[0]);
+    let words = || command.iter().flat_map(|argument| argument.split_whitespace()).filter(|word| !word.contains('='));
+    let word = words().find(|word| word.ends_with(".py")).or_else(|| words().next()).unwrap_or("job");
     word.rsplit('/').next().unwrap_or_default().to_owned()
 }
 
