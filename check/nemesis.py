@@ -115,6 +115,7 @@ class Nemesis:
     def _further_faults(self) -> list[_ScheduledFault]:
         """Returns the faults that a basic run leaves out."""
         entries = [_ScheduledFault("drain-owner", self._drain_owner, 10, True)] * 2
+        entries += [_ScheduledFault("hasty-restart", self._replace_each_in_turn, 10, True)]
         if self._cluster.nodes[0].disk:
             beside = partial(self._restart_beside, self._fail_reads_of)
             entries += [_ScheduledFault("restart-beside-bad-disk", beside, BOUND_S, True)]
@@ -203,6 +204,15 @@ class Nemesis:
         for machine in self._rng.sample(self._cluster.nodes, min(5, len(self._cluster.nodes))):
             time.sleep(max(0, self._repaired_at - time.time()))
             self._restart("1 killed in a rolling restart", [machine], 0, empty=False)
+
+    def _replace_each_in_turn(self, _seconds: float) -> None:
+        """Restarts each machine with no folder, the moment that `status` lists the last one as alive."""
+        for machine in self._rng.sample(self._cluster.nodes, min(5, len(self._cluster.nodes))):
+            with self._recorded("kill", "1 killed in a hasty rolling restart", [machine]) as fault:
+                self._cluster.kill_node(machine)
+                self._cluster.start_node(machine, empty=True)
+                self._await_catching_up([machine], fault)
+                fault["repaired"] = time.time()
 
     def _restart(self, label: str, machines: Sequence[Machine], seconds: float, *, empty: bool) -> None:
         with self._recorded("kill", label, machines) as fault:
