@@ -6,7 +6,10 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
+use rustix::net::sockopt;
+
 use crate::error::{Error, Result};
+use crate::framing::FRAGMENT_BYTES;
 use crate::handshake::{Duplex, Hello, Welcome};
 use crate::key::ClusterKey;
 use crate::link::dial_tls;
@@ -20,6 +23,8 @@ pub(crate) fn open(address: &str, key: ClusterKey, hello: Hello, timeout: Durati
     let (near, far) = UnixStream::pair()?;
     socket::prepare_unix(&near)?;
     socket::prepare_unix(&far)?;
+    // Whatever lies between the process's writer and the network can no longer be overtaken, so it is kept short.
+    sockopt::set_socket_send_buffer_size(&near, FRAGMENT_BYTES)?;
     far.set_nonblocking(true)?;
     let (report, outcome) = mpsc::sync_channel(1);
     let address = address.to_owned();
@@ -28,6 +33,7 @@ pub(crate) fn open(address: &str, key: ClusterKey, hello: Hello, timeout: Durati
         let dialled = tokio::time::timeout(timeout, dial_tls(&connector, &key, &address, &hello)).await;
         match dialled.unwrap_or_else(|_| Err(Error::Unreachable { address, cause: io::ErrorKind::TimedOut.into() })) {
             Ok((stream, welcome)) => {
+                socket::limit_unsent(stream.get_ref().0, FRAGMENT_BYTES);
                 let _ = report.send(Ok(welcome));
                 // Whatever ends the relay, the local process sees its socket close.
                 let _ = relay(far, stream).await;
@@ -42,5 +48,5 @@ pub(crate) fn open(address: &str, key: ClusterKey, hello: Hello, timeout: Durati
 
 async fn relay(local: UnixStream, mut remote: impl Duplex) -> io::Result<()> {
     let mut local = tokio::net::UnixStream::from_std(local)?;
-    tokio::io::copy_bidirectional_with_sizes(&mut local, &mut remote, BUFFER_BYTES, BUFFER_BYTES).await.map(drop)
+    tokio::io::copy_bidirectional_with_sizes(&mut local, &mut remote, FRAGMENT_BYTES, BUFFER_BYTES).await.map(drop)
 }

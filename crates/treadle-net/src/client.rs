@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use treadle_core::protocol::frame::Lane;
 
 use crate::discovery::{DiscoveryError, Home};
 use crate::error::{Error, Result};
@@ -58,7 +59,9 @@ pub fn connect(
 /// Connects to the node at `HOST:PORT`, through a thread that does the encrypting.
 pub fn connect_tls(address: &str, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
     let (stream, welcome) = bridge::open(address, key.clone(), hello, timeout)?;
-    Ok(Connection { is_remote: true, ..Connection::new(stream, welcome, FrameWriter::default())? })
+    let mut writer = FrameWriter::default();
+    writer.interleave_lanes();
+    Ok(Connection { is_remote: true, ..Connection::new(stream, welcome, writer)? })
 }
 
 /// Connects to the node that listens on the Unix socket at `path`. This function starts no thread.
@@ -106,6 +109,11 @@ impl Sender {
     /// Queues a frame. Nothing is written until [`Self::flush`] is called.
     pub fn queue<T: Serialize>(&mut self, frame: &T) {
         self.writer.queue(frame);
+    }
+
+    /// Queues a frame that need keep its order only within its lane. See [`FrameWriter::queue_in`].
+    pub fn queue_in<T: Serialize>(&mut self, lane: Option<Lane>, frame: &T) {
+        self.writer.queue_in(lane, frame);
     }
 
     pub fn queued_bytes(&self) -> usize {

@@ -47,6 +47,17 @@ fn limit_retransmission_backoff(socket: &TcpSocket) {
     };
 }
 
+/// Keeps the kernel from queueing more than this behind the bytes that it has sent, so that the sender can still put a
+/// short frame first. The bytes in flight are not limited.
+pub(crate) fn limit_unsent(socket: impl AsFd, bytes: usize) {
+    let (descriptor, limit) = (socket.as_fd().as_raw_fd(), bytes as libc::c_int);
+    let length = size_of_val(&limit) as libc::socklen_t;
+    // SAFETY: the kernel reads `length` bytes, which is the one integer that this option takes.
+    unsafe {
+        libc::setsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, (&raw const limit).cast(), length)
+    };
+}
+
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = tcp_socket(address)?;
     socket.bind(address)?;

@@ -219,6 +219,20 @@ impl Frame {
         }
     }
 
+    /// The lane within which the frame must keep its order, on a link that carries both lanes. The frames of failure
+    /// detection have none, so they never wait behind data.
+    pub fn ordered_within(&self) -> Option<Lane> {
+        match self {
+            Self::WatchRequest { .. }
+            | Self::HealthReport(_)
+            | Self::HealthChanged(_)
+            | Self::Ping
+            | Self::KeepAlive
+            | Self::NodeIsolated { .. } => None,
+            _ => Some(self.lane()),
+        }
+    }
+
     /// Whether the frame is part of a transfer, as opposed to the probes and acknowledgements that even idle nodes
     /// exchange.
     pub fn carries_data(&self) -> bool {
@@ -235,7 +249,7 @@ impl Frame {
 }
 
 /// One of the two connections between a pair of nodes. Large payloads take the bulk lane, so that gigabytes never queue
-/// in front of a small message.
+/// in front of a small message. A remote driver has only one connection, on which the two lanes take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     Main,

@@ -18,6 +18,12 @@ use crate::{Map, Set};
 /// A message of this weight or more takes the bulk lane, if later messages may overtake it.
 const BULK_FROM_BYTES: usize = 32 << 10;
 
+/// A driver's link may be slow, and news must not wait there behind a value. Short answers take the same lane as long
+/// ones, because the parts of one read must stay in order.
+fn lane_of_reads(reader: Endpoint) -> Lane {
+    if matches!(reader, Endpoint::Owner(owner) if owner.is_driver()) { Lane::Bulk } else { Lane::Main }
+}
+
 #[derive(Debug)]
 pub(crate) struct Transport {
     me: Endpoint,
@@ -59,7 +65,11 @@ impl Transport {
     pub fn send(&mut self, to: Endpoint, message: Message) {
         debug_assert_ne!(to, self.me);
         let weight = message.weight();
-        let lane = if weight >= BULK_FROM_BYTES && message.may_be_overtaken() { Lane::Bulk } else { Lane::Main };
+        let lane = match &message {
+            message if message.answers_read() => lane_of_reads(to),
+            message if weight >= BULK_FROM_BYTES && message.may_be_overtaken() => Lane::Bulk,
+            _ => Lane::Main,
+        };
         self.messages_sent += 1;
         if let Some(channel) = self.channel(to, lane) {
             channel.send(message, weight);
@@ -142,6 +152,11 @@ impl Transport {
         self.channels.get(&(to, Lane::Main)).is_none_or(Channel::has_credit)
     }
 
+    /// Whether the lane that carries the pieces which this process reads has room in its window.
+    pub fn has_credit_for_reads(&self, reader: Endpoint) -> bool {
+        self.channels.get(&(reader, lane_of_reads(reader))).is_none_or(Channel::has_credit)
+    }
+
     /// Asks the peer to acknowledge promptly all that has been sent to it so far.
     pub fn request_receipt(&mut self, peer: Endpoint) -> Receipt {
         let marks = [Lane::Main, Lane::Bulk].map(|lane| {
@@ -203,6 +218,7 @@ impl Transport {
         }
         self.dead.insert(now, peer);
         self.channels.remove(&(peer, Lane::Main));
+        self.channels.remove(&(peer, Lane::Bulk));
         if let Endpoint::Node(node) = peer {
             self.channels.retain(|(other, _), _| match other {
                 Endpoint::Node(other) => *other != node,

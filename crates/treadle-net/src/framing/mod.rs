@@ -3,7 +3,10 @@
 //! ```text
 //! frame       head's length: u32, attachments: u32, head, attachment...
 //! attachment  kind: u8, length: u56, offset: u64, and then its bytes, unless they are in shared memory or cached
+//! fragment    marker: 5 bytes, lane: u8, length: u16, and then the next bytes of that lane's own stream of frames
 //! ```
+//!
+//! Fragments lie between frames. They let one connection carry long frames without making short ones wait.
 //!
 //! On a Unix socket the stream may begin with a marker, which carries the descriptor of the sender's arena.
 
@@ -21,6 +24,10 @@ use crate::error::{Error, Result};
 
 const PREFIX_BYTES: usize = 8;
 const ARENA_MARKER: [u8; PREFIX_BYTES] = *b"\0\0\0\0htch";
+const FRAGMENT_MARKER: [u8; 5] = *b"\0\0\0\0f";
+/// On a link of 1 Mbit/s, a fragment takes a quarter of a second.
+pub(crate) const FRAGMENT_BYTES: usize = 32 << 10;
+const LANES: usize = 2;
 const HEADER_BYTES: usize = 16;
 /// This bit of a header's kind tells the reader to add the attachment to its [`dedup_cache`].
 const CACHE_FLAG: u8 = 0x80;

@@ -11,7 +11,8 @@ use treadle_core::protocol::wire;
 
 use super::dedup_cache::DedupCache;
 use super::{
-    ARENA_MARKER, AttachmentHeader, HEADER_BYTES, Kind, LONGEST_HEAD, MOST_ATTACHMENTS, MOST_DESCRIPTORS, PREFIX_BYTES,
+    ARENA_MARKER, AttachmentHeader, FRAGMENT_MARKER, HEADER_BYTES, Kind, LANES, LONGEST_HEAD, MOST_ATTACHMENTS,
+    MOST_DESCRIPTORS, PREFIX_BYTES,
 };
 use crate::error::{Error, Result};
 use crate::memory::{self, Buffer, PeerArena};
@@ -36,6 +37,10 @@ pub struct FrameReader {
     files: VecDeque<OwnedFd>,
     dedup_cache: DedupCache,
     caches_next: bool,
+    /// For each lane, the reader of its fragments. This is empty until a fragment comes.
+    lanes: Vec<FrameReader>,
+    /// Whether this is the reader of one lane, in which no fragment can lie.
+    is_lane: bool,
 }
 
 #[derive(Debug, Default)]
@@ -44,6 +49,10 @@ enum Expecting {
     Prefix,
     Head(usize),
     AttachmentHeader,
+    Fragment {
+        lane: usize,
+        left: usize,
+    },
     Body {
         buffer: Buffer,
         filled: usize,
@@ -81,7 +90,9 @@ impl FrameReader {
     }
 
     pub fn is_mid_frame(&self) -> bool {
-        !self.partial.is_empty() || !matches!(self.expecting, Expecting::Prefix)
+        !self.partial.is_empty()
+            || !matches!(self.expecting, Expecting::Prefix)
+            || self.lanes.iter().any(Self::is_mid_frame)
     }
 
     /// Returns the memory for the next bytes if they belong to an attachment, and an empty slice otherwise. The caller
@@ -120,6 +131,13 @@ impl FrameReader {
                     self.filled(count, frames)?;
                     continue;
                 }
+                Expecting::Fragment { lane, left } => {
+                    let portion = bytes.split_off(..left.min(bytes.len())).expect("there are that many bytes");
+                    self.lanes[lane].feed(portion, frames)?;
+                    let left = left - portion.len();
+                    self.expecting = if left == 0 { Expecting::Prefix } else { Expecting::Fragment { lane, left } };
+                    continue;
+                }
                 Expecting::Copy { ref mut unread, .. } => {
                     unread.extend_from_slice(bytes);
                     break;
@@ -154,12 +172,27 @@ impl FrameReader {
     fn step<T: DeserializeOwned>(&mut self, bytes: &[u8], frames: &mut Vec<T>) -> Result<()> {
         match mem::take(&mut self.expecting) {
             Expecting::Prefix if bytes == ARENA_MARKER => self.arena = Some(PeerArena::open(&self.next_file()?)?),
+            Expecting::Prefix if bytes.starts_with(&FRAGMENT_MARKER) => return self.begin_fragment(bytes),
             Expecting::Prefix => return self.begin_frame(bytes),
             Expecting::Head(_) if self.attachments_due == 0 => frames.push(wire::decode(bytes, Vec::new())?),
             Expecting::Head(_) => (self.head, self.expecting) = (bytes.to_vec(), Expecting::AttachmentHeader),
             Expecting::AttachmentHeader => return self.begin_attachment(AttachmentHeader::parse(bytes)?, frames),
-            Expecting::Body { .. } | Expecting::Copy { .. } => unreachable!("bodies go straight to their destination"),
+            Expecting::Body { .. } | Expecting::Copy { .. } | Expecting::Fragment { .. } => {
+                unreachable!("bodies go straight to their destination")
+            }
         }
+        Ok(())
+    }
+
+    fn begin_fragment(&mut self, prefix: &[u8]) -> Result<()> {
+        let &[.., lane, low, high] = prefix else { unreachable!("we took a prefix's length") };
+        let (lane, left) = (usize::from(lane), usize::from(u16::from_le_bytes([low, high])));
+        if self.is_lane || lane >= LANES || left == 0 {
+            return Err(Error::BadFrame("a fragment is empty, nested or of no lane"));
+        }
+        let stores = self.stores;
+        self.lanes.resize_with(LANES, || Self { stores, is_lane: true, ..Self::default() });
+        self.expecting = Expecting::Fragment { lane, left };
         Ok(())
     }
 
@@ -220,10 +253,45 @@ mod tests {
     use std::os::fd::AsFd;
     use std::os::unix::net::UnixStream;
 
+    use treadle_core::protocol::frame::Lane;
     use treadle_core::protocol::wire::Blob;
 
     use super::super::{FrameWriter, Received};
     use super::*;
+
+    #[test]
+    fn lanes_take_turns_and_keep_their_order_and_a_frame_of_no_lane_overtakes_both() {
+        let blob = |byte: u8, len: usize| Blob::from(vec![byte; len]);
+        let [long, later, short, urgent] = [blob(1, 1 << 20), blob(2, 5), blob(3, 100_000), blob(4, 5)];
+        for step in [1, 7, 5000, usize::MAX] {
+            let (mut writer, mut reader, mut frames) =
+                (FrameWriter::default(), FrameReader::default(), Vec::<Blob>::new());
+            let mut carry = |writer: &mut FrameWriter| {
+                let written = writer.write_with(|slices, _| {
+                    let slice = slices.iter().find(|slice| !slice.is_empty()).unwrap();
+                    let portion = &slice[..slice.len().min(step)];
+                    reader.feed(portion, &mut frames).unwrap();
+                    Ok(portion.len())
+                });
+                written.unwrap();
+            };
+            writer.interleave_lanes();
+            [&long, &later].into_iter().for_each(|frame| writer.queue_in(Some(Lane::Bulk), frame));
+            carry(&mut writer);
+            writer.queue_in(Some(Lane::Main), &short);
+            writer.queue_in(None, &urgent);
+            while !writer.is_empty() {
+                carry(&mut writer);
+            }
+            assert!(frames == [&urgent, &short, &long, &later].map(Blob::clone) && !reader.is_mid_frame());
+        }
+    }
+
+    #[test]
+    fn a_fragment_inside_a_fragment_is_refused() {
+        let header = |length: u8| [&FRAGMENT_MARKER[..], &[0, length, 0]].concat();
+        assert!(FrameReader::default().feed(&[header(8), header(1)].concat(), &mut Vec::<Blob>::new()).is_err());
+    }
 
     #[test]
     fn the_frames_behind_a_deferred_copy_wait_for_it_and_keep_their_order() {

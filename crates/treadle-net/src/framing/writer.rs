@@ -6,10 +6,11 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use bytes::{Buf, Bytes};
 use serde::Serialize;
+use treadle_core::protocol::frame::Lane;
 use treadle_core::protocol::wire::{self, Attachment, SHARE_FROM_BYTES};
 
 use super::dedup_cache::DedupCache;
-use super::{AttachmentHeader, HEADER_BYTES, Kind, MOST_DESCRIPTORS};
+use super::{AttachmentHeader, FRAGMENT_BYTES, FRAGMENT_MARKER, HEADER_BYTES, Kind, LANES, MOST_DESCRIPTORS};
 use crate::memory::{self, FileLocation, SharedArena};
 
 /// The kernel's limit on the number of slices in one write.
@@ -29,6 +30,8 @@ pub struct FrameWriter {
     tail: Vec<u8>,
     queued_bytes: usize,
     dedup_cache: DedupCache,
+    /// For each lane, the frames that are sent in fragments. This is empty unless the writer interleaves lanes.
+    lanes: Vec<FrameWriter>,
 }
 
 #[derive(Debug)]
@@ -51,12 +54,48 @@ impl FrameWriter {
         self.arena.as_ref()
     }
 
+    /// Makes the lanes take turns in [`Self::queue_in`]. This is for a connection that may be slow.
+    pub fn interleave_lanes(&mut self) {
+        self.lanes.resize_with(LANES, Self::default);
+    }
+
     pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes + self.lanes.iter().map(Self::queued_bytes).sum::<usize>()
+    }
+
+    /// The bytes that would be written before a frame of no lane that was queued now.
+    pub fn bytes_ahead(&self) -> usize {
         self.queued_bytes
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queued_bytes == 0
+        self.queued_bytes() == 0
+    }
+
+    /// Queues a frame behind the others of its lane. A frame of no lane overtakes both lanes. A writer that does not
+    /// interleave lanes keeps all its frames in order.
+    pub fn queue_in<T: Serialize>(&mut self, lane: Option<Lane>, value: &T) {
+        match lane.and_then(|lane| self.lanes.get_mut(lane as usize)) {
+            Some(writer) => writer.queue(value),
+            None => self.queue(value),
+        }
+    }
+
+    /// Moves one fragment from each lane that has bytes to the end of this writer's own queue.
+    fn queue_fragments(&mut self) {
+        for (number, lane) in (0_u8..).zip(&mut self.lanes).filter(|(_, lane)| !lane.is_empty()) {
+            let tail = &mut self.tail;
+            let start = tail.len();
+            let take = |slices: &[IoSlice<'_>], _: &[BorrowedFd<'_>]| {
+                let length = slices.iter().map(|slice| slice.len()).sum::<usize>().min(FRAGMENT_BYTES);
+                tail.extend(FRAGMENT_MARKER.into_iter().chain([number]).chain((length as u16).to_le_bytes()));
+                let end = tail.len() + length;
+                slices.iter().for_each(|slice| tail.extend_from_slice(&slice[..slice.len().min(end - tail.len())]));
+                Ok(length)
+            };
+            lane.write_with(take).expect("copying cannot fail");
+            self.queued_bytes += self.tail.len() - start;
+        }
     }
 
     pub fn queue<T: Serialize>(&mut self, value: &T) {
@@ -139,6 +178,9 @@ impl FrameWriter {
         &mut self,
         write: impl FnOnce(&[IoSlice<'_>], &[BorrowedFd<'_>]) -> io::Result<usize>,
     ) -> io::Result<usize> {
+        if self.queued_bytes == 0 {
+            self.queue_fragments();
+        }
         let (mut slices, mut files) = (Vec::new(), Vec::new());
         let (mut bytes, mut headers) = (0, 0);
         for chunk in self.chunks.iter().take(MOST_SLICES - 1) {

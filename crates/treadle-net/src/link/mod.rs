@@ -16,6 +16,7 @@ use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::{JoinHandle, spawn_blocking};
+use treadle_core::protocol::frame::Lane;
 
 pub(crate) use connector::dial_tls;
 pub use connector::{AuthenticatedCaller, Connector};
@@ -23,8 +24,9 @@ pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;
 use crate::error::Result;
-use crate::framing::{FrameReader, FrameWriter, Received};
+use crate::framing::{FRAGMENT_BYTES, FrameReader, FrameWriter, Received};
 use crate::memory::Buffer;
+use crate::socket;
 
 #[derive(Debug)]
 pub struct Link {
@@ -67,8 +69,22 @@ impl Link {
         self.writer.queue(frame);
     }
 
+    /// Queues a frame that need keep its order only within its lane. See [`FrameWriter::queue_in`].
+    pub fn queue_in<T: Serialize>(&mut self, lane: Option<Lane>, frame: &T) {
+        self.writer.queue_in(lane, frame);
+    }
+
+    /// Makes the lanes take turns, if this link crosses a network. This is for a link that carries both lanes.
+    pub fn interleave_lanes(&mut self) {
+        if let LinkSocket::Tls(tls) = &self.socket_kind {
+            socket::limit_unsent(&tls.socket, FRAGMENT_BYTES);
+            self.writer.interleave_lanes();
+        }
+    }
+
+    /// The bytes that would be written before a frame of no lane that was queued now.
     pub fn queued_bytes(&self) -> usize {
-        self.writer.queued_bytes()
+        self.writer.bytes_ahead()
     }
 
     /// Whether every queued byte has been handed to the kernel.

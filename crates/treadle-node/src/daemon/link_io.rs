@@ -97,7 +97,7 @@ impl LinkIo {
 
     pub fn queue(&mut self, frame: &Frame) {
         self.sampler.iter_mut().for_each(|sampler| sampler.note_queued(frame));
-        self.link.queue(frame);
+        self.link.queue_in(frame.ordered_within(), frame);
     }
 
     /// Makes the link end after the bytes that it holds now, even if another process keeps the far end open.

@@ -51,7 +51,7 @@ impl Owners {
 
     /// Starts serving a new link. The link is closed instead if it is from a worker that this node did not start, or
     /// from a driver that has since made a newer link.
-    pub fn attach(&mut self, owner: OwnerId, moves: u32, pid: Option<Pid>, link: Link) -> Option<Event> {
+    pub fn attach(&mut self, owner: OwnerId, moves: u32, pid: Option<Pid>, mut link: Link) -> Option<Event> {
         let is_wanted = if owner.is_driver() {
             self.handles.get(&owner).is_none_or(|handle| handle.moves <= moves)
         } else {
@@ -60,6 +60,7 @@ impl Owners {
         if !is_wanted {
             return None;
         }
+        link.interleave_lanes();
         let (outbox, outgoing) = link_io::outbox();
         let link_io = LinkIo::new(link, owner.into(), self.inbox.clone());
         let process_link = ProcessLink { owner, moves, link_io, outgoing, inbox: self.inbox.clone() };

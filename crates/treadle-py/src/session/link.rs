@@ -64,7 +64,7 @@ impl Outbound {
     /// Queues a frame to be written. Returns false if the link is broken, in which case the frame is dropped.
     pub fn queue(&mut self, frame: &Frame) -> bool {
         if !self.failed {
-            self.sender.queue(frame);
+            self.sender.queue_in(frame.ordered_within(), frame);
         }
         !self.failed
     }

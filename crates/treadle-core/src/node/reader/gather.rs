@@ -180,7 +180,7 @@ impl Gathers {
     /// Returns whether a gather should ask for nothing more just now, because it cannot pass on what it has.
     pub fn is_paused(&self, ctx: &Context, purpose: Purpose) -> bool {
         self.open.get(&purpose).is_some_and(|gather| match gather.recipient {
-            Some(process) => !ctx.transport.has_credit(process.into()),
+            Some(process) => !ctx.transport.has_credit_for_reads(process.into()),
             None => gather.unsent_bytes >= gather.most_unsent_bytes,
         })
     }

@@ -108,6 +108,11 @@ impl Message {
         matches!(self, Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs(_) | RepairsDone))
     }
 
+    /// Whether this message has pieces that a process is reading.
+    pub(crate) fn answers_read(&self) -> bool {
+        matches!(self, Self::NodeToOwner(NodeToOwner::ReadResult { result: Ok(_), .. } | NodeToOwner::Streamed { .. }))
+    }
+
     /// Whether later messages may overtake this message, which lets it take the bulk lane.
     pub(crate) fn may_be_overtaken(&self) -> bool {
         matches!(self, Self::NodeToNode(NodeToNode::Push { .. } | NodeToNode::Fetched { .. }))
