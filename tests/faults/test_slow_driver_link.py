@@ -35,7 +35,7 @@ os.kill(pid, signal.SIGKILL)
 try:
     treadle.get(pending, timeout=30)
 except treadle.exceptions.OwnerDiedError:
-    print("told while the transfer went on:", transfer.is_alive(), flush=True)
+    say("told while the transfer went on:", transfer.is_alive())
 os._exit(0)
 """
 TRANSFERS = {
