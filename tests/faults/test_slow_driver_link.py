@@ -1,4 +1,4 @@
-"""A large value that is crossing a remote driver's link holds up neither the news of a loss nor the job's other work."""
+"""A large value that crosses a remote driver's link holds up neither the news of a loss nor the job's other work."""
 
 import pytest
 
