@@ -11,7 +11,8 @@ These types took the path through Arrow's C data interface, on which Polars does
 
 ## The fix
 
-Categories inside any nested type are pickled. Before Polars 1.38, so is every nested or categorical column. An Arrow
+Categories inside a nested type are stored as strings and cast back, if the writer finds that this gives the same series.
+Otherwise the column is left to Polars' own pickle, and so is every categorical column before Polars 1.38. An Arrow
 dictionary of nested values is pickled too, because pyarrow calls two such types equal when their fields' names differ.
 
 ## The cost

@@ -155,10 +155,10 @@ def test_a_map_column_from_parquet_is_pickled_with_its_nulls_counted():
     assert [copy.to_pylist() for copy in copies_of(table)] == [table.to_pylist()] * 3
 
 
-def test_an_older_polars_is_given_only_flat_columns_through_arrow(monkeypatch):
+def test_an_older_polars_is_given_no_categories_through_arrow(monkeypatch):
     monkeypatch.setattr(pl, "__version__", "1.30.0")
     frame = pl.DataFrame({"key": [1, 1], "tag": pl.Series(["a", "b"], dtype=pl.Enum(["a", "b"]))})
     assert treadle._native.table_buffers(frame["key"])
-    for value in (frame[:0], frame.group_by("key").agg("tag"), frame["key"].implode()):
+    for value in (frame[:0], frame.group_by("key").agg("tag")):
         assert treadle._native.table_buffers(value) is None
         assert treadle.get(treadle.put(value)).equals(value)

@@ -244,6 +244,7 @@ SLICES = {
     "polars frame": lambda table, rows: pl.from_arrow(table)[rows],
     "polars series": lambda table, rows: pl.from_arrow(table)["text"][rows],
     "polars categories": lambda table, rows: pl.from_arrow(table)["text"].cast(pl.Categorical)[rows],
+    "polars nested categories": lambda table, rows: pl.from_arrow(table)["list"].cast(pl.List(pl.Categorical))[rows],
     "polars, pickled": lambda table, rows: pl.from_arrow(table).cast({"number": pl.Int128})[rows],
     "pandas frame": lambda table, rows: table.select(["number", "text"]).to_pandas().iloc[rows],
     "pandas series": lambda table, rows: table["text"].to_pandas().iloc[rows],

@@ -22,7 +22,7 @@ _SIMPLE_POLARS_TYPES = frozenset(
     | {"Float32", "Float64", "Decimal", "Boolean", "String", "Binary", "Null"}
     | {"Date", "Time", "Datetime", "Duration"}
 )
-# Earlier releases change nested types and categories on their way through Arrow, or abort the process.
+# Earlier releases change categories on their way through Arrow, or abort the process.
 _TESTED_POLARS = (1, 38)
 
 
@@ -89,7 +89,7 @@ def _wrap_storage(extension_type: Any, storage: Any) -> Any:
 
 
 def _reduce_polars(value: Any) -> Any:
-    """Pickles a frame as its columns.
+    """Pickles a frame as its columns, and nested categories as strings.
 
     Polars would pickle a slice of a string column with all of the column's strings.
     """
@@ -97,7 +97,38 @@ def _reduce_polars(value: Any) -> Any:
 
     if type(value) is pl.DataFrame and value.width > 0:
         return pl.DataFrame, ({column.name: column.alias("") for column in value},)
+    if type(value) is pl.Series and (strings := _without_categories(value)) is not None:
+        return _cast, (strings, value.dtype)
     return NotImplemented
+
+
+def _without_categories(series: Any) -> Any:
+    """Returns the series with strings in place of its nested categories, if casting it back gives the same series."""
+    import polars as pl
+
+    def with_strings(dtype: Any) -> Any:
+        match type(dtype).__name__:
+            case "List":
+                return pl.List(with_strings(dtype.inner))
+            case "Array":
+                return pl.Array(with_strings(dtype.inner), dtype.size)
+            case "Struct":
+                return pl.Struct({field.name: with_strings(field.dtype) for field in dtype.fields})
+        return pl.String() if _is_known_dictionary(dtype) else dtype
+
+    dtype = with_strings(series.dtype)
+    if dtype == series.dtype or not polars_survives_arrow([series.name], [dtype]):
+        return None
+    try:
+        strings = series.cast(dtype)
+        restored = _cast(strings, series.dtype)
+        return strings if restored.dtype == series.dtype and restored.equals(series) else None
+    except (pl.exceptions.PolarsError, pl.exceptions.PanicException):
+        return None
+
+
+def _cast(series: Any, dtype: Any) -> Any:
+    return series.cast(dtype)
 
 
 def polars_frame_maker() -> Callable[[Any], Any]:
@@ -129,10 +160,7 @@ def _are_plain(names: list[str]) -> bool:
 
 def _is_simple(dtype: Any) -> bool:
     """Whether the type is made only of simple ones. Polars loses rows when it imports lists of categories."""
-    name = type(dtype).__name__
-    if name in _SIMPLE_POLARS_TYPES or _polars_release() < _TESTED_POLARS:
-        return name in _SIMPLE_POLARS_TYPES
-    match name:
+    match name := type(dtype).__name__:
         case "List":
             return _is_simple(dtype.inner)
         case "Array":
@@ -140,7 +168,7 @@ def _is_simple(dtype: Any) -> bool:
         case "Struct":
             fields = dtype.fields
             return _are_plain([field.name for field in fields]) and all(_is_simple(field.dtype) for field in fields)
-    return False
+    return name in _SIMPLE_POLARS_TYPES
 
 
 def _is_known_dictionary(dtype: Any) -> bool:
