@@ -1,6 +1,7 @@
 //! The `treadle` program.
 
 mod cli;
+mod init;
 
 use std::process::ExitCode;
 
@@ -22,6 +23,7 @@ fn share_one_c_heap() {
 }
 
 fn main() -> ExitCode {
+    init::leave_reaping_to_a_parent();
     share_one_c_heap();
     match cli::Command::parse().run() {
         Ok(()) => ExitCode::SUCCESS,

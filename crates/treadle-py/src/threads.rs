@@ -1,24 +1,13 @@
 //! Facts about the calling thread, which both the session and the worker need.
 
-use std::cell::Cell;
 use std::{mem, ptr};
 
 thread_local! {
     static IS_MAIN: bool = rustix::thread::gettid() == rustix::process::getpid();
-    static HOLDS_SLOT: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn on_main_thread() -> bool {
     IS_MAIN.with(|&is_main| is_main)
-}
-
-/// Whether this thread is running a function task, and so holds the slot that the node gave to that task.
-pub fn holds_slot() -> bool {
-    HOLDS_SLOT.get()
-}
-
-pub fn set_holds_slot(holds_slot: bool) {
-    HOLDS_SLOT.set(holds_slot);
 }
 
 /// Blocks all signals on one of the extension's own threads. The kernel then delivers each signal to a Python thread,

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import os
 import sys
 from collections.abc import Callable
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
 
 _LONGEST_LABEL = 100
 _SETUP_NAME = "runtime_env"
+_FAULTS_OF_A_MACHINE = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 # Arrow and the BLAS libraries size their thread pools by the first of these. Polars reads only its own.
 _THREAD_COUNTS = ("OMP_NUM_THREADS", "POLARS_MAX_THREADS")
 
@@ -62,8 +64,15 @@ class _Worker:
         if self._host is not None:
             return self._host.dispatch(task)
         self._label_output(task.name)
+        try:
+            resource_variables = self._resource_variables or self._set_up(task.environment)
+        except Exception as error:
+            if not _is_fault_of_this_machine(error):
+                raise
+            task.fail_on_this_node(errors.encode(task.name, error))
+            return None
         # This must come before the function is unpickled, which imports the libraries that read these settings.
-        (self._resource_variables or self._set_up(task.environment)).set_for(task)
+        resource_variables.set_for(task)
         target: Callable[..., object] = task.function()
         if task.kind == "function":
             return generators.adapted(target, details_of(task))
@@ -88,8 +97,9 @@ class _Worker:
         try:
             self._set_up(environment)
         except Exception as error:
-            # A transient loss of shipped code is not an outcome. Each task meets the loss for itself, and waits it out.
-            if errors.interruption_behind(error) is None:
+            # Neither a transient loss of shipped code nor this machine's fault is an outcome. Each task meets the error
+            # for itself, and then waits or moves.
+            if errors.interruption_behind(error) is None and not _is_fault_of_this_machine(error):
                 return errors.encode(_SETUP_NAME, error.with_traceback(None))
         return None
 
@@ -118,6 +128,11 @@ class _Worker:
     def close(self) -> None:
         if self._host is not None:
             self._host.close()
+
+
+def _is_fault_of_this_machine(error: Exception) -> bool:
+    """Goes by the error's text, because an installer that runs in another process gives nothing else."""
+    return any(os.strerror(number) in str(error) for number in _FAULTS_OF_A_MACHINE)
 
 
 def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:

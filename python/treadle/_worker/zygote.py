@@ -23,7 +23,7 @@ from typing import NamedTuple, NoReturn
 
 from treadle._runtime_env import preloading
 from treadle._runtime_env.code_cache import CodeCache
-from treadle._worker import process
+from treadle._worker import descendants, process
 from treadle._worker.output_pipes import OutputPipes
 
 _COMMANDS = 0
@@ -63,7 +63,10 @@ class Zygote:
                 os.kill(pid, signal.SIGKILL)
             for pid in self._children:
                 os.waitpid(pid, 0)
-                _kill_descendants(pid)
+                descendants.kill_group(pid)
+            while orphans := descendants.kill_orphans(living_workers=()):
+                for pid in orphans:
+                    os.waitpid(pid, 0)
             self._code_cache.evict_unused(keep_seconds=0)
 
     def _run_commands(self) -> None:
@@ -76,6 +79,7 @@ class Zygote:
             if self._child_ended in readable:
                 os.read(self._child_ended, 65536)
                 self._reap()
+                descendants.kill_orphans({child.number for child in self._children.values()})
             if _COMMANDS in readable:
                 received = os.read(_COMMANDS, 65536)
                 if not received:
@@ -106,24 +110,27 @@ class Zygote:
                 os.kill(pid, signal.SIGKILL)
 
     def _reap(self) -> None:
-        while self._children:
-            pid, status = os.waitpid(-1, os.WNOHANG | os.WUNTRACED)
+        while True:
+            try:
+                pid, status = os.waitpid(-1, os.WNOHANG | os.WUNTRACED)
+            except ChildProcessError:
+                return
             if pid == 0:
                 return
-            if pid not in self._children:  # A wrapper script that exec'd this Python may have left it other children.
+            if pid not in self._children:  # It is a worker's orphan, or a wrapper script left it to this Python.
                 continue
             if os.WIFSTOPPED(status):
                 os.write(_REPORTS, f"stopped {self._children[pid].number}\n".encode())
             else:
                 child = self._children.pop(pid)
-                _kill_descendants(pid)
+                descendants.kill_group(pid)
                 _report(child.number, _describe(pid, status, child.pipes.unrelayed_output(pid)))
 
     def become_worker(self, number: int, pipes: OutputPipes) -> NoReturn:
         """Runs a worker in the child. It never returns, since the zygote's clean-up would kill the other workers."""
         status = 1
         try:
-            os.setpgid(0, 0)  # The processes that tasks start will be in this group, and are killed with the worker.
+            descendants.mark_this_worker(number)
             _offer_to_kernel(_WORKER_OOM_SCORE)
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -150,12 +157,6 @@ def _offer_to_kernel(score: int) -> None:
         if int(file.read()) < score:
             file.seek(0)
             file.write(str(score))
-
-
-def _kill_descendants(worker_pid: int) -> None:
-    """Kills what is left of an ended worker's process group. Linux never reuses the id of a group with members."""
-    with contextlib.suppress(ProcessLookupError, PermissionError):
-        os.killpg(worker_pid, signal.SIGKILL)
 
 
 def _describe(pid: int, status: int, unrelayed_output: str) -> str:

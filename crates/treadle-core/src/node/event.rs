@@ -168,6 +168,10 @@ impl MemorySample {
         self.limit_after_freeing(0).saturating_sub(self.used())
     }
 
+    pub(crate) fn are_workers_near_their_limit(&self) -> bool {
+        self.headroom() < self.used() / 3
+    }
+
     /// Returns whether less than twice the margin is left, so that every other use of memory should give way.
     pub fn is_machine_short(&self) -> bool {
         self.available < 2 * self.margin(self.used())

@@ -157,8 +157,8 @@ impl Node {
             OwnerToNode::ForgetInputList(id) => executor.client(owner).forget_input_list(id),
             OwnerToNode::RunTasks { batch, specs } => executor.accept_tasks(ctx, owner, batch, specs),
             OwnerToNode::RecallAttempt(attempt_id) => executor.recall_attempt(ctx, attempt_id),
-            OwnerToNode::RecallQueuedTasks { resources, most } => {
-                executor.recall_queued_tasks(ctx, owner, resources, most)
+            OwnerToNode::RecallQueuedTasks { resources, constraint, most } => {
+                executor.recall_queued_tasks(ctx, owner, resources, constraint, most)
             }
             OwnerToNode::Cancel { attempt_id, force, children } => executor.cancel(ctx, attempt_id, force, children),
             OwnerToNode::StopActor { actor, epoch, force } => executor.stop_actor(ctx, actor, epoch, force),

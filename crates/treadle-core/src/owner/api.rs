@@ -324,7 +324,13 @@ impl Owner {
         Step::Pending(self.reads.reread_inputs(&mut self.ctx, self.worker.running_attempt(task)))
     }
 
-    /// A function's main thread is blocked in `get` or `wait`, or no longer is. An actor does not call this.
+    /// Returns a number that identifies the present run of a function, if this process is running one.
+    pub fn running_function(&self) -> Option<u64> {
+        self.worker.running_function()
+    }
+
+    /// Some thread begins or ceases to wait for other work, on behalf of the running function. The function's waits end
+    /// with it. An actor does not call this.
     pub fn set_blocked(&mut self, is_blocked: bool) {
         if is_blocked {
             // The tasks that the function has submitted must reach the node before the function's slot is free. The

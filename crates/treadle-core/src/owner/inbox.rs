@@ -120,7 +120,9 @@ impl Owner {
             }
             ResourcesBusy(resources) => placement.on_backpressure(node, &resources, true),
             ResourcesAvailable(resources) => placement.on_backpressure(node, &resources, false),
-            QueuedTasksRecalled { resources, more } => placement.on_tasks_recalled(node, &resources, more),
+            QueuedTasksRecalled { resources, constraint, more } => {
+                placement.on_tasks_recalled(node, resources, *constraint, more)
+            }
             PreferLocalNode => placement.prefer_own_node(),
             // Only the node that a driver is attached to now speaks for the cluster.
             NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}

@@ -188,6 +188,10 @@ pub enum Ending {
         retryable: bool,
         by: Interruption,
     },
+    /// The task was not run, because this machine's disk refused its environment with `error`.
+    NodeUnfit {
+        error: Blob,
+    },
     /// The task stopped because of [`Effect::Interrupt`].
     Cancelled,
     /// A method asked its actor to end. The actor is not restarted.

@@ -47,7 +47,28 @@ pub struct Template {
     pub environment: Environment,
 }
 
+/// What decides, beside its resources, which nodes a task may be placed on.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Constraint {
+    pub strategy: Strategy,
+    pub label_selector: LabelSelector,
+}
+
+impl Constraint {
+    pub fn is_none(&self) -> bool {
+        self.strategy == Strategy::Default && self.label_selector.is_empty()
+    }
+}
+
 impl Template {
+    pub fn constraint(&self) -> Constraint {
+        // Actors and tasks that need nothing take up no slot, so filling one node before the next would put them all on one.
+        let takes_no_slot = self.kind == Kind::Actor || self.resources == Resources::default();
+        let is_spread = takes_no_slot && self.strategy == Strategy::Default;
+        let strategy = if is_spread { Strategy::Spread } else { self.strategy };
+        Constraint { strategy, label_selector: self.label_selector.clone() }
+    }
+
     /// Returns whether the task's worker is killed if the task overruns.
     pub fn is_stopped_by_a_kill(&self) -> bool {
         self.kind == Kind::Function && self.timeout.is_some()

@@ -8,6 +8,7 @@ pub mod admin;
 mod config;
 mod connection_limiter;
 mod core_loop;
+mod descendants;
 mod direct_io;
 mod disk;
 mod heartbeat_targets;

@@ -3,10 +3,12 @@
 //! either in the daemon or in the kernel.
 
 use std::io;
-use std::sync::OnceLock;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 use treadle_core::protocol::frame::Lane;
 
 const MOST_THREADS: u64 = 8;
@@ -19,11 +21,11 @@ const IDLE_THREAD_LIFE: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub struct Threads {
     main: Handle,
-    count: usize,
+    bulk: Handle,
 }
 
 impl Threads {
-    /// Starts the main runtime. A hand-off between threads costs more than a small node's whole turn, so only large
+    /// Starts both runtimes, and returns the main one. A hand-off between threads costs more than a small node's whole turn, so only large
     /// nodes get several threads.
     pub fn start(cpus: u64) -> io::Result<(Runtime, Self)> {
         let cores = treadle_net::cores() as u64;
@@ -35,23 +37,31 @@ impl Threads {
         builder.worker_threads(count).event_interval(TASKS_BETWEEN_POLLS);
         builder.thread_keep_alive(IDLE_THREAD_LIFE).thread_stack_size(treadle_net::BURST_STACK_BYTES);
         let runtime = builder.thread_name("treadle").enable_all().build()?;
-        let main = runtime.handle().clone();
-        Ok((runtime, Self { main, count }))
+        let mut builder = Builder::new_multi_thread();
+        builder.on_thread_start(never_preempt).worker_threads(count).thread_name("treadle-bulk");
+        let bulk = Box::leak(Box::new(builder.enable_all().build()?));
+        let threads = Self { main: runtime.handle().clone(), bulk: bulk.handle().clone() };
+        threads.keep_blocking_threads();
+        Ok((runtime, threads))
     }
 
-    /// Returns the runtime for a lane. The bulk lane's threads start when that lane is first used, and last as long as
-    /// the process.
+    /// A task can use up the threads that this user may have. Tokio panics if it then has blocking work and no thread at
+    /// all, and otherwise queues the work. So one thread stays for ever, and empty jobs keep another from expiring, or
+    /// start one as soon as that is allowed again.
+    fn keep_blocking_threads(&self) {
+        let (keep_open, closed) = mpsc::channel::<()>();
+        self.main.spawn_blocking(move || closed.recv());
+        self.main.spawn(async move {
+            let _until_the_runtime_ends = keep_open;
+            loop {
+                spawn_blocking(|| ());
+                sleep(IDLE_THREAD_LIFE * 3 / 4).await;
+            }
+        });
+    }
+
     pub fn of(&self, lane: Lane) -> Handle {
-        static BULK: OnceLock<io::Result<Runtime>> = OnceLock::new();
-        let start = || {
-            let mut builder = Builder::new_multi_thread();
-            builder.on_thread_start(never_preempt);
-            builder.worker_threads(self.count).thread_name("treadle-bulk").enable_all().build()
-        };
-        match (lane == Lane::Bulk).then(|| BULK.get_or_init(start)) {
-            Some(Ok(bulk)) => bulk.handle().clone(),
-            _ => self.main.clone(),
-        }
+        if lane == Lane::Bulk { self.bulk.clone() } else { self.main.clone() }
     }
 }
 

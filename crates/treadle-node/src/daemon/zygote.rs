@@ -9,7 +9,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -18,7 +18,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::unix::pipe;
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::node::Event;
@@ -26,6 +26,7 @@ use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::wire::Blob;
 
 use super::Config;
+use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
 
 const REPORTS: RawFd = 3;
@@ -116,13 +117,16 @@ impl Supervisor {
         while let Some(command) = self.received_commands.recv().await {
             let Some(first) = self.line_for(command) else { continue };
             let python = self.config.python.display().to_string();
-            let reason = match self.spawn() {
+            let mark = Mark::new();
+            let reason = match self.spawn(mark) {
                 Ok((mut child, reports)) => {
                     self.relay(&mut child, reports, first).await;
-                    format!(
-                        "`{python} -m treadle._worker.zygote` ended ({}); the node's log may say why",
-                        end(child).await
-                    )
+                    let status = end(child).await;
+                    if !status.as_ref().is_ok_and(ExitStatus::success) {
+                        let _ = spawn_blocking(move || mark.kill_all()).await;
+                    }
+                    let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+                    format!("`{python} -m treadle._worker.zygote` ended ({status}); the node's log may say why")
                 }
                 Err(error) => format!("cannot run {python}: {error}. Start the node with --python"),
             };
@@ -136,7 +140,7 @@ impl Supervisor {
         }
     }
 
-    fn spawn(&self) -> io::Result<(Child, pipe::Receiver)> {
+    fn spawn(&self, mark: Mark) -> io::Result<(Child, pipe::Receiver)> {
         let (reports, far_end) = io::pipe()?;
         let mut command = Command::new(&self.config.python);
         // Without `-P`, Python would import from the node's current folder, which other users may be able to write to.
@@ -145,6 +149,7 @@ impl Supervisor {
         command.env(PRELOAD_VARIABLE, OsStr::from_bytes(&self.preload));
         command.env(HASH_SEED_VARIABLE, hash_seed().to_string());
         let hand_over = move || {
+            mark.apply();
             // SAFETY: both calls may be made between fork and exec. The second call clears close-on-exec in case the
             // pipe was descriptor 3 already.
             let failed =
@@ -216,12 +221,12 @@ pub async fn python_version(config: &Config) -> Option<(u8, u8)> {
     Some((numbers.next()??, numbers.next()??))
 }
 
-/// Waits for the zygote to exit, kills it if it does not, and describes its exit status.
-async fn end(mut child: Child) -> String {
+/// Waits for the zygote to exit, and kills it if it does not.
+async fn end(mut child: Child) -> io::Result<ExitStatus> {
     if timeout(TIME_TO_EXIT, child.wait()).await.is_err() {
         let _ = child.start_kill();
     }
-    child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string())
+    child.wait().await
 }
 
 #[cfg(test)]

@@ -3,11 +3,11 @@
 //! Futures, `await` and `as_completed` are built on it, and so are `get` and `wait` on very long lists. The caller
 //! gives each ref a token, and gets each token back once. The owner keeps the queue's contents.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use pyo3::prelude::*;
-use treadle_core::owner::Owner;
+use treadle_core::Set;
 use treadle_core::protocol::ids::{OperationId, RecordId, Span};
 use treadle_core::protocol::time::Time;
 
@@ -16,6 +16,7 @@ use crate::refs::ObjectRef;
 use crate::session::drop_queue::Dropped;
 use crate::session::waiting::Poll;
 use crate::session::{self, CHUNK, Session, WakeKey};
+use crate::sync::lock;
 
 /// A completion queue does not report an object that is lost after it was saved. So a caller that must notice such a
 /// loss also asks the owner about its objects at this interval.
@@ -26,16 +27,43 @@ pub const CHECK_FOR_LOSSES_EVERY: Duration = Duration::from_secs(2);
 pub struct CompletionQueue {
     session: Arc<Session>,
     operation: OperationId,
+    /// This is locked only while the session's state is.
+    awaited: Mutex<Awaited>,
+}
+
+/// Says whether a thread that takes from the queue is waiting on behalf of the running function. The thread that serves
+/// futures is always taking, and is doing so only while the function has a future that is not done.
+#[derive(Debug, Default)]
+struct Awaited {
+    /// The run of a function during which the latest token was added.
+    by: Option<u64>,
+    /// The tokens that were added during that run, and have been neither taken nor withdrawn.
+    tokens: Set<u64>,
 }
 
 impl CompletionQueue {
     fn open(session: &Arc<Session>) -> PyResult<Self> {
-        Ok(Self { operation: session.with(|owner| owner.open_completion_queue())?, session: Arc::clone(session) })
+        let operation = session.with(|owner| owner.open_completion_queue())?;
+        Ok(Self { operation, session: Arc::clone(session), awaited: Mutex::default() })
     }
 
     fn watch_all(&self, records: impl IntoIterator<Item = (RecordId, u64)>) -> PyResult<()> {
-        let records = records.into_iter();
-        self.session.with(|owner| records.for_each(|(record, token)| owner.follow(self.operation, record, token)))?;
+        let begins_wait = self.session.with(|owner| {
+            let mut awaited = lock(&self.awaited);
+            let by = owner.running_function();
+            if awaited.by != by {
+                *awaited = Awaited { by, tokens: Set::default() };
+            }
+            let is_first = by.is_some() && awaited.tokens.is_empty();
+            for (record, token) in records {
+                owner.follow(self.operation, record, token);
+                awaited.tokens.extend(by.map(|_| token));
+            }
+            is_first
+        })?;
+        if begins_wait {
+            self.session.wake(WakeKey::Operation(self.operation));
+        }
         self.session.flush_soon();
         Ok(())
     }
@@ -57,10 +85,16 @@ impl CompletionQueue {
     pub fn take_by(&self, py: Python<'_>, most: usize, deadline: Time) -> PyResult<Option<Vec<u64>>> {
         self.session.block_on(py, deadline, |state, guard| {
             let tokens = state.owner.take_tokens(self.operation, most);
+            let mut awaited = lock(&self.awaited);
             if !tokens.is_empty() {
+                tokens.iter().for_each(|token| _ = awaited.tokens.remove(token));
                 return Poll::Ready(tokens);
             }
-            guard.release_slot(&mut state.owner);
+            if !awaited.tokens.is_empty() && awaited.by == state.owner.running_function() {
+                guard.release_slot(&mut state.owner);
+            } else {
+                guard.take_slot_back(&mut state.owner);
+            }
             Poll::Pending(WakeKey::Operation(self.operation))
         })
     }
@@ -78,8 +112,15 @@ impl CompletionQueue {
     }
 
     fn unwatch(&self, r#ref: &ObjectRef, token: u64) {
-        let unfollow = |owner: &mut Owner| owner.unfollow(self.operation, r#ref.object().record, token);
-        let _an_ended_session_watches_nothing = self.session.with(unfollow);
+        let ends_wait = self.session.with(|owner| {
+            owner.unfollow(self.operation, r#ref.object().record, token);
+            let tokens = &mut lock(&self.awaited).tokens;
+            tokens.remove(&token) && tokens.is_empty()
+        });
+        // A session that has ended watches nothing.
+        if ends_wait.unwrap_or(false) {
+            self.session.wake(WakeKey::Operation(self.operation));
+        }
     }
 
     #[pyo3(signature = (most, timeout = None))]

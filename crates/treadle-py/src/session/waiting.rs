@@ -61,7 +61,8 @@ pub struct WaitGuard<'s> {
     session: &'s Session,
     deadline: Time,
     operation: Option<OperationId>,
-    released_slot: bool,
+    /// The run of a function whose slot the call has released.
+    released_slot_of: Option<u64>,
     /// When the call will release its slot, if it is still waiting then.
     release_slot_at: Time,
 }
@@ -82,10 +83,12 @@ impl WaitGuard<'_> {
         Poll::Pending(WakeKey::Operation(operation))
     }
 
-    /// Tells the node that the running task is blocked, so that another task may use its slot. This does nothing on a
-    /// thread that holds no slot.
+    /// Tells the node that the running task is blocked, so that another task may use its slot. Any thread of the
+    /// process may be what the task is waiting for, so this works on all of them. It does nothing unless the process is
+    /// running a function.
     pub fn release_slot(&mut self, owner: &mut Owner) {
-        if self.released_slot || !threads::holds_slot() {
+        let function = owner.running_function();
+        if function.is_none() || function == self.released_slot_of {
             return;
         }
         let now = clock::now();
@@ -96,23 +99,27 @@ impl WaitGuard<'_> {
             NEXT_POLL_PERIOD.set(Time((now.0 + 1).next_multiple_of(POLL_PERIOD.as_micros() as u64)));
             self.deadline = now + POLL_LENDS_FOR;
         }
-        self.released_slot = true;
+        self.released_slot_of = function;
         owner.set_blocked(true);
+    }
+
+    pub fn take_slot_back(&mut self, owner: &mut Owner) {
+        if self.released_slot_of.take().is_some_and(|function| Some(function) == owner.running_function()) {
+            owner.set_blocked(false);
+        }
     }
 }
 
 impl Drop for WaitGuard<'_> {
     fn drop(&mut self) {
-        if (self.operation.is_none() && !self.released_slot) || !self.session.is_connected() {
+        if (self.operation.is_none() && self.released_slot_of.is_none()) || !self.session.is_connected() {
             return;
         }
         let mut state = self.session.state.lock();
         if let Some(operation) = self.operation {
             state.owner.forget(operation);
         }
-        if self.released_slot {
-            state.owner.set_blocked(false);
-        }
+        self.take_slot_back(&mut state.owner);
         drop(state);
         self.session.flush_later();
     }
@@ -128,7 +135,7 @@ impl Session {
         mut poll: impl FnMut(&mut State, &mut WaitGuard<'_>) -> Poll<T>,
     ) -> PyResult<Option<T>> {
         let mut guard =
-            WaitGuard { session: self, deadline, operation: None, released_slot: false, release_slot_at: NEVER };
+            WaitGuard { session: self, deadline, operation: None, released_slot_of: None, release_slot_at: NEVER };
         let mut woke_at = None;
         loop {
             let mut state = self.state()?;
@@ -174,7 +181,7 @@ impl Session {
             None => match question.take().expect("the first poll starts an operation")(owner) {
                 Step::Done(answer) => Poll::Ready(answer),
                 Step::Pending(operation) => {
-                    let slot = if threads::holds_slot() { slot_policy(owner) } else { SlotPolicy::Keep };
+                    let slot = if owner.running_function().is_some() { slot_policy(owner) } else { SlotPolicy::Keep };
                     guard.wait_for(owner, operation, slot)
                 }
             },

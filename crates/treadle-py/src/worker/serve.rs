@@ -160,7 +160,9 @@ impl<'py> DispatchCache<'py> {
         if template.kind != Kind::Method {
             self.0.clear();
         }
-        let function = dispatch.call1((task,))?;
+        // Loading a function can run any code, such as a module's imports, and what that code submits is the task's.
+        let load = || dispatch.call1((task,));
+        let function = if template.kind == Kind::Function { running::with_current_task(task, load) } else { load() }?;
         if function.is_none() {
             return Ok(None);
         }

@@ -16,6 +16,8 @@ use crate::protocol::time::Time;
 
 /// An owner is told that this node is busy when one of its tasks has been queued for this long.
 const SIGNAL_BUSY_AFTER: Duration = Duration::from_millis(5);
+const CHECKS_AT_ONCE: usize = 256;
+const CHECK_MORE_AFTER: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Backpressure {
@@ -23,6 +25,10 @@ pub(super) struct Backpressure {
     waits: VecDeque<(Time, AttemptId)>,
     /// When each owner was told that this node is busy, for each set of resources that has not come free since.
     signalled_busy: Map<(OwnerId, Resources), Time>,
+    /// The keys of `signalled_busy`, in the order in which they will be checked.
+    check_order: VecDeque<(OwnerId, Resources)>,
+    unchecked: usize,
+    next_check_at: Option<Time>,
 }
 
 impl Backpressure {
@@ -35,7 +41,7 @@ impl Backpressure {
     }
 
     pub fn due_at(&self) -> Option<Time> {
-        self.waits.front().map(|&(at, _)| at)
+        self.waits.front().map(|&(at, _)| at).into_iter().chain(self.next_check_at).min()
     }
 
     /// Returns a task whose wait has run out. It also discards the waits at the front whose tasks have left the queue,
@@ -63,7 +69,9 @@ impl Backpressure {
     ) {
         let key = (owner, resources.clone());
         if self.signalled_busy.get(&key).is_none_or(|&at| ctx.now() - at >= unless_signalled_within) {
-            self.signalled_busy.insert(key, ctx.now());
+            if self.signalled_busy.insert(key.clone(), ctx.now()).is_none() {
+                self.check_order.push_back(key);
+            }
             ctx.send_to_owner(owner, NodeToOwner::ResourcesBusy(resources.clone()));
         }
     }
@@ -73,11 +81,27 @@ impl Backpressure {
         self.signalled_busy.get_mut(&(owner, resources.clone())).into_iter().for_each(|at| *at = Time(0));
     }
 
+    /// Something has changed that may have freed any of the resources that were signalled as busy.
+    pub fn check_all_again(&mut self) {
+        self.unchecked = self.check_order.len();
+    }
+
+    pub fn is_check_due(&self, now: Time) -> bool {
+        self.next_check_at.is_some_and(|at| at <= now)
+    }
+
+    /// Checks some of the busy resources, and leaves the rest for a moment later.
     pub fn signal_available(&mut self, ctx: &mut Context, has_room: impl Fn(OwnerId, &Resources) -> bool) {
-        for ((owner, resources), _) in
-            self.signalled_busy.extract_if(|(owner, resources), _| has_room(*owner, resources))
-        {
-            ctx.send_to_owner(owner, NodeToOwner::ResourcesAvailable(resources));
+        for _ in 0..self.unchecked.min(CHECKS_AT_ONCE) {
+            let key = self.check_order.pop_front().expect("no more are unchecked than there are");
+            self.unchecked -= 1;
+            if has_room(key.0, &key.1) {
+                self.signalled_busy.remove(&key);
+                ctx.send_to_owner(key.0, NodeToOwner::ResourcesAvailable(key.1));
+            } else {
+                self.check_order.push_back(key);
+            }
         }
+        self.next_check_at = (self.unchecked > 0).then(|| ctx.now() + CHECK_MORE_AFTER);
     }
 }

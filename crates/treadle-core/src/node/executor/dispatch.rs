@@ -41,6 +41,11 @@ impl Executor {
                 break;
             }
         }
+        self.backpressure.check_all_again();
+        self.signal_available(ctx);
+    }
+
+    fn signal_available(&mut self, ctx: &mut Context) {
         let job_of = |owner| self.clients.get(&owner).and_then(Client::job);
         self.backpressure.signal_available(ctx, |owner, resources| {
             job_of(owner).is_none_or(|job| self.scheduler.could_start_at_once(job, resources))
@@ -76,6 +81,9 @@ impl Executor {
         } else {
             self.workers.take_idle(job, &batch.template, &gpus)
         };
+        if idle.is_none() && batch.template.kind == Kind::Function {
+            self.scheduler.on_worker_started(ctx.now(), &self.tasks[first]);
+        }
         let worker = idle.unwrap_or_else(|| self.start_worker_for(ctx, first));
         let assigned = self.scheduler.grant_slot(ctx, &self.tasks, first, worker);
         assigned.iter().for_each(|&attempt_id| self.tasks.assign(attempt_id, worker));
@@ -181,6 +189,9 @@ impl Executor {
     /// Tells the owners whose tasks have been queued for a while that this node is busy.
     pub fn signal_backpressure(&mut self, ctx: &mut Context) {
         let now = ctx.now();
+        if self.backpressure.is_check_due(now) {
+            self.signal_available(ctx);
+        }
         while let Some((attempt_id, task)) = self.backpressure.next_overdue(now, &self.tasks) {
             // A task that is about to get an extra slot is better off here, where its job may have a warm worker.
             if self.scheduler.is_about_to_get_extra_slot(ctx, task, &self.workers) {

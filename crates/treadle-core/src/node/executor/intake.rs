@@ -18,7 +18,7 @@ use crate::protocol::message::{
 use crate::protocol::progress::Progress;
 use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
-use crate::protocol::task::Job;
+use crate::protocol::task::{Constraint, Job};
 use crate::protocol::time::Time;
 
 /// These methods handle the start and the end of jobs, and of the processes that send tasks here.
@@ -140,19 +140,26 @@ impl Executor {
         }
     }
 
-    /// Hands back up to `most` of the owner's queued tasks that need these resources, starting with those that would
+    /// Hands back up to `most` of the owner's queued tasks that need these resources and have this constraint, starting with those that would
     /// run last.
-    pub fn recall_queued_tasks(&mut self, ctx: &mut Context, owner: OwnerId, resources: Resources, most: u32) {
-        let queued = self.job_of(owner).into_iter().flat_map(|job| self.scheduler.queue_from_back(job, &resources));
-        let mut recalled: Vec<AttemptId> =
-            queued.filter(|id| id.record.owner == owner).take(most as usize + 1).collect();
+    pub fn recall_queued_tasks(
+        &mut self,
+        ctx: &mut Context,
+        owner: OwnerId,
+        resources: Resources,
+        constraint: Box<Constraint>,
+        most: u32,
+    ) {
+        let recallable = |job| self.scheduler.recallable(&self.tasks, job, owner, &resources, &constraint);
+        let mut recalled: Vec<_> =
+            self.job_of(owner).into_iter().flat_map(recallable).take(most as usize + 1).collect();
         let more = recalled.len() > most as usize;
         recalled.truncate(most as usize);
         recalled.into_iter().for_each(|attempt_id| self.end_task(ctx, attempt_id, AttemptResult::NotStarted));
         if !more {
             self.backpressure.allow_next_signal(owner, &resources);
         }
-        ctx.send_to_owner(owner, NodeToOwner::QueuedTasksRecalled { resources, more });
+        ctx.send_to_owner(owner, NodeToOwner::QueuedTasksRecalled { resources, constraint, more });
         self.scheduler.mark_dirty();
     }
 

@@ -118,7 +118,8 @@ impl JobTable {
     pub fn count_if_failed(&self, ctx: &mut Context, task: &Task, result: &AttemptResult) {
         let cause = match result {
             AttemptResult::Failed { failure: Failure::Raised(_), .. } => "raised an exception".to_owned(),
-            AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, .. } => {
+            AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, .. }
+            | AttemptResult::NodeUnfit { failure: Failure::WorkerCrashed { reason }, .. } => {
                 // People who may not read a job's output can see incidents, so the worker's last words are left out.
                 format!("lost its worker: {}", reason.split(", after printing ").next().unwrap_or_default())
             }

@@ -142,6 +142,13 @@ impl MemoryMonitor {
         }
         let victim = choose_victim(&candidates).filter(|_| used > limit).map(|victim| {
             let mut kill = kill_of(victim, &candidates, limit + if is_machine_full { sample.in_objects() } else { 0 });
+            // A task that waits is no competitor, but one that is not an ancestor of the victim ends without it.
+            let depth = |it: &Candidate| it.task.map(|task| tasks[task].rank.depth.0);
+            let peers = candidates
+                .iter()
+                .filter(|it| it.id != victim.id && !it.worker.is_active() && depth(it) >= depth(victim));
+            kill.may_fit_alone |=
+                kill.bytes < limit && peers.map(|it| it.bytes).sum::<u64>() > kill.bytes / NEGLIGIBLE_RATIO;
             // The store spills when memory is short, so a task that is well within the machine's size may fit next time.
             kill.may_fit_alone |=
                 is_machine_full && kill.bytes < sample.limit / 2 && sample.stored >= kill.bytes / NEGLIGIBLE_RATIO;
@@ -179,7 +186,7 @@ impl MemoryMonitor {
 
 /// Returns the task that a worker is running or is receiving the inputs of, unless the worker is an actor.
 fn task_to_blame(worker: &Worker, tasks: &TaskTable) -> Option<AttemptId> {
-    tasks.in_order_sent(&worker.sent).first().or(worker.unsent.first()).copied().filter(|_| worker.actor.is_none())
+    worker.actor.is_none().then(|| tasks.in_order_sent(&worker.sent).first().or(worker.unsent.first()).copied())?
 }
 
 /// Lists the tasks that can be expected to end and free their memory.

@@ -204,6 +204,9 @@ impl Executor {
 
     /// A worker keeps its slot until it has no task left. An actor's worker keeps its slot until it exits.
     fn release_from_worker(&mut self, ctx: &Context, worker: OwnerId, attempt_id: AttemptId, release: Release) {
+        if let Some(job) = self.workers.get(worker).map(|worker| worker.job) {
+            self.scheduler.on_task_left_worker(ctx.now(), job, attempt_id);
+        }
         if self.workers.release_task(ctx.now(), worker, attempt_id, release) {
             self.scheduler.release_slot(worker);
         }

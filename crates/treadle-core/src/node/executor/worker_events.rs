@@ -96,6 +96,7 @@ impl Executor {
             }
             (
                 AttemptResult::Failed { .. }
+                | AttemptResult::NodeUnfit { .. }
                 | AttemptResult::Interrupted { .. }
                 | AttemptResult::InputMissingOutOfOrder(_),
                 Kind::Method,
@@ -193,11 +194,12 @@ impl Executor {
         }
     }
 
-    /// Other tasks may use a worker's CPUs while its task waits in `get` or `wait`. An actor keeps its CPUs.
+    /// Other tasks may use a worker's CPUs while its task waits for other work. An actor keeps its CPUs.
     pub fn on_worker_blocked(&mut self, ctx: &mut Context, id: OwnerId, is_blocked: bool) {
         let Some(worker) = self.workers.set_blocked(id, is_blocked) else { return };
         if let Some(&attempt_id) = worker.sent.iter().next().filter(|_| is_blocked) {
             ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::TaskBlocked(attempt_id));
+            self.scheduler.on_task_blocked(ctx, attempt_id, &self.tasks[attempt_id]);
         }
         self.scheduler.set_cpus_lent(id, !worker.is_active());
     }
@@ -332,6 +334,7 @@ impl Executor {
 
     /// Retires the idle workers and kills at most one other worker, if the workers use more memory than they may.
     pub fn on_memory_sampled(&mut self, ctx: &mut Context, sample: &MemorySample) {
+        self.scheduler.set_memory_short(ctx, sample.are_workers_near_their_limit());
         let resources_of = |worker| self.scheduler.resources_of(worker);
         let Some(relief) = self.memory.on_sample(ctx.now(), sample, &self.workers, &self.tasks, resources_of) else {
             return;
@@ -396,6 +399,10 @@ impl Executor {
     pub fn on_worker_exited(&mut self, ctx: &mut Context, id: OwnerId, reason: &str) {
         let Some(mut worker) = self.workers.remove(id) else { return };
         self.scheduler.release_slot(id);
+        worker
+            .sent
+            .iter()
+            .for_each(|&attempt_id| self.scheduler.on_task_left_worker(ctx.now(), worker.job, attempt_id));
         let mut memory_kill = self.memory.on_worker_exited(id);
         if worker.is_killed_by_kernel && memory_kill.is_none() && worker.killed_to_stop.is_none() {
             ctx.counters.workers_killed_for_memory += 1;
@@ -411,9 +418,11 @@ impl Executor {
             if worker.actor.is_some() { AttemptResult::ActorGone { may_have_run: true } } else { crash.clone() };
         self.results.on_worker_exited(ctx, id, &lost_result);
         self.end_sent_tasks(ctx, id, &worker, &crash, memory_kill.as_ref());
+        let unfit =
+            AttemptResult::NodeUnfit { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
         // These tasks spend a retry, because an installation that always kills its worker would otherwise never end.
         for attempt_id in self.installations.end(id, false) {
-            self.end_task(ctx, attempt_id, crash.clone());
+            self.end_task(ctx, attempt_id, if worker.is_attached { crash.clone() } else { unfit.clone() });
         }
         for &attempt_id in &worker.unsent {
             if let Some((_, failure)) = worker.killed_to_stop.as_ref().filter(|(stopped, _)| *stopped == attempt_id) {
@@ -428,7 +437,7 @@ impl Executor {
             if worker.is_attached && self.jobs.contains(worker.job) {
                 self.requeue(ctx, id, attempt_id);
             } else {
-                self.end_task(ctx, attempt_id, crash.clone());
+                self.end_task(ctx, attempt_id, unfit.clone());
             }
         }
         if let Some(actor) = worker.actor

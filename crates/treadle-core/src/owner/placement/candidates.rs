@@ -106,6 +106,7 @@ fn judge_stuck_class(ctx: &Context, key: &ClassKey, class: &SchedulingClass, wai
 
 impl Placement {
     pub(super) fn add_class(&mut self, ctx: &mut Context, key: ClassKey) -> usize {
+        self.classes_by_resources.entry(key.resources.clone()).or_default().push(self.classes.len());
         let (index, _) = self.classes.insert_full(key, SchedulingClass::default());
         self.update_candidates_of(ctx, index);
         index
@@ -150,7 +151,14 @@ impl Placement {
 
     pub fn tick_classes(&mut self, ctx: &mut Context) {
         let now = ctx.now();
+        let count = self.classes.len();
         self.classes.retain(|_, class| !class.has_been_idle_for(now, FORGET_CLASS_AFTER));
+        if self.classes.len() < count {
+            self.classes_by_resources.clear();
+            for (index, key) in self.classes.keys().enumerate() {
+                self.classes_by_resources.entry(key.resources.clone()).or_default().push(index);
+            }
+        }
         for (key, class) in &mut self.classes {
             class.tick(now);
             self.is_dirty |= class.is_dirty;

@@ -14,7 +14,7 @@ use crate::Set;
 use crate::protocol::ids::{FunctionId, NodeId};
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
-use crate::protocol::task::{Kind, Strategy, Template};
+use crate::protocol::task::{Constraint, Strategy, Template};
 use crate::protocol::time::Time;
 
 /// This is less than any owner spends on a task, so that the fan-out limit never leaves an owner short of slots.
@@ -40,11 +40,15 @@ pub(super) struct ClassKey {
 
 impl ClassKey {
     pub fn of(template: &Template) -> Self {
-        // Actors and tasks that need nothing take up no slot, so filling one node before the next would put them all on one.
-        let takes_no_slot = template.kind == Kind::Actor || template.resources == Resources::default();
-        let spread = takes_no_slot && template.strategy == Strategy::Default;
-        let strategy = if spread { Strategy::Spread } else { template.strategy };
-        Self { resources: template.resources.clone(), strategy, label_selector: template.label_selector.clone() }
+        Self::new(template.resources.clone(), template.constraint())
+    }
+
+    pub fn new(resources: Resources, Constraint { strategy, label_selector }: Constraint) -> Self {
+        Self { resources, strategy, label_selector }
+    }
+
+    pub fn constraint(&self) -> Constraint {
+        Constraint { strategy: self.strategy, label_selector: self.label_selector.clone() }
     }
 
     /// Whether these tasks keep to the job's node set. Only tasks that need nothing but CPUs, and have neither a strategy

@@ -53,11 +53,12 @@ use self::locality::{preference_by_inputs, sample_inputs};
 pub use self::round::{DispatchOptions, Room};
 use super::objects::Objects;
 use super::session::Context;
+use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{FunctionId, NodeId, ObjectId};
 use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::resources::Resources;
-use crate::protocol::task::{Strategy, Template};
+use crate::protocol::task::{Constraint, Strategy, Template};
 use crate::protocol::time::Time;
 
 /// With this many unfinished tasks, it is worth a moment to learn how long they take before using every node.
@@ -77,6 +78,8 @@ pub struct ReadyTask<'a> {
 #[derive(Debug, Default)]
 pub struct Placement {
     classes: IndexMap<ClassKey, SchedulingClass, FxBuildHasher>,
+    /// The positions of the classes that need each set of resources.
+    classes_by_resources: Map<Resources, Vec<usize>>,
     /// Whether any class is dirty.
     is_dirty: bool,
     /// The queued tasks that no node will ever take, with the reason. They are failed under the poll's budget.
@@ -141,16 +144,16 @@ impl Placement {
 
     /// The node says whether this process's tasks that need these resources are waiting there.
     pub fn on_backpressure(&mut self, node: NodeId, resources: &Resources, is_full: bool) {
-        self.update_capacities(node, resources, |capacity| capacity.set_full(is_full));
+        for &index in self.classes_by_resources.get(resources).into_iter().flatten() {
+            let class = &mut self.classes[index];
+            class.nodes.get_mut(&node).into_iter().for_each(|capacity| capacity.set_full(is_full));
+            (class.is_dirty, self.is_dirty) = (true, true);
+        }
     }
 
-    pub fn on_tasks_recalled(&mut self, node: NodeId, resources: &Resources, has_more: bool) {
-        self.update_capacities(node, resources, |capacity| capacity.on_recalled(has_more));
-    }
-
-    fn update_capacities(&mut self, node: NodeId, resources: &Resources, update: impl Fn(&mut NodeCapacity)) {
-        for (_, class) in self.classes.iter_mut().filter(|(key, _)| key.resources == *resources) {
-            class.nodes.get_mut(&node).map(&update);
+    pub fn on_tasks_recalled(&mut self, node: NodeId, resources: Resources, constraint: Constraint, has_more: bool) {
+        if let Some(class) = self.classes.get_mut(&ClassKey::new(resources, constraint)) {
+            class.nodes.get_mut(&node).into_iter().for_each(|capacity| capacity.on_recalled(has_more));
             (class.is_dirty, self.is_dirty) = (true, true);
         }
     }

@@ -202,7 +202,8 @@ impl Placement {
         for (&node, capacity) in class.nodes.iter_mut().filter(|(_, it)| it.may_recall() && has_taker(it)) {
             let most = capacity.begin_recall(&mut idle);
             if most > 0 {
-                ctx.send_to_node(node, OwnerToNode::RecallQueuedTasks { resources: key.resources.clone(), most });
+                let (resources, constraint) = (key.resources.clone(), key.constraint().into());
+                ctx.send_to_node(node, OwnerToNode::RecallQueuedTasks { resources, constraint, most });
             }
         }
     }

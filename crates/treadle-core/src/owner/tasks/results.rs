@@ -12,6 +12,9 @@ use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::message::{AttemptReport, AttemptResult, TaskOutput};
 use crate::protocol::task::{Kind, Strategy};
 
+/// A task that has been handed back this often stops looking for a fit node, because every node may be unfit.
+const MOST_HAND_BACKS: u8 = 64;
+
 impl Tasks {
     pub fn on_attempt_ended(
         &mut self,
@@ -114,6 +117,16 @@ impl Tasks {
                 self.calls.on_instance_gone(actor, id.serial, may_have_run);
             }
             (AttemptResult::ActorGone { .. }, None) => self.events.push_back(TaskEvent::ConstructorExited(id)),
+            (AttemptResult::NodeUnfit { failure, retryable }, _) => {
+                task.spillbacks = task.spillbacks.saturating_add(1);
+                let may_move = matches!(task.template.strategy, Strategy::OnNode { soft: true, .. })
+                    || placement.has_other_node(&task.template, node);
+                if may_move && task.spillbacks < MOST_HAND_BACKS {
+                    self.act_on_result(ctx, objects, placement, node, attempt_id, AttemptResult::NoWorker);
+                } else {
+                    self.retry_or_fail(ctx, objects, placement, id, failure, retryable);
+                }
+            }
             (AttemptResult::NoWorker, _) => {
                 // A node that can start no worker is unavailable, which is when a soft affinity gives way.
                 if matches!(task.template.strategy, Strategy::OnNode { soft: true, .. }) {

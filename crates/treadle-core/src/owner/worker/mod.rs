@@ -79,6 +79,8 @@ struct RunningTask {
     unreadable_input: Option<ObjectId>,
     /// The task's place in the order in which this worker has started tasks.
     position: u64,
+    /// How many of the process's threads are waiting on a function's behalf.
+    waits: usize,
 }
 
 /// What has become of the tasks that an exiting worker submitted, and of the actors that it created.
@@ -236,6 +238,7 @@ impl Worker {
             inline_bytes: batch.inline_bytes,
             unreadable_input: None,
             position: self.tasks_started,
+            waits: 0,
         };
         self.running.insert(task, running);
         let (arguments, inputs) = (arguments.0, inputs.into_list());
@@ -306,6 +309,9 @@ impl Worker {
         }
         let running = self.running.remove(&task).expect("only a running task finishes");
         self.interrupted.remove(&task);
+        if running.waits > 0 {
+            ctx.send_to_own_node(OwnerToNode::WorkerBlocked(false));
+        }
         self.unread_items.on_task_ended(ctx, task, running.yielded_items);
         let attempt_id = AttemptId { record: task, attempt: running.attempt };
         let has_exited = matches!(ending, Ending::ActorExited);
@@ -316,6 +322,9 @@ impl Worker {
             }
             Ending::Raised { error, retryable } | Ending::Blocked { error, retryable, .. } => {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }
+            }
+            Ending::NodeUnfit { error } => {
+                AttemptResult::NodeUnfit { failure: Failure::Raised(error), retryable: false }
             }
             Ending::Cancelled => AttemptResult::failed(Failure::CancelledWhileRunning { task }),
             Ending::ActorExited => AttemptResult::ActorGone { may_have_run: true },
@@ -365,13 +374,23 @@ impl Worker {
         is_in_order
     }
 
-    /// A function is blocked in `get` or `wait`, or no longer is. The caller must first have sent the function's
-    /// children, or a less deeply nested task would take the slot that the function gives up.
+    /// Returns a number that identifies the present run of a function, if one is running.
+    pub fn running_function(&self) -> Option<u64> {
+        self.running.values().next().filter(|running| running.kind == Kind::Function).map(|running| running.position)
+    }
+
+    /// One of the running function's waits begins or ends. The function is blocked while it has any. The caller must first
+    /// have sent the function's children, or a less deeply nested task would take the slot that the function gives up.
     pub fn set_blocked(&mut self, ctx: &mut Context, is_blocked: bool) {
-        if is_blocked {
-            self.queue.hand_back(ctx, AttemptResult::NotStarted);
+        let Some(running) = self.running.values_mut().next() else { return };
+        let was_blocked = running.waits > 0;
+        running.waits = if is_blocked { running.waits + 1 } else { running.waits.saturating_sub(1) };
+        if was_blocked != (running.waits > 0) {
+            if is_blocked {
+                self.queue.hand_back(ctx, AttemptResult::NotStarted);
+            }
+            ctx.send_to_own_node(OwnerToNode::WorkerBlocked(is_blocked));
         }
-        ctx.send_to_own_node(OwnerToNode::WorkerBlocked(is_blocked));
     }
 
     /// Ends the actor that this worker hosts, for good. No more calls start, and the calls that are running may finish.

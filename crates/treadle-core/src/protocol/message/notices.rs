@@ -14,7 +14,7 @@ use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, Opera
 use crate::protocol::member::MemberState;
 use crate::protocol::report::NodeReport;
 use crate::protocol::resources::Resources;
-use crate::protocol::task::{Function, Job};
+use crate::protocol::task::{Constraint, Function, Job};
 use crate::protocol::time::Time;
 use crate::protocol::wire::{Blob, Blobs};
 
@@ -34,8 +34,8 @@ pub enum NodeToOwner {
     /// To an owner that was sent `ResourcesBusy`: says that these resources are free again.
     ResourcesAvailable(Resources),
     /// Answers `RecallQueuedTasks`, after each recalled task has been reported as `NotStarted`. `more` means that other
-    /// tasks of the owner are still queued.
-    QueuedTasksRecalled { resources: Resources, more: bool },
+    /// tasks of that class are still queued.
+    QueuedTasksRecalled { resources: Resources, constraint: Box<Constraint>, more: bool },
     /// To an actor's owner: says that the process of this instance of the actor has ended.
     ActorEnded { actor: RecordId, epoch: Attempt, reason: String, may_restart: bool },
     /// To each process that has called this instance of an actor, which has ended: says that the node will still report

@@ -12,7 +12,7 @@ use crate::protocol::job::DriverReport;
 use crate::protocol::progress::Progress;
 use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
-use crate::protocol::task::Job;
+use crate::protocol::task::{Constraint, Job};
 use crate::protocol::time::Time;
 use crate::protocol::wire::{Blob, Blobs, DeduplicatedBlob};
 
@@ -37,9 +37,9 @@ pub enum OwnerToNode {
     /// To an attempt's node, when one of its inputs has become unreachable: asks for the attempt back, unless it has
     /// its inputs already. The attempt is answered by `AttemptEnded` either way.
     RecallAttempt(AttemptId),
-    /// To a busy node: asks for up to `most` queued tasks back, so that they can run elsewhere. Answered by
+    /// To a busy node: asks for up to `most` queued tasks of one scheduling class back, so that they can run elsewhere. Answered by
     /// `QueuedTasksRecalled`.
-    RecallQueuedTasks { resources: Resources, most: u32 },
+    RecallQueuedTasks { resources: Resources, constraint: Box<Constraint>, most: u32 },
     /// To an attempt's node: cancels the attempt. With `force`, the node kills the worker instead of interrupting it.
     Cancel { attempt_id: AttemptId, force: bool, children: ChildPolicy },
     /// From an actor's owner to its node: ends this instance of the actor. With `force`, the node kills the process
@@ -117,7 +117,7 @@ pub enum OwnerToNode {
     /// From a worker: gives the standby records that go with a result that the worker has already reported, or says why
     /// their values could not be stored.
     StandbyRecords { attempt_id: AttemptId, records: Result<Vec<SavedRecord>, Failure> },
-    /// From a worker: says that its task has begun (`true`) or ceased (`false`) to wait in `get` or `wait`. The node
+    /// From a worker: says that its task has begun (`true`) or ceased (`false`) to wait for other work. The node
     /// lends the task's CPUs to other tasks meanwhile.
     WorkerBlocked(bool),
     /// From a worker: says that it has started a call that ends a window, and so has room for the inputs of more calls.

@@ -152,6 +152,12 @@ pub enum AttemptResult {
     NotStarted,
     /// The node handed the task back without starting it, because the node cannot start a worker just now.
     NoWorker,
+    /// The task has not run, because of a fault of this node: its worker could not start, or could not write the task's
+    /// environment to the disk. This counts as `Failed` only if no other node could run the task.
+    NodeUnfit {
+        failure: Failure,
+        retryable: bool,
+    },
     /// The actor is no longer on this node. The actor's owner will tell the caller what became of it.
     ActorGone {
         may_have_run: bool,

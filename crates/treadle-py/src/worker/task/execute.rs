@@ -177,7 +177,7 @@ impl Task {
             }
             match state.owner.reserve_item(self.record, limits) {
                 Ok(()) => Poll::Ready(Ok(())),
-                Err(Backpressure(operation)) => guard.wait_for(&mut state.owner, operation, SlotPolicy::Keep),
+                Err(Backpressure(operation)) => guard.wait_for(&mut state.owner, operation, SlotPolicy::Release),
             }
         })?;
         Ok(reserved.transpose()?.is_some())
@@ -189,6 +189,10 @@ impl Task {
 
     fn finish(slf: &Bound<'_, Self>, value: Bound<'_, PyAny>) -> PyResult<()> {
         finish::with_value(slf, value)
+    }
+
+    fn fail_on_this_node(&self, py: Python<'_>, error: Vec<u8>) -> PyResult<()> {
+        finish::end(py, self, Ending::NodeUnfit { error: error.into() })
     }
 
     fn fail(slf: &Bound<'_, Self>, error: Bound<'_, PyAny>) -> PyResult<()> {

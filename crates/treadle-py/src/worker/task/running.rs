@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::sync::Mutex;
 
 use pyo3::prelude::*;
-use treadle_core::protocol::task::Kind;
 
 use super::Task;
 use crate::cancellation::{interrupt_signal, interruption};
@@ -20,11 +19,10 @@ thread_local! {
 static ON_MAIN_THREAD: Mutex<Option<Py<Task>>> = Mutex::new(None);
 
 /// Runs `body` with `task` as this thread's current task.
-pub(super) fn with_current_task<T>(task: &Bound<'_, Task>, body: impl FnOnce() -> T) -> T {
+pub fn with_current_task<T>(task: &Bound<'_, Task>, body: impl FnOnce() -> T) -> T {
     let set = |task: Option<&Py<Task>>, py| {
         let copy = || task.map(|task| task.clone_ref(py));
         let _previous = threads::on_main_thread().then(|| std::mem::replace(&mut *lock(&ON_MAIN_THREAD), copy()));
-        threads::set_holds_slot(task.is_some_and(|task| task.get().template.kind == Kind::Function));
         RUNNING.replace(copy())
     };
     let outer = set(Some(task.as_unbound()), task.py());

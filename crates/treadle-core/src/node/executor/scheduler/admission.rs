@@ -1,14 +1,16 @@
 //! Admits tasks by the size of their inputs, which their workers must hold in memory.
 //!
 //! The bulk inputs of the running tasks come to no more than the size of the store. One task is always admitted,
-//! however large its inputs are. A task that is blocked in `get` does not count, because it may be waiting for the task
-//! that is next. Tasks with small inputs are never held back, because the slots bound what those tasks need.
+//! however large its inputs are. A task that is blocked does not count, because it may be waiting for the task that is
+//! next. Nor does a running constructor, since an actor never says when it is blocked.
+//!
+//! Tasks with small inputs are never held back, because the slots bound what those tasks need.
 
 use std::time::Duration;
 
 use crate::node::context::Context;
 use crate::node::executor::tasks::{Task, TaskTable};
-use crate::node::executor::worker_pool::{Worker, WorkerPool};
+use crate::node::executor::worker_pool::WorkerPool;
 use crate::protocol::ids::{AttemptId, ObjectId};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::time::Time;
@@ -78,8 +80,9 @@ impl Admission {
         task: &Task,
         running_for: Duration,
     ) -> bool {
-        let is_active =
-            |other: &&Task| other.worker().and_then(|worker| workers.get(worker)).is_some_and(Worker::is_active);
+        let is_active = |other: &&Task| {
+            other.worker().and_then(|worker| workers.get(worker)).is_some_and(|it| it.is_active() && it.actor.is_none())
+        };
         let lasting = self.admitted.iter().filter(|(_, since)| ctx.now() - **since >= running_for);
         let mut counted = Set::default();
         let used: u64 =

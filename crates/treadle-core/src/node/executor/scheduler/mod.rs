@@ -10,6 +10,7 @@
 //! - `slots` counts the node's resources, and `extra_slots` grants a few slots beyond the node's CPUs.
 //! - `reservation` holds resources back for a large task, and `admission` limits tasks by the size of their inputs.
 //! - `solo_retries` makes room for a task that was killed for lack of memory.
+//! - `waiting_tasks` limits the workers that a job starts while its earlier tasks wait.
 //!
 //! A new rule about whether a task may start belongs in `Scheduler::best_task_of`. A new rule about which job goes
 //! first belongs in `JobQueues::turn`, and one about the order within a job belongs in `Rank`, in `executor/tasks.rs`.
@@ -22,6 +23,7 @@ mod queues;
 mod reservation;
 mod slots;
 mod solo_retries;
+mod waiting_tasks;
 
 use std::mem;
 use std::time::Duration;
@@ -37,12 +39,15 @@ use super::worker_pool::{Worker, WorkerPool};
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::resources::{Resources, UNIT};
+use crate::protocol::task::{Constraint, Kind};
 use crate::protocol::time::Time;
 use crate::protocol::timing::EXTRA_SLOT_DELAY;
 use crate::{Map, Set};
 
 /// A reservation depends on how long tasks have waited and run, so it is reviewed this often even if nothing happens.
 const REVIEW_RESERVATION_AFTER: Duration = Duration::from_millis(20);
+/// A job with very many queues has them looked at a few at a time, this far apart.
+const LOOK_FURTHER_AFTER: Duration = Duration::from_millis(1);
 /// A job's tasks wait while this much of their output, for each CPU of the node, has not been committed.
 const UNCOMMITTED_BYTES_PER_CPU: u64 = 64 << 20;
 /// Brief tasks are sent to a worker in batches of about this much work, and of at most this many tasks.
@@ -117,7 +122,7 @@ impl Scheduler {
     pub fn on_task_removed(&mut self, attempt_id: AttemptId, task: &Task) {
         self.is_dirty |= self.solo_retries.on_task_removed(attempt_id) || task.has_bulk_inputs();
         if task.state == TaskState::Queued && task.batch.call.is_none() {
-            self.jobs.get_mut(&task.job).into_iter().for_each(|job| job.remove(task));
+            self.jobs.get_mut(&task.job).into_iter().for_each(|job| job.remove(attempt_id, task));
         }
     }
 
@@ -129,15 +134,39 @@ impl Scheduler {
         self.jobs.get(&job).map_or(0, JobQueues::count)
     }
 
-    /// Lists the job's queued tasks that need these resources, starting with the task that would run last. It leaves
-    /// out solo retries, which on another node would start beside new competitors and be killed again.
-    pub fn queue_from_back(&self, job: JobId, resources: &Resources) -> impl Iterator<Item = AttemptId> {
+    /// Lists an owner's queued tasks of one scheduling class, starting with the task that would run last. It leaves out
+    /// solo retries, which on another node would start beside new competitors and be killed again.
+    pub fn recallable<'s>(
+        &'s self,
+        tasks: &'s TaskTable,
+        job: JobId,
+        owner: OwnerId,
+        resources: &Resources,
+        constraint: &Constraint,
+    ) -> impl Iterator<Item = AttemptId> + use<'s> {
+        let queued = self.jobs.get(&job).map(|job| job.of_class_from_back(tasks, owner, resources, constraint));
+        queued.into_iter().flatten().filter(|&attempt_id| !self.solo_retries.contains(attempt_id))
+    }
+
+    pub fn on_task_blocked(&mut self, ctx: &Context, attempt_id: AttemptId, task: &Task) {
+        if let Some(job) = self.jobs.get_mut(&task.job) {
+            job.waiting_tasks.add(ctx.now(), ctx.cpus(), attempt_id, task.rank.depth.0);
+        }
+    }
+
+    pub fn on_task_left_worker(&mut self, now: Time, job: JobId, attempt_id: AttemptId) {
+        self.jobs.get_mut(&job).into_iter().for_each(|job| job.waiting_tasks.remove(now, attempt_id));
+    }
+
+    pub fn on_worker_started(&mut self, now: Time, task: &Task) {
         self.jobs
-            .get(&job)
-            .and_then(|job| job.queue(resources))
+            .get_mut(&task.job)
             .into_iter()
-            .flat_map(|queue| queue.values().rev().copied())
-            .filter(|&attempt_id| !self.solo_retries.contains(attempt_id))
+            .for_each(|job| job.waiting_tasks.on_worker_started(now, task.rank.depth.0));
+    }
+
+    pub fn set_memory_short(&mut self, ctx: &Context, is_short: bool) {
+        self.jobs.values_mut().for_each(|job| job.waiting_tasks.set_memory_short(ctx.cpus(), is_short));
     }
 
     pub fn note_run_time(&mut self, task: &Task, took: Duration) {
@@ -169,7 +198,9 @@ impl Scheduler {
 
     /// Returns whether a round is due. If so, the caller must call `choose_next` until that returns `None`.
     pub fn start_round_if_due(&mut self, now: Time) -> bool {
-        if !mem::take(&mut self.is_dirty) && self.review_at.is_none_or(|at| at > now) {
+        if mem::take(&mut self.is_dirty) {
+            self.jobs.values_mut().for_each(JobQueues::look_at_all_heads_again);
+        } else if self.review_at.is_none_or(|at| at > now) {
             return false;
         }
         // Long tasks do not keep extra slots. They move to the regular slots that come free, ahead of any queued task.
@@ -191,6 +222,9 @@ impl Scheduler {
             Some((!self.solo_retries.contains(attempt_id), job.is_driver_silent(), job.turn(), id, attempt_id))
         });
         let next = candidates.min();
+        if next.is_none() && self.jobs.values_mut().fold(false, |has_more, job| job.look_further() | has_more) {
+            bring_forward(&mut review_at, ctx.now() + LOOK_FURTHER_AFTER);
+        }
         self.review_at = review_at;
         next.map(|(.., attempt_id)| attempt_id)
     }
@@ -213,7 +247,7 @@ impl Scheduler {
     }
 
     /// Returns the job's first task that could start now. It brings `review_at` forward for any task that could take an
-    /// extra slot later.
+    /// extra slot or a new worker later.
     fn best_task_of(
         &self,
         ctx: &Context,
@@ -241,6 +275,13 @@ impl Scheduler {
             {
                 return false;
             }
+            if !has_idle_worker
+                && task.batch.template.kind == Kind::Function
+                && let Some(due) = job.waiting_tasks.holds_back_until(task.rank.depth.0).filter(|&due| due > ctx.now())
+            {
+                bring_forward(review_at, due);
+                return false;
+            }
             if self.slots.fits(task.resources()) {
                 return reservations
                     .resources
@@ -249,7 +290,7 @@ impl Scheduler {
             }
             let Some(due) = self.extra_slot_due(ctx, workers, job, task) else { return false };
             if due > ctx.now() {
-                *review_at = Some(review_at.map_or(due, |at| at.min(due)));
+                bring_forward(review_at, due);
             }
             due <= ctx.now()
         };
@@ -334,7 +375,7 @@ impl Scheduler {
                 |&&other: &&AttemptId| tasks.get(other).is_some_and(|it| it.may_follow(task) && it.has_inputs());
             batch.extend(queue.values().skip(1).take(more).take_while(may_go_along));
         }
-        job.remove_first(task.resources(), batch.len());
+        batch.iter().for_each(|&attempt_id| job.remove(attempt_id, &tasks[attempt_id]));
         batch
     }
 }
@@ -500,6 +541,10 @@ impl Scheduler {
             "a task is in no queue"
         );
     }
+}
+
+fn bring_forward(review_at: &mut Option<Time>, to: Time) {
+    *review_at = Some(review_at.map_or(to, |at| at.min(to)));
 }
 
 fn has_too_much_uncommitted(ctx: &Context, job: &JobQueues) -> bool {

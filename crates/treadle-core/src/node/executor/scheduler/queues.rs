@@ -1,19 +1,23 @@
 //! One job's queued tasks on this node, grouped by the resources that they need, and the job's use of the node.
 
-use std::collections::BTreeMap;
-use std::mem;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use std::{iter, mem};
 
 use super::extra_slots::ExpectedRunTime;
+use super::waiting_tasks::WaitingTasks;
 use crate::Map;
-use crate::node::executor::tasks::{Rank, Task};
-use crate::protocol::ids::{AttemptId, FunctionId};
+use crate::node::executor::tasks::{Rank, Task, TaskTable};
+use crate::protocol::ids::{AttemptId, FunctionId, OwnerId};
 use crate::protocol::message::Batch;
 use crate::protocol::resources::Resources;
-use crate::protocol::task::Kind;
+use crate::protocol::task::{Constraint, Kind};
 
 /// The run times of at most this many functions are remembered for one job.
 const MOST_FIRST_RUNS: usize = 256;
+/// One decision looks at no more than twice this many of a job's queues, however many kinds of task the job has.
+const HEADS_AT_ONCE: usize = 64;
 
 /// A job's place in the order in which jobs get slots. The job with the lowest turn is next.
 pub(super) type Turn = (u64, u64);
@@ -21,7 +25,14 @@ pub(super) type Turn = (u64, u64);
 #[derive(Debug, Default)]
 pub(super) struct JobQueues {
     /// There is one queue for each set of resources that tasks need. No queue is empty.
-    queues: Vec<(Resources, BTreeMap<Rank, AttemptId>)>,
+    queues: Map<Resources, Queue>,
+    /// The first task of each queue.
+    heads: BTreeMap<Rank, AttemptId>,
+    /// Where the heads begin that `heads()` lists beside the first few.
+    looking_from: Option<Rank>,
+    heads_to_look_at: usize,
+    count: usize,
+    pub waiting_tasks: WaitingTasks,
     /// The CPUs that the job's workers are using, in regular and extra slots together.
     cpu_used: u64,
     /// Orders the jobs by when each last got a slot.
@@ -32,6 +43,13 @@ pub(super) struct JobQueues {
     /// How long the functions took here for which their owners had no estimate. Tasks that were sent before the first
     /// of those results reached the owner carry no estimate either.
     first_runs: Map<FunctionId, Duration>,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    tasks: BTreeMap<Rank, AttemptId>,
+    /// The tasks that have a constraint, by their owner and that constraint. A recall finds its tasks here.
+    constrained: Map<(OwnerId, Constraint), BTreeSet<Rank>>,
 }
 
 impl JobQueues {
@@ -90,43 +108,96 @@ impl JobQueues {
     }
 
     pub fn count(&self) -> usize {
-        self.queues.iter().map(|(_, queue)| queue.len()).sum()
+        self.count
     }
 
     pub fn queue(&self, resources: &Resources) -> Option<&BTreeMap<Rank, AttemptId>> {
-        self.queues.iter().find(|(needs, _)| needs == resources).map(|(_, queue)| queue)
+        self.queues.get(resources).map(|queue| &queue.tasks)
     }
 
-    /// Lists the first task of each queue.
+    /// Lists an owner's tasks that need these resources and have this constraint, starting with the one that would run last.
+    pub fn of_class_from_back<'q>(
+        &'q self,
+        tasks: &'q TaskTable,
+        owner: OwnerId,
+        resources: &Resources,
+        constraint: &Constraint,
+    ) -> Box<dyn Iterator<Item = AttemptId> + 'q> {
+        let Some(queue) = self.queues.get(resources) else { return Box::new(iter::empty()) };
+        if constraint.is_none() {
+            let is_of_class = move |id: &AttemptId| id.record.owner == owner && class_of(*id, &tasks[*id]).is_none();
+            return Box::new(queue.tasks.values().rev().copied().filter(is_of_class));
+        }
+        let ranks = queue.constrained.get(&(owner, constraint.clone())).into_iter().flatten();
+        Box::new(ranks.rev().map(|rank| queue.tasks[rank]))
+    }
+
+    /// Lists the first task of each queue. Of very many queues it lists those whose tasks would run first, and a few of
+    /// the others, which `look_further` changes.
     pub fn heads(&self) -> impl Iterator<Item = AttemptId> + Clone {
-        self.queues.iter().filter_map(|(_, queue)| queue.first_key_value().map(|(_, &attempt_id)| attempt_id))
+        let further = self.looking_from.into_iter().flat_map(|from| self.heads.range(from..).take(HEADS_AT_ONCE));
+        self.heads.iter().take(HEADS_AT_ONCE).chain(further).map(|(_, &attempt_id)| attempt_id)
+    }
+
+    /// Something has changed that may let any of the heads start.
+    pub fn look_at_all_heads_again(&mut self) {
+        self.heads_to_look_at = self.heads.len() + HEADS_AT_ONCE;
+    }
+
+    /// Makes `heads` list some others, and returns false if it has listed them all.
+    pub fn look_further(&mut self) -> bool {
+        if self.heads.len() <= HEADS_AT_ONCE || self.heads_to_look_at == 0 {
+            self.looking_from = None;
+            return false;
+        }
+        let next = self.looking_from.and_then(|from| self.heads.range(from..).nth(HEADS_AT_ONCE));
+        self.looking_from = next.or_else(|| self.heads.iter().nth(HEADS_AT_ONCE)).map(|(&rank, _)| rank);
+        self.heads_to_look_at = self.heads_to_look_at.saturating_sub(HEADS_AT_ONCE);
+        true
     }
 
     pub fn tasks(&self) -> impl Iterator<Item = AttemptId> {
-        self.queues.iter().flat_map(|(_, queue)| queue.values().copied())
+        self.queues.values().flat_map(|queue| queue.tasks.values().copied())
     }
 
     pub fn insert(&mut self, attempt_id: AttemptId, task: &Task) {
-        match self.queues.iter_mut().find(|(needs, _)| needs == task.resources()) {
-            Some((_, queue)) => _ = queue.insert(task.rank, attempt_id),
-            None => self.queues.push((task.resources().clone(), BTreeMap::from([(task.rank, attempt_id)]))),
-        }
-    }
-
-    pub fn remove(&mut self, task: &Task) {
-        self.shorten(task.resources(), |queue| _ = queue.remove(&task.rank));
-    }
-
-    pub fn remove_first(&mut self, resources: &Resources, count: usize) {
-        self.shorten(resources, |queue| (0..count).for_each(|_| _ = queue.pop_first()));
-    }
-
-    fn shorten(&mut self, resources: &Resources, remove: impl Fn(&mut BTreeMap<Rank, AttemptId>)) {
-        self.queues.retain_mut(|(needs, queue)| {
-            if needs == resources {
-                remove(queue);
+        self.change(task.resources(), |queue| {
+            queue.tasks.insert(task.rank, attempt_id);
+            if let Some(class) = class_of(attempt_id, task) {
+                queue.constrained.entry(class).or_default().insert(task.rank);
             }
-            !queue.is_empty()
         });
     }
+
+    pub fn remove(&mut self, attempt_id: AttemptId, task: &Task) {
+        self.change(task.resources(), |queue| {
+            queue.tasks.remove(&task.rank);
+            if let Some(Entry::Occupied(mut ranks)) = class_of(attempt_id, task).map(|it| queue.constrained.entry(it)) {
+                ranks.get_mut().remove(&task.rank);
+                if ranks.get().is_empty() {
+                    ranks.remove();
+                }
+            }
+        });
+    }
+
+    /// Changes one queue, and keeps the heads and the count in step with it.
+    fn change(&mut self, resources: &Resources, change: impl FnOnce(&mut Queue)) {
+        if !self.queues.contains_key(resources) {
+            self.queues.insert(resources.clone(), Queue::default());
+        }
+        let queue = self.queues.get_mut(resources).expect("the queue was just added");
+        self.count -= queue.tasks.len();
+        queue.tasks.first_key_value().and_then(|(rank, _)| self.heads.remove(rank));
+        change(queue);
+        self.count += queue.tasks.len();
+        match queue.tasks.first_key_value() {
+            Some((&rank, &attempt_id)) => _ = self.heads.insert(rank, attempt_id),
+            None => _ = self.queues.remove(resources),
+        }
+    }
+}
+
+fn class_of(attempt_id: AttemptId, task: &Task) -> Option<(OwnerId, Constraint)> {
+    Some(task.batch.template.constraint()).filter(|it| !it.is_none()).map(|it| (attempt_id.record.owner, it))
 }

@@ -87,7 +87,8 @@ fn an_owner_cannot_recall_a_task_that_waits_to_run_alone() {
     let mut fixture = Fixture::with_tasks(2);
     assert_eq!(fixture.measure(&[(0, 600), (1, 500)]), [0]);
     fixture.submit(task(1), 2..3);
-    fixture.executor.recall_queued_tasks(&mut fixture.ctx, driver(), Resources::default(), 10);
+    let constraint = task(1).template.constraint().into();
+    fixture.executor.recall_queued_tasks(&mut fixture.ctx, driver(), Resources::default(), constraint, 10);
     fixture.poll();
     assert!(matches!(fixture.results[..], [(2, AttemptResult::NotStarted)]));
 }

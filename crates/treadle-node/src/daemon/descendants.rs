@@ -1,0 +1,48 @@
+//! Marks the processes that descend from a zygote, so that they can be killed if the zygote dies without doing so.
+//! `python/treadle/_worker/descendants.py` describes the mark, and has the zygote's side.
+
+use std::{fs, ptr};
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use treadle_core::Set;
+
+/// A worker's number is added to its zygote's mark, and fills these bits.
+const NUMBER_BITS: u32 = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Mark(u64);
+
+impl Mark {
+    pub fn new() -> Self {
+        Self((u64::from_le_bytes(treadle_net::random()) >> 34 | 1 << 30) << NUMBER_BITS)
+    }
+
+    /// Marks the calling process, and has it adopt its descendants' orphans. It may be called between fork and exec. If
+    /// the kernel refuses, only a worker's process group is killed with the worker.
+    pub fn apply(self) {
+        let _ = setrlimit(Resource::Locks, Rlimit { current: Some(self.0), ..getrlimit(Resource::Locks) });
+        // SAFETY: this only sets a flag of the calling process.
+        unsafe { libc::prctl(libc::PR_SET_CHILD_SUBREAPER, 1) };
+    }
+
+    /// Kills every process that carries the mark, including any that they start meanwhile.
+    pub fn kill_all(self) {
+        let mut killed = Set::default();
+        loop {
+            let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+            let pids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+            let marked: Vec<Pid> = pids.filter(|&pid| self.is_on(pid) && killed.insert(pid)).collect();
+            if marked.is_empty() {
+                return;
+            }
+            marked.into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
+        }
+    }
+
+    fn is_on(self, pid: Pid) -> bool {
+        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: the call changes nothing, and writes only to `limit`.
+        let is_read = unsafe { libc::prlimit(pid.as_raw_pid(), libc::RLIMIT_LOCKS, ptr::null(), &mut limit) } == 0;
+        is_read && limit.rlim_cur >> NUMBER_BITS == self.0 >> NUMBER_BITS
+    }
+}

@@ -1,0 +1,107 @@
+"""A node that cannot prepare a worker costs a job only time, and a node survives a task that uses up its threads."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+import treadle
+from faultkit import Fleet
+from support import MIB
+from support.needs import cannot_run, need
+from treadle.exceptions import RuntimeEnvSetupError, WorkerCrashedError
+
+pytestmark = pytest.mark.treadle_only("injects faults into Treadle's own nodes")
+
+
+@treadle.remote(max_retries=0)
+def work(number):
+    time.sleep(0.05)
+    return number
+
+
+@pytest.fixture
+def fleet():
+    with Fleet(cpus=2, object_store_memory="64MiB") as fleet:
+        yield fleet
+        treadle.shutdown()
+
+
+def test_tasks_leave_a_node_that_cannot_start_workers_and_spend_no_retry(fleet):
+    nodes = fleet.start(3)
+    treadle.init(address=nodes[0].address)
+    shutil.rmtree(nodes[2].folder, ignore_errors=True)
+    assert treadle.get([work.remote(number) for number in range(100)], timeout=60) == [*range(100)]
+
+
+def test_a_task_fails_if_no_node_can_start_a_worker(fleet):
+    nodes = fleet.start(3)
+    treadle.init(address=nodes[0].address)
+    for node in nodes:
+        shutil.rmtree(node.folder, ignore_errors=True)
+    with pytest.raises(WorkerCrashedError):
+        treadle.get(work.remote(0), timeout=60)
+
+
+def test_tasks_leave_a_node_whose_disk_has_no_room_for_their_code(fleet):
+    need(disk=True)
+    disk = fleet.add_disk(64 * MIB)
+    healthy, _ = fleet.start(2)
+    fleet.start(1, dir=disk.path / "node", resources="full=1")
+    (project := fleet.folder / "project").mkdir()
+    (project / "settings.py").write_text("#" * 100_000)
+    disk.fill()
+    treadle.init(address=healthy.address, runtime_env={"working_dir": str(project)})
+    assert treadle.get([work.remote(number) for number in range(100)], timeout=60) == [*range(100)]
+    with pytest.raises(RuntimeEnvSetupError, match="No space"):
+        treadle.get(work.options(resources={"full": 1}).remote(0), timeout=60)
+
+
+USE_UP_THREADS = """
+import os, resource, sys, threading, time, treadle
+from treadle.cluster_utils import Cluster
+
+@treadle.remote
+def crawl():
+    def grow(until=time.monotonic() + 9):
+        while (left := until - time.monotonic()) > 0:
+            try:
+                threading.Thread(target=time.sleep, args=(left,)).start()
+            except RuntimeError:
+                time.sleep(0.001)
+    threading.Thread(target=grow).start()
+
+sys.executable = os.path.join(os.environ["TREADLE_HOME"], "python")
+resource.setrlimit(resource.RLIMIT_NPROC, (200, 200))
+with Cluster() as cluster:
+    node = cluster.add_node(num_cpus=4, object_store_memory=200 << 20)
+    cluster.connect()
+    saved = treadle.put(b"weft" * 250_000)
+    treadle.get(crawl.remote())
+    time.sleep(6)
+    treadle.wait([treadle.remote(lambda: 0).remote()], timeout=40)
+    time.sleep(4)
+    assert node.is_running() and treadle.get(saved, timeout=30) == b"weft" * 250_000
+"""
+
+
+@pytest.mark.disruptive
+def test_a_node_outlives_a_task_that_uses_up_its_users_threads():
+    if os.getuid() != 0:
+        cannot_run("becoming a user with no other processes needs root")
+    user = 50_000 + int.from_bytes(os.urandom(1))
+    # The capability lets that user read a Python that is installed in root's home.
+    become = [f"--reuid={user}", f"--regid={user}", "--clear-groups"]
+    become += ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+    with tempfile.TemporaryDirectory(dir="/tmp") as home:
+        Path(home, "python").write_text(f'#!/bin/sh\nexec {sys.executable} "$@"\n')
+        Path(home, "python").chmod(0o755)
+        os.chown(home, user, user)
+        environment = os.environ | {"TREADLE_HOME": home, "XDG_STATE_HOME": home}
+        command = ["setpriv", *become, sys.executable, "-c", USE_UP_THREADS]
+        subprocess.run(command, env=environment, cwd=home, timeout=120, check=True)

@@ -1,0 +1,152 @@
+"""A task that waits releases what the awaited work needs, however it waits, and waiting tasks do not fill the node."""
+
+import asyncio
+import concurrent.futures
+import sys
+import time
+
+import numpy as np
+import pytest
+
+import treadle
+from support import MIB, metrics
+
+pytestmark = pytest.mark.treadle_only("Ray releases a task's CPUs only for a wait on its main thread")
+
+
+def start(cluster, **options):
+    cluster.add_node(object_store_memory=100 * MIB, **options)
+    cluster.connect()
+
+
+def by_await(ref):
+    async def wait():
+        return await ref
+
+    return asyncio.run(wait())
+
+
+def by_future(ref):
+    return ref.future().result()
+
+
+def on_a_thread(ref):
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        return pool.submit(treadle.get, ref).result()
+
+
+WAYS = [by_await, by_future, on_a_thread]
+size = treadle.remote(lambda data: len(data))
+
+
+@pytest.mark.parametrize("cpus", [1, 4])
+def test_a_task_releases_its_cpu_and_the_room_for_its_inputs_however_it_waits(cluster, cpus):
+    @treadle.remote
+    def parent(data, others, wait):
+        return wait(size.remote(others[0]))
+
+    @treadle.remote(_generator_backpressure_num_objects=1)
+    def batches(data):
+        yield from range(3)
+
+    start(cluster, num_cpus=cpus)
+    first, second = (treadle.put(np.ones(60 * MIB, np.uint8)) for _ in range(2))
+    for wait in 2 * WAYS:
+        assert treadle.get(parent.remote(first, [second], wait), timeout=30) == 60 * MIB
+    assert [treadle.get(size.remote(second), timeout=30) for _ in batches.remote(first)] == [60 * MIB] * 3
+
+
+def test_a_constructor_with_a_large_input_may_wait_for_a_task_with_another(cluster):
+    @treadle.remote
+    class Loader:
+        def __init__(self, data, others):
+            self.found = treadle.get(size.remote(others[0]))
+
+        def read(self):
+            return self.found
+
+    start(cluster, num_cpus=2)
+    first, second = (treadle.put(np.ones(60 * MIB, np.uint8)) for _ in range(2))
+    assert treadle.get(Loader.remote(first, [second]).read.remote(), timeout=30) == 60 * MIB
+
+
+def test_a_task_whose_futures_are_done_holds_its_cpu_again(cluster, gate):
+    @treadle.remote
+    def parent():
+        by_future(size.remote("weft"))
+        gate.hold()
+
+    start(cluster, num_cpus=1)
+    ref = parent.remote()
+    gate.wait_for()
+    later = size.remote("warp")
+    assert not treadle.wait([later], timeout=1)[0]
+    gate.open()
+    assert treadle.get([ref, later]) == [None, 4]
+
+
+def test_a_child_that_was_killed_for_memory_does_not_wait_for_a_parent_that_awaits_it(cluster):
+    @treadle.remote
+    def child():
+        data = b"x" * (300 * MIB)
+        time.sleep(2)
+        return len(data)
+
+    @treadle.remote
+    def parent():
+        table, refs = b"x" * (100 * MIB), [child.remote(), child.remote()]
+        concurrent.futures.wait([ref.future() for ref in refs])
+        return sum(treadle.get(refs)) + len(table)
+
+    start(cluster, num_cpus=4, memory=600 * MIB)
+    assert treadle.get(parent.remote(), timeout=60) == 700 * MIB
+
+
+def test_a_get_while_the_function_is_being_loaded_releases_the_cpu(cluster, tmp_path, monkeypatch):
+    (tmp_path / "rates_at_import.py").write_text(
+        "import treadle\nRATE = treadle.get(treadle.remote(lambda: 7).remote())\ndef convert(n): return n * RATE\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    start(cluster, num_cpus=2)
+    convert = __import__("rates_at_import").convert
+    try:
+        task = treadle.remote(lambda: convert(2))
+        assert treadle.get([task.remote(), task.remote()], timeout=30) == [14, 14]
+    finally:
+        del sys.modules["rates_at_import"]
+
+
+@pytest.mark.disruptive
+def test_tasks_that_wait_for_one_busy_actor_do_not_each_get_a_process(cluster):
+    @treadle.remote
+    class Log:
+        def write(self, number):
+            time.sleep(0.02)
+            return number
+
+    start(cluster, num_cpus=2, memory=512 * MIB)
+    log, work = Log.remote(), treadle.remote(lambda log, number: treadle.get(log.write.remote(number)))
+    treadle.get(log.write.remote(0))
+    refs, most = [work.remote(log, number) for number in range(700)], 0
+    while treadle.wait(refs, num_returns=len(refs), timeout=0.5)[1]:
+        most = max(most, metrics.workers())
+    assert treadle.get(refs) == [*range(700)]
+    assert most < 150
+
+
+@pytest.mark.disruptive
+def test_tasks_that_all_wait_for_each_other_all_get_a_process(cluster):
+    @treadle.remote
+    class Barrier:
+        def __init__(self):
+            self.arrived, self.is_open = 0, asyncio.Event()
+
+        async def meet(self, count):
+            self.arrived += 1
+            if self.arrived == count:
+                self.is_open.set()
+            await self.is_open.wait()
+
+    start(cluster, num_cpus=2)
+    barrier, meet = Barrier.remote(), treadle.remote(lambda barrier: treadle.get(barrier.meet.remote(120)))
+    treadle.get([meet.remote(barrier) for _ in range(120)], timeout=60)
