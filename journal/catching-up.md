@@ -1,6 +1,7 @@
 # A joining node is not ready until repairs have finished
 
 > [scrubbing.md](scrubbing.md) later made a joining node wait for the remaining replicas to be verified too.
+> [bugs/alive-too-early.md](bugs/alive-too-early.md) removed the cases in which it did not wait, and put the state in gossip.
 
 ## The problem
 

@@ -22,7 +22,9 @@ class MemberState(TypedDict):
     store_bytes: int
     python: tuple[int, int] | None
     hash_seed: int
-    status: Literal["alive", "degraded", "draining", "silent", "dead"]
+    status: Literal["alive", "catching up", "degraded", "draining", "silent", "dead"]
+    is_running: bool
+    is_alive: bool
 
 class NodeReport(MemberState):
     available: dict[str, float]

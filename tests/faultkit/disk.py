@@ -10,6 +10,7 @@ import struct
 import subprocess
 import tempfile
 import threading
+import time
 from pathlib import Path
 
 # This script mounts the disk, and freezes it on request. It thaws and unmounts the disk when its input closes, which
@@ -66,6 +67,10 @@ class Disk:
         """Makes every read, or every read in `folder`, fail with EPERM until `resume`. The files stay intact."""
         self._reads.failing = (folder or self.path).resolve()
 
+    def slow_reads(self, seconds: float) -> None:
+        """Makes every read take this much longer."""
+        self._reads.delay_s = seconds
+
     def resume(self) -> None:
         self._reads.failing = None
         if not self._reads.is_open.is_set():
@@ -98,6 +103,7 @@ class _ReadGate:
         if self._group < 0 or libc.fanotify_mark(self._group, flags, mask, _AT_FDCWD, bytes(mount)) != 0:
             raise OSError(ctypes.get_errno(), f"cannot watch the reads of {mount}")
         self.failing: Path | None = None
+        self.delay_s = 0.0
         self.is_open = threading.Event()
         self.is_open.set()
         self._closing = False
@@ -113,6 +119,7 @@ class _ReadGate:
     def _answer(self) -> None:
         while not self._closing:
             if select.select([self._group], [], [], 0.1)[0] and self.is_open.wait():
+                time.sleep(self.delay_s)
                 self._answer_those_waiting()
 
     def _answer_those_waiting(self) -> None:

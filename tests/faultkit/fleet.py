@@ -140,6 +140,10 @@ class Fleet:
         await_membership(self.answering())
         return started
 
+    def start_on(self, host: Host | None, **options: Any) -> Member:
+        """Adds a node to a host that exists, and returns once it has joined."""
+        return self._launch(host, options)
+
     def power_off(self, host: Host | None) -> None:
         """Kills every node on a host, and lets no packet reveal that. They can be restarted after `network.plug_in`."""
         assert host, "Only a networked fleet has hosts."
@@ -147,7 +151,7 @@ class Fleet:
         self.kill(*(node for node in self.members if node.host == host and node.is_running()))
         host.reset_connections()
 
-    def restart(self, node: Member, folder: Literal["old", "none"] | Path = "old") -> Member:
+    def restart(self, node: Member, folder: Literal["old", "none"] | Path = "old", **options: Any) -> Member:
         """Kills a node and starts another at its address, with its old folder, with none, or with a copy of one."""
         if node.is_running():
             self.kill(node)
@@ -155,7 +159,7 @@ class Fleet:
             shutil.rmtree(node.folder)
         if isinstance(folder, Path):
             shutil.copytree(folder, node.folder)
-        return self._launch(node.host, node.options | {"port": node.port, "dir": node.folder})
+        return self._launch(node.host, node.options | {"port": node.port, "dir": node.folder} | options)
 
     def kill(self, *nodes: Member) -> None:
         """Kills these nodes at the same moment."""
@@ -210,9 +214,16 @@ class Fleet:
 
 
 def await_membership(nodes: list[Member]) -> None:
-    deadline, wanted = time.monotonic() + _JOIN_S, {node.node_id for node in nodes}
+    """Waits until each node lists the others as they are. A node that is catching up is not waited for."""
+    deadline, wanted = time.monotonic() + _JOIN_S, {node.node_id: node for node in nodes}
+
+    def is_current(listed: dict[str, Any]) -> bool:
+        if listed["state"] == "catching up" and listed["node_id"] in wanted:
+            return bool(wanted[listed["node_id"]].metrics()["catching_up"])
+        return bool(listed["alive"])
+
     for node in nodes:
-        while missing := wanted - {listed["node_id"] for listed in node.membership() if listed["alive"]}:
+        while missing := wanted.keys() - {listed["node_id"] for listed in node.membership() if is_current(listed)}:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"After {_JOIN_S} s, {node} still has no news of {', '.join(sorted(missing))}")
             time.sleep(0.02)

@@ -138,17 +138,6 @@ def test_a_replacement_at_a_new_address_waits_for_the_copies_of_a_machine_that_h
             assert repair.count_lost(holder) == 0
 
 
-def test_a_restarted_node_does_not_wait_for_copies_that_it_has_no_room_for():
-    need(disk=True)
-    with Fleet() as fleet:
-        first, second = fleet.start(2)
-        with repair.holding(fleet, count=40):
-            fleet.kill(second)
-            fleet.start(dir=fleet.add_disk(16 * MIB).path / "node", object_store_memory="2MiB")
-            eventually(lambda: repair.all_are_alive(fleet))
-            assert first.metrics()["under_replicated_bytes"] > 0
-
-
 def test_a_restarted_node_does_not_wait_for_ever_for_a_silent_one(fleet):
     _, frozen, killed = fleet.start(3)
     frozen.freeze()

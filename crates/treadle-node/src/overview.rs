@@ -9,15 +9,13 @@ use treadle_core::Map;
 use treadle_core::node::Incident;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::{JobOrigin, JobStats};
-use treadle_core::protocol::member::{MemberState, MemberStatus};
+use treadle_core::protocol::member::MemberState;
 use treadle_core::protocol::progress::{Progress, TaskCounts};
 use treadle_core::protocol::report::Counters;
 use treadle_core::protocol::resources::{Resources, UNIT};
 
 use crate::daemon::admin::NodeStatus;
 
-/// The state of a node that has taken the place of a lost one, whose copies are still being replaced.
-pub const CATCHING_UP: &str = "catching up";
 const MOST_FAILURES: usize = 50;
 
 #[derive(Debug, Serialize)]
@@ -38,6 +36,8 @@ pub struct NodeRow {
     /// safe.
     pub alive: bool,
     pub state: &'static str,
+    /// Says why the node is catching up, if it is and it was asked.
+    pub why_catching_up: Option<String>,
     pub resources: BTreeMap<String, f64>,
     pub store_bytes: u64,
     pub metrics_url: String,
@@ -130,15 +130,17 @@ impl Overview {
     }
 }
 
-fn node(MemberState { member, status, .. }: &MemberState, node_status: Option<&NodeStatus>) -> NodeRow {
-    let is_catching_up =
-        *status == MemberStatus::Alive && node_status.is_some_and(|node_status| node_status.report.is_catching_up);
+fn node(listed: &MemberState, node_status: Option<&NodeStatus>) -> NodeRow {
+    // Gossip may be a moment behind the node itself.
+    let is_catching_up = node_status.map_or(listed.is_catching_up, |node_status| node_status.report.is_catching_up);
+    let (state, member) = (MemberState { is_catching_up, ..listed.clone() }, &listed.member);
     NodeRow {
         node_id: member.id.to_string(),
         address: member.address(),
         pid: member.pid,
-        alive: status.is_running() && !is_catching_up,
-        state: if is_catching_up { CATCHING_UP } else { status.name() },
+        alive: state.is_alive(),
+        state: state.name(),
+        why_catching_up: node_status.and_then(|node_status| node_status.report.why_catching_up()),
         resources: amounts(&member.resources),
         store_bytes: member.store_bytes,
         metrics_url: format!("http://{}/metrics", member.http_address()),

@@ -35,8 +35,8 @@ def nodes() -> list[NodeInfo]:
 
 
 def cluster_resources() -> dict[str, float]:
-    """Returns the total resources of the nodes that are alive."""
-    return _total(node["Resources"] for node in nodes() if node["Alive"])
+    """Returns the total resources of the nodes that are alive or catching up."""
+    return _total(node["Resources"] for node in nodes())
 
 
 def available_resources() -> dict[str, float]:
@@ -53,7 +53,7 @@ def get_node_ip_address() -> str:
 
 
 def _describe(node: MemberState) -> NodeInfo:
-    host, alive = node["host"], node["status"] in ("alive", "degraded", "draining")
+    host, alive, running = node["host"], node["is_alive"], node["is_running"]
     return NodeInfo(
         NodeID=node["node_id"],
         Alive=alive,
@@ -63,7 +63,7 @@ def _describe(node: MemberState) -> NodeInfo:
         NodeManagerPort=node["port"],
         NodeName=host,
         MetricsExportPort=node["http_port"],
-        Resources=node["resources"] | {"object_store_memory": float(node["store_bytes"])} if alive else {},
+        Resources=node["resources"] | {"object_store_memory": float(node["store_bytes"])} if running else {},
         Labels=node["labels"],
         Address=node["address"],
         MetricsUrl=f"http://{f'[{host}]' if ':' in host else host}:{node['http_port']}/metrics",

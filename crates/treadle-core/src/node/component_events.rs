@@ -78,8 +78,8 @@ impl Node {
     fn on_store_event(&mut self, event: StoreEvent) {
         let Self { ctx, cluster, store, reader, replicator, .. } = self;
         match event {
-            StoreEvent::AdmissionDecided { reply_to, is_admitted } => {
-                replicator.on_admission_decided(ctx, cluster.peers_mut(), store, reply_to, is_admitted);
+            StoreEvent::AdmissionDecided { reply_to, admission } => {
+                replicator.on_admission_decided(ctx, cluster.peers_mut(), store, reply_to, admission);
             }
             StoreEvent::Loaded(LoadFor::Read(load), results) => {
                 reader.on_loaded(ctx, cluster.peers(), store, load, results);
@@ -106,7 +106,7 @@ impl Node {
     fn on_cluster_event(&mut self, event: ClusterEvent) {
         let Self { ctx, cluster, router, subscriptions, sharing, store, reader, replicator, executor, .. } = self;
         match event {
-            ClusterEvent::Joined => replicator.on_joined(cluster.peers()),
+            ClusterEvent::Joined => replicator.on_joined(ctx, cluster.peers()),
             ClusterEvent::MemberChanged { has_same_address } => replicator.on_member_changed(ctx, has_same_address),
             ClusterEvent::DemandChanged { demand, had_demand } => sharing.on_demand_changed(ctx, &demand, had_demand),
             ClusterEvent::ProcessAttached(owner) => {

@@ -294,7 +294,7 @@ fn is_delivering_results(ctx: &Context, peers: &mut Peers) -> bool {
 mod tests {
     use super::*;
     use crate::node::replicator::Replica;
-    use crate::node::store::{ReplyTo, Store, StripeId};
+    use crate::node::store::{Admission, ReplyTo, Store, StripeId};
     use crate::node::testing::{attempt, cluster_with, effects, member, node, output, sent_to_nodes};
     use crate::protocol::message::{PushOrigin, RequestId};
     use crate::protocol::timing::{RETRY_REPAIR_AFTER, TICK};
@@ -315,7 +315,7 @@ mod tests {
             let replica = Replica { stripe: StripeId { attempt_id: attempt(0), indices: 0..1 }, segment: output(0, 1) };
             let (peers, id) = (cluster.peers_mut(), RequestId(1));
             replicator.on_push(&mut ctx, peers, &mut store, (node(1), id), replica, PushOrigin::Commit);
-            replicator.on_admission_decided(&mut ctx, peers, &store, ReplyTo::Push(node(1), id), true);
+            replicator.on_admission_decided(&mut ctx, peers, &store, ReplyTo::Push(node(1), id), Admission::Admitted);
             let mut executor = Executor::new(ctx.member());
             drain.begin(&mut ctx, &mut cluster, &mut replicator, &mut executor, Duration::ZERO);
             sent_to_nodes(&mut ctx);
@@ -323,7 +323,7 @@ mod tests {
         }
 
         fn leaves_at_next_tick(&mut self) -> bool {
-            self.replicator.assess(&self.ctx, self.cluster.peers_mut());
+            self.replicator.assess(&mut self.ctx, self.cluster.peers_mut());
             self.drain.tick(&mut self.ctx, &mut self.cluster, &mut self.replicator, &mut self.executor);
             self.drain.finish_leaving(&mut self.ctx);
             self.drain.check_invariants(self.cluster.peers());
@@ -344,10 +344,7 @@ mod tests {
         fixture.co_holder_answers(0, MemberStatus::Alive);
         for is_complete in [false, true] {
             assert!(!fixture.leaves_at_next_tick());
-            assert!(matches!(
-                sent_to_nodes(&mut fixture.ctx)[..],
-                [(_, NodeToNode::VerifyReplicas { must_read_all: true })]
-            ));
+            assert!(matches!(sent_to_nodes(&mut fixture.ctx)[..], [(_, NodeToNode::VerifyReplicas)]));
             fixture.replicator.on_replicas_verified(&fixture.ctx, node(1), is_complete);
             assert_eq!(fixture.leaves_at_next_tick(), is_complete);
             for _ in 0..RETRY_REPAIR_AFTER.div_duration_f32(TICK) as u32 {

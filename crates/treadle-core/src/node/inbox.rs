@@ -204,6 +204,7 @@ impl Node {
             }
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),
+            OwnerToNode::DependsOnAbsentNodes { id, answer } => replicator.on_owner_answered(ctx, owner, id, answer),
             OwnerToNode::SetStripeRow(row) => {
                 executor.job_of(owner).into_iter().for_each(|job| replicator.set_stripe_row(job, row.clone()));
             }
@@ -271,16 +272,14 @@ impl Node {
             NodeToNode::ReplicaLost { attempt_id, indices } => {
                 replicator.on_replica_lost(node, &StripeId { attempt_id, indices });
             }
-            NodeToNode::VerifyReplicas { must_read_all } => {
-                replicator.on_verify_replicas(ctx, store, node, must_read_all)
-            }
+            NodeToNode::VerifyReplicas => replicator.on_verify_replicas(node),
             NodeToNode::ReplicasVerified { is_complete } => replicator.on_replicas_verified(ctx, node, is_complete),
-            NodeToNode::AwaitRepairs(state) => {
+            NodeToNode::AwaitRepairs { id, state, absent } => {
                 // The joining node's state is merged first, so that the next assessment counts it as a target.
                 cluster.merge(ctx, GossipUpdate::Node(state), Some(node));
-                replicator.on_await_repairs(ctx, node);
+                replicator.on_await_repairs(ctx, cluster.peers(), node, id, absent);
             }
-            NodeToNode::RepairsDone => replicator.on_repairs_done(node),
+            NodeToNode::RepairStatus { id, obstacle } => replicator.on_repair_status(node, id, obstacle),
             NodeToNode::Leaving(state) => drain.on_co_holder_leaving(ctx, cluster, node, state),
             NodeToNode::LeavingNoted(state) => drain.on_leaving_noted(ctx, cluster, node, state),
 

@@ -107,6 +107,11 @@ impl Node {
         self
     }
 
+    /// Makes the node catch up from its first moment, because [`Event::JoinThrough`] is to follow.
+    pub fn look_for_cluster(&mut self) {
+        self.cluster.look_for_cluster(&self.ctx);
+    }
+
     /// Takes in one event. Call [`Node::poll`] after each batch of events.
     pub fn handle(&mut self, now: Time, event: Event) {
         self.ctx.advance_clock(now);
@@ -156,6 +161,7 @@ impl Node {
             spilled_bytes: self.store.parts().spilled_bytes(),
             under_replicated_bytes: self.replicator.shortfall().under_replicated,
             is_catching_up: self.cluster.is_joining() || self.replicator.is_catching_up(),
+            held_back_by: self.replicator.held_back_by(self.cluster.peers()),
             drain: self.drain.report(&self.ctx, self.cluster.peers(), &self.replicator, &self.executor),
             subscriptions: self.subscriptions.count(),
             counters: self.ctx.counters.clone(),

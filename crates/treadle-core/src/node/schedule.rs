@@ -155,7 +155,10 @@ impl Node {
             Work::FeedActors => executor.feed_actors(ctx),
             Work::Backpressure => executor.signal_backpressure(ctx),
             Work::NodeSets => sharing.send_node_sets(ctx, cluster.peers()),
-            Work::Gossip => cluster.send_gossip(ctx),
+            Work::Gossip => {
+                cluster.publish_catching_up(ctx, replicator.is_catching_up());
+                cluster.send_gossip(ctx);
+            }
             Work::Subscriptions => subscriptions.send(ctx),
             Work::Credit => store.settle_credit(ctx),
             Work::Pulls => {
@@ -229,7 +232,10 @@ impl Node {
             Periodic::Outliers => {
                 cluster.find_outliers(ctx, replicator.pushes_in_flight(now).chain(reader.pulls_in_flight(now)));
             }
-            Periodic::Pushes => replicator.review_pushes(ctx, cluster.peers_mut(), store),
+            Periodic::Pushes => {
+                replicator.resume_stalled_commits(ctx, cluster.peers_mut(), store);
+                replicator.review_pushes(ctx, cluster.peers_mut(), store);
+            }
             Periodic::Pulls => reader.review_pulls(ctx, cluster.peers_mut(), store),
             Periodic::Credit => store.review_credit(ctx, cluster.peers_mut()),
             Periodic::Caches => reader.expire_caches(now),
@@ -239,6 +245,8 @@ impl Node {
             Periodic::Leases => executor.renew_leases(ctx),
             Periodic::Actors => executor.review_actors(ctx),
             Periodic::Replicas => {
+                // A question is answered only while its sender is listed as catching up.
+                cluster.publish_catching_up(ctx, replicator.is_catching_up());
                 replicator.tick(ctx, cluster.peers_mut());
                 replicator.plan_background_scrub(ctx, store);
             }
@@ -266,7 +274,8 @@ impl Node {
         match step {
             Periodic::Retransmission => self.ctx.transport.needs_ticks(),
             Periodic::LinkTests => !peers.transfer_monitor().is_idle(),
-            Periodic::Store | Periodic::Pushes => !self.store.parts().is_empty(),
+            Periodic::Store => !self.store.parts().is_empty(),
+            Periodic::Pushes => self.replicator.has_commits(),
             Periodic::Replicas => !self.store.parts().is_empty() || self.replicator.has_waiters(),
             Periodic::Workers | Periodic::Leases | Periodic::Actors => self.executor.has_jobs(),
             Periodic::IsolationWarnings | Periodic::Demands | Periodic::HealthReports => !peers.processes().is_empty(),

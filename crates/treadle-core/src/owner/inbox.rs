@@ -160,6 +160,7 @@ impl Owner {
             DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(ctx, node, stalled_for, copies),
             CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
             DiskRecovered => recovery.on_disk_stall_ended(objects, node),
+            AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
 
             ReadResult { id, result } => {

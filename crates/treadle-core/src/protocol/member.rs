@@ -11,6 +11,9 @@ use crate::protocol::labels::{Labels, NODE_ID_LABEL};
 use crate::protocol::resources::Resources;
 use crate::protocol::timing::{GIVE_UP_AFTER, SUSPECT_AT_THE_LATEST};
 
+/// The name of the state of a node that is catching up.
+pub const CATCHING_UP: &str = "catching up";
+
 /// The details of a node that never change while it runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -126,12 +129,25 @@ pub struct MemberState {
     /// A node that is partitioned from most of its peers names one that it still reaches. The others send to it through
     /// that gateway, and give it no new work or replicas while another node can take them.
     pub gateway: Option<NodeId>,
+    /// The node has not yet found that every saved object and job record has its copies, so no other machine may be
+    /// restarted. The node works like any other meanwhile.
+    pub is_catching_up: bool,
 }
 
 impl MemberState {
-    /// The state of a node that names no gateway.
+    /// The state of a node that names no gateway, and is not catching up.
     pub fn new(member: Arc<Member>, incarnation: u32, status: MemberStatus) -> Self {
-        Self { member, incarnation, status, gateway: None }
+        Self { member, incarnation, status, gateway: None, is_catching_up: false }
+    }
+
+    /// This is the one test by which a node is listed as alive, so that the next machine may be restarted.
+    pub fn is_alive(&self) -> bool {
+        self.status.is_running() && !self.is_catching_up
+    }
+
+    /// Returns the state as users see it.
+    pub fn name(&self) -> &'static str {
+        if self.is_catching_up && self.status < MemberStatus::Draining { CATCHING_UP } else { self.status.name() }
     }
 
     /// A node raises its incarnation past this when it begins to drain. Every later state of the node then shows that
@@ -144,9 +160,7 @@ impl MemberState {
 
     /// Whether this state is later news than `other`. Every node picks the same winner, in any order of arrival.
     pub fn supersedes(&self, other: &MemberState) -> bool {
-        let rank = |member_state: &MemberState| {
-            (member_state.status == MemberStatus::Dead, member_state.incarnation, member_state.status)
-        };
+        let rank = |it: &MemberState| (it.status == MemberStatus::Dead, it.incarnation, it.status, !it.is_catching_up);
         rank(self) > rank(other)
     }
 }

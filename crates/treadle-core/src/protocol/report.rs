@@ -25,10 +25,47 @@ pub struct NodeReport {
     pub under_replicated_bytes: u64,
     /// The node has taken the place of a lost node, whose replicas are still being replaced.
     pub is_catching_up: bool,
+    /// While the node is catching up, this is the address of a node that it waits for, and the reason.
+    pub held_back_by: Option<(String, Obstacle)>,
     pub drain: Option<DrainReport>,
     /// The number of records that this node's processes are waiting for.
     pub subscriptions: usize,
     pub counters: Counters,
+}
+
+/// Why a node cannot yet say that everything it knows of has its copies. The later variants say more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Obstacle {
+    Verification,
+    NoAnswer,
+    JobRecords,
+    ShortOfReplicas,
+    /// One of the node's processes owns an object whose replicas are all on silent nodes.
+    ReplicasOutOfReach,
+}
+
+impl NodeReport {
+    /// Says in a sentence why the node is catching up, if it is.
+    pub fn why_catching_up(&self) -> Option<String> {
+        let Some((node, obstacle)) = &self.held_back_by else {
+            return self
+                .is_catching_up
+                .then(|| "It is asking the other nodes whether any copies are missing.".to_owned());
+        };
+        Some(match obstacle {
+            Obstacle::Verification => format!("The copies of the objects on {node} are being checked."),
+            Obstacle::NoAnswer => format!("{node} has not answered, and may have the last copies of some objects."),
+            Obstacle::JobRecords => format!("The job records on {node} are short of copies."),
+            Obstacle::ShortOfReplicas => format!(
+                "Objects on {node} are short of their second copy. Making it needs a disk that can be read, and a node \
+                 with room, on another machine if there is one."
+            ),
+            Obstacle::ReplicasOutOfReach => format!(
+                "A job on {node} has objects whose only copies are on silent nodes. Bring those nodes back, restart \
+                 them if their copies are gone, or stop the job."
+            ),
+        })
+    }
 }
 
 /// Totals since the node started.

@@ -235,7 +235,11 @@ pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
 
 /// How long a holder waits to try again after a replica could not be read, or no node had room for it.
 pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
-/// How long a draining co-holder, or the disk, may make no progress with a repair before it is no longer counted on.
+/// How long a replica is offered to one full node after another, before their machines are taken to be full.
+pub const SEARCH_FOR_ROOM_FOR: Duration = Duration::from_secs(5);
+// A task whose four attempts all find no room has its error within the promised limit.
+const _: () = assert!(fit_within(&[SEARCH_FOR_ROOM_FOR.saturating_mul(4)], PROMISED_LIMIT));
+/// How long a draining co-holder may make no progress with a repair before it is no longer counted on.
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.
 pub const FLUSH_REPORTS_WITHIN: Duration = SUSPECT_AFTER;

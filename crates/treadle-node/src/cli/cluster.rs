@@ -52,27 +52,10 @@ impl ClusterOptions {
     /// Builds an overview by asking each node that `first` lists as running.
     pub fn overview(&self, first: &mut Admin) -> Result<Overview, Error> {
         let membership = first.membership()?;
-        self.overview_of(membership, |_| true)
-    }
-
-    /// Builds an overview by asking only the nodes that were restarted at another node's address, since those nodes may
-    /// be catching up.
-    pub fn overview_of_restarted(&self, first: &mut Admin) -> Result<Overview, Error> {
-        let (membership, mut nodes_at_address) = (first.membership()?, HashMap::<String, usize>::new());
-        membership
-            .iter()
-            .for_each(|member_state| *nodes_at_address.entry(member_state.member.address()).or_default() += 1);
-        if nodes_at_address.len() == membership.len() {
-            return Ok(Overview::new(membership, &Default::default()));
-        }
-        self.overview_of(membership, |member| nodes_at_address[&member.address()] > 1)
-    }
-
-    fn overview_of(&self, membership: Vec<MemberState>, is_asked: impl Fn(&Member) -> bool) -> Result<Overview, Error> {
         let directory = self.directory()?;
         let ask = |member: &&Member| Some((member.id, directory.connect_to(member)?.node_status().ok()?));
         let running = membership.iter().filter(|it| it.status.is_running()).map(|it| &*it.member);
-        let running: Vec<_> = running.filter(|member| is_asked(member)).collect();
+        let running: Vec<_> = running.collect();
         let node_statuses = in_parallel(&running, ask).into_iter().flatten().collect();
         Ok(Overview::new(membership, &node_statuses))
     }

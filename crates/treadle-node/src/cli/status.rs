@@ -4,9 +4,9 @@
 use std::cmp::Reverse;
 
 use bytesize::ByteSize;
-use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::member::{CATCHING_UP, MemberStatus};
 use treadle_core::protocol::resources::{CPU, MEMORY};
-use treadle_node::overview::{CATCHING_UP, FailureRow, JobRow, NodeRow, Overview, Usage};
+use treadle_node::overview::{FailureRow, JobRow, NodeRow, Overview, Usage};
 
 use super::cluster::ClusterOptions;
 use super::{Error, count_nodes, say, text};
@@ -45,7 +45,7 @@ impl Status {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect(&self.cluster.address)?;
         let Overview { nodes, mut jobs, failures } = if self.brief {
-            self.cluster.overview_of_restarted(&mut node)?
+            Overview::new(node.membership()?, &Default::default())
         } else {
             self.cluster.overview(&mut node)?
         };
@@ -71,9 +71,12 @@ impl Status {
         if at_risk > 0 {
             say(format_args!(
                 "\n{} of objects are short of their second copy. Stop no node until that has been made, which needs \
-                 another node with room.",
+                 a node with room, on another machine if there is one.",
                 ByteSize(at_risk)
             ))?;
+        }
+        if let Some((row, why)) = nodes.iter().find_map(|row| Some((row, row.why_catching_up.as_ref()?))) {
+            say(format_args!("\n{} is {CATCHING_UP}. {why}", row.address))?;
         }
         let alive = || nodes.iter().filter(|row| row.alive);
         let cpus: f64 = alive().filter_map(|row| row.resources.get(CPU)).sum();

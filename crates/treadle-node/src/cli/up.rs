@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::resources::MEMORY;
 use treadle_net::ClusterKey;
 use treadle_net::discovery::{Entry, Home};
@@ -80,37 +80,38 @@ fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) ->
     for node in &launched[1..] {
         entries.push(node.await_start()?);
     }
-    await_memberships(&entries)?;
+    await_memberships(&entries, |state| state.status == MemberStatus::Alive)?;
     launched.iter().try_for_each(|node| node.launcher_socket.release()).map_err(|_| Error::NodeSilent)?;
     Ok(entries)
 }
 
-/// Waits until the nodes have caught up. There is no time limit, since the nodes wait only for replicas that can be
-/// replaced. The nodes keep running if the wait is interrupted.
+/// Waits until the nodes have caught up, and each lists the others so. There is no time limit, since a script would go
+/// on to the next machine if this returned. The nodes keep running if the wait is interrupted.
 fn await_catching_up(nodes: &[Entry]) -> Result<(), Error> {
     let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
-    let mut explain_at = Some(Instant::now() + EXPLAIN_WAIT_AFTER);
+    let (mut explain_at, mut explained) = (Instant::now() + EXPLAIN_WAIT_AFTER, String::new());
     for node in nodes {
         let mut admin = directory.connect(&node.node_id, &node.address, TIMEOUT)?;
-        while admin.node_status()?.report.is_catching_up {
-            if explain_at.take_if(|at| *at <= Instant::now()).is_some() {
-                say("Waiting until the copies that a lost node held are replaced. `treadle status` shows how many.")?;
+        while let Some(why) = admin.node_status()?.report.why_catching_up() {
+            if Instant::now() >= explain_at && why != explained {
+                say(format_args!("Waiting until every object has its copies. {why}"))?;
+                (explain_at, explained) = (Instant::now() + EXPLAIN_WAIT_AFTER, why);
             }
             sleep(POLL);
         }
     }
-    Ok(())
+    await_memberships(nodes, |state| !state.is_catching_up)
 }
 
-fn await_memberships(nodes: &[Entry]) -> Result<(), Error> {
+/// Waits until each of the nodes lists them all in a state that passes the test.
+fn await_memberships(nodes: &[Entry], test: fn(&MemberState) -> bool) -> Result<(), Error> {
     let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
     let ours: HashSet<&String> = nodes.iter().map(|node| &node.node_id).collect();
     let deadline = Instant::now() + TIMEOUT;
     let await_membership = |node: &Entry| {
         let mut admin = directory.connect(&node.node_id, &node.address, TIMEOUT)?;
         loop {
-            let alive =
-                admin.membership()?.into_iter().filter(|member_state| member_state.status == MemberStatus::Alive);
+            let alive = admin.membership()?.into_iter().filter(test);
             match ours.len() - alive.filter(|member_state| ours.contains(&member_state.member.id.to_string())).count() {
                 0 => return Ok(()),
                 _ if Instant::now() < deadline => sleep(POLL),

@@ -60,9 +60,13 @@ impl CoreLoop {
         heartbeat_targets: HeartbeatTargets,
     ) -> Result<(Self, oneshot::Receiver<()>), Error> {
         let (joined, has_joined) = oneshot::channel();
+        let mut node = Node::new(context.member.clone(), u64::from_le_bytes(random()), now());
+        if !config.join.is_empty() {
+            node.look_for_cluster();
+        }
         let core_loop = Self {
             io_pool: IoPool::new(&config.spill, context.inbox.clone())?,
-            node: Node::new(context.member.clone(), u64::from_le_bytes(random()), now()),
+            node,
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
             zygotes: Zygotes::start(config, context.member.id, context.inbox.clone()),

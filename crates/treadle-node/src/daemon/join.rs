@@ -27,7 +27,11 @@ pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot
         reached = reach_any(addresses, context) => reached?,
         outcome = &mut joined => return outcome.map_err(|_| Error::Stopped),
     };
-    let Some(address) = reached else { return Ok(()) };
+    let Some(address) = reached else {
+        // A node that joins through itself is a cluster of one.
+        context.inbox.send(Event::JoinThrough(Arc::new(context.member.clone()))).await;
+        return Ok(());
+    };
     match timeout(MEMBERSHIP_LIMIT, joined).await {
         Ok(outcome) => outcome.map_err(|_| Error::Stopped),
         Err(_) => Err(Error::Join { address, cause: treadle_net::Error::TimedOut }),

@@ -114,7 +114,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     let key = ClusterKey::load(&config.key_file).map_err(Error::Key)?;
     let sockets = Sockets::bind(&config)?;
     let member = Member {
-        id: new_id(&config.advertise),
+        id: NodeId::new(this_machine(), u64::from_le_bytes(random())),
         host: config.advertise.clone(),
         port: sockets.tcp.local_addr()?.port(),
         http_port: sockets.http.local_addr()?.port(),
@@ -149,11 +149,19 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     Ok((context, core_loop))
 }
 
-fn new_id(advertised: &str) -> NodeId {
-    let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+/// Returns the same number for every node of one machine, whatever each is told to listen on or to advertise. A network
+/// namespace counts as a machine. Virtual machines that were cloned while running differ only in their addresses, so the
+/// source address of the default route counts too. Connecting a UDP socket finds that address, and sends nothing.
+fn this_machine() -> u32 {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").ok();
+    let network = fs::read_link("/proc/self/ns/net").ok();
+    let source = |any: &str, far_away: &str| {
+        let socket = std::net::UdpSocket::bind(any).ok()?;
+        socket.connect(far_away).and_then(|()| socket.local_addr()).ok().map(|address| address.ip())
+    };
     let mut machine = DefaultHasher::new();
-    (host_name(), boot, advertised).hash(&mut machine);
-    NodeId::new(machine.finish() as u32, u64::from_le_bytes(random()))
+    (host_name(), boot, network, source("0.0.0.0:0", "192.0.2.1:9")).hash(&mut machine);
+    machine.finish() as u32
 }
 
 fn obey_signals(inbox: Inbox) -> io::Result<()> {

@@ -1,8 +1,8 @@
 //! Tells a supervisor that restarts nodes one by one, such as Kubernetes or systemd, when it may go on to the next
 //! node.
 //!
-//! A node is ready once it has joined its cluster and the replicas that were lost with its predecessor have been
-//! replaced. The node runs tasks and accepts replicas before that, so only a rolling restart should wait for readiness.
+//! A node is ready once it has joined its cluster and has found that every saved object and job record has its
+//! copies. The node runs tasks and accepts replicas before that, so only a rolling restart should wait for readiness.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -17,10 +17,11 @@ use super::Context;
 
 const POLL: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 enum Readiness {
     Joining,
-    CatchingUp,
+    /// This has the reason.
+    CatchingUp(String),
     Ready,
     Leaving,
 }
@@ -30,19 +31,20 @@ async fn readiness(context: &Context) -> Readiness {
         return Readiness::Joining;
     }
     match context.inbox.node_status().await.map(|node_status| node_status.report) {
-        Some(report) if report.drain.is_none() && report.is_catching_up => Readiness::CatchingUp,
-        Some(report) if report.drain.is_none() => Readiness::Ready,
+        Some(report) if report.drain.is_none() => {
+            report.why_catching_up().map_or(Readiness::Ready, Readiness::CatchingUp)
+        }
         _ => Readiness::Leaving,
     }
 }
 
 /// Serves `/ready`, which needs no key.
-pub async fn probe(State(context): State<Arc<Context>>) -> (StatusCode, &'static str) {
+pub async fn probe(State(context): State<Arc<Context>>) -> (StatusCode, String) {
     let reason = match readiness(&context).await {
-        Readiness::Ready => return (StatusCode::OK, "This node is ready.\n"),
-        Readiness::Joining => "This node is joining its cluster.\n",
-        Readiness::CatchingUp => "This node is catching up: the copies that a lost node held are being replaced.\n",
-        Readiness::Leaving => "This node is leaving.\n",
+        Readiness::Ready => return (StatusCode::OK, "This node is ready.\n".to_owned()),
+        Readiness::Joining => "This node is joining its cluster.\n".to_owned(),
+        Readiness::CatchingUp(why) => format!("This node is catching up. {why}\n"),
+        Readiness::Leaving => "This node is leaving.\n".to_owned(),
     };
     (StatusCode::SERVICE_UNAVAILABLE, reason)
 }
@@ -52,7 +54,7 @@ pub async fn notify_systemd(context: Arc<Context>) {
     if std::env::var_os("NOTIFY_SOCKET").is_none() {
         return;
     }
-    while readiness(&context).await == Readiness::CatchingUp {
+    while let Readiness::CatchingUp(_) = readiness(&context).await {
         sleep(POLL).await;
     }
     if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {

@@ -55,7 +55,7 @@ pub fn check_label(key: &str, value: &str) -> PyResult<()> {
 
 fn describe_member_state<'py>(
     py: Python<'py>,
-    MemberState { member, status, .. }: &MemberState,
+    state @ MemberState { member, status, .. }: &MemberState,
 ) -> PyResult<Bound<'py, PyDict>> {
     let dict = PyDict::new(py);
     fill!(dict, member, host, port, http_port, pid, store_bytes, python, hash_seed);
@@ -63,7 +63,9 @@ fn describe_member_state<'py>(
     dict.set_item("address", member.address())?;
     dict.set_item("resources", amounts(&member.resources))?;
     dict.set_item("labels", member.all_labels())?;
-    dict.set_item("status", status.name())?;
+    dict.set_item("status", state.name())?;
+    dict.set_item("is_running", status.is_running())?;
+    dict.set_item("is_alive", state.is_alive())?;
     Ok(dict)
 }
 

@@ -26,6 +26,8 @@ struct LocalProcess {
     /// The unhealthy endpoints in the last health report that the process was sent. The process may stop asking, so it
     /// must be told when they recover.
     last_report: Vec<(Endpoint, Health)>,
+    /// What the process last said that it depends on, which includes the holders of its objects.
+    watching: Vec<Endpoint>,
 }
 
 impl LocalProcesses {
@@ -48,6 +50,16 @@ impl LocalProcesses {
 
     pub fn last_attached_here(&self) -> impl Iterator<Item = OwnerId> {
         self.last_attached_here.keys().copied()
+    }
+
+    pub fn was_watching(&self, owner: OwnerId, endpoint: Endpoint) -> bool {
+        self.last_attached_here.get(&owner).is_some_and(|process| process.watching.contains(&endpoint))
+    }
+
+    pub(super) fn note_watching(&mut self, owner: OwnerId, watching: &[Endpoint]) {
+        if let Some(process) = self.last_attached_here.get_mut(&owner) {
+            watching.clone_into(&mut process.watching);
+        }
     }
 
     /// Sends a frame to a process. The frame is dropped if the process is not attached.

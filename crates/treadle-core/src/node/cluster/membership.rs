@@ -23,6 +23,8 @@ pub(crate) struct Membership {
     last_change: u64,
     /// An index of the members that have announced a gateway and have not expired or died.
     gateways: Map<NodeId, NodeId>,
+    /// How many of the nodes that `others` lists are on each other machine.
+    other_machines: Map<u32, usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +43,10 @@ struct Entry {
     heard_at: Time,
 }
 
+fn is_staying(state: &MemberState) -> bool {
+    !matches!(state.status, MemberStatus::Draining | MemberStatus::Expired | MemberStatus::Dead)
+}
+
 impl Membership {
     pub fn new(me: Arc<Member>) -> Self {
         let mut membership = Self {
@@ -49,6 +55,7 @@ impl Membership {
             changes: BTreeMap::new(),
             last_change: 0,
             gateways: Map::default(),
+            other_machines: Map::default(),
         };
         membership.merge(Time(0), GossipUpdate::Node(MemberState::new(me, 0, MemberStatus::Alive)), None);
         membership
@@ -70,6 +77,12 @@ impl Membership {
                 _ => return false,
             }
             self.changes.remove(&known.change);
+            if let Some(machine) = self.other_machine_of(&known.update) {
+                crate::count_down(&mut self.other_machines, machine);
+            }
+        }
+        if let Some(machine) = self.other_machine_of(&update) {
+            *self.other_machines.entry(machine).or_default() += 1;
         }
         if let GossipUpdate::Node(state) = &update {
             match state.gateway.filter(|_| state.status < MemberStatus::Expired) {
@@ -81,6 +94,16 @@ impl Membership {
         self.changes.insert(self.last_change, subject);
         self.entries.insert(subject, Entry { update, change: self.last_change, heard_from, heard_at: now });
         true
+    }
+
+    fn other_machine_of(&self, update: &GossipUpdate) -> Option<u32> {
+        let machine = update.member_state().filter(|state| is_staying(state))?.member.id.machine();
+        (machine != self.me.machine()).then_some(machine)
+    }
+
+    /// Returns how many other machines have a node that has not died, expired or begun to leave.
+    pub fn other_machines(&self) -> usize {
+        self.other_machines.len()
     }
 
     pub fn gateway_of(&self, node: NodeId) -> Option<NodeId> {
@@ -105,16 +128,19 @@ impl Membership {
         self.entries.len()
     }
 
-    /// Returns up to `count` nodes that are alive, chosen at random without scanning the whole table.
+    /// Returns up to `count` nodes that are alive, chosen at random.
     pub fn sample(&self, rng: &mut fastrand::Rng, count: usize) -> Vec<GossipUpdate> {
-        let is_alive = |update: &&GossipUpdate| {
-            update.member_state().is_some_and(|member_state| member_state.status == MemberStatus::Alive)
-        };
-        (0..count).filter_map(|_| self.since(rng.u64(..self.last_change), None).find(is_alive)).cloned().collect()
+        let alive = self.member_states().filter(|state| state.status == MemberStatus::Alive);
+        rng.choose_multiple(alive, count).into_iter().cloned().map(GossipUpdate::Node).collect()
     }
 
     pub fn member_state(&self, node: NodeId) -> Option<&MemberState> {
         self.entries.get(&Subject::Node(node)).and_then(|entry| entry.update.member_state())
+    }
+
+    pub fn has_announced_itself_after(&self, node: NodeId, time: Time) -> bool {
+        self.entries.get(&Subject::Node(node)).is_some_and(|entry| entry.heard_at > time)
+            && self.status(node).is_running()
     }
 
     pub fn own(&self) -> &MemberState {
@@ -132,9 +158,7 @@ impl Membership {
 
     /// Lists every other node that has not died, expired or begun to leave.
     pub fn others(&self) -> impl Iterator<Item = NodeId> {
-        let staying = self.member_states().filter(|member_state| {
-            !matches!(member_state.status, MemberStatus::Draining | MemberStatus::Expired | MemberStatus::Dead)
-        });
+        let staying = self.member_states().filter(|member_state| is_staying(member_state));
         staying.map(|member_state| member_state.member.id).filter(|&node| node != self.me)
     }
 
@@ -154,8 +178,18 @@ impl Membership {
         self.entries.values().filter(move |entry| entry.heard_at >= time).filter_map(|entry| entry.update.demand())
     }
 
-    pub fn replicas_exist(&self) -> bool {
-        self.entries.contains_key(&Subject::ReplicasExist)
+    /// Returns whether a node that joins now must catch up.
+    pub fn may_have_lost_replicas(&self) -> bool {
+        self.entries.contains_key(&Subject::ReplicasExist) || self.member_states().any(|it| !it.status.is_running())
+    }
+
+    /// Lists this node as catching up while it joins. Unlike any other change, this is no news to the other nodes, so a
+    /// new cluster, in which no node has to catch up, gossips about each node only once.
+    pub fn begin_joining(&mut self, now: Time) {
+        let state = MemberState { is_catching_up: true, ..self.own().clone() };
+        let own = self.entries.remove(&Subject::Node(self.me)).expect("a node lists itself");
+        self.changes.remove(&own.change);
+        self.merge(now, GossipUpdate::Node(state), None);
     }
 
     pub fn has_moved_since(&self, owner: OwnerId, moves: u32) -> bool {

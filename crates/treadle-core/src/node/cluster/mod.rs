@@ -75,6 +75,10 @@ pub(crate) struct Cluster {
     link_tester: LinkTester,
     speed_monitor: SpeedMonitor,
     partition_notifier: PartitionNotifier,
+    /// The node has been told to join a cluster, and has not reached any member yet.
+    is_looking_for_cluster: bool,
+    /// The other nodes have been told that this node waits for their repairs.
+    has_announced_catching_up: bool,
     events: VecDeque<ClusterEvent>,
 }
 
@@ -124,6 +128,8 @@ impl Cluster {
             link_tester,
             speed_monitor,
             partition_notifier,
+            is_looking_for_cluster: false,
+            has_announced_catching_up: false,
             events,
         }
     }
@@ -153,20 +159,46 @@ impl Cluster {
 /// These methods join a cluster, and keep the membership up to date.
 impl Cluster {
     pub fn is_joining(&self) -> bool {
-        self.gossip.is_joining()
+        self.is_looking_for_cluster || self.gossip.is_joining()
+    }
+
+    pub fn look_for_cluster(&mut self, ctx: &Context) {
+        self.is_looking_for_cluster = true;
+        self.peers.membership.begin_joining(ctx.now());
+    }
+
+    /// Publishes whether this node is catching up, if that has changed. A node that is joining is catching up too.
+    pub fn publish_catching_up(&mut self, ctx: &Context, awaits_repairs: bool) {
+        let (own, is_catching_up) = (self.peers.membership.own(), awaits_repairs || self.is_joining());
+        let must_announce = awaits_repairs && !self.has_announced_catching_up;
+        if must_announce || own.is_catching_up != is_catching_up {
+            // Having caught up supersedes catching up, so only the start needs a new incarnation.
+            let state =
+                MemberState { incarnation: own.incarnation + u32::from(is_catching_up), is_catching_up, ..own.clone() };
+            self.has_announced_catching_up |= awaits_repairs;
+            self.peers.membership.merge(ctx.now(), GossipUpdate::Node(state), None);
+            self.gossip.send_without_delay();
+        }
     }
 
     pub fn join_through(&mut self, ctx: &mut Context, member: Arc<Member>) {
+        self.is_looking_for_cluster = false;
         if member.id == ctx.me() {
             return ctx.emit(Effect::Joined);
         }
+        self.peers.membership.begin_joining(ctx.now());
         self.gossip.ask_to_join(ctx, &self.peers.membership, member.id);
         self.on_handshake_completed(ctx, member);
     }
 
     pub fn on_handshake_completed(&mut self, ctx: &mut Context, member: Arc<Member>) {
         self.peers.reset_retransmission_backoff(ctx, &Set::from_iter([member.id]));
-        self.merge(ctx, GossipUpdate::Node(MemberState::new(member, 0, MemberStatus::Alive)), None);
+        if self.peers.member(member.id).is_none() {
+            // The node has not said how it is. It must not be listed as alive if it may have to catch up.
+            let is_catching_up = self.is_joining() || self.peers.membership.may_have_lost_replicas();
+            let state = MemberState { is_catching_up, ..MemberState::new(member, 0, MemberStatus::Alive) };
+            self.merge(ctx, GossipUpdate::Node(state), None);
+        }
     }
 
     pub fn on_misdirected_dial(&mut self, caller: Arc<Member>, wanted: NodeId) {
@@ -465,6 +497,7 @@ impl Cluster {
     }
 
     pub fn on_watch_request(&mut self, ctx: &mut Context, owner: OwnerId, watching: Vec<Endpoint>) {
+        self.peers.processes.note_watching(owner, &watching);
         health_report::answer_watch_request(ctx, &mut self.peers, owner, watching);
     }
 
@@ -642,12 +675,11 @@ impl Cluster {
     }
 
     pub fn on_stall_notice(&mut self, ctx: &mut Context, node: NodeId, notice: StallNotice) {
-        let Some(member) = self.peers.member(node).filter(|_| self.peers.is_addressable(ctx, node)).cloned() else {
-            return;
-        };
+        let known = self.peers.membership.member_state(node).filter(|_| self.peers.is_addressable(ctx, node));
+        let Some(known) = known.cloned() else { return };
         self.peers.transfer_monitor.on_stall_notice(ctx.now(), node, notice.is_sending_stalled);
         if let Some(incarnation) = notice.degraded_incarnation {
-            let state = MemberState::new(member, incarnation, MemberStatus::Degraded);
+            let state = MemberState { incarnation, status: MemberStatus::Degraded, gateway: None, ..known };
             self.merge(ctx, GossipUpdate::Node(state), Some(node));
         }
     }

@@ -14,13 +14,16 @@ use super::local_processes::LocalProcesses;
 use super::membership::Membership;
 use super::outliers::{OutlierDetector, Transfer};
 use super::transfer_monitor::TransferMonitor;
-use crate::Set;
 use crate::node::context::Context;
 use crate::protocol::frame::ProcessReport;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberStatus};
 use crate::protocol::message::GossipUpdate;
 use crate::protocol::time::Time;
+use crate::{Map, Set};
+
+/// How many of a machine's nodes must have been given up on before the rest are taken to be silent too.
+const MACHINE_SAMPLE: usize = 8;
 
 #[derive(Debug)]
 pub(crate) struct Peers {
@@ -144,6 +147,33 @@ impl Peers {
         self.detector.local_health()
     }
 
+    /// Lists the other nodes that are staying and have not been given up on, by themselves or with their machines.
+    ///
+    /// A machine is given up on once a sample of its nodes has been, and none of its nodes answers. The machines that
+    /// were never tried are given up on once a sample of machines has been, and no other machine answers.
+    /// Neither applies to a node that has announced itself since its machine, or every machine, fell silent.
+    pub fn within_reach(&self, ctx: &Context) -> impl Iterator<Item = NodeId> {
+        // For each machine, how many of its nodes have been given up on, and when the last of those was heard.
+        let mut given_up = Map::<u32, (usize, Time)>::default();
+        for node in self.detector.watched_nodes().filter(|&node| !ctx.is_on_this_machine(node)) {
+            if self.detector.health(node.into()) == Health::GivenUp {
+                let (count, since) = given_up.entry(node.machine()).or_default();
+                (*count, *since) = (*count + 1, self.detector.last_known_good(ctx.now(), node.into()).max(*since));
+            }
+        }
+        let is_isolated = self.local_health() == LocalHealth::LongIsolated
+            && given_up.len() >= self.membership.other_machines().min(ISOLATION_SAMPLE);
+        let isolated_since = given_up.values().map(|&(_, since)| since).max().filter(|_| is_isolated);
+        given_up.retain(|_, (count, _)| *count >= MACHINE_SAMPLE);
+        self.detector.answering_nodes().for_each(|node| _ = given_up.remove(&node.machine()));
+        self.membership.others().filter(move |&node| {
+            let silent_since = given_up.get(&node.machine()).map(|&(_, since)| since).or(isolated_since);
+            let is_presumed_silent = |since| !self.membership.has_announced_itself_after(node, since);
+            (ctx.is_on_this_machine(node) || !silent_since.is_some_and(is_presumed_silent))
+                && self.health(ctx, node) < Health::GivenUp
+        })
+    }
+
     /// Returns whether transfers with `node` should go to another peer, if there is a peer that is not slow too.
     pub fn is_slow(&self, ctx: &Context, node: NodeId) -> bool {
         self.status(node) == MemberStatus::Degraded
@@ -199,18 +229,33 @@ impl Peers {
         self.detector.watch(ctx.now(), endpoint.into());
     }
 
-    /// Watches more nodes, chosen at random, while many of the watched nodes are silent. That shows whether this node
+    /// Watches a sample of the other machines while many of the watched nodes are silent. That shows whether this node
     /// is isolated sooner than trying the others one by one would, and it finds the nodes that can still be reached.
     pub fn probe_for_isolation(&mut self, ctx: &mut Context) {
         if self.local_health() >= LocalHealth::Degraded {
-            let machine = ctx.me().machine();
-            let is_remote = |node: &NodeId| node.machine() != machine;
-            let watched: Set<NodeId> = self.detector.watched_nodes().filter(is_remote).collect();
-            let unwatched = self.membership.others().filter(|node| is_remote(node) && !watched.contains(node));
-            for node in ctx.rng.choose_multiple(unwatched, ISOLATION_SAMPLE.saturating_sub(watched.len())) {
-                self.watch(ctx, node);
-            }
+            let remote = self.membership.others().filter(|&node| !ctx.is_on_this_machine(node)).collect();
+            self.in_order_of_probing(ctx, remote).take(ISOLATION_SAMPLE).for_each(|node| self.watch(ctx, node));
         }
+    }
+
+    /// Watches a sample of these nodes, to find one that answers. A node that is given up on yields its place to
+    /// another, so a caller that repeats this at every tick tries them all in the end. A node that seems to be
+    /// isolated tries only a few at a time.
+    pub fn search_among(&mut self, ctx: &mut Context, nodes: Vec<NodeId>) {
+        let untried = self.in_order_of_probing(ctx, nodes).filter(|&node| self.health(ctx, node) < Health::GivenUp);
+        let count = if self.local_health() >= LocalHealth::Isolated { MACHINE_SAMPLE } else { ISOLATION_SAMPLE };
+        untried.take(count).collect::<Vec<_>>().into_iter().for_each(|node| self.watch(ctx, node));
+    }
+
+    /// The nodes of one machine fall silent together, so every machine has a turn before any has a second. The nodes
+    /// that are watched already come first, which keeps a sample the same from one tick to the next.
+    fn in_order_of_probing(&self, ctx: &mut Context, mut nodes: Vec<NodeId>) -> impl Iterator<Item = NodeId> + use<> {
+        let watched: Set<NodeId> = self.detector.watched_nodes().collect();
+        ctx.rng.shuffle(&mut nodes);
+        nodes.sort_by_key(|node| !watched.contains(node));
+        let mut turns = Map::<u32, usize>::default();
+        nodes.sort_by_cached_key(|node| *turns.entry(node.machine()).and_modify(|turn| *turn += 1).or_default());
+        nodes.into_iter()
     }
 
     /// Tells the failure detector how a watched node is reached. Returns whether that has changed.

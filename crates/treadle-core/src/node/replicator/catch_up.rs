@@ -1,102 +1,157 @@
-//! Reports a restarted node as catching up until the replicas that were lost with its predecessor have been replaced.
+//! Keeps a node that has joined catching up until the next machine can be restarted without losing anything.
 //!
-//! A rolling restart that went on to the next node any sooner could destroy the last replica of an object. So a node
-//! that joins a cluster which has ever stored a replica asks every other node to answer once its repairs are done.
-//! Meanwhile the joining node takes work and replicas like any other node. Only its report says that it is catching up,
-//! and `treadle up` and the readiness probe wait on that report.
+//! That is so once every saved object and job record has the copies that it asked for, on two machines where there are
+//! two. No node knows that alone, so the joining node asks every node, itself included, and `repair_waiters` answers
+//! for each. A node takes its answer back if it finds a shortage later. Meanwhile the joining node takes work and
+//! replicas like any other node.
 //!
-//! A holder first has its co-holders verify their replicas, so that a damaged replica is replaced too.
-//!
-//! The wait always ends. A holder does not wait for replicas that cannot be read or replaced, and the joining node does
-//! not wait for a holder that it has given up on.
+//! A node that does not answer is waited for until it is listed as silent. It is then *absent*, and the question is
+//! asked afresh, so that the owners can say whether the cluster can do without it. Nothing else is excused, so the wait
+//! lasts for as long as a replica cannot be replaced.
 
-use crate::Set;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::protocol::ids::NodeId;
-use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::NodeToNode;
+use crate::protocol::member::MemberStatus;
+use crate::protocol::message::RequestId;
+use crate::protocol::report::Obstacle;
+use crate::{Map, Set};
 
-/// A joining node has at most this many questions unanswered, so that it does not watch the whole of a large cluster at
-/// once.
+/// A joining node waits for at most this many nodes at once, so that it does not watch the whole of a large cluster.
 const QUESTIONS_AT_ONCE: usize = 64;
 
 #[derive(Debug, Default)]
-pub(super) struct CatchUp {
-    is_under_way: bool,
-    /// The nodes that have been asked, and those of them that have not answered.
-    asked: Set<NodeId>,
-    awaited: Set<NodeId>,
+pub(super) enum CatchUp {
+    #[default]
+    NotBegun,
+    UnderWay(Round),
+    Done,
+}
+
+/// One question, which is asked of every node that is not absent.
+#[derive(Debug)]
+pub(super) struct Round {
+    id: RequestId,
+    absent: Set<NodeId>,
+    /// The nodes that have been asked, each with what it last gave as the reason to wait.
+    answers: Map<NodeId, Option<Obstacle>>,
+}
+
+#[derive(Debug)]
+pub(super) struct Question {
+    pub id: RequestId,
+    pub absent: Vec<NodeId>,
+    pub to: Vec<NodeId>,
 }
 
 impl CatchUp {
-    pub fn start(&mut self) {
-        self.is_under_way = true;
+    /// A node catches up only once.
+    pub fn start(&mut self, ctx: &mut Context) {
+        if matches!(self, Self::NotBegun) {
+            *self = Self::UnderWay(Round { id: ctx.new_request_id(), absent: Set::default(), answers: Map::default() });
+        }
     }
 
     pub fn is_under_way(&self) -> bool {
-        self.is_under_way
+        matches!(self, Self::UnderWay(_))
     }
 
-    pub fn on_answer(&mut self, node: NodeId) {
-        self.awaited.remove(&node);
+    /// Returns the most telling of the reasons to wait, with the node that gave it.
+    pub fn obstacle(&self) -> Option<(Obstacle, NodeId)> {
+        if let Self::UnderWay(round) = self { round.awaited().max() } else { None }
     }
 
-    pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
-        if !self.is_under_way {
-            return;
+    pub fn on_answer(&mut self, node: NodeId, id: RequestId, obstacle: Option<Obstacle>) {
+        if let Self::UnderWay(round) = self
+            && round.id == id
+        {
+            round.answers.entry(node).and_modify(|answer| *answer = obstacle);
         }
-        let members = peers.membership().member_states().filter(|state| state.status != MemberStatus::Silent);
-        let is_reachable = |&node: &NodeId| node != ctx.me() && peers.health(ctx, node) < Health::GivenUp;
-        let reachable = members.map(|state| state.member.id).filter(is_reachable).collect();
-        for node in self.advance(&reachable) {
-            ctx.send_to_node(node, NodeToNode::AwaitRepairs(peers.membership().own().clone()));
-        }
-        self.awaited.iter().for_each(|&node| peers.watch(ctx, node));
     }
 
-    /// Takes the other nodes that can still be expected to answer, and returns those to ask now.
-    fn advance(&mut self, reachable: &Set<NodeId>) -> Vec<NodeId> {
-        self.awaited.retain(|node| reachable.contains(node));
-        let unasked = reachable.iter().copied().filter(|node| !self.asked.contains(node));
-        let next: Vec<NodeId> = unasked.take(QUESTIONS_AT_ONCE - self.awaited.len()).collect();
-        self.asked.extend(&next);
-        self.awaited.extend(&next);
-        if self.awaited.is_empty() {
-            *self = Self::default();
+    /// Returns the question that the caller must send now, if the node is still catching up.
+    pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) -> Option<Question> {
+        if !self.is_under_way() {
+            return None;
         }
-        next
+        // Gossip from a node that was isolated lists healthy nodes as silent, so this node must find them silent too.
+        let is_absent = |&node: &NodeId| peers.status(node) == MemberStatus::Silent && !peers.is_healthy(ctx, node);
+        let members = peers.membership().member_states().filter(|state| state.status < MemberStatus::Expired);
+        let (absent, present) = members.map(|state| state.member.id).partition(is_absent);
+        let question = self.advance(ctx, &present, absent);
+        if let Self::UnderWay(round) = self {
+            round.awaited().for_each(|(_, node)| peers.watch(ctx, node));
+        }
+        question
+    }
+
+    fn advance(&mut self, ctx: &mut Context, present: &Set<NodeId>, absent: Set<NodeId>) -> Option<Question> {
+        let Self::UnderWay(round) = self else { return None };
+        // A node that has died since it was asked may have taken replicas with it, which the others must look for.
+        if round.absent != absent || round.answers.keys().any(|node| !present.contains(node)) {
+            *round = Round { id: ctx.new_request_id(), absent, answers: Map::default() };
+        }
+        let unasked = present.iter().copied().filter(|node| !round.answers.contains_key(node));
+        let to: Vec<NodeId> = unasked.take(QUESTIONS_AT_ONCE.saturating_sub(round.awaited().count())).collect();
+        round.answers.extend(to.iter().map(|&node| (node, Some(Obstacle::NoAnswer))));
+        if round.awaited().next().is_none() {
+            *self = Self::Done;
+            return None;
+        }
+        Some(Question { id: round.id, absent: round.absent.iter().copied().collect(), to })
+    }
+}
+
+impl Round {
+    fn awaited(&self) -> impl Iterator<Item = (Obstacle, NodeId)> {
+        self.answers.iter().filter_map(|(&node, &obstacle)| Some((obstacle?, node)))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::ops::Range;
 
-    fn nodes(count: u64) -> Set<NodeId> {
-        (0..count).map(NodeId::from_bits).collect()
+    use super::*;
+    use crate::node::testing::{context, node};
+
+    fn nodes(machines: Range<u32>) -> Set<NodeId> {
+        machines.map(node).collect()
+    }
+
+    fn started() -> (Context, CatchUp) {
+        let (mut ctx, mut catch_up) = (context(), CatchUp::default());
+        catch_up.start(&mut ctx);
+        (ctx, catch_up)
     }
 
     #[test]
     fn every_node_is_asked_once_and_only_a_few_at_a_time() {
-        let (mut catch_up, mut asked) = (CatchUp::default(), Vec::new());
-        catch_up.start();
-        while catch_up.is_under_way() {
-            let next = catch_up.advance(&nodes(200));
-            assert!(next.len() <= QUESTIONS_AT_ONCE);
-            next.iter().for_each(|&node| catch_up.on_answer(node));
-            asked.extend(next);
+        let ((mut ctx, mut catch_up), mut asked) = (started(), Vec::new());
+        while let Some(Question { id, to, .. }) = catch_up.advance(&mut ctx, &nodes(0..200), nodes(0..0)) {
+            assert!(to.len() <= QUESTIONS_AT_ONCE);
+            to.iter().for_each(|&node| catch_up.on_answer(node, id, None));
+            asked.extend(to);
         }
-        assert_eq!((asked.len(), asked.into_iter().collect::<Set<_>>()), (200, nodes(200)));
+        assert_eq!((asked.len(), asked.into_iter().collect::<Set<_>>()), (200, nodes(0..200)));
+        catch_up.start(&mut ctx);
+        assert!(!catch_up.is_under_way());
     }
 
     #[test]
-    fn a_node_that_does_not_answer_is_waited_for_only_while_it_is_reachable() {
-        let mut catch_up = CatchUp::default();
-        catch_up.start();
-        catch_up.advance(&nodes(2));
-        catch_up.on_answer(NodeId::from_bits(0));
-        assert!(catch_up.advance(&nodes(2)).is_empty() && catch_up.is_under_way());
-        assert!(catch_up.advance(&nodes(1)).is_empty() && !catch_up.is_under_way());
+    fn the_others_are_asked_again_when_a_node_becomes_absent_and_may_take_an_answer_back() {
+        let (mut ctx, mut catch_up) = started();
+        let first = catch_up.advance(&mut ctx, &nodes(0..2), nodes(0..0)).expect("no node has answered");
+        catch_up.on_answer(node(0), first.id, None);
+        assert_eq!(catch_up.obstacle(), Some((Obstacle::NoAnswer, node(1))));
+
+        let second = catch_up.advance(&mut ctx, &nodes(0..1), nodes(1..2)).expect("the answer is out of date");
+        assert_eq!((&second.to[..], &second.absent[..]), (&[node(0)][..], &[node(1)][..]));
+        for (id, obstacle) in [(second.id, None), (second.id, Some(Obstacle::ShortOfReplicas)), (first.id, None)] {
+            catch_up.on_answer(node(0), id, obstacle);
+        }
+        assert!(catch_up.advance(&mut ctx, &nodes(0..1), nodes(1..2)).is_some());
+        catch_up.on_answer(node(0), second.id, None);
+        assert!(catch_up.advance(&mut ctx, &nodes(0..1), nodes(1..2)).is_none());
     }
 }

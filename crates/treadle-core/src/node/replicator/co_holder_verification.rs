@@ -7,7 +7,9 @@
 //! This component only keeps track of the questions. At most one is open for each co-holder.
 
 use crate::Map;
+use crate::node::context::Context;
 use crate::protocol::ids::NodeId;
+use crate::protocol::message::NodeToNode;
 use crate::protocol::time::Time;
 use crate::protocol::timing::RETRY_REPAIR_AFTER;
 
@@ -26,24 +28,29 @@ struct Answer {
 }
 
 impl CoHolderVerification {
-    /// Whether the co-holder has answered a question that was asked at `since` or later.
-    pub fn has_answered(&self, co_holder: NodeId, since: Time) -> bool {
-        self.answers.get(&co_holder).is_some_and(|answer| answer.asked_at >= since)
-    }
-
     /// Whether the co-holder has just said that it cannot read its replicas, so that they must not be counted on.
     pub fn has_failed(&self, now: Time, co_holder: NodeId) -> bool {
         let failed_at = self.answers.get(&co_holder).and_then(|answer| answer.failed_at);
         failed_at.is_some_and(|at| now - at < RETRY_REPAIR_AFTER)
     }
 
-    /// Whether the co-holder has read every replica that it shares with this node, at `since` or later.
-    pub fn has_verified(&self, co_holder: NodeId, since: Time) -> bool {
-        self.has_answered(co_holder, since) && self.answers[&co_holder].failed_at.is_none()
+    /// Returns whether the co-holder has verified its replicas since then, and asks it to if it has not.
+    pub fn verify(&mut self, ctx: &mut Context, co_holder: NodeId, since: Time) -> bool {
+        let has_verified = self.has_verified(co_holder, since);
+        if !has_verified && self.ask(ctx.now(), co_holder) {
+            ctx.send_to_node(co_holder, NodeToNode::VerifyReplicas);
+        }
+        has_verified
+    }
+
+    /// Whether the co-holder has read every replica that it shares with this node, in answer to a question that was
+    /// asked at `since` or later.
+    fn has_verified(&self, co_holder: NodeId, since: Time) -> bool {
+        self.answers.get(&co_holder).is_some_and(|answer| answer.asked_at >= since && answer.failed_at.is_none())
     }
 
     /// Returns whether the caller must send the question, which it need not while an earlier one is open.
-    pub fn ask(&mut self, now: Time, co_holder: NodeId) -> bool {
+    fn ask(&mut self, now: Time, co_holder: NodeId) -> bool {
         let is_new = !self.open.contains_key(&co_holder);
         self.open.entry(co_holder).or_insert(now);
         is_new
@@ -70,7 +77,7 @@ mod tests {
         let (mut verification, co_holder) = (CoHolderVerification::default(), NodeId::from_bits(1));
         assert!(verification.ask(Time(10), co_holder) && !verification.ask(Time(20), co_holder));
         verification.on_answer(Time(30), co_holder, true);
-        assert!(verification.has_verified(co_holder, Time(10)) && !verification.has_answered(co_holder, Time(20)));
+        assert!(verification.has_verified(co_holder, Time(10)) && !verification.has_verified(co_holder, Time(20)));
         assert!(verification.ask(Time(30), co_holder));
     }
 
@@ -79,7 +86,7 @@ mod tests {
         let (mut verification, co_holder) = (CoHolderVerification::default(), NodeId::from_bits(1));
         verification.ask(Time(0), co_holder);
         verification.on_answer(Time(0), co_holder, false);
-        assert!(verification.has_answered(co_holder, Time(0)) && !verification.has_verified(co_holder, Time(0)));
+        assert!(!verification.has_verified(co_holder, Time(0)));
         assert!(verification.has_failed(Time(0), co_holder));
         assert!(!verification.has_failed(Time(0) + RETRY_REPAIR_AFTER, co_holder));
     }

@@ -2,19 +2,20 @@
 //!
 //! The result is stored whole on this node, and is cut into stripes that are pushed to other nodes. The commit ends
 //! when the store has decided on the first replica and every stripe has been placed. If this node has no room, each
-//! stripe goes to one more node instead.
+//! stripe goes to one more node instead. If that fails too, and this node's disk is only stalled, the commit waits for
+//! the disk.
 
 use std::collections::VecDeque;
 
 use super::pusher::{EndedPush, PushReason, Pusher, Replica};
 use super::replica_table::ReplicaSet;
-use crate::Map;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
-use crate::node::store::{ReplyTo, Role, Store, StripeId};
+use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId};
 use crate::protocol::ids::{AttemptId, JobId};
-use crate::protocol::replica_locations::{ReplicaLocations, StripeRow};
+use crate::protocol::replica_locations::{Holders, ReplicaLocations, StripeRow};
 use crate::protocol::segment::Segment;
+use crate::{Map, Set};
 
 /// Asks for a result to be stored.
 #[derive(Debug)]
@@ -37,23 +38,34 @@ pub(crate) struct NoRoom;
 #[derive(Debug, Default)]
 pub(super) struct Committer {
     under_way: Map<AttemptId, Commit>,
+    /// The commits that wait for nothing but this node's disk.
+    stalled: Set<AttemptId>,
     ended: VecDeque<(AttemptId, Result<ReplicaLocations, NoRoom>)>,
 }
 
 #[derive(Debug)]
 struct Commit {
     locations: ReplicaLocations,
-    /// The pushes that have not ended, plus one while the store has not decided on the first replica. It is never zero.
+    /// The pushes that have not ended, plus one while the store has not decided on the first replica. It is zero only
+    /// while the commit is stalled.
     answers_awaited: u32,
-    is_awaiting_store: bool,
-    /// The result's bytes. They are kept until the store has admitted them, or they have been pushed elsewhere instead.
-    unplaced_first_replica: Option<Segment>,
-    /// Some replica could not be placed because the nodes were full, so the commit will fail.
-    lacked_room: bool,
+    /// What the store has decided about the first replica.
+    admission: Option<Admission>,
+    /// The result's bytes, which are kept until the store has admitted them.
+    segment: Option<Segment>,
+    /// The store has refused the first replica, and its stripes have been offered to other nodes.
+    is_first_replica_pushed: bool,
+    lacks_first_replica: bool,
+    /// A second replica could not be placed because the nodes were full, so the commit will fail.
+    lacks_room_for_second_replica: bool,
     second_copy: bool,
 }
 
 impl Committer {
+    pub fn is_empty(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
     pub fn contains(&self, attempt_id: AttemptId) -> bool {
         self.under_way.contains_key(&attempt_id)
     }
@@ -89,9 +101,11 @@ impl Committer {
         let commit = Commit {
             locations,
             answers_awaited: 1 + stripes.len() as u32,
-            is_awaiting_store: true,
-            unplaced_first_replica: Some(segment.clone()),
-            lacked_room: false,
+            admission: None,
+            segment: Some(segment.clone()),
+            is_first_replica_pushed: false,
+            lacks_first_replica: false,
+            lacks_room_for_second_replica: false,
             second_copy,
         };
         self.under_way.insert(attempt_id, commit);
@@ -112,11 +126,11 @@ impl Committer {
         store: &Store,
         pusher: &mut Pusher,
         attempt_id: AttemptId,
-        is_admitted: bool,
+        admission: Admission,
     ) {
         let commit = self.commit_mut(attempt_id);
-        commit.is_awaiting_store = false;
-        commit.unplaced_first_replica.take_if(|_| is_admitted);
+        commit.admission = Some(admission);
+        commit.segment.take_if(|_| admission == Admission::Admitted);
         self.on_push_or_store_ended(ctx, peers, store, pusher, attempt_id);
     }
 
@@ -129,19 +143,19 @@ impl Committer {
         ended: EndedPush,
     ) {
         let (attempt_id, holder) = (ended.stripe.attempt_id, ended.holder);
-        let Commit { locations, lacked_room, .. } = self.commit_mut(attempt_id);
+        let Commit { locations, lacks_first_replica, lacks_room_for_second_replica, .. } = self.commit_mut(attempt_id);
         match ended.reason {
             PushReason::SecondReplica { stripe, is_optional, .. } => {
                 if holder != locations.second_holder(stripe) {
                     locations.set_holders(stripe, holder.into_iter().chain([locations.home]).collect());
                 }
                 // One replica is enough if the other nodes are gone, but not if they are full.
-                *lacked_room |= holder.is_none() && ended.met_full_nodes && !is_optional;
+                *lacks_room_for_second_replica |= holder.is_none() && ended.met_full_nodes && !is_optional;
             }
             PushReason::FirstReplica { stripe } => {
                 let others = locations.holders(stripe).into_iter().filter(|&node| node != locations.home);
                 locations.set_holders(stripe, others.chain(holder).collect());
-                *lacked_room |= holder.is_none();
+                *lacks_first_replica |= holder.is_none();
             }
             PushReason::Repair(_) => unreachable!("a repair belongs to no commit"),
         }
@@ -168,30 +182,67 @@ impl Committer {
             return;
         }
         // A first replica that the store refused is pushed only now, so that it can be kept apart from the second.
-        if let Some(segment) = commit.unplaced_first_replica.take() {
+        if let Some(segment) = &commit.segment
+            && !commit.lacks_room_for_second_replica
+            && !commit.is_first_replica_pushed
+        {
             let locations = &commit.locations;
-            commit.lacked_room |=
-                !locations.row.is_empty() && (0..locations.stripes()).any(|it| locations.holders(it).len() < 2);
-            if !commit.lacked_room {
-                commit.answers_awaited = locations.stripes();
+            let second = |stripe| locations.holders(stripe).into_iter().find(|&node| node != locations.home);
+            commit.lacks_first_replica =
+                !locations.row.is_empty() && (0..locations.stripes()).any(|stripe| second(stripe).is_none());
+            if !commit.lacks_first_replica {
+                (commit.answers_awaited, commit.is_first_replica_pushed) = (locations.stripes(), true);
                 for stripe in 0..locations.stripes() {
-                    let second = locations.holders(stripe).into_iter().find(|&node| node != locations.home);
-                    let replica = Replica::slice(attempt_id, &segment, locations.indices_of(stripe));
-                    pusher.push_first_replica(
-                        ctx,
-                        peers,
-                        store,
-                        replica,
-                        stripe,
-                        &ReplicaSet::new(second, commit.second_copy),
-                    );
+                    let replica = Replica::slice(attempt_id, segment, locations.indices_of(stripe));
+                    let others = locations.holders(stripe).into_iter().filter(|&node| node != locations.home);
+                    let set = ReplicaSet::new(others, commit.second_copy);
+                    pusher.push_first_replica(ctx, peers, store, replica, stripe, &set);
                 }
                 return;
             }
         }
-        let Commit { locations, lacked_room, .. } =
-            self.under_way.remove(&attempt_id).expect("the commit was just seen");
-        self.ended.push_back((attempt_id, if lacked_room { Err(NoRoom) } else { Ok(locations) }));
+        if commit.lacks_first_replica && commit.admission == Some(Admission::Stalled) {
+            self.stalled.insert(attempt_id);
+        } else {
+            self.end(attempt_id);
+        }
+    }
+
+    fn end(&mut self, attempt_id: AttemptId) {
+        let commit = self.under_way.remove(&attempt_id).expect("only a commit that is under way ends");
+        let lacks_room = commit.lacks_first_replica || commit.lacks_room_for_second_replica;
+        self.ended.push_back((attempt_id, if lacks_room { Err(NoRoom) } else { Ok(commit.locations) }));
+    }
+
+    /// Gives the first replicas of the stalled commits to the store again, once its disk has moved. Returns their
+    /// stripes, for the replica table.
+    pub fn resume_stalled(&mut self, ctx: &mut Context, store: &mut Store) -> Vec<(StripeId, ReplicaSet)> {
+        let mut stripes = Vec::new();
+        for attempt_id in std::mem::take(&mut self.stalled) {
+            if store.is_abandoned(ctx, attempt_id) {
+                self.end(attempt_id);
+                continue;
+            }
+            if store.are_writes_stalled(ctx) {
+                self.stalled.insert(attempt_id);
+                continue;
+            }
+            let commit = self.commit_mut(attempt_id);
+            (commit.answers_awaited, commit.admission) = (1, None);
+            (commit.is_first_replica_pushed, commit.lacks_first_replica) = (false, false);
+            let (locations, home) = (&mut commit.locations, ctx.me());
+            for stripe in 0..locations.stripes() {
+                // A first replica that another node took meanwhile is surplus, but its holder has announced it.
+                let others: Holders = locations.holders(stripe).into_iter().filter(|&node| node != home).collect();
+                locations.set_holders(stripe, others.iter().copied().chain([home]).collect());
+                let id = StripeId { attempt_id, indices: locations.indices_of(stripe) };
+                stripes.push((id, ReplicaSet::new(others, commit.second_copy)));
+            }
+            let (whole, segment) = (StripeId { attempt_id, indices: 0..locations.pieces }, commit.segment.clone());
+            let segment = segment.expect("a refused replica is kept");
+            store.insert(ctx, whole, segment, Role::Primary, ReplyTo::Commit(attempt_id));
+        }
+        stripes
     }
 
     pub fn check_invariants(&self, pusher: &Pusher) {
@@ -200,8 +251,9 @@ impl Committer {
             *pushes.entry(stripe.attempt_id).or_default() += 1;
         }
         for (attempt_id, commit) in &self.under_way {
-            let coming = pushes.remove(attempt_id).unwrap_or(0) + u32::from(commit.is_awaiting_store);
-            assert!(coming > 0 && coming == commit.answers_awaited, "a commit would never end: {attempt_id:?}");
+            let coming = pushes.remove(attempt_id).unwrap_or(0) + u32::from(commit.admission.is_none());
+            let will_end = (coming > 0) != self.stalled.contains(attempt_id);
+            assert!(will_end && coming == commit.answers_awaited, "a commit would never end: {attempt_id:?}");
         }
         assert!(pushes.is_empty(), "a push has outlived its commit: {pushes:?}");
     }

@@ -2,8 +2,8 @@
 //!
 //! The replicator guarantees four things:
 //!
-//! - A commit ends only when every stripe of the result has been acknowledged by a second node, or when every other
-//!   node is full or has been given up on.
+//! - A commit succeeds only when every stripe of the result is on two machines, or when every other machine has been
+//!   given up on. It fails if the other machines are full, and waits while their disks are stalled.
 //! - A stripe that is short of a replica is copied as long as some node could take it. That needs no owner to be awake.
 //! - A planned departure relies only on replicas that their holders have verified against their checksums.
 //! - The owner and the other holders of a stripe end up with the right list of holders, because each node reports only
@@ -20,7 +20,7 @@
 //! - `scrub_planner` decides which replicas to verify, in the background or because a co-holder has asked, and
 //!   `scrubber` carries that plan out. `co_holder_verification` keeps track of what this node has asked its co-holders
 //!   to verify.
-//! - `catch_up` lets a restarted node wait until the replicas that it lost have been replaced.
+//! - `catch_up` lets a restarted node wait until everything has its copies, and `repair_waiters` answers such nodes.
 //! - `job_records` knows whether the job history has its copies.
 
 mod catch_up;
@@ -30,6 +30,7 @@ mod job_records;
 mod pusher;
 mod receiver;
 mod repair_planner;
+mod repair_waiters;
 mod repairer;
 mod replica_table;
 mod scrub_planner;
@@ -40,7 +41,7 @@ mod tests;
 
 use std::ops::Range;
 
-use self::catch_up::CatchUp;
+use self::catch_up::{CatchUp, Question};
 use self::co_holder_verification::CoHolderVerification;
 use self::committer::Committer;
 pub(super) use self::committer::{CommitRequest, NoRoom};
@@ -49,18 +50,19 @@ pub(super) use self::pusher::Replica;
 use self::pusher::{PushReason, Pusher};
 use self::receiver::Receiver;
 use self::repair_planner::Shortfall;
+use self::repair_waiters::RepairWaiters;
 use self::repairer::Repairer;
 use self::replica_table::{ReplicaSet, ReplicaTable};
 use self::scrubber::Scrubber;
-use crate::Map;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::event::{IoResult, JobRecordCopies};
-use crate::node::store::{ReplyTo, Role, Store, StripeId};
-use crate::protocol::ids::{AttemptId, JobId, NodeId};
+use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId};
+use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
 use crate::protocol::replica_locations::{ReplicaLocations, StripeRow};
+use crate::protocol::report::Obstacle;
 use crate::protocol::time::Time;
 
 #[derive(Debug, Default)]
@@ -74,16 +76,7 @@ pub(crate) struct Replicator {
     co_holder_verification: CoHolderVerification,
     catch_up: CatchUp,
     job_records: JobRecords,
-    /// The joining nodes that wait for this node's repairs.
-    repair_waiters: Map<NodeId, RepairWaiter>,
-}
-
-#[derive(Debug)]
-struct RepairWaiter {
-    asked_at: Time,
-    /// Since when this node's repairs have been done, so that it waits only for its co-holders to verify their
-    /// replicas.
-    repaired_since: Option<Time>,
+    repair_waiters: RepairWaiters,
 }
 
 #[derive(Debug)]
@@ -106,6 +99,10 @@ impl Replicator {
         self.handle_ended_pushes(ctx, peers, store);
     }
 
+    pub fn has_commits(&self) -> bool {
+        !self.committer.is_empty()
+    }
+
     pub fn is_committing(&self, attempt_id: AttemptId) -> bool {
         self.committer.contains(attempt_id)
     }
@@ -125,16 +122,14 @@ impl Replicator {
         peers: &mut Peers,
         store: &Store,
         reply_to: ReplyTo,
-        is_admitted: bool,
+        admission: Admission,
     ) {
         match reply_to {
             ReplyTo::Commit(attempt_id) => {
-                self.committer.on_first_replica_decided(ctx, peers, store, &mut self.pusher, attempt_id, is_admitted);
+                self.committer.on_first_replica_decided(ctx, peers, store, &mut self.pusher, attempt_id, admission);
                 self.handle_ended_pushes(ctx, peers, store);
             }
-            ReplyTo::Push(node, id) => {
-                self.receiver.answer(ctx, peers, store, &mut self.table, (node, id), is_admitted)
-            }
+            ReplyTo::Push(node, id) => self.receiver.answer(ctx, peers, store, &mut self.table, (node, id), admission),
         }
     }
 
@@ -152,7 +147,7 @@ impl Replicator {
             return;
         };
         if self.table.get(&stripe).is_some() {
-            self.receiver.answer(ctx, peers, store, &mut self.table, push, true);
+            self.receiver.answer(ctx, peers, store, &mut self.table, push, Admission::Admitted);
         } else {
             if let Some(was_intact) = was_intact {
                 self.scrubber.note_repair(ctx, stripe.clone(), was_intact);
@@ -181,6 +176,13 @@ impl Replicator {
     pub fn review_pushes(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store) {
         self.pusher.review(ctx, peers, store);
         self.handle_ended_pushes(ctx, peers, store);
+    }
+
+    /// Gives the store the first replicas that it refused while its disk was stalled, and that no other node took.
+    pub fn resume_stalled_commits(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
+        for (stripe, set) in self.committer.resume_stalled(ctx, store) {
+            self.track(ctx, peers, store, stripe, set);
+        }
     }
 
     pub fn pushes_in_flight(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
@@ -256,7 +258,7 @@ impl Replicator {
     }
 
     /// Watches the other holders, and works out afresh which stripes need copying.
-    pub fn assess(&mut self, ctx: &Context, peers: &mut Peers) {
+    pub fn assess(&mut self, ctx: &mut Context, peers: &mut Peers) {
         self.repairer.assess(ctx, peers, &self.table, &self.co_holder_verification);
     }
 
@@ -296,8 +298,8 @@ impl Replicator {
 
 /// These methods find damaged replicas, by having this node and the other holders verify theirs.
 impl Replicator {
-    pub fn on_verify_replicas(&mut self, ctx: &Context, store: &Store, co_holder: NodeId, must_read_all: bool) {
-        self.scrubber.on_request(ctx, store, &self.table, co_holder, must_read_all);
+    pub fn on_verify_replicas(&mut self, co_holder: NodeId) {
+        self.scrubber.on_request(&self.table, co_holder);
     }
 
     pub fn plan_background_scrub(&mut self, ctx: &Context, store: &Store) {
@@ -319,33 +321,14 @@ impl Replicator {
     /// Returns whether every co-holder that a drain counts on has verified its replicas, in answer to a question that
     /// was asked at `since` or later. The co-holders that have not are asked to.
     pub fn have_co_holders_verified(&mut self, ctx: &mut Context, peers: &Peers, since: Time) -> bool {
-        let now = ctx.now();
-        self.ask_co_holders_unless(ctx, peers, |verification, node| {
-            verification.has_verified(node, since) || verification.has_failed(now, node)
-        })
-    }
-
-    /// Asks each healthy co-holder that is not done to verify its replicas, and returns whether there is no such
-    /// co-holder.
-    fn ask_co_holders_unless(
-        &mut self,
-        ctx: &mut Context,
-        peers: &Peers,
-        is_done: impl Fn(&CoHolderVerification, NodeId) -> bool,
-    ) -> bool {
-        let mut are_all_done = true;
-        for node in self.table.co_holders() {
-            if peers.is_healthy(ctx, node)
-                && peers.member(node).is_some()
-                && !is_done(&self.co_holder_verification, node)
-            {
-                are_all_done = false;
-                if self.co_holder_verification.ask(ctx.now(), node) {
-                    ctx.send_to_node(node, NodeToNode::VerifyReplicas { must_read_all: peers.is_leaving() });
-                }
+        let (now, verification) = (ctx.now(), &mut self.co_holder_verification);
+        let mut have_all_verified = true;
+        for node in self.table.co_holders().filter(|&node| peers.member(node).is_some()) {
+            if peers.is_healthy(ctx, node) && !verification.has_failed(now, node) {
+                have_all_verified &= verification.verify(ctx, node, since);
             }
         }
-        are_all_done
+        have_all_verified
     }
 
     pub fn on_replicas_verified(&mut self, ctx: &Context, co_holder: NodeId, is_complete: bool) {
@@ -356,6 +339,7 @@ impl Replicator {
     /// which finds every stripe that is short of a replica, whatever the cause.
     pub fn on_node_died(&mut self, node: NodeId) {
         self.co_holder_verification.on_node_died(node);
+        self.pusher.targets().forget_refusals_by(node);
     }
 }
 
@@ -364,37 +348,44 @@ impl Replicator {
     /// Looks for stripes that need repair, and answers the joining nodes that have waited for this node's repairs.
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
         self.assess(ctx, peers);
-        // A restarted node may have read job records from its disk that no other node has.
-        if self.catch_up.is_under_way() && self.job_records.are_copied(ctx, peers, Time(0)) {
-            self.catch_up.tick(ctx, peers);
-        }
-        for (node, RepairWaiter { asked_at, repaired_since }) in std::mem::take(&mut self.repair_waiters) {
-            let are_done = self.are_repairs_done_since(ctx, peers, asked_at);
-            let repaired_since = are_done.then(|| repaired_since.unwrap_or(ctx.now()));
-            if repaired_since.is_some_and(|since| {
-                self.ask_co_holders_unless(ctx, peers, |verification, co_holder| {
-                    verification.has_answered(co_holder, since)
-                })
-            }) {
-                ctx.send_to_node(node, NodeToNode::RepairsDone);
+        self.answer_repair_waiters(ctx, peers);
+        let Some(Question { id, absent, to }) = self.catch_up.tick(ctx, peers) else { return };
+        for node in to {
+            if node == ctx.me() {
+                self.repair_waiters.on_question(ctx, peers, node, id, absent.clone());
             } else {
-                self.repair_waiters.insert(node, RepairWaiter { asked_at, repaired_since });
+                let state = peers.membership().own().clone();
+                ctx.send_to_node(node, NodeToNode::AwaitRepairs { id, state, absent: absent.clone() });
             }
         }
     }
 
     /// The joining node may be replacing a node whose death this node has not noticed yet. So every co-holder must have
-    /// been heard from since the question came, or must have been given up on.
-    fn are_repairs_done_since(&self, ctx: &Context, peers: &Peers, asked_at: Time) -> bool {
-        let is_judged = |node: NodeId| match peers.health(ctx, node) {
-            _ if peers.member(node).is_none() => true,
-            Health::Healthy => peers.silence(ctx, node) < ctx.now() - asked_at,
-            Health::Suspect => false,
-            Health::GivenUp | Health::Dead => true,
+    /// verified its replicas since the question came, or must have been given up on and replaced.
+    fn answer_repair_waiters(&mut self, ctx: &mut Context, peers: &Peers) {
+        let lacks_replicas = self.shortfall().to_replace > 0;
+        let Self { table, job_records, co_holder_verification: verification, repair_waiters, catch_up, .. } = self;
+        let shortage = |ctx: &Context, since| match lacks_replicas {
+            true => Some(Obstacle::ShortOfReplicas),
+            false => (!job_records.are_copied(ctx, peers, since)).then_some(Obstacle::JobRecords),
         };
-        self.table.co_holders().all(is_judged)
-            && self.repairer.planner().is_settled_since(ctx.now(), asked_at)
-            && self.are_job_records_copied(ctx, peers, asked_at)
+        let verify = |ctx: &mut Context, since| {
+            let mut have_all_verified = true;
+            for node in table.co_holders() {
+                if peers.member(node).is_some() && peers.health(ctx, node) < Health::GivenUp {
+                    have_all_verified &=
+                        !verification.has_failed(ctx.now(), node) && verification.verify(ctx, node, since);
+                }
+            }
+            have_all_verified
+        };
+        for (node, id, obstacle) in repair_waiters.tick(ctx, peers, shortage, verify) {
+            if node == ctx.me() {
+                catch_up.on_answer(node, id, obstacle);
+            } else {
+                ctx.send_to_node(node, NodeToNode::RepairStatus { id, obstacle });
+            }
+        }
     }
 
     pub fn on_job_record_copies(&mut self, ctx: &Context, peers: &mut Peers, copies: JobRecordCopies) {
@@ -413,17 +404,17 @@ impl Replicator {
     /// A node catches up whenever it joins a cluster that has stored a replica, because the machine that it replaces
     /// may have vanished too recently to be listed as lost. A new cluster is not asked anything, so that a thousand
     /// nodes can start together without each talking to all the others.
-    pub fn on_joined(&mut self, peers: &Peers) {
-        if peers.membership().replicas_exist() || peers.membership().member_states().any(|it| !it.status.is_running()) {
-            self.catch_up.start();
+    pub fn on_joined(&mut self, ctx: &mut Context, peers: &Peers) {
+        if peers.membership().may_have_lost_replicas() {
+            self.catch_up.start(ctx);
         }
     }
 
     /// A member that has this node's address is this node's predecessor, even if no node has noticed its death.
-    pub fn on_member_changed(&mut self, ctx: &Context, has_same_address: bool) {
+    pub fn on_member_changed(&mut self, ctx: &mut Context, has_same_address: bool) {
         self.pusher.targets().mark_row_stale(ctx.now());
         if has_same_address {
-            self.catch_up.start();
+            self.catch_up.start(ctx);
         }
     }
 
@@ -436,11 +427,28 @@ impl Replicator {
         self.catch_up.is_under_way()
     }
 
-    pub fn on_await_repairs(&mut self, ctx: &Context, joining_node: NodeId) {
-        self.repair_waiters.insert(joining_node, RepairWaiter { asked_at: ctx.now(), repaired_since: None });
+    /// Returns the address of a node for which this node waits in order to catch up, and the reason.
+    pub fn held_back_by(&self, peers: &Peers) -> Option<(String, Obstacle)> {
+        let (obstacle, node) = self.catch_up.obstacle()?;
+        Some((peers.member(node)?.address(), obstacle))
     }
 
-    pub fn on_repairs_done(&mut self, holder: NodeId) {
-        self.catch_up.on_answer(holder);
+    pub fn on_await_repairs(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        node: NodeId,
+        id: RequestId,
+        absent: Vec<NodeId>,
+    ) {
+        self.repair_waiters.on_question(ctx, peers, node, id, absent);
+    }
+
+    pub fn on_owner_answered(&mut self, ctx: &Context, owner: OwnerId, id: RequestId, depends_on_absent_nodes: bool) {
+        self.repair_waiters.on_owner_answered(ctx.now(), owner, id, depends_on_absent_nodes);
+    }
+
+    pub fn on_repair_status(&mut self, node: NodeId, id: RequestId, obstacle: Option<Obstacle>) {
+        self.catch_up.on_answer(node, id, obstacle);
     }
 }

@@ -1,6 +1,7 @@
 //! Pushes one replica to another node. A target that is silent, slow or full is passed over for another.
 //!
-//! A push ends when some node has acknowledged that it keeps the replica, or when no node is left to try. Which
+//! A push ends when some node has acknowledged that it keeps the replica, or when no node is left to try. A replica
+//! that a commit needs goes to the machine of the other replica only if every other machine has been given up on. Which
 //! replicas to push is decided by the `committer` for a new result, and by the `repair_planner` afterwards.
 
 use std::collections::VecDeque;
@@ -10,8 +11,7 @@ use super::repair_planner::Goal;
 use super::replica_table::ReplicaSet;
 use super::targets::TargetSelector;
 use super::targets::may_push_to;
-use crate::Map;
-use crate::node::cluster::{LocalHealth, Peers, Transfer};
+use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::store::{Store, StripeId};
 use crate::protocol::ids::{AttemptId, NodeId};
@@ -20,9 +20,12 @@ use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RESERVE_FROM_
 use crate::protocol::replica_locations::Holders;
 use crate::protocol::segment::Segment;
 use crate::protocol::time::Time;
+use crate::protocol::timing::{RETRY_REPAIR_AFTER, SEARCH_FOR_ROOM_FOR};
+use crate::{Map, Set};
 
-/// After this many refusals, the cluster is taken to have no room for a replica.
-const MOST_REFUSALS: usize = 8;
+/// However long the search for room has taken, it goes on until this many nodes have refused a replica. It then goes on
+/// to new machines, until this many machines have.
+const LEAST_REFUSALS: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Pusher {
@@ -76,8 +79,11 @@ struct Push {
     origin: PushOrigin,
     /// The nodes that must not be tried: this node, the nodes that have a replica, and the nodes that have refused one.
     except: Holders,
-    /// How often a node has had no room for the replica, or has received it damaged.
-    refusals: usize,
+    /// The nodes that have had no room for the replica, or have received it damaged, and when the first said so.
+    refused_by: Vec<NodeId>,
+    first_refused_at: Option<Time>,
+    /// The nodes whose disks were stalled, each with when to try it again.
+    stalled: Vec<(NodeId, Time)>,
     /// The push has been withdrawn from a slow node. That is done only once.
     is_hedged: bool,
 }
@@ -85,7 +91,7 @@ struct Push {
 #[derive(Debug)]
 struct Outgoing {
     push: Push,
-    /// The node that the replica was sent to, or `None` while the push waits for a suspect node to recover.
+    /// The node that the replica was sent to, or `None` while the push waits for a node or a disk to recover.
     to: Option<NodeId>,
     sent_at: Time,
 }
@@ -124,8 +130,8 @@ impl Pusher {
     ) {
         let (reason, except) =
             (PushReason::SecondReplica { stripe, intended, is_optional }, Holders::from_elem(ctx.me(), 1));
-        let push = Push { replica, reason, origin: PushOrigin::Commit, except, refusals: 0, is_hedged: false };
-        if may_push_to(ctx, peers, intended) {
+        let push = Push::new(replica, reason, PushOrigin::Commit, except);
+        if may_push_to(ctx, peers, intended) && push.machine_to_avoid(ctx, peers) != Some(intended.machine()) {
             let to = self.faster_target(ctx, peers, store, &push, intended).unwrap_or(intended);
             self.send(ctx, peers, store, push, Some(to));
         } else {
@@ -183,37 +189,62 @@ impl Pusher {
     }
 
     fn try_next_target(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, push: Push) {
-        if push.refusals >= MOST_REFUSALS || store.is_abandoned(ctx, push.replica.stripe.attempt_id) {
-            return self.end(push, None);
+        match self.next_step(ctx, peers, store, &push) {
+            NextStep::SendTo(node) => self.send(ctx, peers, store, push, Some(node)),
+            NextStep::Wait => self.send(ctx, peers, store, push, None),
+            NextStep::GiveUp => self.end(push, None),
         }
-        let to = self.next_target(ctx, peers, store, &push, &push.except);
-        let goes_on = match push.reason {
-            // A repair does not wait for a target, because the planner tries it again later.
-            PushReason::Repair(goal) => to.is_some_and(|node| goal.accepts(ctx.me(), node)),
-            PushReason::SecondReplica { is_optional: true, .. } => to.is_some(),
-            _ => to.is_some() || has_possible_target(ctx, peers, &push.except),
-        };
-        if goes_on { self.send(ctx, peers, store, push, to) } else { self.end(push, None) }
     }
 
-    /// Chooses the node to try next for a push, leaving out the nodes in `except`.
+    /// Looks for a target on the other machines, and then on the machine that has the other replica.
+    fn next_step(&self, ctx: &mut Context, peers: &Peers, store: &Store, push: &Push) -> NextStep {
+        if store.is_abandoned(ctx, push.replica.stripe.attempt_id) {
+            return NextStep::GiveUp;
+        }
+        let (avoided, is_untried, now) = (push.machine_to_avoid(ctx, peers), push.untried(ctx.now()), ctx.now());
+        for is_apart in [true, false] {
+            let is_placed_so = |node: NodeId| (Some(node.machine()) != avoided) == is_apart;
+            let is_possible = |node: NodeId| is_placed_so(node) && is_untried(node);
+            let is_allowed = |node: NodeId| is_possible(node) && !push.is_stalled(now, node);
+            if let Some(node) = self.next_target(ctx, peers, store, push, is_allowed) {
+                return NextStep::SendTo(node);
+            }
+            // Nothing else waits, because the planner makes up for it later.
+            if push.is_required() && peers.within_reach(ctx).any(is_possible) {
+                return NextStep::Wait;
+            }
+            let is_another_machine_full = push.refused_by.iter().any(|&node| is_placed_so(node))
+                || (matches!(push.reason, PushReason::FirstReplica { .. }) && is_placed_so(ctx.me()));
+            if matches!(push.reason, PushReason::Repair(Goal::AnotherMachine { .. }))
+                || (push.is_required() && is_another_machine_full)
+            {
+                break;
+            }
+        }
+        NextStep::GiveUp
+    }
+
+    /// Chooses one of the allowed nodes to try next.
     fn next_target(
         &self,
         ctx: &mut Context,
         peers: &Peers,
         store: &Store,
         push: &Push,
-        except: &[NodeId],
+        is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let (apart_from, attempt_id) = (push.staying_holder(ctx, peers), push.replica.stripe.attempt_id);
+        let job = store.job_of(push.replica.stripe.attempt_id);
+        let is_promising = |node: NodeId| {
+            is_allowed(node) && push.refused_by.iter().all(|refuser| refuser.machine() != node.machine())
+        };
         let preferred = match push.reason {
             PushReason::SecondReplica { intended, .. } => self
                 .targets
-                .choose_in_row_of_job(ctx, peers, store.job_of(attempt_id), apart_from, except)
-                .or_else(|| self.targets.fallback_for(ctx, peers, intended, except)),
+                .choose_in_row_of_job(ctx, peers, job, is_promising)
+                .or_else(|| self.targets.fallback_for(ctx, peers, intended).filter(|&node| is_promising(node))),
             PushReason::FirstReplica { .. } | PushReason::Repair(_) => None,
         };
-        preferred.or_else(|| self.targets.choose(ctx, peers, apart_from, except))
+        preferred.or_else(|| self.targets.choose(ctx, peers, &is_allowed, &push.refused_by))
     }
 
     /// Returns another target for a new result's second replica, if `to` is slow and the replica would be as safe at
@@ -229,14 +260,17 @@ impl Pusher {
         if !peers.is_slow(ctx, to) || push.is_hedged || !matches!(push.reason, PushReason::SecondReplica { .. }) {
             return None;
         }
-        let except: Holders = push.except.iter().copied().chain([to]).collect();
-        let node = self.next_target(ctx, peers, store, push, &except)?;
-        let is_as_safe = !ctx.is_on_this_machine(node) || ctx.is_on_this_machine(to);
-        (is_as_safe && !peers.is_slow(ctx, node)).then_some(node)
+        let me = ctx.me();
+        let is_as_safe = |node: NodeId| node.machine() != me.machine() || to.machine() == me.machine();
+        let (is_untried, now) = (push.untried(ctx.now()), ctx.now());
+        let is_allowed =
+            |node: NodeId| node != to && is_as_safe(node) && is_untried(node) && !push.is_stalled(now, node);
+        self.next_target(ctx, peers, store, push, is_allowed).filter(|&node| !peers.is_slow(ctx, node))
     }
 
-    fn end(&mut self, Push { replica, reason, refusals, .. }: Push, holder: Option<NodeId>) {
-        self.ended.push_back(EndedPush { stripe: replica.stripe, reason, holder, met_full_nodes: refusals > 0 });
+    fn end(&mut self, Push { replica, reason, refused_by, .. }: Push, holder: Option<NodeId>) {
+        let met_full_nodes = !refused_by.is_empty();
+        self.ended.push_back(EndedPush { stripe: replica.stripe, reason, holder, met_full_nodes });
     }
 
     pub fn on_pushed(
@@ -249,12 +283,25 @@ impl Pusher {
     ) {
         let Some(outgoing @ Outgoing { to: Some(node), .. }) = self.outgoing.remove(&id) else { return };
         let (transfer, mut push) = (outgoing.transfer(ctx.now()), outgoing.push);
-        if result == PushResult::Stored {
-            peers.record_transfer(ctx, node, transfer);
-            return self.end(push, Some(node));
+        match result {
+            PushResult::Stored => {
+                peers.record_transfer(ctx, node, transfer);
+                self.targets.forget_refusals_by(node);
+                return self.end(push, Some(node));
+            }
+            PushResult::NoRoom | PushResult::Damaged => {
+                self.targets.note_refusal(ctx.now(), node);
+                push.except.extend((result == PushResult::NoRoom).then_some(node));
+                push.refused_by.push(node);
+                push.first_refused_at.get_or_insert(ctx.now());
+            }
+            PushResult::Stalled if push.is_required() => {
+                self.targets.note_refusal(ctx.now(), node);
+                push.stalled.retain(|&(stalled, _)| stalled != node);
+                push.stalled.push((node, ctx.now() + RETRY_REPAIR_AFTER));
+            }
+            PushResult::Stalled | PushResult::Declined => push.except.push(node),
         }
-        push.except.extend((result != PushResult::Damaged).then_some(node));
-        push.refusals += usize::from(result != PushResult::Declined);
         self.try_next_target(ctx, peers, store, push);
     }
 
@@ -277,6 +324,13 @@ impl Pusher {
             let outgoing = self.outgoing.remove(&id).expect("the push was just listed");
             self.try_next_target(ctx, peers, store, outgoing.push);
         }
+        // A node that is not watched is never given up on, and so would be waited for without end.
+        let waiting = self.outgoing.values().filter(|outgoing| outgoing.to.is_none());
+        let is_awaited = |node: &NodeId| waiting.clone().any(|outgoing| !outgoing.push.except.contains(node));
+        if waiting.clone().next().is_some() {
+            let awaited = peers.within_reach(ctx).filter(is_awaited).collect();
+            peers.search_among(ctx, awaited);
+        }
         for (id, node) in slow {
             // If the slow node stores its replica after all, no process counts on that replica, and orphan collection
             // removes it.
@@ -289,7 +343,19 @@ impl Pusher {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+enum NextStep {
+    SendTo(NodeId),
+    Wait,
+    GiveUp,
+}
+
 impl Push {
+    fn new(replica: Replica, reason: PushReason, origin: PushOrigin, except: Holders) -> Self {
+        let (refused_by, first_refused_at, stalled) = Default::default();
+        Self { replica, reason, origin, except, refused_by, first_refused_at, stalled, is_hedged: false }
+    }
+
     fn send_bytes(&self, ctx: &mut Context, store: &Store, to: NodeId, id: RequestId) {
         let StripeId { attempt_id, indices } = self.replica.stripe.clone();
         let (segment, origin, job) = (self.replica.segment.clone(), self.origin.clone(), store.job_of(attempt_id));
@@ -301,23 +367,38 @@ impl Push {
     fn joining(ctx: &Context, replica: Replica, reason: PushReason, holders: Holders, set: &ReplicaSet) -> Self {
         let was_intact = replica.segment.is_intact(replica.stripe.attempt_id.record);
         let origin = PushOrigin::Repair(RepairOrigin { holders, second_copy: set.second_copy(), was_intact }.into());
-        let except = set.co_holders().iter().copied().chain([ctx.me()]).collect();
-        Self { replica, reason, origin, except, refusals: 0, is_hedged: false }
+        Self::new(replica, reason, origin, set.co_holders().iter().copied().chain([ctx.me()]).collect())
     }
 
-    /// Returns the holder with which the new replica should not share a machine.
-    fn staying_holder(&self, ctx: &Context, peers: &Peers) -> NodeId {
-        let PushOrigin::Repair(origin) = &self.origin else { return ctx.me() };
+    /// Returns whether a commit cannot do without this replica.
+    fn is_required(&self) -> bool {
+        matches!(self.reason, PushReason::FirstReplica { .. } | PushReason::SecondReplica { is_optional: false, .. })
+    }
+
+    /// Returns the machine of the other replica, unless there is no such replica or no other machine.
+    fn machine_to_avoid(&self, ctx: &Context, peers: &Peers) -> Option<u32> {
         let is_staying =
             |&node: &NodeId| peers.membership().member_state(node).is_some_and(|it| !it.has_begun_to_drain());
-        origin.holders.iter().copied().rfind(is_staying).unwrap_or(ctx.me())
+        match (self.reason, &self.origin) {
+            (PushReason::Repair(Goal::AnotherMachine { than }), _) => Some(than),
+            _ if peers.membership().other_machines() == 0 => None,
+            (_, PushOrigin::Commit) => Some(ctx.me().machine()),
+            (_, PushOrigin::Repair(origin)) => {
+                origin.holders.iter().copied().rfind(is_staying).or(origin.holders.last().copied()).map(NodeId::machine)
+            }
+        }
     }
-}
 
-/// Returns whether any node outside `except` is healthy or only suspect. A result makes do with one replica only when
-/// every other node has been given up on. A suspect node may be back in a moment.
-fn has_possible_target(ctx: &Context, peers: &Peers, except: &[NodeId]) -> bool {
-    let is_isolated = peers.local_health() == LocalHealth::LongIsolated;
-    let mut within_reach = peers.membership().others().filter(|&node| !is_isolated || ctx.is_on_this_machine(node));
-    within_reach.any(|node| !except.contains(&node) && peers.health(ctx, node) < Health::GivenUp)
+    /// Returns a test of whether a node is still worth asking for room. Each refusal costs the sending of the replica,
+    /// so a search that has gone on for long passes over the other nodes of the machines that have refused.
+    fn untried(&self, now: Time) -> impl Fn(NodeId) -> bool {
+        let is_late = self.refused_by.len() >= LEAST_REFUSALS
+            && self.first_refused_at.is_some_and(|at| now - at >= SEARCH_FOR_ROOM_FOR);
+        let full: Set<u32> = self.refused_by.iter().filter(|_| is_late).map(|node| node.machine()).collect();
+        move |node| !self.except.contains(&node) && !full.contains(&node.machine()) && full.len() < LEAST_REFUSALS
+    }
+
+    fn is_stalled(&self, now: Time, node: NodeId) -> bool {
+        self.stalled.iter().any(|&(stalled, retry_at)| stalled == node && now < retry_at)
+    }
 }

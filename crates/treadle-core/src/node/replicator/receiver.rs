@@ -8,7 +8,7 @@ use super::replica_table::{ReplicaSet, ReplicaTable};
 use crate::Map;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
-use crate::node::store::{Store, StripeId};
+use crate::node::store::{Admission, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
 
@@ -54,15 +54,16 @@ impl Receiver {
         store: &Store,
         table: &mut ReplicaTable,
         (from, id): (NodeId, RequestId),
-        is_stored: bool,
+        admission: Admission,
     ) {
         let (stripe, origin) = self.unanswered.remove(&(from, id)).expect("each push is answered once");
-        let push_result = match is_stored {
+        let push_result = match admission {
             // This node began to drain while the store was making room. It may be about to leave, so it must not be
             // counted on.
-            true if peers.is_leaving() => PushResult::Declined,
-            true => PushResult::Stored,
-            false => PushResult::NoRoom,
+            Admission::Admitted if peers.is_leaving() => PushResult::Declined,
+            Admission::Admitted => PushResult::Stored,
+            Admission::Full => PushResult::NoRoom,
+            Admission::Stalled => PushResult::Stalled,
         };
         if push_result == PushResult::Stored {
             let (holders, second_copy) = match &origin {

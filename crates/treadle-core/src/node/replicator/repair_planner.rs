@@ -37,8 +37,12 @@ pub(super) struct ClusterView {
     pub is_draining: bool,
     /// A co-holder that is not listed here is dead.
     pub co_holders: Map<NodeId, CoHolder>,
-    /// A sample of the nodes that could take a replica now, with some from other machines if there are any.
+    /// A sample of the nodes that could take a replica now, from several machines if there are several.
     pub targets: Vec<NodeId>,
+    /// The membership lists a node on another machine.
+    pub spans_machines: bool,
+    /// Such a node has not been given up on.
+    pub reaches_another_machine: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +57,7 @@ impl ClusterView {
     }
 
     fn has_target(&self, set: &ReplicaSet, goal: Goal) -> bool {
-        self.targets.iter().any(|&node| !set.co_holders().contains(&node) && goal.accepts(self.me, node))
+        self.targets.iter().any(|&node| !set.co_holders().contains(&node) && goal.accepts(node))
     }
 }
 
@@ -61,21 +65,26 @@ impl ClusterView {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Goal {
     AnotherReplica,
-    /// The stripe has enough replicas, but they are all on this node's machine.
-    AnotherMachine,
+    /// The stripe has enough replicas, but those that are staying are all on this one machine.
+    AnotherMachine {
+        than: u32,
+    },
 }
 
 impl Goal {
-    pub fn accepts(self, source: NodeId, target: NodeId) -> bool {
-        self == Self::AnotherReplica || source.machine() != target.machine()
+    fn accepts(self, target: NodeId) -> bool {
+        self != Self::AnotherMachine { than: target.machine() }
     }
 }
 
 /// How safe this node's stripes were at the last tick, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Shortfall {
-    /// The stripes that should have two replicas, and of which this node has the only reachable one.
+    /// The stripes that should have two replicas, and of which this node has the only healthy one, or whose healthy
+    /// replicas are all on this machine although the cluster has another. Only one holder counts such a stripe.
     pub under_replicated: u64,
+    /// The stripes that lack a replica, or a second machine, even if every node that is only suspect comes back.
+    pub to_replace: u64,
     /// The stripes that must be copied before this node may leave. It is zero unless the node is draining.
     pub to_move: u64,
     /// The stripes that would be lost if this node left now. It is zero unless the node is draining.
@@ -104,8 +113,8 @@ struct Shortage {
     /// While a draining co-holder is expected to make the copies itself, this holds the group's size and when that size
     /// last changed.
     left_to_co_holder: Option<(u64, Time)>,
-    /// When a copy last failed. It is `None` if a copy has succeeded since.
-    failed_at: Option<Time>,
+    /// A copy has failed, and none has succeeded since.
+    has_failed: bool,
     retry_at: Time,
 }
 
@@ -114,7 +123,6 @@ struct Running {
     set: ReplicaSet,
     charge: u64,
     from_disk: bool,
-    loading_since: Option<Time>,
 }
 
 impl Shortage {
@@ -145,7 +153,7 @@ impl RepairPlanner {
             if need == Need::Nothing || !view.has_target(set, goal) {
                 continue;
             }
-            let fresh = Shortage { goal, cursor: 0, left_to_co_holder: None, failed_at: None, retry_at: now };
+            let fresh = Shortage { goal, cursor: 0, left_to_co_holder: None, has_failed: false, retry_at: now };
             let mut shortage = Shortage { goal, ..known.swap_remove(set).unwrap_or(fresh) };
             shortage.left_to_co_holder = match shortage.left_to_co_holder {
                 _ if need != Need::CopyByCoHolder => None,
@@ -161,28 +169,43 @@ impl RepairPlanner {
     fn judge(&mut self, set: &ReplicaSet, bytes: u64, view: &ClusterView) -> Need {
         let wanted = set.copies_wanted();
         let is_reachable = |co_holder: CoHolder| co_holder.health < Health::GivenUp;
+        let is_healthy = |co_holder: CoHolder| co_holder.health == Health::Healthy;
+        // Every holder on a machine sees that a stripe is confined to it, so the one with the lowest id answers for that.
+        let is_confined = |test: &dyn Fn(CoHolder) -> bool| {
+            set.second_copy()
+                && view.co_holders_where(set, test).all(|node| node.machine() == view.me.machine() && view.me < node)
+        };
         let is_short = 1 + view.co_holders_where(set, is_reachable).count() < wanted;
         // A suspect's replica is not replaced yet. But an operator who asks whether it is safe to go on must not count
         // on that replica.
-        let is_at_risk = 1 + view.co_holders_where(set, |it| it.health == Health::Healthy).count() < wanted;
+        let is_at_risk = 1 + view.co_holders_where(set, is_healthy).count() < wanted
+            || (view.spans_machines && is_confined(&is_healthy));
         self.shortfall.under_replicated += if is_at_risk { bytes } else { 0 };
+        let must_replace = is_short || (view.reaches_another_machine && is_confined(&is_reachable));
+        self.shortfall.to_replace += if must_replace { bytes } else { 0 };
 
         if view.is_draining {
             // Leaving cannot be undone, so a co-holder that is merely suspect does not count.
-            let safe = view.co_holders_where(set, |it| it.health == Health::Healthy && !it.is_draining).count();
-            let must_copy = safe == 0 || (safe < wanted && view.has_target(set, Goal::AnotherReplica));
-            self.shortfall.to_move += if must_copy { bytes } else { 0 };
-            self.shortfall.last_copies += if safe == 0 { bytes } else { 0 };
-            return if must_copy { Need::Copy(Goal::AnotherReplica) } else { Need::Nothing };
+            let safe: Vec<NodeId> = view.co_holders_where(set, |it| is_healthy(it) && !it.is_draining).collect();
+            let goal = match safe[..] {
+                _ if safe.len() < wanted => Some(Goal::AnotherReplica),
+                [first, ..] if set.second_copy() && safe.iter().all(|node| node.machine() == first.machine()) => {
+                    Some(Goal::AnotherMachine { than: first.machine() })
+                }
+                _ => None,
+            };
+            let goal = goal.filter(|&goal| safe.is_empty() || view.has_target(set, goal));
+            self.shortfall.to_move += if goal.is_some() { bytes } else { 0 };
+            self.shortfall.last_copies += if safe.is_empty() { bytes } else { 0 };
+            return goal.map_or(Need::Nothing, Need::Copy);
         }
-        let staying = || view.co_holders_where(set, |it| is_reachable(it) && !it.is_draining);
+        let is_staying = |co_holder: CoHolder| is_reachable(co_holder) && !co_holder.is_draining;
         if is_short {
             Need::Copy(Goal::AnotherReplica)
-        } else if 1 + staying().count() < wanted {
+        } else if 1 + view.co_holders_where(set, is_staying).count() < wanted {
             Need::CopyByCoHolder
-        } else if set.second_copy() && staying().all(|node| node.machine() == view.me.machine() && view.me < node) {
-            // Every holder sees the same problem, so the one with the lowest id solves it.
-            Need::Copy(Goal::AnotherMachine)
+        } else if is_confined(&is_staying) {
+            Need::Copy(Goal::AnotherMachine { than: view.me.machine() })
         } else {
             Need::Nothing
         }
@@ -213,11 +236,11 @@ impl RepairPlanner {
             };
             let (stripe, goal) = (&group.stripes[shortage.cursor % group.stripes.len()], shortage.goal);
             shortage.cursor = (shortage.cursor + 1) % group.stripes.len();
-            if !self.running.contains_key(stripe) && self.try_to_start(now, table, stripe, is_on_disk(stripe)) {
+            if !self.running.contains_key(stripe) && self.try_to_start(table, stripe, is_on_disk(stripe)) {
                 started.push((stripe.clone(), goal));
                 self.turn = turn + 1;
                 // After a failure, single stripes test whether copying works again.
-                if self.shortages[turn].failed_at.is_some() {
+                if self.shortages[turn].has_failed {
                     self.shortages[turn].retry_at = now + RETRY_REPAIR_AFTER;
                 }
             }
@@ -225,13 +248,13 @@ impl RepairPlanner {
         started
     }
 
-    fn try_to_start(&mut self, now: Time, table: &ReplicaTable, stripe: &StripeId, from_disk: bool) -> bool {
+    fn try_to_start(&mut self, table: &ReplicaTable, stripe: &StripeId, from_disk: bool) -> bool {
         let (bytes, set) = table.get(stripe).expect("only a stripe that is in the table is started");
         let (charge, charged) = (bytes.max(LEAST_CHARGE_BYTES), self.charged(from_disk));
         let fits = *charged == 0 || *charged + charge <= BUDGET_BYTES;
         if fits {
             *charged += charge;
-            let running = Running { set: set.clone(), charge, from_disk, loading_since: from_disk.then_some(now) };
+            let running = Running { set: set.clone(), charge, from_disk };
             self.running.insert(stripe.clone(), running);
         }
         fits
@@ -241,18 +264,13 @@ impl RepairPlanner {
         if from_disk { &mut self.charged_from_disk } else { &mut self.charged_from_memory }
     }
 
-    /// Call this when a stripe has been loaded from the disk.
-    pub fn loaded(&mut self, stripe: &StripeId) {
-        self.running.get_mut(stripe).expect("only a running copy is loaded").loading_since = None;
-    }
-
     /// Call this when a copy has ended. The copy `failed` if the stripe could not be read or no node took it.
     pub fn finished(&mut self, now: Time, stripe: &StripeId, failed: bool) {
         let running = self.running.remove(stripe).expect("each copy ends once");
         *self.charged(running.from_disk) -= running.charge;
         self.may_start = true;
         if let Some(shortage) = self.shortages.get_mut(&running.set) {
-            shortage.failed_at = failed.then_some(now);
+            shortage.has_failed = failed;
             shortage.retry_at = if failed { now + RETRY_REPAIR_AFTER } else { now };
         }
     }
@@ -260,18 +278,6 @@ impl RepairPlanner {
     /// Returns whether `start` should be called again without waiting for the next tick.
     pub fn has_work(&self) -> bool {
         self.may_start && !self.shortages.is_empty()
-    }
-
-    /// Returns whether every replica that can be replaced has been replaced, as of the last `assess`. A replica cannot
-    /// be replaced if no node could take it, if a copy has failed since `then`, or if the disk that holds it has
-    /// stalled.
-    pub fn is_settled_since(&self, now: Time, then: Time) -> bool {
-        let loads = || self.running.values().map(|running| running.loading_since);
-        let is_sending = loads().any(|since| since.is_none());
-        let disk_has_stalled = loads().flatten().any(|since| now - since >= REPAIR_STALLED_AFTER);
-        let cannot_be_repaired =
-            |shortage: &Shortage| !shortage.should_this_node_copy(now) || shortage.failed_at > Some(then);
-        !is_sending && (disk_has_stalled || self.shortages.values().all(cannot_be_repaired))
     }
 
     pub fn shortfall(&self) -> Shortfall {

@@ -5,7 +5,7 @@ use super::co_holder_verification::CoHolderVerification;
 use super::pusher::{EndedPush, PushReason, Pusher, Replica};
 use super::repair_planner::{ClusterView, CoHolder, Goal, RepairPlanner};
 use super::replica_table::ReplicaTable;
-use super::targets::{last_resort_targets, may_push_to};
+use super::targets::can_take_replicas;
 use crate::Map;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
@@ -16,9 +16,8 @@ use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::segment::{Contents, Segment};
 
-/// How many possible targets the planner is shown from this machine, and how many from other machines. The number only
-/// has to exceed the number of a stripe's living co-holders, for the sample to show whether the stripe has anywhere to
-/// go.
+/// The planner is shown up to this many possible targets from each of this many machines. The number only has to exceed
+/// the number of a stripe's living co-holders, for the sample to show whether the stripe has anywhere to go.
 const TARGET_SAMPLE: usize = 8;
 
 #[derive(Debug, Default)]
@@ -43,7 +42,7 @@ impl Repairer {
     /// Describes the cluster to the planner, which then works out which stripes need copying.
     pub fn assess(
         &mut self,
-        ctx: &Context,
+        ctx: &mut Context,
         peers: &mut Peers,
         table: &ReplicaTable,
         verification: &CoHolderVerification,
@@ -56,6 +55,14 @@ impl Repairer {
         }
         view.co_holders.keys().for_each(|&node| peers.watch(ctx, node));
         self.planner.assess(ctx.now(), table, &view);
+        // A machine that this node has never talked to may be the only one left to take its replicas.
+        let is_remote = |node: &NodeId| node.machine() != view.me.machine();
+        if self.planner.shortfall().under_replicated > 0
+            && !peers.detector().answering_nodes().filter(is_remote).any(|node| can_take_replicas(ctx, peers, node))
+        {
+            let remote = peers.membership().others().filter(is_remote).collect();
+            peers.search_among(ctx, remote);
+        }
     }
 
     /// Starts the copies that the planner chooses. A stripe in memory is pushed at once, and one on disk is loaded
@@ -108,7 +115,6 @@ impl Repairer {
         mut results: Vec<IoResult>,
     ) -> Option<(Replica, Goal)> {
         let RepairLoad { goal, contents, file } = self.loading.remove(&stripe).expect("each load ends once");
-        self.planner.loaded(&stripe);
         let result = results.pop().expect("packing gives one result");
         match result.map(|data| Segment { contents, data: data.into() }) {
             Ok(segment) if segment.is_intact(stripe.attempt_id.record) => {
@@ -162,16 +168,30 @@ fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterVi
         let health = if others_have_given_up { Health::GivenUp } else { health };
         (health != Health::Dead).then_some((node, CoHolder { health, is_draining: state.has_begun_to_drain() }))
     };
-    let sample = |is_here: bool| {
-        let nodes = peers.membership().others().filter(move |&node| ctx.is_on_this_machine(node) == is_here);
-        nodes.filter(|&node| may_push_to(ctx, peers, node)).take(TARGET_SAMPLE)
-    };
-    let targets = || sample(false).chain(sample(true)).chain(last_resort_targets(ctx, peers).take(TARGET_SAMPLE));
     let has_replicas = table.groups().next().is_some();
+    let spans_machines = peers.membership().other_machines() > 0;
     ClusterView {
         me: ctx.me(),
         is_draining: peers.is_leaving(),
         co_holders: table.co_holders().filter_map(describe).collect(),
-        targets: if has_replicas { targets().collect() } else { Vec::new() },
+        targets: if has_replicas { sample_targets(ctx, peers) } else { Vec::new() },
+        spans_machines,
+        reaches_another_machine: has_replicas
+            && spans_machines
+            && peers.within_reach(ctx).any(|node| !ctx.is_on_this_machine(node)),
     }
+}
+
+fn sample_targets(ctx: &Context, peers: &Peers) -> Vec<NodeId> {
+    let (mut targets, mut by_machine) = (Vec::new(), Map::<u32, usize>::default());
+    for node in peers.membership().others() {
+        if by_machine.len() == TARGET_SAMPLE {
+            break;
+        }
+        if by_machine.get(&node.machine()) != Some(&TARGET_SAMPLE) && can_take_replicas(ctx, peers, node) {
+            *by_machine.entry(node.machine()).or_default() += 1;
+            targets.push(node);
+        }
+    }
+    targets
 }

@@ -21,8 +21,6 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::{SCRUB_EVERY, SCRUB_FROM_AGE};
 
 const BACKGROUND_BYTES_PER_SECOND: u64 = 8 << 20;
-/// However often nodes join the cluster, their requests make a node read no faster than this on average.
-const REREAD_BYTES_PER_SECOND: u64 = 64 << 20;
 /// A batch ends with the replica that takes it past this size.
 const BATCH_BYTES: u64 = 4 << 20;
 /// A smaller replica is charged this much, which bounds the number of replicas in a batch.
@@ -66,13 +64,9 @@ pub(super) enum Verification {
 }
 
 impl ScrubPlanner {
-    /// Queues a holder's request to verify these replicas. An earlier verification is reused for as long as it takes to
-    /// read `reuse_for_bytes` at [`REREAD_BYTES_PER_SECOND`]. Pass zero to have every replica read again.
-    pub fn request(&mut self, now: Time, holder: NodeId, mut replicas: Vec<StripeId>, reuse_for_bytes: u64) {
-        self.remove_verified_since(
-            &mut replicas,
-            now.earlier_by(time_to_read(reuse_for_bytes, REREAD_BYTES_PER_SECOND)),
-        );
+    /// Queues a holder's request to verify these replicas. Each is read again, however lately it was verified, because
+    /// a node is about to be stopped on the strength of the answer.
+    pub fn request(&mut self, holder: NodeId, replicas: Vec<StripeId>) {
         self.requests.push_back(Request { holder, unverified: replicas, is_complete: true });
     }
 
@@ -88,12 +82,8 @@ impl ScrubPlanner {
         is_stored: impl Fn(&StripeId) -> bool,
     ) {
         self.verified_at.retain(|stripe, _| is_stored(stripe));
-        self.remove_verified_since(&mut old_replicas, now.earlier_by(SCRUB_EVERY));
+        old_replicas.retain(|stripe| self.verified_at.get(stripe).is_none_or(|&at| at <= now.earlier_by(SCRUB_EVERY)));
         (self.background, self.next_pass_at) = (old_replicas, now + SCRUB_FROM_AGE);
-    }
-
-    fn remove_verified_since(&self, replicas: &mut Vec<StripeId>, since: Time) {
-        replicas.retain(|stripe| self.verified_at.get(stripe).is_none_or(|&at| at <= since));
     }
 
     /// A replica has arrived in a repair, and was verified then. One that was known to be damaged at its source was
@@ -187,7 +177,7 @@ mod tests {
     fn a_request_is_answered_after_its_last_replica_and_says_whether_all_could_be_read() {
         for (first, is_complete) in [(Verification::Gone, true), (Verification::Unreadable, false)] {
             let mut planner = ScrubPlanner::default();
-            planner.request(START, holder(), stripes(2), 0);
+            planner.request(holder(), stripes(2));
             run_batch(&mut planner, START, first);
             assert_eq!(planner.take_answer(), None);
             run_batch(&mut planner, START, Verification::Intact);
@@ -196,14 +186,11 @@ mod tests {
     }
 
     #[test]
-    fn a_recent_verification_is_reused_only_by_a_large_store() {
-        for (reuse_for_bytes, read_again) in [(0, 1), (REREAD_BYTES_PER_SECOND, 1), (100 * REREAD_BYTES_PER_SECOND, 0)]
-        {
-            let (mut planner, later) = (ScrubPlanner::default(), START + Duration::from_secs(10));
-            planner.note_repair(START, stripe(0, 0..1), true);
-            planner.request(later, holder(), stripes(1), reuse_for_bytes);
-            assert_eq!(run_batch(&mut planner, later, Verification::Intact), read_again);
-        }
+    fn a_request_reads_even_a_replica_that_has_just_been_verified() {
+        let mut planner = ScrubPlanner::default();
+        planner.note_repair(START, stripe(0, 0..1), true);
+        planner.request(holder(), stripes(1));
+        assert_eq!(run_batch(&mut planner, START, Verification::Intact), 1);
     }
 
     #[test]

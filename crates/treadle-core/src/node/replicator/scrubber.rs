@@ -29,17 +29,9 @@ struct ScrubRead {
 
 impl Scrubber {
     /// A co-holder wants the replicas that it shares with this node verified.
-    pub fn on_request(
-        &mut self,
-        ctx: &Context,
-        store: &Store,
-        table: &ReplicaTable,
-        co_holder: NodeId,
-        must_read_all: bool,
-    ) {
+    pub fn on_request(&mut self, table: &ReplicaTable, co_holder: NodeId) {
         let shared = stripes_where(table, |set| set.co_holders().contains(&co_holder)).cloned().collect();
-        let stored_bytes = store.parts().memory_bytes() + store.parts().spilled_bytes();
-        self.planner.request(ctx.now(), co_holder, shared, if must_read_all { 0 } else { stored_bytes });
+        self.planner.request(co_holder, shared);
     }
 
     pub fn note_repair(&mut self, ctx: &Context, stripe: StripeId, was_intact: bool) {

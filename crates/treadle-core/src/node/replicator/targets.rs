@@ -1,5 +1,8 @@
 //! Chooses the nodes that get this node's replicas.
 //!
+//! A replica goes to another machine than the one that has the other replica. The `pusher` says which nodes a replica
+//! may go to, and this module ranks them.
+//!
 //! Every node stripes its results along its own row of the grid. Stripe `s` of every task therefore lands in column
 //! `s`, and a reader of that stripe needs only that column. Each node then has about 2 sqrt(N) peers and not N. A small
 //! cluster is a single row, in which each stripe lands on the node that will read it. A job that is confined to a node
@@ -8,13 +11,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Map;
 use crate::node::cluster::{Grid, LocalHealth, Peers};
 use crate::node::context::Context;
-use crate::protocol::ids::{JobId, NodeId};
-use crate::protocol::member::{MemberState, MemberStatus};
+use crate::protocol::ids::{Endpoint, JobId, NodeId};
+use crate::protocol::member::MemberStatus;
 use crate::protocol::replica_locations::StripeRow;
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 /// A result with fewer pieces than this is not worth striping, and goes whole to one node.
 const STRIPE_FROM_PIECES: u32 = 4;
@@ -34,6 +37,8 @@ pub(super) struct TargetSelector {
     used_at: Time,
     /// The rows of the jobs that are confined to node sets. No row here is empty.
     rows_of_jobs: Map<JobId, StripeRow>,
+    /// When each node last refused a replica, unless it has stored one since.
+    refused_at: Map<NodeId, Time>,
 }
 
 impl TargetSelector {
@@ -43,6 +48,14 @@ impl TargetSelector {
 
     pub fn set_row_of_job(&mut self, job: JobId, row: StripeRow) {
         _ = if row.is_empty() { self.rows_of_jobs.remove(&job) } else { self.rows_of_jobs.insert(job, row) };
+    }
+
+    pub fn note_refusal(&mut self, now: Time, node: NodeId) {
+        self.refused_at.insert(node, now);
+    }
+
+    pub fn forget_refusals_by(&mut self, node: NodeId) {
+        self.refused_at.remove(&node);
     }
 
     /// Brings this node's row up to date with the membership, if the row is stale and may change now.
@@ -65,8 +78,10 @@ impl TargetSelector {
         let row = self.row_of_job(job).cloned().unwrap_or_else(|| self.grid_row_without_driver(peers, job));
         let (me, pieces) = (ctx.me(), pieces as usize);
         if row.len() < 2 || pieces < STRIPE_FROM_PIECES as usize {
-            let target =
-                self.choose_in_row_of_job(ctx, peers, job, me, &[me]).or_else(|| self.choose(ctx, peers, me, &[me]));
+            let is_alone = peers.membership().other_machines() == 0;
+            let is_allowed = |node: NodeId| node != me && (is_alone || node.machine() != me.machine());
+            let in_row = self.choose_in_row_of_job(ctx, peers, job, is_allowed);
+            let target = in_row.or_else(|| self.choose(ctx, peers, is_allowed, &[]));
             target.or_else(|| peers.membership().others().next()).into_iter().collect()
         } else if pieces < row.len() {
             (0..pieces).map(|stripe| row[stripe * row.len() / pieces]).collect()
@@ -94,83 +109,90 @@ impl TargetSelector {
         self.rows_of_jobs.get(&job?)
     }
 
-    /// Chooses a node of the job's own row that can take a replica. The node is on another machine than `co_holder`,
-    /// unless the whole row is on that machine.
+    /// Chooses a node of the job's own row that can take a replica.
     pub fn choose_in_row_of_job(
         &self,
         ctx: &mut Context,
         peers: &Peers,
         job: Option<JobId>,
-        co_holder: NodeId,
-        except: &[NodeId],
+        is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let row = self.row_of_job(job)?;
-        let is_one_machine = row.iter().all(|node| node.machine() == co_holder.machine());
-        let is_eligible = |node: &NodeId| {
-            (is_one_machine || node.machine() != co_holder.machine())
-                && !except.contains(node)
-                && may_push_to(ctx, peers, *node)
-        };
-        let candidates: Vec<NodeId> = row.iter().copied().filter(is_eligible).collect();
-        ctx.rng.choice(candidates)
+        choose_in_row(ctx, peers, self.row_of_job(job)?, is_allowed)
     }
 
     /// Returns the node that takes a stripe which was meant for `intended`. That node is in the same column and on a
     /// third machine, because the nodes of one machine usually fall silent together. Only one fallback is tried: if it
     /// is silent too, this node may be the one that is partitioned.
-    pub fn fallback_for(&self, ctx: &Context, peers: &Peers, intended: NodeId, except: &[NodeId]) -> Option<NodeId> {
+    pub fn fallback_for(&self, ctx: &Context, peers: &Peers, intended: NodeId) -> Option<NodeId> {
         let is_usable = |node: NodeId| {
             node.machine() != intended.machine()
                 && !ctx.is_on_this_machine(node)
                 && peers.status(node) == MemberStatus::Alive
         };
-        self.grid
-            .fallback_in_column(intended, is_usable)
-            .filter(|&node| !except.contains(&node) && may_push_to(ctx, peers, node))
+        self.grid.fallback_in_column(intended, is_usable).filter(|&node| may_push_to(ctx, peers, node))
     }
 
-    /// Chooses any node that seems able to take a replica. It prefers a node on another machine than `co_holder`, which
-    /// has the other replica. Among those it prefers a node to which this node already has a link.
-    pub fn choose(&self, ctx: &mut Context, peers: &Peers, co_holder: NodeId, except: &[NodeId]) -> Option<NodeId> {
-        let is_eligible = |node: &NodeId| !except.contains(node) && may_push_to(ctx, peers, *node);
-        let is_apart = |node: &NodeId| node.machine() != co_holder.machine();
-        let is_ideal = |node: &NodeId| is_apart(node) && is_eligible(node);
-        let mut candidates: Vec<NodeId> = self.row.iter().copied().filter(is_ideal).collect();
-        // A node that is not watched only seems healthy, which counts for little while many watched nodes are silent.
-        if candidates.is_empty() || peers.local_health() >= LocalHealth::Degraded {
-            candidates = peers.detector().watched_nodes().filter(is_ideal).collect();
+    /// Chooses the allowed node that is likeliest to take a replica which the nodes in `refused_by` have refused. The
+    /// nodes of one machine share a disk and fall silent together, so each machine is judged as a whole first.
+    pub fn choose(
+        &self,
+        ctx: &mut Context,
+        peers: &Peers,
+        is_allowed: impl Fn(NodeId) -> bool,
+        refused_by: &[NodeId],
+    ) -> Option<NodeId> {
+        let local_health = peers.local_health();
+        if refused_by.is_empty()
+            && local_health == LocalHealth::Good
+            && let Some(node) = choose_in_row(ctx, peers, &self.row, &is_allowed)
+        {
+            return Some(node);
         }
-        if candidates.is_empty() && peers.local_health() < LocalHealth::Isolated {
-            candidates = peers.membership().others().filter(is_ideal).collect();
-        }
-        // A degraded node on another machine comes before a good node on the same machine, because it survives the loss
-        // of that machine.
-        if candidates.is_empty() {
-            candidates =
-                last_resort_targets(ctx, peers).filter(|node| is_apart(node) && !except.contains(node)).collect();
-        }
-        if candidates.is_empty() {
-            let is_near = |node: &NodeId| !is_apart(node) || ctx.is_on_this_machine(*node);
-            candidates = peers.membership().others().filter(|node| is_near(node) && is_eligible(node)).collect();
-        }
-        if candidates.is_empty() {
-            candidates = last_resort_targets(ctx, peers).filter(|node| !except.contains(node)).collect();
-        }
+        let answering: Set<NodeId> = peers.detector().answering_nodes().collect();
+        let machine_of = |(endpoint, _)| if let Endpoint::Node(node) = endpoint { Some(node.machine()) } else { None };
+        let in_trouble: Set<u32> = peers.detector().unhealthy().filter_map(machine_of).collect();
+        let rank = |node: NodeId| {
+            // A node that has never answered only seems healthy, which counts for little while many others are silent.
+            let is_in_doubt = !answering.contains(&node)
+                && (local_health > LocalHealth::Good || in_trouble.contains(&node.machine()));
+            (
+                !may_push_to(ctx, peers, node),
+                refused_by.iter().filter(|refuser| refuser.machine() == node.machine()).count(),
+                is_in_doubt.then(|| in_trouble.contains(&node.machine())),
+                self.refused_at.get(&node).copied(),
+                !answering.contains(&node),
+            )
+        };
+        let is_worth_trying = |node: NodeId| local_health < LocalHealth::Isolated || answering.contains(&node);
+        let is_candidate = |&node: &NodeId| {
+            is_allowed(node)
+                && can_take_replicas(ctx, peers, node)
+                && (is_worth_trying(node) || ctx.is_on_this_machine(node))
+        };
+        let ranked: Vec<_> = peers.within_reach(ctx).filter(is_candidate).map(|node| (rank(node), node)).collect();
+        let best = ranked.iter().map(|&(rank, _)| rank).min()?;
+        let candidates: Vec<NodeId> = ranked.iter().filter(|(rank, _)| *rank == best).map(|&(_, node)| node).collect();
         ctx.rng.choice(candidates)
     }
+}
+
+fn choose_in_row(
+    ctx: &mut Context,
+    peers: &Peers,
+    row: &[NodeId],
+    is_allowed: impl Fn(NodeId) -> bool,
+) -> Option<NodeId> {
+    let candidates: Vec<NodeId> =
+        row.iter().copied().filter(|&node| is_allowed(node) && may_push_to(ctx, peers, node)).collect();
+    ctx.rng.choice(candidates)
 }
 
 pub(super) fn may_push_to(ctx: &Context, peers: &Peers, node: NodeId) -> bool {
     peers.is_healthy(ctx, node) && peers.status(node) == MemberStatus::Alive && !peers.is_partitioned_from(ctx, node)
 }
 
-/// Lists the nodes that answer this node well, but are degraded or can be reached only through relays. A replica on such
-/// a node is better than no replica.
-pub(super) fn last_resort_targets(ctx: &Context, peers: &Peers) -> impl Iterator<Item = NodeId> {
-    let is_second_best = |state: &&MemberState| match state.status {
-        MemberStatus::Alive => peers.is_partitioned_from(ctx, state.member.id),
-        status => status == MemberStatus::Degraded,
-    };
-    let states = peers.membership().member_states().filter(is_second_best);
-    states.map(|state| state.member.id).filter(|&node| node != ctx.me() && peers.is_healthy(ctx, node))
+/// This is also true of a node that answers well, but is degraded or can be reached only through relays. A replica on
+/// such a node is better than none.
+pub(super) fn can_take_replicas(ctx: &Context, peers: &Peers, node: NodeId) -> bool {
+    peers.is_healthy(ctx, node) && peers.status(node) <= MemberStatus::Degraded
 }

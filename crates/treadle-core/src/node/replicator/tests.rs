@@ -18,8 +18,8 @@ fn stripe() -> StripeId {
 
 impl Fixture {
     fn with_other_nodes(count: u32) -> Self {
-        let ((ctx, cluster), mut replicator) = (cluster_with((1..=count).map(node)), Replicator::default());
-        replicator.on_member_changed(&ctx, false);
+        let ((mut ctx, cluster), mut replicator) = (cluster_with((1..=count).map(node)), Replicator::default());
+        replicator.on_member_changed(&mut ctx, false);
         Self { ctx, cluster, store: Store::default(), replicator }
     }
 
@@ -34,7 +34,8 @@ impl Fixture {
             job: None,
         };
         replicator.commit(ctx, cluster.peers_mut(), store, request);
-        replicator.on_admission_decided(ctx, cluster.peers_mut(), store, ReplyTo::Commit(attempt(0)), has_room);
+        let admission = if has_room { Admission::Admitted } else { Admission::Full };
+        replicator.on_admission_decided(ctx, cluster.peers_mut(), store, ReplyTo::Commit(attempt(0)), admission);
     }
 
     /// Returns the target and the id of each push that has been sent.
@@ -159,6 +160,12 @@ fn a_replica_is_declined_if_the_node_began_to_drain_while_the_store_made_room() 
     let (replica, id) = (Replica { stripe: stripe(), segment: output(0, 1) }, RequestId(1));
     replicator.on_push(&mut ctx, cluster.peers_mut(), &mut store, (node(1), id), replica, PushOrigin::Commit);
     cluster.publish_own_status(&ctx, MemberStatus::Draining);
-    replicator.on_admission_decided(&mut ctx, cluster.peers_mut(), &store, ReplyTo::Push(node(1), id), true);
+    replicator.on_admission_decided(
+        &mut ctx,
+        cluster.peers_mut(),
+        &store,
+        ReplyTo::Push(node(1), id),
+        Admission::Admitted,
+    );
     assert!(matches!(sent_to_nodes(&mut ctx)[..], [(_, NodeToNode::Pushed { push_result: PushResult::Declined, .. })]));
 }

@@ -97,7 +97,11 @@ impl DiskMonitor {
 
     /// Returns whether it is futile to wait for spills to make room in memory.
     pub fn is_unwritable(&self, now: Time) -> bool {
-        if self.writes.is_empty() { !self.may_write(now) } else { now - self.write_progress_at >= DISK_UNUSABLE_AFTER }
+        if self.writes.is_empty() { !self.may_write(now) } else { self.are_writes_stalled(now) }
+    }
+
+    pub fn are_writes_stalled(&self, now: Time) -> bool {
+        !self.writes.is_empty() && now - self.write_progress_at >= DISK_UNUSABLE_AFTER
     }
 }
 

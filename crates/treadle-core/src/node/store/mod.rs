@@ -36,7 +36,7 @@ use self::compactor::{Compaction, Compactor};
 use self::io_scheduler::IoScheduler;
 pub(super) use self::parts::{Part, PartId, PartTable, Place, Role, StripeId};
 use self::replica_reports::ReplicaReporter;
-pub(super) use self::spill_manager::ReplyTo;
+pub(super) use self::spill_manager::{Admission, ReplyTo};
 use self::spill_manager::{Spill, SpillManager};
 use self::worker_jobs::WorkerJobs;
 use crate::Set;
@@ -70,7 +70,7 @@ pub(crate) struct Store {
 #[derive(Debug)]
 pub(crate) enum StoreEvent {
     /// The store has admitted a part that was given to [`Store::insert`], or has refused it for lack of room.
-    AdmissionDecided { reply_to: ReplyTo, is_admitted: bool },
+    AdmissionDecided { reply_to: ReplyTo, admission: Admission },
     /// An I/O job that was given to [`Store::load`] has ended, with these results.
     Loaded(LoadFor, Vec<IoResult>),
     /// These pieces were corrupt and have been removed. This event comes before the `Changed` for the same removal.
@@ -158,6 +158,10 @@ impl Store {
         self.is_dirty = true;
     }
 
+    pub fn are_writes_stalled(&self, ctx: &Context) -> bool {
+        self.io.disk().are_writes_stalled(ctx.now())
+    }
+
     pub fn needs_to_make_room(&self) -> bool {
         self.is_dirty
     }
@@ -174,10 +178,9 @@ impl Store {
         for (job, compaction) in self.compactor.start(ctx, &mut self.parts) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Compaction(compaction.into()));
         }
-        while let Some((reply_to, is_admitted)) =
-            self.spill_manager.next_admission(ctx, &mut self.parts, self.io.disk())
+        while let Some((reply_to, admission)) = self.spill_manager.next_admission(ctx, &mut self.parts, self.io.disk())
         {
-            self.events.push_back(StoreEvent::AdmissionDecided { reply_to, is_admitted });
+            self.events.push_back(StoreEvent::AdmissionDecided { reply_to, admission });
         }
         self.parts.take_unused_files().into_iter().for_each(|file| ctx.emit(Effect::Delete(file)));
     }

@@ -48,6 +48,16 @@ pub(crate) enum ReplyTo {
     Push(NodeId, RequestId),
 }
 
+/// What the store has decided about a new part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Admitted,
+    /// The part is refused, because it does not fit in memory and the disk takes no more.
+    Full,
+    /// The part is refused for now, because it does not fit in memory and the disk has stalled.
+    Stalled,
+}
+
 /// The spill of one part. The part may be compacted or removed while the spill runs.
 #[derive(Debug)]
 pub(super) struct Spill {
@@ -70,21 +80,21 @@ impl SpillManager {
         self.awaiting_room.iter().any(|&(_, waiting, _)| waiting == part)
     }
 
-    /// Decides on one waiting part, if it can, and returns whether that part is admitted. The oldest parts are admitted
+    /// Decides on one waiting part, if it can, and returns the decision. The oldest parts are admitted
     /// once everything fits. If the disk cannot make room, the newest parts are refused until the rest fit.
     pub fn next_admission(
         &mut self,
         ctx: &Context,
         parts: &mut PartTable,
         disk: &DiskMonitor,
-    ) -> Option<(ReplyTo, bool)> {
+    ) -> Option<(ReplyTo, Admission)> {
         if parts.memory_bytes() <= ctx.member().store_bytes {
             let (attempt_id, part, reply_to) = self.awaiting_room.pop_front()?;
-            return Some((reply_to, parts.get(attempt_id, part).is_some()));
+            return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));
         }
         let (attempt_id, part, reply_to) = self.awaiting_room.pop_back_if(|_| disk.is_unwritable(ctx.now()))?;
         parts.remove_part(attempt_id, part);
-        Some((reply_to, false))
+        Some((reply_to, if disk.are_writes_stalled(ctx.now()) { Admission::Stalled } else { Admission::Full }))
     }
 
     /// Returns the next spill to start, if one should start now.

@@ -56,10 +56,10 @@ impl Fixture {
         let count = |wanted| {
             events
                 .iter()
-                .filter(|it| matches!(it, StoreEvent::AdmissionDecided { is_admitted, .. } if *is_admitted == wanted))
+                .filter(|it| matches!(it, StoreEvent::AdmissionDecided { admission, .. } if *admission == wanted))
                 .count()
         };
-        (count(true), count(false))
+        (count(Admission::Admitted), count(Admission::Full))
     }
 
     /// Returns a store in which the first part is on disk, and the job that is loading a byte of that part.

@@ -31,6 +31,7 @@ use super::objects::{DeclaredLoss, Objects, Record, RecordScan, SearchResult};
 use super::placement::Placement;
 use super::session::{Context, HealthChanges};
 use super::tasks::Tasks;
+use crate::Set;
 use crate::protocol::failure::Loss;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId, RecordId};
 use crate::protocol::member::Health;
@@ -128,6 +129,26 @@ impl Recovery {
 
     pub fn on_replica_lost(&mut self, objects: &mut Objects, node: NodeId, attempt_id: AttemptId, indices: Range<u32>) {
         self.holder_reports.on_replica_lost(objects, node, attempt_id, indices);
+    }
+
+    /// A restarted node wants to know whether the cluster can do without these silent nodes. A holder that answers speaks
+    /// for its own replicas, so only the stripes that have no such holder are looked for here.
+    pub fn on_asked_about_absent_nodes(
+        &self,
+        ctx: &mut Context,
+        objects: &Objects,
+        node: NodeId,
+        id: RequestId,
+        absent: &[NodeId],
+    ) {
+        let absent: Set<NodeId> = absent.iter().copied().collect();
+        let answer = objects.holders().any(|holder| absent.contains(&holder))
+            && objects.iter().any(|(id, record)| {
+                record.has_refs()
+                    && objects.judges_replicas_of(ctx, id)
+                    && Stripes::of(ctx, &self.stalled_disks, objects, id).is_any_only_on(&absent)
+            });
+        ctx.send_to_node(node, OwnerToNode::DependsOnAbsentNodes { id, answer });
     }
 
     pub fn on_reports_flushed(&mut self, node: NodeId, id: RequestId) {

@@ -5,14 +5,14 @@
 
 use std::ops::Range;
 
-use crate::Map;
 use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
-use crate::protocol::member::Health;
+use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{GIVE_UP_AFTER, LOSS_DEADLINE};
+use crate::{Map, Set};
 
 /// The nodes that have reported a stalled disk with replicas of this process's records on it.
 #[derive(Debug, Default)]
@@ -87,6 +87,18 @@ impl<'a> Stripes<'a> {
     pub fn health_of_each(&self) -> Vec<(Range<u32>, Health)> {
         let Some(locations) = self.record.locations() else { return Vec::new() };
         self.wanted(locations).map(|stripe| (locations.indices_of(stripe), self.health(locations, stripe))).collect()
+    }
+
+    /// Whether some stripe has a replica on one of these nodes, and none on any other node that may be alive.
+    pub fn is_any_only_on(&self, nodes: &Set<NodeId>) -> bool {
+        let Some(locations) = self.record.locations() else { return false };
+        let is_gone = |node: NodeId| {
+            self.ctx.is_dead(node) || self.ctx.cluster().status(node).is_some_and(|it| it >= MemberStatus::Expired)
+        };
+        self.wanted(locations).map(|stripe| locations.holders(stripe)).any(|holders| {
+            holders.iter().any(|node| nodes.contains(node))
+                && holders.iter().all(|&node| nodes.contains(&node) || is_gone(node))
+        })
     }
 
     /// When every stripe was last known to have a good replica.

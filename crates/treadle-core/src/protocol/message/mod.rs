@@ -104,8 +104,8 @@ impl Message {
     /// Whether two nodes may exchange this message through a relay. Any other message between two nodes makes them open
     /// a direct link.
     pub(crate) fn may_be_relayed(&self) -> bool {
-        use NodeToNode::{AwaitRepairs, Fetch, Fetched, RepairsDone};
-        matches!(self, Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs(_) | RepairsDone))
+        use NodeToNode::{AwaitRepairs, Fetch, Fetched, RepairStatus};
+        matches!(self, Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs { .. } | RepairStatus { .. }))
     }
 
     /// Whether this message has pieces that a process is reading.

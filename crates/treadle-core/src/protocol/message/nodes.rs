@@ -9,6 +9,7 @@ use super::{LIST_LIMIT, RequestId};
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::MemberState;
 use crate::protocol::replica_locations::Holders;
+use crate::protocol::report::Obstacle;
 use crate::protocol::segment::Segment;
 use crate::protocol::speed::Speed;
 use crate::protocol::wire::Blobs;
@@ -64,14 +65,15 @@ pub enum NodeToNode {
     /// From a node that was thought to hold a stripe, to the stripe's other holders: says that the sender has no good
     /// replica.
     ReplicaLost { attempt_id: AttemptId, indices: Range<u32> },
-    /// From a node that is catching up to the other nodes, with the sender's own state. Answered by `RepairsDone`.
-    AwaitRepairs(MemberState),
-    /// Answers `AwaitRepairs`, once the sender has replaced every lost replica that it can.
-    RepairsDone,
-    /// Asks the receiver to verify the replicas that it shares with the sender. Answered by `ReplicaLost` for each one that
-    /// is damaged, and then by `ReplicasVerified`. Unless `must_read_all` is set, a large store may skip the replicas that
-    /// it has verified lately.
-    VerifyReplicas { must_read_all: bool },
+    /// From a node that is catching up to the other nodes, with the sender's own state and the nodes that it has
+    /// stopped waiting for. Answered by `RepairStatus`, and again whenever that changes, until the sender has caught up.
+    AwaitRepairs { id: RequestId, state: MemberState, absent: Vec<NodeId> },
+    /// Answers `AwaitRepairs`. There is no obstacle once everything that the sender and its processes know of has its
+    /// copies.
+    RepairStatus { id: RequestId, obstacle: Option<Obstacle> },
+    /// Asks the receiver to read and verify the replicas that it shares with the sender. Answered by `ReplicaLost` for
+    /// each one that is damaged, and then by `ReplicasVerified`.
+    VerifyReplicas,
     /// Answers `VerifyReplicas`. `is_complete` is false if the sender could not read some of the replicas.
     ReplicasVerified { is_complete: bool },
     /// From a draining node to each node that shares a stripe with it, with the sender's own state. Answered by
@@ -119,6 +121,8 @@ pub const RESERVE_FROM_BYTES: u64 = 16 << 20;
 pub enum PushResult {
     Stored,
     NoRoom,
+    /// The receiver has no room while its disk is stalled, so it is worth asking again later.
+    Stalled,
     /// The receiver is leaving, or the record's owner is dead.
     Declined,
     /// The replica was damaged on its way, so it is worth sending again.

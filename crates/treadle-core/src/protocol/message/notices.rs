@@ -105,6 +105,9 @@ pub enum NodeToOwner {
     /// To a process that subscribes to the membership: lists all the nodes that this node reaches only through relays,
     /// because of a partial partition.
     PartitionedNodes(Vec<NodeId>),
+    /// To a process, on behalf of a node that is catching up: asks whether any of its objects has replicas only on
+    /// these silent nodes. Answered by `DependsOnAbsentNodes`.
+    AskAboutAbsentNodes { id: RequestId, absent: Vec<NodeId> },
     /// To a worker, before its first task: describes the job that the worker runs for.
     DefineJob(Arc<Job>),
     /// To a worker, before its first task: asks it to install the packages of the environment that has these settings.

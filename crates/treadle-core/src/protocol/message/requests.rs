@@ -103,6 +103,8 @@ pub enum OwnerToNode {
     /// Is like `Put` with two replicas, for a value that is already saved in the process's memory and that an heir is
     /// waiting for. The answer does not wait for a second node that is out of reach or full.
     PutForHeir { attempt_id: AttemptId, segment: Segment },
+    /// Answers `AskAboutAbsentNodes`.
+    DependsOnAbsentNodes { id: RequestId, answer: bool },
     /// Asks for the cluster's membership. Answered by `Membership`, at once and whenever the membership changes.
     SubscribeToMembership,
     /// Says how much of the cluster the process could use. Answered by `NodeSet`, at once and whenever the set changes,

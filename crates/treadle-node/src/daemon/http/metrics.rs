@@ -79,7 +79,7 @@ fn gauges(report: &NodeReport, job_stats: &[JobStats]) -> Vec<Sample> {
             "1 while its transfers with most other nodes fail, or its machine is far slower than theirs",
             u64::from(report.member_state.status == MemberStatus::Degraded),
         ),
-        ("catching_up", "1 until the copies that a lost predecessor held are replaced", report.is_catching_up.into()),
+        ("catching_up", "1 until this node has found that everything has its copies", report.is_catching_up.into()),
         ("workers", "Worker processes", report.workers as u64),
         ("worker_memory_bytes", "Memory that workers use", job_stats.iter().map(|stats| stats.memory_bytes).sum()),
         ("worker_memory_capacity_bytes", "Memory on offer", report.member_state.member.resources.get(MEMORY) / UNIT),

@@ -21,8 +21,14 @@ struct Holder {
 
 impl Holder {
     fn with_stripes(count: u64, bytes: u64, co_holders: &[NodeId], second_copy: bool) -> Self {
-        let view =
-            ClusterView { me: node(1, 5), is_draining: false, co_holders: Map::default(), targets: vec![node(3, 0)] };
+        let view = ClusterView {
+            me: node(1, 5),
+            is_draining: false,
+            co_holders: Map::default(),
+            targets: vec![node(3, 0)],
+            spans_machines: true,
+            reaches_another_machine: true,
+        };
         let (planner, table) = Default::default();
         let mut holder = Self { planner, table, view, now: Time(0), spilled_below: 0 };
         for serial in 0..count {
@@ -75,7 +81,7 @@ impl Holder {
     }
 
     fn is_settled(&self) -> bool {
-        self.planner.is_settled_since(self.now, Time(0))
+        self.planner.shortfall().to_replace == 0
     }
 }
 
@@ -106,20 +112,20 @@ fn a_stripe_that_is_larger_than_the_budget_goes_alone() {
 }
 
 #[test]
-fn a_stalled_disk_holds_up_neither_the_stripes_in_memory_nor_a_node_that_is_catching_up() {
+fn a_stalled_disk_does_not_hold_up_the_stripes_in_memory_and_its_own_stay_short() {
     let mut holder = Holder::with_dead_co_holder(200, MIB);
     holder.spilled_below = 100;
     let in_memory = holder.tick().into_iter().filter(|(stripe, _)| stripe.attempt_id.record.serial >= 100).collect();
     assert_eq!(holder.copy_all(in_memory), 100);
     assert!(holder.tick().is_empty() && !holder.is_settled());
-    assert!(holder.tick_after(REPAIR_STALLED_AFTER).is_empty() && holder.is_settled());
+    assert!(holder.tick_after(REPAIR_STALLED_AFTER).is_empty() && !holder.is_settled());
 }
 
 #[test]
 fn a_stripe_with_nowhere_to_go_is_counted_and_is_copied_when_a_node_joins() {
     let mut holder = Holder::with_stripes(1, MIB, &[], true);
     holder.view.targets.clear();
-    assert!(holder.tick().is_empty() && holder.is_settled());
+    assert!(holder.tick().is_empty() && !holder.is_settled());
     assert_eq!(holder.planner.shortfall().under_replicated, MIB);
     holder.view.targets.push(node(3, 0));
     assert_eq!(holder.tick().len(), 1);
@@ -131,8 +137,7 @@ fn after_a_failure_one_stripe_at_a_time_is_tried_until_one_succeeds() {
     for (stripe, _) in holder.tick() {
         holder.planner.finished(holder.now, &stripe, true);
     }
-    assert!(holder.tick().is_empty() && holder.is_settled());
-    assert!(!holder.planner.is_settled_since(holder.now, holder.now), "a node that joins later may have room");
+    assert!(holder.tick().is_empty() && !holder.is_settled());
     let running = holder.tick_after(RETRY_REPAIR_AFTER);
     assert_eq!(running.len(), 1);
     assert_eq!(holder.copy_all(running), 10);
@@ -141,13 +146,15 @@ fn after_a_failure_one_stripe_at_a_time_is_tried_until_one_succeeds() {
 #[test]
 fn of_two_holders_on_one_machine_only_one_copies_and_only_to_another_machine() {
     for (co_holder, targets, goals) in [
-        (node(1, 9), vec![node(3, 0)], vec![Goal::AnotherMachine]),
+        (node(1, 9), vec![node(3, 0)], vec![Goal::AnotherMachine { than: 1 }]),
         (node(1, 1), vec![node(3, 0)], vec![]),
         (node(1, 9), vec![node(1, 7)], vec![]),
     ] {
         let mut holder = Holder::with_stripes(1, MIB, &[co_holder], true);
         holder.view.targets = targets;
         assert_eq!(holder.tick().into_iter().map(|(_, goal)| goal).collect::<Vec<_>>(), goals);
+        let Shortfall { under_replicated, to_replace, .. } = holder.planner.shortfall();
+        assert_eq!([under_replicated, to_replace], [if co_holder > holder.view.me { MIB } else { 0 }; 2]);
     }
 }
 
@@ -157,7 +164,10 @@ fn a_single_copy_by_choice_is_left_alone_until_its_node_drains() {
     assert!(holder.tick().is_empty());
     holder.view.is_draining = true;
     let running = holder.tick();
-    assert_eq!(holder.planner.shortfall(), Shortfall { under_replicated: 0, to_move: MIB, last_copies: MIB });
+    assert_eq!(
+        holder.planner.shortfall(),
+        Shortfall { under_replicated: 0, to_replace: 0, to_move: MIB, last_copies: MIB }
+    );
     assert_eq!(holder.copy_all(running), 1);
     assert!(holder.tick().is_empty());
     assert_eq!(holder.planner.shortfall(), Shortfall::default());
@@ -186,4 +196,14 @@ fn the_staying_holder_takes_over_from_a_draining_one_only_if_that_makes_no_progr
     assert!(holder.tick_after(REPAIR_STALLED_AFTER / 2).is_empty());
     assert!(holder.tick_after(REPAIR_STALLED_AFTER / 2).is_empty());
     assert_eq!(holder.tick_after(REPAIR_STALLED_AFTER / 2).len(), 2);
+}
+
+#[test]
+fn a_draining_node_does_not_leave_two_replicas_on_one_machine_if_another_machine_can_take_one() {
+    for (target, to_move) in [(node(3, 0), MIB), (node(2, 2), 0)] {
+        let mut holder = Holder::with_stripes(1, MIB, &[node(2, 0), node(2, 1)], true);
+        (holder.view.is_draining, holder.view.targets) = (true, vec![target]);
+        holder.tick();
+        assert_eq!(holder.planner.shortfall().to_move, to_move);
+    }
 }
