@@ -6,6 +6,8 @@
 the archive from its standard input, runs the command, and exits with the command's status. If its standard input closes
 first, because the job was stopped or the node is gone, it ends the command. In both cases it also ends every process
 that the command has started, and removes the folder SCRATCH.
+
+The runner is two processes, each of which adopts orphans, and ends the command if the other is killed.
 """
 
 from __future__ import annotations
@@ -19,6 +21,7 @@ import shutil
 import signal
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -54,22 +57,38 @@ def pack(folder: str) -> None:
 
 def run(scratch: str, submission: Submission) -> int:
     command = submission.command
-    # Orphaned descendants become this process's children, so not even a daemon that the command starts can escape.
-    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
-    woken, wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-    signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)
-    # A command that signals its own process group must not end the runner. Unlike SIG_IGN, a handler is not inherited.
+    # A process that signals its parent must not end the runner. Unlike SIG_IGN, a handler is not inherited.
     for number in (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda _number, _frame: None)
     try:
+        _adopt_orphans()
+        parent_gone, parent_lives = os.pipe()
+        if child := os.fork():
+            return _shell_status(os.waitpid(child, 0)[1])
+        os.close(parent_lives)
+        # In a session of its own, no descendant can join a process group that has other processes in it.
+        os.setsid()
+        _adopt_orphans()
+        woken, wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)
         variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission)
-        return _wait(_spawn(command, variables), woken)
+        return _wait(_spawn(command, variables), woken, parent_gone)
     except (OSError, RuntimeEnvSetupError) as error:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
         return _NOT_FOUND if isinstance(error, FileNotFoundError) else _CANNOT_RUN
     finally:
         _end_descendants()
         shutil.rmtree(scratch, ignore_errors=True)
+
+
+def _adopt_orphans() -> None:
+    """Makes orphaned descendants this process's children, so that not even a daemon can escape."""
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+
+
+def _shell_status(wait_status: int) -> int:
+    code = os.waitstatus_to_exitcode(wait_status)
+    return code if code >= 0 else _SIGNAL_BASE - code
 
 
 def _enter_folder(scratch: str, archive: bytes, submission: Submission) -> dict[str, str]:
@@ -101,31 +120,40 @@ def _spawn(command: list[str], variables: dict[str, str]) -> int:
         command,
         os.environ | variables | {"PYTHONUNBUFFERED": "1"},
         file_actions=[(os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0)],
+        setpgroup=0,
         setsigdef=[signal.SIGPIPE, signal.SIGXFSZ],  # Python ignores these two, and the command would inherit that.
     )
 
 
-def _wait(command: int, woken: int) -> int:
-    """Reaps children until the command has exited or standard input has closed, and returns the job's status."""
+def _wait(command: int, woken: int, parent_gone: int) -> int:
+    """Reaps children until the command has exited or is no longer wanted, and returns the job's status."""
     while True:
         pid, status = os.waitpid(-1, os.WNOHANG)
         if pid == command:
-            code = os.waitstatus_to_exitcode(status)
-            return code if code >= 0 else _SIGNAL_BASE - code
+            return _shell_status(status)
         if pid == 0:
-            if sys.stdin in select.select([sys.stdin, woken], [], [])[0]:
+            if select.select([sys.stdin, parent_gone, woken], [], [])[0] != [woken]:
                 return _SIGNAL_BASE + signal.SIGTERM
             os.read(woken, 4096)
 
 
 def _end_descendants() -> None:
-    """Sends every descendant SIGTERM, and SIGKILL a few seconds later. Returns when none is left."""
-    kill_at = time.monotonic() + _SECONDS_BEFORE_KILL
-    if _has_children():
-        _signal_descendants(signal.SIGTERM)
+    """Sends every descendant SIGTERM, and SIGKILL a few seconds later. Returns when none is left.
+
+    Whole process groups are signalled as soon as they are found, because a busy job leaves this process very little
+    time on a CPU.
+    """
+    kill_at, groups = time.monotonic() + _SECONDS_BEFORE_KILL, set()
+    for group in _groups_of_descendants() if _has_children() else ():
+        if group not in groups:
+            groups.add(group)
+            _signal_group(group, signal.SIGTERM)
+        if time.monotonic() >= kill_at:
+            break
     while _has_children():
         if time.monotonic() >= kill_at:
-            _signal_descendants(signal.SIGKILL)
+            for group in _groups_of_descendants():
+                _signal_group(group, signal.SIGKILL)
         time.sleep(_POLL_SECONDS)
 
 
@@ -139,18 +167,28 @@ def _has_children() -> bool:
     return True
 
 
-def _signal_descendants(number: int) -> None:
-    children: dict[int, list[int]] = {}
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        with contextlib.suppress(OSError, IndexError):  # The process has exited meanwhile.
-            parent = Path("/proc", pid, "stat").read_bytes().rpartition(b")")[2].split()[1]
-            children.setdefault(int(parent), []).append(int(pid))
-    found = [os.getpid()]
-    for parent_pid in found:
-        found += children.pop(parent_pid, [])
-    for descendant in found[1:]:
+def _groups_of_descendants() -> Iterator[int]:
+    """Yields the process group of each descendant. Most descendants' pids follow this one's, so those come first."""
+    me = os.getpid()
+    descendants, unplaced = {me}, dict[int, list[tuple[int, int]]]()
+    for pid in sorted(map(int, filter(str.isdigit, os.listdir("/proc"))), key=lambda pid: (pid < me, pid)):
+        try:
+            with open(f"/proc/{pid}/stat", "rb", buffering=0) as stat:
+                parent, group = map(int, stat.read(1024).rpartition(b")")[2].split()[1:3])
+        except (OSError, ValueError):  # The process has exited meanwhile.
+            continue
+        unplaced.setdefault(parent, []).append((pid, group))
+        found = unplaced.pop(parent) if parent in descendants else []
+        for descendant, its_group in found:
+            descendants.add(descendant)
+            found += unplaced.pop(descendant, [])
+            yield its_group
+
+
+def _signal_group(group: int, number: int) -> None:
+    if group > 0 and group != os.getpgrp():
         with contextlib.suppress(OSError):
-            os.kill(descendant, number)
+            os.killpg(group, number)
 
 
 if __name__ == "__main__":

@@ -105,14 +105,20 @@ def flush() -> None:
     With no session it does nothing.
     """
 
-def disconnect(error: str | None = None, exit_status: int | None = None) -> None:
+def disconnect(
+    error: str | None = None, exit_status: int | None = None, is_exiting: bool = False, must_confirm: bool = False
+) -> None:
     """Leaves the cluster within two seconds, and makes blocked calls raise. With no session it does nothing.
 
-    A driver's `error` and `exit_status` go into the job history.
+    A driver's `error` and `exit_status` go into the job history. With `must_confirm`, it tries for twelve seconds more
+    to have a node confirm that. If the process `is_exiting` and has neither, that is done once its status is known.
     """
 
-def report_exit_status_later() -> None:
-    """Has the job listed as failed if this process, which is exiting, turns out to have a status other than zero."""
+def report_exit_status(status: int) -> None:
+    """Gives the job history the status of a process that has disconnected, and will run no exit handlers."""
+
+def has_local_cluster() -> bool:
+    """Whether a node runs on this machine that the address "auto" could mean, even if that node does not answer."""
 
 def is_connected() -> bool:
     """Whether this process has a session. A forked child has none until it connects for itself."""
@@ -484,7 +490,7 @@ def current_task() -> Task | None:
 
 # ---- What tasks print
 
-def relay_output(descriptors: tuple[int, int, int], label: str, to_driver: bool) -> None:
+def relay_output(descriptors: tuple[int, int, int], label: str) -> None:
     """Starts relaying a worker's output. Call it only once.
 
     It takes over three descriptors: the reading ends of the standard output and error pipes, and the node's log.

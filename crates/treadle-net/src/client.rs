@@ -15,13 +15,17 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use treadle_core::protocol::frame::Lane;
 
-use crate::discovery::{DiscoveryError, Home};
+use crate::discovery::{AUTO, DiscoveryError, Entry, Home, Target};
 use crate::error::{Error, Result};
 use crate::framing::{FrameReader, FrameWriter, Received};
 use crate::handshake::{Hello, Welcome};
 use crate::key::ClusterKey;
 use crate::memory::SharedArena;
 use crate::{blocking, bridge, socket};
+
+/// For the address "auto", each node gets this long at first, and this many others are tried.
+const FIRST_TRY: Duration = Duration::from_secs(2);
+const OTHER_LOCAL_NODES: usize = 3;
 
 #[derive(Debug)]
 pub struct Connection {
@@ -50,10 +54,34 @@ pub fn connect(
     };
     let key = ClusterKey::load(&target.key_file)?;
     let connection = match target.socket {
-        Some(socket) => connect_unix(&socket, &key, hello, timeout)?,
+        Some(_) if address == AUTO => connect_to_any_local(&target, &key, hello, timeout)?,
+        Some(ref socket) => connect_unix(socket, &key, hello, timeout)?,
         None => connect_tls(&target.address, &key, hello, timeout)?,
     };
     Ok((connection, key))
+}
+
+/// Connects to the latest node on this machine, or to another node of its cluster here if the latest does not answer.
+fn connect_to_any_local(latest: &Target, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
+    let socket = latest.socket.as_deref().ok_or(DiscoveryError::NoCluster)?;
+    match connect_unix(socket, key, hello.clone(), timeout.min(FIRST_TRY)) {
+        Err(error) if !error.is_mismatch() => {}
+        answered => return answered,
+    }
+    let has_key =
+        |entry: &Entry| ClusterKey::load(&entry.key_file).is_ok_and(|it| it.fingerprint() == key.fingerprint());
+    let others = Home::open()?.live()?.into_iter().filter(|entry| !entry.embedded && entry.socket != socket);
+    let mut others = others.filter(has_key).take(OTHER_LOCAL_NODES);
+    let other = others.find_map(|entry| connect_unix(&entry.socket, key, hello.clone(), timeout.min(FIRST_TRY)).ok());
+    other.map_or_else(|| connect_unix(socket, key, hello, timeout), Ok)
+}
+
+/// Does what [`connect`] does, for a `HOST:PORT` whose key is known.
+pub fn connect_with_key(address: &str, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
+    match Home::open()?.find(address)? {
+        Some(local) => connect_unix(&local.socket, key, hello, timeout),
+        None => connect_tls(address, key, hello, timeout),
+    }
 }
 
 /// Connects to the node at `HOST:PORT`, through a thread that does the encrypting.
@@ -67,7 +95,7 @@ pub fn connect_tls(address: &str, key: &ClusterKey, hello: Hello, timeout: Durat
 /// Connects to the node that listens on the Unix socket at `path`. This function starts no thread.
 pub fn connect_unix(path: &Path, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
     let unreachable = |cause| Error::Unreachable { address: path.display().to_string(), cause };
-    let stream = UnixStream::connect(path).map_err(unreachable)?;
+    let stream = socket::dial_unix(path, timeout).map_err(unreachable)?;
     socket::prepare_unix(&stream)?;
     stream.set_read_timeout(Some(timeout))?;
     let welcome = blocking::call(&stream, key, &hello)?;

@@ -34,11 +34,9 @@ pub enum Hello {
         number: u32,
     },
     Admin,
-    /// A driver that has already shut down, and whose process is now exiting with a status other than zero. Python
-    /// reveals that status only after its interpreter has ended. The driver closes the link after the handshake.
+    /// A driver that has shut down. It sends its last report, and the node answers whether it has taken that report.
     ExitingDriver {
         job: JobId,
-        exit_status: i32,
     },
 }
 

@@ -23,12 +23,12 @@ pub mod token;
 pub mod trust;
 mod version;
 
-pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_unix};
+pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_unix, connect_with_key};
 pub use error::{Error, Result};
 pub use handshake::{Hello, Welcome};
 pub use key::ClusterKey;
 pub use link::{AuthenticatedCaller, Connector, Link, ProgressMeter};
 pub use socket::listen;
 pub use spin::Spin;
-pub use system::{BURST_STACK_BYTES, cores, host_name, now, pid_namespace, random, unix_seconds};
+pub use system::{BURST_STACK_BYTES, boot_id, cores, host_name, now, pid_namespace, random, unix_seconds};
 pub use version::Version;

@@ -2,10 +2,14 @@
 
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::sync::LazyLock;
+use std::time::Duration;
 use std::{fs, io};
 
-use rustix::net::sockopt;
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with, sockopt};
 use rustix::process::{Pid, geteuid};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use treadle_core::protocol::timing::{CONNECT_LIMIT, LONGEST_RETRANSMISSION_TIMEOUT, UNACKNOWLEDGED_LIMIT};
@@ -81,6 +85,17 @@ pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
 
 async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     tokio::time::timeout(CONNECT_LIMIT, tcp_socket(address)?.connect(address)).await?
+}
+
+/// Connects within the timeout. A plain `connect` waits for ever once callers have filled the queue of a paused node.
+pub(crate) fn dial_unix(path: &Path, timeout: Duration) -> io::Result<UnixStream> {
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    sockopt::set_socket_timeout(&socket, sockopt::Timeout::Send, Some(timeout))?;
+    let address = SocketAddrUnix::new(path)?;
+    match retry_on_intr(|| rustix::net::connect(&socket, &address)) {
+        Err(Errno::AGAIN) => Err(io::ErrorKind::TimedOut.into()),
+        connected => Ok(connected.map(|()| socket.into())?),
+    }
 }
 
 /// Checks that a Unix socket leads to a process of this user. Returns that process's id if it is in this PID namespace.

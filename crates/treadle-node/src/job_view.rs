@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::Serialize;
+use treadle_core::Map;
 use treadle_core::job_history::{JobRecord, JobState};
 use treadle_core::protocol::ids::{JobId, NodeId};
-use treadle_core::protocol::member::MemberState;
+use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::progress::{FunctionProgress, Progress, TaskCounts, exception_line};
-use treadle_core::{Map, Set};
 
 /// A driver, or a submitted command together with the drivers that it started.
 #[derive(Debug, Serialize)]
@@ -23,6 +23,12 @@ pub struct JobView {
     /// The node that runs the job's command, or that its driver was last attached to.
     #[serde(skip)]
     pub node: NodeId,
+    /// The job has no outcome that is final, and it is not known to have ended. It may be listed as lost.
+    #[serde(skip)]
+    pub may_be_running: bool,
+    /// The job's node is dead, or is no member of this cluster.
+    #[serde(skip)]
+    pub is_node_gone: bool,
     pub job_id: String,
     pub name: String,
     pub user: String,
@@ -73,17 +79,18 @@ impl JobView {
             let id = Some(record.listed_id()).filter(|id| latest.contains_key(id)).unwrap_or(record.id);
             groups.entry(id).or_default().push(record);
         }
-        let running = membership.iter().filter(|state| state.status.is_running());
-        let running: Set<NodeId> = running.map(|state| state.member.id).collect();
+        let statuses: Map<NodeId, MemberStatus> = membership.iter().map(|it| (it.member.id, it.status)).collect();
+        let status_of = |node| statuses.get(&node).copied().unwrap_or(MemberStatus::Dead);
         let mut groups: Vec<_> = groups.into_iter().map(|(id, parts)| (&latest[&id], parts)).collect();
         groups.sort_by_key(|(main, _)| (main.origin.started, main.last_seen_ms));
-        groups.into_iter().map(|(main, parts)| Self::new(main, parts, running.contains(&main.node))).collect()
+        groups.into_iter().map(|(main, parts)| Self::new(main, parts, status_of(main.node))).collect()
     }
 
     /// `parts` are all of the job's records, including `main`.
-    fn new(main: &JobRecord, mut parts: Vec<&JobRecord>, node_is_running: bool) -> Self {
+    fn new(main: &JobRecord, mut parts: Vec<&JobRecord>, node_status: MemberStatus) -> Self {
         parts.sort_by_key(|part| (part.id != main.id, part.last_seen_ms));
-        let outcome = if main.state == JobState::Running && !node_is_running { JobState::Lost } else { main.state };
+        let outcome =
+            if main.state == JobState::Running && !node_status.is_running() { JobState::Lost } else { main.state };
         // A driver knows its exception better than the command's output shows it, so the last driver is asked first.
         let blamed = if outcome == JobState::Failed { &parts[..] } else { &parts[..1] };
         let traceback = blamed.iter().rev().find_map(|part| part.ending.error.clone());
@@ -94,10 +101,15 @@ impl JobView {
             failures: Vec::new(),
             output: main.output.clone(),
         };
+        let is_node_gone = node_status == MemberStatus::Dead;
+        // A lost job has an error only once it has ended. A command dies with its node, whereas a driver may move.
+        let has_ended = outcome.is_final() || main.ending.error.is_some() || (is_node_gone && main.command.is_some());
         let mut view = Self {
             id: main.id,
             drivers: parts[1..].iter().map(|part| part.id).collect(),
             node: main.node,
+            may_be_running: !has_ended,
+            is_node_gone,
             job_id: main.id.to_string(),
             name: main.origin.name.clone(),
             user: main.origin.user.clone(),
@@ -129,6 +141,11 @@ impl JobView {
             });
             details.failures = failures.collect();
         }
+    }
+
+    /// Whether the job is running, or is lost only because it or its node is silent.
+    pub fn is_current(&self) -> bool {
+        self.may_be_running && !self.is_node_gone
     }
 
     /// Returns the job's own id, and then the ids of the drivers that its command started.

@@ -1,5 +1,13 @@
 //! The `treadle` program.
 
+/// Prints a line to standard error. Unlike `eprintln!` it never panics, which would change the command's exit status.
+macro_rules! tell {
+    ($($words:tt)*) => {{
+        use std::io::Write;
+        let _nobody_to_tell = writeln!(std::io::stderr(), $($words)*);
+    }};
+}
+
 mod cli;
 mod init;
 
@@ -31,7 +39,7 @@ fn main() -> ExitCode {
         Err(cli::Error::Output(error)) if error.kind() == std::io::ErrorKind::BrokenPipe => ExitCode::SUCCESS,
         Err(cli::Error::Reported) => ExitCode::FAILURE,
         Err(error) => {
-            eprintln!("error: {error}");
+            tell!("error: {error}");
             error.exit_status().into()
         }
     }

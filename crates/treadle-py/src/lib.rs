@@ -54,8 +54,8 @@ mod _native {
     use crate::refs::{ObjectRef, restore_ref};
     #[pymodule_export]
     use crate::session::connect::{
-        connect_driver, connect_worker, disconnect, flush, identity, is_connected, job_setup, report_exit_status_later,
-        set_job_setup,
+        connect_driver, connect_worker, disconnect, flush, has_local_cluster, identity, is_connected, job_setup,
+        report_exit_status, set_job_setup,
     };
     #[pymodule_export]
     use crate::values::{

@@ -2,8 +2,15 @@
 
 from __future__ import annotations
 
+import os
 import sys
 import traceback
+from collections.abc import Callable
+from typing import NoReturn
+
+# The kernel's `PF_FORKNOEXEC`, in the ninth field of a process's `stat` file.
+_FORKED_WITHOUT_EXEC = 0x40
+_process_that_wrapped_exit: int | None = None
 
 
 def describe(is_exiting: bool) -> tuple[str | None, int | None]:
@@ -18,6 +25,34 @@ def describe(is_exiting: bool) -> tuple[str | None, int | None]:
     if isinstance(error, SystemExit):
         return (None, (error.code or 0) & 0xFF) if isinstance(error.code, int | None) else (_encodable(error.code), 1)
     return _encodable("".join(traceback.format_exception(error))), None
+
+
+def call_before_forked_exit(leave: Callable[[int], None]) -> None:
+    """In a forked process, such as a child of `multiprocessing`, has `os._exit` call `leave` with its status first.
+
+    That is the orderly way for such a process to end, but it runs no exit handler, so it would look like a crash.
+    """
+    global _process_that_wrapped_exit
+    pid, exit_at_once = os.getpid(), os._exit
+    if pid == _process_that_wrapped_exit or not _is_forked():
+        return
+
+    def leave_and_exit(status: int) -> NoReturn:
+        try:
+            if os.getpid() == pid:
+                leave(status)
+        finally:
+            exit_at_once(status)
+
+    os._exit, _process_that_wrapped_exit = leave_and_exit, pid
+
+
+def _is_forked() -> bool:
+    try:
+        with open("/proc/self/stat", "rb") as stat:
+            return bool(int(stat.read().rpartition(b")")[2].split()[6]) & _FORKED_WITHOUT_EXEC)
+    except OSError:
+        return False
 
 
 def _uncaught_exception() -> BaseException | None:

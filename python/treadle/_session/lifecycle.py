@@ -168,7 +168,8 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
         # This also fetches the membership. Until it has that, a driver whose node dies knows of no other node.
         setup.check_nodes(nodes := _native.membership())
         _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes)).encode())
-        _driver.output_printer = OutputPrinter()
+        _driver.output_printer = OutputPrinter(setup.log_to_driver)
+        job_ending.call_before_forked_exit(_leave_with_status)
     except BaseException:
         shutdown()
         raise
@@ -211,6 +212,8 @@ def _join_local_cluster(key_file: str | None, setup: bytes) -> bool:
     try:
         _native.connect_driver("auto", key_file, setup)
     except ClusterUnreachableError:
+        if _native.has_local_cluster():
+            raise
         return False
     return True
 
@@ -249,10 +252,8 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
     with _driver.lock:
         if _native.is_connected() and _native.identity()["is_worker"]:
             return
-        ending = job_ending.describe(_driver.exiting)
-        if _driver.exiting and ending == (None, None) and _driver.embedded is None:
-            _native.report_exit_status_later()
-        _native.disconnect(*ending)
+        error, exit_status = job_ending.describe(_driver.exiting)
+        _native.disconnect(error, exit_status, _driver.exiting, must_confirm=_driver.embedded is None)
         _reset_caches()
         output_printer, _driver.output_printer = _driver.output_printer, None
         if output_printer is not None:
@@ -275,6 +276,11 @@ def _reset_caches() -> None:
 def _leave_at_exit() -> None:
     _driver.exiting = True
     shutdown()
+
+
+def _leave_with_status(status: int) -> None:
+    _leave_at_exit()
+    _native.report_exit_status(status)
 
 
 def _forget_parent() -> None:

@@ -11,14 +11,16 @@ from treadle._runtime_env import job_setup, package_versions
 from treadle._terminal import escape_for_terminal
 
 _FINISH_SECONDS = 2.0
+# Treadle's own warnings are shown whatever `log_to_driver` says.
+_OWN_LABELS = ("treadle", package_versions.WARNING_LABEL, job_setup.PATHS_LABEL)
 
 
 class OutputPrinter:
     """Prints the lines of one session. They go through Python's own streams, so that a notebook shows them too."""
 
-    def __init__(self) -> None:
+    def __init__(self, shows_task_output: bool) -> None:
         self._thread = threading.Thread(
-            target=_run, args=[_native.PrintedLinesReceiver()], name="treadle-echo", daemon=True
+            target=_run, args=[_native.PrintedLinesReceiver(), shows_task_output], name="treadle-echo", daemon=True
         )
         self._thread.start()
 
@@ -27,7 +29,7 @@ class OutputPrinter:
         self._thread.join(_FINISH_SECONDS)
 
 
-def _run(receiver: _native.PrintedLinesReceiver) -> None:
+def _run(receiver: _native.PrintedLinesReceiver, shows_task_output: bool) -> None:
     warned_of: set[str] = set()
     while batch := receiver.take():
         for label, is_stderr, lines, omitted in batch:
@@ -36,8 +38,9 @@ def _run(receiver: _native.PrintedLinesReceiver) -> None:
                 if subject in warned_of:
                     continue
                 warned_of.add(subject)
-            _show(label, is_stderr, lines)
-            if omitted:
+            if shows_task_output or label in _OWN_LABELS:
+                _show(label, is_stderr, lines)
+            if shows_task_output and omitted:
                 _show(label, True, [f"... {omitted:,} more lines are only in the nodes' logs"])
 
 

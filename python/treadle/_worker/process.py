@@ -119,7 +119,7 @@ class _Worker:
             _native.label_output(label)
         else:
             output, self._unrelayed = self._unrelayed, None
-            _native.relay_output(output, label, JobSetup.of_this_job().log_to_driver)
+            _native.relay_output(output, label)
 
     def cancel(self, task_id: str) -> None:
         if self._host is not None:

@@ -74,7 +74,7 @@ class Zygote:
         while True:
             readable, _, _ = select.select([_COMMANDS, self._child_ended], [], [], _EVICT_EVERY_SECONDS)
             if time.monotonic() - evicted_at >= _EVICT_EVERY_SECONDS:
-                self._code_cache.evict_unused()
+                self._code_cache.evict_in_background()
                 evicted_at = time.monotonic()
             if self._child_ended in readable:
                 os.read(self._child_ended, 65536)

@@ -23,6 +23,9 @@ pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// A running job that has nothing new to report is published this often, which keeps its `last_seen_ms` roughly right.
 const REFRESH_EVERY_MS: u64 = 60_000;
 const DRIVER_CRASHED: &str = "The driver's process ended without shutting down. It was killed, or it crashed.";
+const DRIVER_VANISHED: &str = "The job has ended, but its driver never said how.";
+/// A job whose driver has shut down is listed as lost if the exit status has not followed within this time.
+const EXIT_STATUS_DUE_MS: u64 = 15_000;
 
 /// Selects records from the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,8 @@ struct ActiveJob {
     has_news: bool,
     /// This node has seen the driver's process exit.
     has_exited: bool,
+    /// The driver has shut down, and the report with its exit status is still to come.
+    awaits_exit_status: bool,
 }
 
 impl Recorder {
@@ -112,38 +117,27 @@ impl Recorder {
     }
 
     pub fn on_driver_report(&mut self, now_ms: u64, job: JobId, report: DriverReport) {
-        let DriverReport { origin, moves, progress, output, ending } = report;
+        let DriverReport { origin, moves, progress, output, ending, awaits_exit_status } = report;
         if !self.active.contains_key(&job) {
             if self.table.get(job).is_some_and(|known| known.state.is_final()) {
                 return;
             }
             self.begin(JobRecord::new(job, origin, self.node));
         }
-        let known = &self.active[&job].record;
-        if moves < known.moves {
+        let Some(active) = self.active.get_mut(&job) else { return };
+        // The driver's last report may have overtaken earlier ones.
+        if moves < active.record.moves || (active.awaits_exit_status && ending.is_none()) {
             return;
         }
+        active.awaits_exit_status = awaits_exit_status;
+        let known = &active.record;
         let new_failures = progress.failures.iter().skip(known.progress.failures.len());
         self.milestones.extend(new_failures.map(|group| Milestone::TaskFailed(known.listed_id(), group.clone())));
-        // The exit status travels on another connection, and may have overtaken the report.
-        let ending = ending.map(|it| JobEnding { exit_status: it.exit_status.or(known.ending.exit_status), ..it });
         self.change(now_ms, job, ending.as_ref().map_or(JobState::Running, JobState::after), |record| {
             (record.moves, record.progress) = (moves, progress);
             record.output.extend(&output, KEPT_OUTPUT_BYTES);
-            record.ending = ending.unwrap_or(mem::take(&mut record.ending));
+            record.ending = ending.unwrap_or_default();
         });
-    }
-
-    /// Records that a driver, which had shut down without an error, then exited with a status other than zero.
-    pub fn on_driver_exit_status(&mut self, job: JobId, status: i32) {
-        if let Some(active) = self.active.get_mut(&job) {
-            active.record.ending.exit_status = Some(status);
-        } else if let Some(known) = self.table.get(job).filter(|known| known.state == JobState::Succeeded) {
-            let (state, ending) = (JobState::Failed, JobEnding::new(None, Some(status)));
-            let record = Arc::new(JobRecord { state, ending, revision: known.revision + 1, ..JobRecord::clone(known) });
-            self.table.merge(record.clone());
-            self.milestones.push(Milestone::StateChanged(record));
-        }
     }
 
     /// Notes that the driver's process is gone. The driver's last report may still follow.
@@ -157,8 +151,9 @@ impl Recorder {
         let Some(active) = self.active.get(&job).filter(|active| active.record.command.is_none()) else { return };
         let (state, error) = match (was_stopped, active.has_exited) {
             (true, _) => (JobState::Stopped, None),
+            _ if active.awaits_exit_status => return,
             (false, true) => (JobState::Failed, Some(DRIVER_CRASHED)),
-            (false, false) => (JobState::Lost, None),
+            (false, false) => (JobState::Lost, Some(DRIVER_VANISHED)),
         };
         self.change(now_ms, job, state, |record| record.ending = JobEnding::new(error, None));
         self.active.remove(&job);
@@ -169,7 +164,16 @@ impl Recorder {
     pub fn checkpoint(&mut self, now_ms: u64, silent: &[JobId]) {
         for job in self.active.keys().copied().collect::<Vec<_>>() {
             let state = if silent.contains(&job) { JobState::Lost } else { JobState::Running };
-            let record = &self.active[&job].record;
+            let ActiveJob { record, awaits_exit_status, .. } = &self.active[&job];
+            if *awaits_exit_status {
+                if now_ms.abs_diff(record.last_seen_ms) >= EXIT_STATUS_DUE_MS {
+                    self.change(now_ms, job, JobState::Lost, |it| {
+                        it.ending = JobEnding::new(Some(DRIVER_VANISHED), None)
+                    });
+                    self.active.remove(&job);
+                }
+                continue;
+            }
             let is_stale = state == JobState::Running && now_ms.abs_diff(record.last_seen_ms) >= REFRESH_EVERY_MS;
             if state != record.state || is_stale {
                 self.change(now_ms, job, state, |_| {});
@@ -188,7 +192,8 @@ impl Recorder {
     }
 
     fn begin(&mut self, record: JobRecord) {
-        self.active.insert(record.id, ActiveJob { record, has_news: false, has_exited: false });
+        self.active
+            .insert(record.id, ActiveJob { record, has_news: false, has_exited: false, awaits_exit_status: false });
     }
 
     /// Makes a new version of an active record, and publishes it unless it can wait for the next checkpoint.
@@ -229,7 +234,7 @@ mod tests {
 
     fn report(moves: u32, ending: Option<JobEnding>) -> DriverReport {
         let (origin, progress, output) = Default::default();
-        DriverReport { origin, moves, progress, output, ending }
+        DriverReport { origin, moves, progress, output, ending, awaits_exit_status: false }
     }
 
     /// Returns the recorder of a node to which the driver has attached.
@@ -292,13 +297,30 @@ mod tests {
 
     #[test]
     fn an_exit_status_counts_whether_it_arrives_before_or_after_the_last_report() {
-        let (mut early, mut late) = (attached(0), attached(0));
-        early.on_driver_exit_status(job(), 3);
-        for writer in [&mut early, &mut late] {
-            writer.on_driver_report(1, job(), report(0, None));
-            writer.on_driver_report(1, job(), report(0, Some(JobEnding::default())));
+        let exiting = || DriverReport { awaits_exit_status: true, ..report(0, None) };
+        let exited = || report(1, Some(JobEnding::new(None, Some(3))));
+        for reports in [[exiting(), exited()], [exited(), exiting()]] {
+            let mut writer = attached(0);
+            for report in reports {
+                writer.on_driver_report(1, job(), report);
+                writer.on_driver_ended(1, job(), false);
+                assert_ne!(state_at_replica(&[&writer]), JobState::Succeeded);
+            }
+            assert_eq!(state_at_replica(&[&writer]), JobState::Failed);
         }
-        late.on_driver_exit_status(job(), 3);
-        assert_eq!([state_at_replica(&[&early]), state_at_replica(&[&late])], [JobState::Failed; 2]);
+    }
+
+    #[test]
+    fn a_job_whose_exit_status_does_not_arrive_is_lost_until_it_does() {
+        let mut writer = attached(0);
+        writer.on_driver_report(0, job(), DriverReport { awaits_exit_status: true, ..report(0, None) });
+        writer.on_driver_exited(job());
+        writer.on_driver_ended(0, job(), false);
+        for (now_ms, state) in [(1, JobState::Running), (EXIT_STATUS_DUE_MS, JobState::Lost)] {
+            writer.checkpoint(now_ms, &[]);
+            assert_eq!(state_at_replica(&[&writer]), state);
+        }
+        writer.on_driver_report(EXIT_STATUS_DUE_MS, job(), report(1, Some(JobEnding::default())));
+        assert_eq!(state_at_replica(&[&writer]), JobState::Succeeded);
     }
 }

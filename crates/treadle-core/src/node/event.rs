@@ -55,6 +55,8 @@ pub enum Event {
     WorkerStopped(OwnerId),
     /// The process has exited, or could not be started. This event comes after the last frame that the process sent.
     Exited { owner: OwnerId, reason: String },
+    /// A driver has shut down, and has said so over a new connection. It may have been attached to another node.
+    DriverLeft(OwnerId),
     /// An I/O job is still moving bytes to or from the disk. A long job says so about once in each heartbeat interval.
     IoProgress(IoJobId),
     /// An I/O job has ended. Each kind of [`IoJob`] says what results it gives.

@@ -34,6 +34,11 @@ impl Node {
             Event::Detached(owner) => cluster.on_detached(owner),
             Event::WorkerStopped(worker) => cluster.on_worker_stopped(ctx, worker),
             Event::Exited { owner, reason } => self.on_exited(owner, &reason),
+            Event::DriverLeft(driver) if ctx.is_dead(driver) => {}
+            Event::DriverLeft(driver) if cluster.peers().processes().is_hosted(driver) => {
+                self.on_exited(driver, "it shut down")
+            }
+            Event::DriverLeft(driver) => cluster.end_job(ctx, JobId { driver }),
             Event::IoProgress(id) => store.on_io_progress(ctx, id),
             Event::IoDone { id, results } => store.on_io_done(ctx, id, results),
             Event::MemoryPressure => {
@@ -225,6 +230,7 @@ impl Node {
                 }
             }
             OwnerToNode::Demand(demand) => sharing.declare_demand(ctx, cluster, demand),
+            OwnerToNode::RecallMember(member) => cluster.on_member_recalled(ctx, member),
             OwnerToNode::SubscribeToMembership => cluster.subscribe_to_membership(ctx, owner),
 
             OwnerToNode::AskReport(operation) => {

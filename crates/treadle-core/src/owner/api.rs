@@ -19,7 +19,8 @@ use super::types::{
 };
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
-use crate::protocol::job::JobEnding;
+use crate::protocol::job::{DriverReport, JobEnding};
+use crate::protocol::member::Member;
 use crate::protocol::message::{ChildPolicy, ExplainTarget, Explanation, NamedActor, OwnerToNode, PrintedLines};
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
@@ -367,10 +368,16 @@ impl Owner {
         self.session.node_is_only_degraded(&self.ctx)
     }
 
-    /// Tells the job history how this driver's program has ended. Call [`Self::leave`] next.
-    pub fn report_ending(&mut self, ending: JobEnding) {
+    /// Tells the job history how this driver's program has ended, or with `None` that only its exit status will tell.
+    /// Call [`Self::leave`] next. The link may lose the report, so it is returned for the shell to have confirmed.
+    pub fn report_ending(&mut self, ending: Option<JobEnding>) -> Option<DriverReport> {
         self.print_last_unread_errors();
-        self.progress_reporter.report_ending(&mut self.ctx, self.tasks.counter(), self.printing.tail(), ending);
+        self.progress_reporter.report_ending(&mut self.ctx, self.tasks.counter(), self.printing.tail(), ending)
+    }
+
+    /// Lists the nodes that this process knows of, other than those that are dead or have expired.
+    pub fn known_members(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.ctx.cluster().members()
     }
 
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.

@@ -42,6 +42,8 @@ pub struct DriverReport {
     pub output: OutputTail,
     /// This is set only in the report that a driver sends as it shuts down.
     pub ending: Option<JobEnding>,
+    /// The driver is shutting down as its process exits, and does not know its exit status yet. Another report follows.
+    pub awaits_exit_status: bool,
 }
 
 /// How a driver's program, or a submitted command, ended.

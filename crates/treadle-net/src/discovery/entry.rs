@@ -17,6 +17,12 @@ pub struct Entry {
     pub pid: u32,
     /// The PID namespace in which `pid` is valid. See [`pid_namespace`].
     pub pid_namespace: u64,
+    /// When the process started, in clock ticks since the boot. The kernel reuses pids.
+    #[serde(default)]
+    pub pid_started: Option<u64>,
+    /// The kernel on which the node runs, since the state folder may be on a file system that several machines share.
+    #[serde(default)]
+    pub boot_id: Option<String>,
     /// The advertised `HOST:PORT`.
     pub address: String,
     pub listen: IpAddr,

@@ -74,9 +74,11 @@ impl Home {
         Ok(Registration { path, _lock: lock })
     }
 
-    /// Lists the nodes that are running, the most recently started first.
+    /// Lists the nodes that are running on this machine, the most recently started first.
     pub fn live(&self) -> Result<Vec<Entry>, DiscoveryError> {
-        self.entries(true)
+        let (mut entries, this_boot) = (self.entries(true)?, crate::boot_id());
+        entries.retain(|entry| entry.boot_id.as_ref().zip(this_boot.as_ref()).is_none_or(|(its, ours)| its == ours));
+        Ok(entries)
     }
 
     /// Lists the nodes that ended without cleaning up.
@@ -162,6 +164,8 @@ mod tests {
             node_id: format!("{nth:016x}"),
             pid: 1,
             pid_namespace: pid_namespace(),
+            pid_started: None,
+            boot_id: crate::boot_id(),
             address: format!("{host}:{nth}"),
             listen: listen.parse().unwrap(),
             folder: "folder".into(),

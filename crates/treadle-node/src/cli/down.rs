@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use treadle_net::discovery::{Entry, Home};
+use treadle_node::processes::{self, Process};
 
 use super::folder::{self, Folder};
-use super::processes::{self, Process};
 use super::{Error, count_nodes, say};
 
 const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ impl Down {
         let names: HashSet<&String> = self.nodes.iter().collect();
         let chosen =
             |entry: &Entry| names.is_empty() || names.contains(&entry.node_id) || names.contains(&entry.address);
-        let live: Vec<Entry> = home.live()?.into_iter().filter(|entry| entry.is_visible() && chosen(entry)).collect();
+        let live: Vec<Entry> = home.live()?.into_iter().filter(|entry| runs_here(entry) && chosen(entry)).collect();
         interrupt(live.iter().map(|entry| entry.pid))?;
 
         let mut folders = if names.is_empty() { Folder::all_in(&home)? } else { Vec::new() };
@@ -38,6 +38,12 @@ impl Down {
         sweep(&home, chosen, folders)?;
         say(format_args!("Stopped {}.", count_nodes(live.len())))
     }
+}
+
+/// Whether the entry's pid means the entry's node here, and not some other process.
+fn runs_here(entry: &Entry) -> bool {
+    let is_another = |started| Process::running(entry.pid).is_some_and(|process| process.started != started);
+    entry.is_visible() && !entry.pid_started.is_some_and(is_another)
 }
 
 /// Tells these nodes to leave at once, and kills the nodes that do not leave in time.

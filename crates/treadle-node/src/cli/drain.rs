@@ -56,12 +56,10 @@ impl Drain {
         })?;
 
         if let Some(work) = list(work(&ended)) {
-            eprintln!("warning: the drain ran out of time, and ended {work}. A longer --timeout would have waited.");
+            tell!("warning: the drain ran out of time, and ended {work}. A longer --timeout would have waited.");
         }
         if let Some(results) = undelivered_results(&ended) {
-            eprintln!(
-                "warning: the node left with {results}. Any that did not arrive counts as a task that was ended."
-            );
+            tell!("warning: the node left with {results}. Any that did not arrive counts as a task that was ended.");
         }
         let only_copies =
             (ended.last_copy_bytes > 0).then(|| format!("{} of only copies", ByteSize(ended.last_copy_bytes)));

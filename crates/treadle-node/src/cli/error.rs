@@ -103,7 +103,11 @@ pub enum Error {
     JobLost(JobId),
     #[error("lost touch with the cluster while following job {0}, which may still be running. See `treadle jobs {0}`")]
     CannotFollow(JobId),
-    #[error("{count} jobs are called {name}. Give the id of one, as `treadle jobs` lists it")]
+    #[error(
+        "job {job} has been submitted, but its output or its id could not be written: {cause}. See `treadle jobs {job}`"
+    )]
+    OutputLost { job: JobId, cause: io::Error },
+    #[error("{count} jobs are called {name}. Give the id of one, as `treadle jobs --all` lists it")]
     SeveralJobs { name: String, count: usize },
     #[error("some nodes have not yet heard that job {0} is stopped. They will when the others can reach them")]
     StillStopping(String),
@@ -118,7 +122,9 @@ impl Error {
         match self {
             Self::JobFailed { status, .. } => *status,
             Self::JobStopped(_) => STATUS_OF_STOPPED_JOB,
-            Self::JobLost(_) | Self::CannotFollow(_) | Self::SubmitUnconfirmed(_) => STATUS_OF_UNKNOWN_OUTCOME,
+            Self::JobLost(_) | Self::CannotFollow(_) | Self::SubmitUnconfirmed(_) | Self::OutputLost { .. } => {
+                STATUS_OF_UNKNOWN_OUTCOME
+            }
             _ => 1,
         }
     }

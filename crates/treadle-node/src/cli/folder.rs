@@ -83,7 +83,7 @@ impl Drop for Folder {
         };
         for error in files.into_iter().chain(rest.iter().map(fs::remove_dir_all)).filter_map(Result::err) {
             if error.kind() != io::ErrorKind::NotFound {
-                eprintln!("warning: cannot clear {}: {error}", self.path.display());
+                tell!("warning: cannot clear {}: {error}", self.path.display());
             }
         }
     }

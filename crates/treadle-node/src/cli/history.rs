@@ -3,6 +3,8 @@
 //! A command asks every running node and not only the replicas, as `treadle jobs` does for running jobs. Its answer is
 //! therefore complete even just after a restart, before the records have reached the new replicas.
 
+use std::time::Duration;
+
 use treadle_core::job_history::{JobState, Query};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
@@ -11,6 +13,8 @@ use treadle_node::job_view::JobView;
 use super::cluster::{Admin, ClusterOptions, Directory, in_parallel};
 use super::{Error, count_nodes};
 
+/// A command that follows a job gives up when no node has answered for this long.
+pub const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
 /// When the membership must be read again, this many of the known nodes are asked for it at once.
 const NODES_ASKED_FOR_MEMBERSHIP: usize = 8;
 
@@ -44,7 +48,7 @@ impl History {
         );
         if let unread @ 1.. = answers.iter().filter(|&&is_complete| !is_complete).count() {
             let nodes = count_nodes(unread);
-            eprintln!(
+            tell!(
                 "warning: jobs may be missing, because {nodes} could not yet read the history's disk. See `treadle logs`"
             );
         }
@@ -107,6 +111,6 @@ impl History {
 
 pub fn warn_of_silence(nodes: usize) {
     if nodes > 0 {
-        eprintln!("warning: {} did not answer, and may have more. `treadle status` says which", count_nodes(nodes));
+        tell!("warning: {} did not answer, and may have more. `treadle status` says which", count_nodes(nodes));
     }
 }

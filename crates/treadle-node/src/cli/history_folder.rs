@@ -18,6 +18,6 @@ pub fn check(options: &NodeOptions) -> Result<(), Error> {
     if options.history_dir.is_some() {
         return Err(error);
     }
-    eprintln!("warning: {error}");
+    tell!("warning: {error}");
     Ok(())
 }

@@ -163,14 +163,7 @@ pub struct Stop {
 impl Stop {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect(&self.cluster.address)?;
-        let (ids, job) = match self.choose(self.cluster.overview(&mut node)?.jobs)? {
-            Some(job) => ([&[job.id], &job.drivers[..]].concat(), serde_json::json!(job)),
-            // A lost job may be running behind a partition. Its node then stops it when the partition has healed.
-            None => match History::connect(&self.cluster)?.find(&self.job)? {
-                job if !job.outcome.is_final() => (job.ids().collect(), serde_json::json!(job)),
-                job => return Err(Error::JobHasEnded { job: job.job_id, outcome: job.outcome.name() }),
-            },
-        };
+        let (ids, job) = self.choose(self.cluster.overview(&mut node)?.jobs)?;
         ids.iter().try_for_each(|&id| node.stop_job(id))?;
         let deadline = Instant::now() + TIMEOUT;
         loop {
@@ -189,17 +182,35 @@ impl Stop {
         say(format_args!("Stopped job {}. If its driver is still running, its calls raise JobStoppedError.", ids[0]))
     }
 
-    fn choose(&self, mut jobs: Vec<JobRow>) -> Result<Option<JobRow>, Error> {
+    /// Returns the ids to stop, and the job as JSON. `running` are the jobs of the nodes that have answered.
+    fn choose(&self, mut running: Vec<JobRow>) -> Result<(Vec<JobId>, serde_json::Value), Error> {
+        let of_row = |job: &JobRow| Ok(([&[job.id], &job.drivers[..]].concat(), serde_json::json!(job)));
+        // A lost job may be running behind a partition. Its node then stops it when the partition has healed.
+        let of_view = |job: &JobView| match job.outcome {
+            outcome if outcome.is_final() => {
+                Err(Error::JobHasEnded { job: job.job_id.clone(), outcome: outcome.name() })
+            }
+            _ => Ok((job.ids().collect(), serde_json::json!(job))),
+        };
         // Ids are matched before names. A driver chooses its own name, and must not be able to shield another job by
         // using that job's id as a name.
-        let has_id = |job: &JobRow| JobId::parse(&self.job).is_some_and(|id| job.id == id || job.drivers.contains(&id));
-        if let Some(place) = jobs.iter().position(has_id) {
-            return Ok(Some(jobs.swap_remove(place)));
+        let is_meant = |id: JobId| Some(id) == JobId::parse(&self.job);
+        if let Some(job) = running.iter().find(|job| is_meant(job.id) || job.drivers.iter().copied().any(is_meant)) {
+            return of_row(job);
         }
-        jobs.retain(|job| job.driver.as_ref().is_some_and(|driver| driver.name == self.job));
-        match jobs.len() {
-            0 | 1 => Ok(jobs.pop()),
-            count => Err(Error::SeveralJobs { name: self.job.clone(), count }),
+        let history = History::connect(&self.cluster)?.all_jobs();
+        if let Some(job) = history.iter().find(|job| job.ids().any(is_meant)) {
+            return of_view(job);
+        }
+        // A job whose node does not answer is known only to the history, and is the likeliest one to be meant.
+        running.retain(|job| job.driver.as_ref().is_some_and(|driver| driver.name == self.job));
+        let named = || history.iter().filter(|job| job.name == self.job);
+        let is_unheard = |job: &&JobView| job.is_current() && running.iter().all(|it| job.ids().all(|id| id != it.id));
+        match (&running[..], &named().filter(is_unheard).collect::<Vec<_>>()[..]) {
+            ([job], []) => of_row(job),
+            ([], [job]) => of_view(job),
+            ([], []) => of_view(named().next_back().ok_or_else(|| Error::NoSuchJob(self.job.clone()))?),
+            (heard, unheard) => Err(Error::SeveralJobs { name: self.job.clone(), count: heard.len() + unheard.len() }),
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Sets up a node's logging. A background thread does the writing, and lines are dropped if that thread falls behind,
 //! because a stalled disk must not stall the node.
 
-use std::io::{self, IsTerminal, Read, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::Path;
-use std::{env, panic, thread};
+use std::{env, panic};
 
 use tracing::Subscriber;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
@@ -13,7 +13,7 @@ use tracing_subscriber::fmt::{self, MakeWriter};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::registry::LookupSpan;
 use tracing_subscriber::util::SubscriberInitExt;
-use treadle_node::logs::{Log, Rotating};
+use treadle_node::logs::{self, Log, Rotating};
 
 const MOST_WAITING_LINES: usize = 512;
 
@@ -67,14 +67,8 @@ fn log_panics(folder: &Path) {
 /// Redirects this process's standard output to the output log. Workers copy what they print to the node's standard
 /// output.
 pub fn capture_output(folder: &Path) -> io::Result<()> {
-    let (mut log, (mut pipe, far_end)) = (Rotating::open(Log::Output, folder)?, io::pipe()?);
-    thread::Builder::new().name("output".into()).spawn(move || {
-        let mut buffer = [0; 4096];
-        while let Ok(count @ 1..) = pipe.read(&mut buffer) {
-            // Even when the disk is full the pipe must be emptied, or a task that prints would hang.
-            let _ = log.write(&buffer[..count]);
-        }
-    })?;
+    let (pipe, far_end) = io::pipe()?;
+    logs::relay(pipe, Rotating::open(Log::Output, folder)?)?;
     Ok(rustix::stdio::dup2_stdout(&far_end)?)
 }
 

@@ -4,20 +4,25 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
 use serde_json::{Map, Value};
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::output_tail::OutputTail;
+use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::Home;
+use treadle_node::exact_text;
 use treadle_node::job_view::JobView;
 use treadle_node::logs::{Log, LogCursor, Tail};
 
 use super::cluster::{Admin, ClusterOptions, Directory, TIMEOUT_FOR_EACH_NODE, in_parallel};
-use super::history::History;
+use super::history::{History, KEEP_TRYING_FOR};
 use super::{Error, say, text};
 
 const POLL: Duration = Duration::from_secs(1);
+const MOST_BYTES_AT_ONCE: usize = 16 << 20;
 
 /// The fields of one log line, with an added field "node".
 type Line = Map<String, Value>;
@@ -83,27 +88,62 @@ struct Reader {
 struct JobOutput {
     history: History,
     job: JobView,
-    position: u64,
+    /// `None` until the first lines have been taken.
+    position: Option<u64>,
+    /// When the job was last known to be running, or to be behind a silence that may end.
+    current_at: Instant,
 }
 
 impl JobOutput {
-    fn refresh(&mut self) {
-        if let Some(job) = self.history.reread(self.job.id, self.job.node) {
-            self.job = job;
+    fn refresh(&mut self) -> Result<(), Error> {
+        match self.history.reread(self.job.id, self.job.node) {
+            Some(job) => {
+                self.job = job;
+                if self.job.is_current() {
+                    self.current_at = Instant::now();
+                }
+                self.add_live_output();
+            }
+            None if self.current_at.elapsed() > KEEP_TRYING_FOR => return Err(Error::CannotFollow(self.job.id)),
+            None => {}
         }
+        // A driver whose node has died would have moved to another node by now.
+        let has_vanished =
+            self.job.may_be_running && self.job.is_node_gone && self.current_at.elapsed() > PROMISED_LIMIT;
+        if has_vanished { Err(Error::JobLost(self.job.id)) } else { Ok(()) }
+    }
+
+    /// The history has only the end of the output. The node that runs a command keeps much more of it for followers.
+    fn add_live_output(&mut self) -> Option<()> {
+        let (kept, position) = (&mut self.job.details.as_mut()?.output, self.position?);
+        if self.job.is_submitted && kept.start > position {
+            let (mut node, mut output) =
+                (self.history.connect_to(self.job.node)?, OutputTail { start: position, text: String::new() });
+            while output.end() < kept.start {
+                let mut live =
+                    node.live_output(self.job.id, output.end()).filter(|it| !it.output.text.is_empty())?.output;
+                live.text = exact_text::readable(&live.text);
+                output.extend(&live, MOST_BYTES_AT_ONCE);
+            }
+            output.extend(kept, MOST_BYTES_AT_ONCE);
+            *kept = output;
+        }
+        Some(())
     }
 
     /// Returns the last `most` of the lines that have not been taken yet. If more output will be read, a line that the
     /// job has not finished is left for later.
     fn take_lines(&mut self, most: usize, is_following: bool) -> Vec<Line> {
-        let mut new =
-            self.job.details.as_ref().map(|it| it.output.range(self.position, usize::MAX)).unwrap_or_default();
-        if is_following && !self.job.outcome.is_final() {
+        let position = self.position.unwrap_or(0);
+        let mut new = self.job.details.as_ref().map(|it| it.output.range(position, usize::MAX)).unwrap_or_default();
+        if is_following && self.job.may_be_running {
             new.text.truncate(new.text.rfind('\n').map_or(0, |last| last + 1));
         }
+        if self.position.replace(position.max(new.end())).is_some() && new.start > position {
+            tell!("warning: {} of the job's output were missed here.", ByteSize(new.start - position));
+        }
         // If earlier output is missing, the first line has probably lost its beginning.
-        let lines: Vec<&str> = new.text.lines().skip(usize::from(new.start > self.position)).collect();
-        self.position = self.position.max(new.end());
+        let lines: Vec<&str> = new.text.lines().skip(usize::from(new.start > position)).collect();
         // A progress bar redraws itself after each carriage return, so only its last state is worth a line.
         let line = |text: &&str| Line::from_iter([("message".to_owned(), text.rsplit('\r').next().into())]);
         lines[lines.len().saturating_sub(most)..].iter().map(line).collect()
@@ -119,7 +159,10 @@ impl Logs {
             Some(name) => {
                 let history = History::connect(&self.cluster)?;
                 let job = history.find(name)?;
-                (job.ids().map(|id| id.to_string()).collect(), Some(JobOutput { history, job, position: 0 }))
+                (
+                    job.ids().map(|id| id.to_string()).collect(),
+                    Some(JobOutput { history, job, position: None, current_at: Instant::now() }),
+                )
             }
             None => (Vec::new(), None),
         };
@@ -136,7 +179,7 @@ impl Logs {
                 match result {
                     Ok(more) => lines.extend(more),
                     Err(error) if self.node.is_some() && !self.follow => return Err(error),
-                    Err(error) => eprintln!("warning: {error}"),
+                    Err(error) => tell!("warning: {error}"),
                 }
             }
             lines.sort_by(|a, b| field(a, "timestamp").cmp(field(b, "timestamp")));
@@ -144,12 +187,12 @@ impl Logs {
             if let Some(job_output) = &mut job_output {
                 job_output.take_lines(most, self.follow).into_iter().try_for_each(|line| self.print(line))?;
             }
-            if !self.follow || job_output.as_ref().is_some_and(|it| it.job.outcome.is_final()) {
+            if !self.follow || job_output.as_ref().is_some_and(|it| !it.job.may_be_running) {
                 return Ok(());
             }
             most = usize::MAX;
             sleep(POLL);
-            job_output.iter_mut().for_each(JobOutput::refresh);
+            job_output.iter_mut().try_for_each(JobOutput::refresh)?;
         }
     }
 
@@ -188,7 +231,11 @@ impl Logs {
         let mut reader = source.reader.lock().expect("reading a log does not panic");
         let tail = self.fetch(source, &mut reader);
         let was_failing = std::mem::replace(&mut reader.failing, tail.is_err());
-        let Tail { text, cursor } = tail.or_else(|error| if was_failing { Ok(Tail::default()) } else { Err(error) })?;
+        let Tail { text, cursor, has_gap } =
+            tail.or_else(|error| if was_failing { Ok(Tail::default()) } else { Err(error) })?;
+        if has_gap {
+            tell!("warning: some lines of {} were missed here, because they came too fast.", source.address);
+        }
         reader.cursor = cursor.or(reader.cursor);
 
         let parse = |text: &str| {

@@ -16,7 +16,6 @@ mod machine;
 mod monitoring;
 mod node;
 mod options;
-mod processes;
 mod search_paths;
 mod status;
 mod submit;

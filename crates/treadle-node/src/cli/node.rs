@@ -11,6 +11,7 @@ use std::time::SystemTime;
 use treadle_net::ClusterKey;
 use treadle_net::discovery::{self, AUTO, Entry, Home, Registration};
 use treadle_node::daemon::{Config, Daemon};
+use treadle_node::processes::Process;
 
 use super::folder::{self, Folder};
 use super::launcher_socket::LauncherSocket;
@@ -95,6 +96,8 @@ impl Node {
             node_id: daemon.member().id.to_string(),
             pid: std::process::id(),
             pid_namespace: treadle_net::pid_namespace(),
+            pid_started: Process::running(std::process::id()).map(|process| process.started),
+            boot_id: treadle_net::boot_id(),
             address: daemon.member().address(),
             listen: config.listen.ip(),
             folder: folder.path().to_owned(),

@@ -15,16 +15,15 @@ use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_net::trust;
 use treadle_node::daemon::admin::Submission;
+use treadle_node::{exact_text, processes};
 
+use super::Error;
 use super::cluster::{Admin, ClusterOptions};
-use super::history::History;
-use super::{Error, processes, say};
+use super::history::{History, KEEP_TRYING_FOR};
 
 /// This many nodes are compared when a job may run on any node.
 const CANDIDATES: usize = 3;
 const POLL: Duration = Duration::from_secs(1);
-/// The follower gives up when no node has answered for this long.
-const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug, clap::Args)]
 pub struct Submit {
@@ -67,12 +66,15 @@ impl Submit {
             client_user: trust::this_user(),
         })?;
         let (node_id, address) = (node.member().id, node.member().address());
-        eprintln!("Job {job} is running at {address}. It goes on if you hang up, and `treadle stop {job}` ends it.");
+        tell!("Job {job} is running at {address}. It goes on if you hang up, and `treadle stop {job}` ends it.");
         if self.no_wait {
-            return say(job);
+            return write_out(format!("{job}\n").as_bytes()).map_err(|cause| Error::OutputLost { job, cause });
         }
-        match (OutputStreamer { job, node_id, history, position: 0 }).follow(node)? {
-            (JobState::Succeeded, _) => Ok(()),
+        let mut streamer = OutputStreamer { job, node_id, history, position: 0, write_error: None };
+        match streamer.follow(node)? {
+            (JobState::Succeeded, _) => {
+                streamer.write_error.map_or(Ok(()), |cause| Err(Error::OutputLost { job, cause }))
+            }
             (JobState::Failed, status) => Err(Error::JobFailed { job, status: status.unwrap_or(1) as u8 }),
             (JobState::Stopped, _) => Err(Error::JobStopped(job)),
             (JobState::Lost | JobState::Running, _) => Err(Error::JobLost(job)),
@@ -122,16 +124,18 @@ struct OutputStreamer {
     history: History,
     /// The number of bytes of the job's output that have been printed or missed.
     position: u64,
+    /// The job is followed to its end even if its output cannot be written, because the caller needs its status.
+    write_error: Option<io::Error>,
 }
 
 impl OutputStreamer {
     /// Prints the job's output, and returns the job's last state and its exit status. While the job's own node does not
     /// answer, the other nodes are asked what has become of the job.
-    fn follow(mut self, node: Admin) -> Result<(JobState, Option<i32>), Error> {
+    fn follow(&mut self, node: Admin) -> Result<(JobState, Option<i32>), Error> {
         let (mut link, mut last_answer) = (Some(node), Instant::now());
         loop {
             while let Some(live) = link.as_mut().and_then(|node| node.live_output(self.job, self.position)) {
-                self.print(&live.output)?;
+                self.print(&live.output);
                 last_answer = Instant::now();
                 if let Some(ending) = live.ending {
                     return Ok(ending);
@@ -140,7 +144,7 @@ impl OutputStreamer {
             match self.history.reread(self.job, self.node_id) {
                 Some(job) if job.outcome == JobState::Running => last_answer = Instant::now(),
                 Some(job) => {
-                    job.details.iter().try_for_each(|details| self.print(&details.output))?;
+                    job.details.iter().for_each(|details| self.print_from_history(&details.output));
                     return Ok((job.outcome, job.exit_status));
                 }
                 None if last_answer.elapsed() > KEEP_TRYING_FOR => return Err(Error::CannotFollow(self.job)),
@@ -151,16 +155,34 @@ impl OutputStreamer {
         }
     }
 
-    fn print(&mut self, output: &OutputTail) -> Result<(), Error> {
+    fn print_from_history(&mut self, output: &OutputTail) {
+        if output.range(self.position, usize::MAX).text.contains(char::REPLACEMENT_CHARACTER) {
+            tell!(
+                "warning: the rest of the output comes from the job history, which replaces bytes that are not UTF-8."
+            );
+        }
+        self.print(output);
+    }
+
+    fn print(&mut self, output: &OutputTail) {
         let new = output.range(self.position, usize::MAX);
         if new.start > self.position {
-            eprintln!("warning: {} of the job's output were missed here.", ByteSize(new.start - self.position));
+            tell!("warning: {} of the job's output were missed here.", ByteSize(new.start - self.position));
         }
         self.position = self.position.max(new.end());
-        match stdout().write_all(new.text.as_bytes()).and_then(|()| stdout().flush()) {
-            // A reader such as `head` has seen enough, but the caller still needs the job's exit status.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            written => written.map_err(Error::Output),
+        if self.write_error.is_none()
+            && let Err(error) = write_out(&exact_text::decode(&new.text))
+        {
+            tell!("warning: cannot write the job's output: {error}. The job goes on.");
+            self.write_error = Some(error);
         }
+    }
+}
+
+fn write_out(bytes: &[u8]) -> io::Result<()> {
+    match stdout().write_all(bytes).and_then(|()| stdout().flush()) {
+        // A reader such as `head` has seen enough, but the caller still needs the job's exit status.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written,
     }
 }

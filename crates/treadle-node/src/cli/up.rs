@@ -129,7 +129,7 @@ fn abandon(home: &Home, launched: &[Launched]) {
     let stopped = down::interrupt(pids.iter().copied())
         .and_then(|()| down::sweep(home, |entry| pids.contains(&entry.pid), Folder::all_in(home)?));
     if let Err(error) = stopped {
-        eprintln!("warning: {error}");
+        tell!("warning: {error}");
     }
 }
 

@@ -17,7 +17,7 @@ use treadle_net::{AuthenticatedCaller, Error, Hello, Welcome, now};
 
 use super::connection_limiter::ConnectionLimiter;
 use super::inbox::Input;
-use super::{Context, admin};
+use super::{Context, admin, jobs};
 
 /// The timeout is generous, because abandoning a handshake that is merely slow makes the caller start another, which
 /// adds to the load.
@@ -100,9 +100,6 @@ impl Acceptor {
         let (hello, pid) = (caller.hello.clone(), caller.pid);
         let owner_identity = self.owner_identity(&hello);
         let welcome = Welcome { member: us.clone(), owner: owner_identity.map(|(owner, _)| owner) };
-        if let Hello::ExitingDriver { job, exit_status } = hello {
-            self.context.jobs.update(|recorder| recorder.on_driver_exit_status(job, exit_status));
-        }
         let link = Box::new(caller.welcome(&welcome).await?);
         match (hello, owner_identity) {
             (_, Some((owner, moves))) => inbox.send(Input::OwnerLinked { owner, moves, pid, link }).await,
@@ -114,6 +111,9 @@ impl Acceptor {
                 inbox.send(Event::MisdirectedDial { caller: Arc::new(member), wanted }).await;
             }
             (Hello::Admin, _) => drop(tokio::spawn(admin::serve(*link, self.context.clone()))),
+            (Hello::ExitingDriver { job }, _) => {
+                drop(tokio::spawn(jobs::take_last_report(*link, self.context.clone(), job)))
+            }
             _ => {}
         }
         Ok(())

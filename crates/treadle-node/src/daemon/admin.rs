@@ -124,7 +124,7 @@ pub(super) async fn ask_peer(
     replies.pop()
 }
 
-async fn send(link: &mut Link, frame: &impl Serialize) -> Option<()> {
+pub(super) async fn send(link: &mut Link, frame: &impl Serialize) -> Option<()> {
     link.queue(frame);
     while !link.is_flushed() {
         poll_fn(|cx| link.poll_send(cx)).await.ok()?;

@@ -1,12 +1,16 @@
 //! Joins a cluster through any one of its members.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
+use treadle_core::Set;
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::Lane;
+use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::member::Member;
 use treadle_net::Hello;
 
@@ -18,8 +22,8 @@ use super::{Context, Error};
 const KEEP_TRYING_FOR: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(200);
 const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(30);
-/// A list may name every machine of a large cluster, and a node must not keep a link to each of them.
-const MOST_GREETINGS: usize = 8;
+const GREETINGS_AT_ONCE: usize = 8;
+const BETWEEN_GREETINGS: Duration = Duration::from_secs(5);
 
 pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot::Receiver<()>) -> Result<(), Error> {
     let reached = tokio::select! {
@@ -38,19 +42,39 @@ pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot
     }
 }
 
-/// Dials, once each, the listed addresses that belong to no running member that this node knows of.
+/// Goes on dialling the listed addresses until a member of this node's cluster has been found at each.
 ///
 /// Two nodes that start together may join each other, while a third address on their lists belongs to a cluster that is
-/// already running. A handshake adds each end to the other's membership, and gossip then merges the two parts.
-pub async fn greet_the_rest(mut addresses: Vec<String>, context: Arc<Context>) -> Option<()> {
-    let membership = context.inbox.membership().await?;
-    let running: Vec<String> =
-        membership.iter().filter(|state| state.status.is_running()).map(|state| state.member.address()).collect();
-    addresses.retain(|address| !running.contains(address));
-    for address in addresses.iter().take(MOST_GREETINGS) {
-        _ = open_link(address, &context).await;
+/// already running, and that may be out of reach for now. A handshake adds each end to the other's membership, and gossip
+/// then merges the two parts.
+pub async fn greet_the_rest(addresses: Vec<String>, context: Arc<Context>) -> Option<()> {
+    let mut addresses = VecDeque::from(addresses);
+    loop {
+        let membership = context.inbox.membership().await?;
+        let running = || membership.iter().filter(|state| state.status.is_running()).map(|state| &state.member);
+        let (known_addresses, known_nodes): (Set<_>, Set<_>) = running().map(|it| (it.address(), it.id)).unzip();
+        addresses.retain(|address| !known_addresses.contains(address));
+        let greet = |address: String| {
+            let (context, known_nodes) = (context.clone(), known_nodes.clone());
+            async move { greet(&address, &context, &known_nodes).await.err().map(|_| address) }
+        };
+        let greetings: JoinSet<_> = addresses.drain(..addresses.len().min(GREETINGS_AT_ONCE)).map(greet).collect();
+        addresses.extend(greetings.join_all().await.into_iter().flatten());
+        if addresses.is_empty() {
+            return Some(());
+        }
+        sleep(BETWEEN_GREETINGS).await;
     }
-    Some(())
+}
+
+/// Opens a link to the node at the address, unless that node is known already under another name. A list may name every
+/// machine of a large cluster, and a node must not keep a link to each of them.
+async fn greet(address: &str, context: &Context, known_nodes: &Set<NodeId>) -> Result<(), treadle_net::Error> {
+    let (_, welcome) = with_handshake_timeout(context.connector.dial(address, &Hello::Admin)).await?;
+    if !known_nodes.contains(&welcome.member.id) {
+        open_link(address, context).await?;
+    }
+    Ok(())
 }
 
 /// Returns the address that answered, or `None` if the list has no address other than this node's own.
@@ -65,9 +89,10 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
                 context.inbox.send(Event::JoinThrough(member)).await;
                 return Ok(Some(address));
             }
-            Err(cause) if cause.is_mismatch() => return Err(Error::Join { address, cause }),
+            // Anyone can listen at the address of a node that is down, so a wrong answer rules out only that address.
+            Err(cause) if cause.is_mismatch() => failure = Some(Error::Join { address, cause }),
             // An address that drops packets can use up all the time, so each remaining address still gets one try.
-            Err(cause) if Instant::now() > give_up => failure = Some(Error::Join { address, cause }),
+            Err(cause) if Instant::now() > give_up => _ = failure.get_or_insert(Error::Join { address, cause }),
             Err(_) => {
                 addresses.push(address);
                 sleep(PAUSE).await;

@@ -1,6 +1,7 @@
 //! A node's two logs. Each log consists of its current file and the previous one, so all the files together never
 //! exceed 16 MiB by more than one write.
 
+mod relay;
 mod rotating;
 mod tail;
 
@@ -8,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::relay::relay;
 pub use self::rotating::Rotating;
 pub use self::tail::{LogCursor, Tail};
 

@@ -25,6 +25,8 @@ pub struct Tail {
     pub text: String,
     /// The position to pass to the next read.
     pub cursor: Option<LogCursor>,
+    /// Some of the lines that follow the given position were skipped.
+    pub has_gap: bool,
 }
 
 impl Tail {
@@ -52,7 +54,11 @@ impl Tail {
             }
         }
         let first_whole = bytes.iter().position(is_newline).filter(|_| skipped).map_or(0, |first| first + 1);
-        Ok(Self { text: String::from_utf8_lossy(&bytes[first_whole..]).into_owned(), cursor })
+        Ok(Self {
+            text: String::from_utf8_lossy(&bytes[first_whole..]).into_owned(),
+            cursor,
+            has_gap: skipped && after.is_some(),
+        })
     }
 }
 

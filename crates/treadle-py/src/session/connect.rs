@@ -14,14 +14,16 @@ use treadle_core::owner::Owner;
 use treadle_core::protocol::ids::{JobId, OwnerId};
 use treadle_core::protocol::job::JobEnding;
 use treadle_core::protocol::task::Job;
+use treadle_net::discovery::{AUTO, Home};
 use treadle_net::{ClusterKey, Connection, Error, Hello};
 
 use super::drop_queue::DropQueue;
 use super::failover::Failover;
+use super::last_report::{self, CAN_AWAIT_EXIT_STATUS, LastReport};
 use super::link::Link;
 use super::state::State;
 use super::submit_queue::SubmitQueue;
-use super::{Session, background, exit_status, job_origin};
+use super::{Session, background, job_origin};
 use crate::clock;
 use crate::convert::parse_node_id;
 use crate::hooks::{self, Problem};
@@ -154,14 +156,20 @@ pub fn flush(py: Python<'_>) {
 }
 
 #[pyfunction]
-#[pyo3(signature = (error=None, exit_status=None))]
-pub fn disconnect(py: Python<'_>, error: Option<&str>, exit_status: Option<i32>) {
+#[pyo3(signature = (error=None, exit_status=None, is_exiting=false, must_confirm=false))]
+pub fn disconnect(py: Python<'_>, error: Option<&str>, exit_status: Option<i32>, is_exiting: bool, must_confirm: bool) {
     let Some(session) = existing() else { return };
+    let awaits_exit_status =
+        CAN_AWAIT_EXIT_STATUS && must_confirm && is_exiting && (error, exit_status) == (None, None);
     let leave = |owner: &mut Owner| {
-        owner.report_ending(JobEnding::new(error, exit_status));
+        let report = owner.report_ending((!awaits_exit_status).then(|| JobEnding::new(error, exit_status)));
         owner.leave();
+        let failover = session.failover.as_ref().filter(|_| must_confirm)?;
+        let addresses = failover.addresses(owner.node(), owner.known_members());
+        Some(LastReport { job: JobId { driver: owner.id() }, report: report?, key: failover.key().clone(), addresses })
     };
-    let _a_stopped_job_has_no_goodbye_to_say = session.apply_drops().and_then(|()| session.with(leave));
+    // A job that has been stopped has no goodbye to say.
+    let last_report = session.apply_drops().and_then(|()| session.with(leave)).ok().flatten();
     session.drop_queue.close();
     lock(&CURRENT).take();
     py.detach(|| {
@@ -170,17 +178,18 @@ pub fn disconnect(py: Python<'_>, error: Option<&str>, exit_status: Option<i32>)
         session.link.close();
         session.drop_queue.alarm.ring_by(clock::now());
         session.wake_everyone();
+        last_report.into_iter().for_each(LastReport::deliver);
     });
 }
 
 #[pyfunction]
-pub fn report_exit_status_later() {
-    if let Some(session) = existing()
-        && let Some(failover) = &session.failover
-    {
-        let owner = &session.state.lock().owner;
-        exit_status::report_at_exit(JobId { driver: owner.id() }, failover.route_to(owner.node()));
-    }
+pub fn report_exit_status(py: Python<'_>, status: i32) {
+    py.detach(|| last_report::deliver_with_exit_status(status));
+}
+
+#[pyfunction]
+pub fn has_local_cluster() -> bool {
+    Home::open().and_then(|home| home.find(AUTO)).is_ok_and(|node| node.is_some())
 }
 
 #[pyfunction]

@@ -6,13 +6,15 @@
 use std::mem;
 use std::sync::{Arc, Mutex};
 
+use treadle_core::Set;
 use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::timing::FAILOVER_DIAL_LIMIT;
-use treadle_net::discovery::Home;
 use treadle_net::{ClusterKey, Connection, Hello};
 
 use crate::sync::lock;
+
+const MOST_OTHER_ADDRESSES: usize = 5;
 
 #[derive(Debug)]
 pub struct Failover {
@@ -72,9 +74,21 @@ impl Failover {
             .or_else(|| self.dial(&node.address()).ok())
     }
 
-    /// Returns the address and the key with which this driver has reached the node.
-    pub fn route_to(&self, node: &Member) -> (String, ClusterKey) {
-        (self.given_address_of(node).cloned().unwrap_or_else(|| node.address()), self.key.clone())
+    pub fn key(&self) -> &ClusterKey {
+        &self.key
+    }
+
+    /// Lists a few ways into the cluster, beginning with the way to the driver's own node. The others lead to as many
+    /// different machines as possible.
+    pub fn addresses<'m>(&self, own: &Member, members: impl Iterator<Item = &'m Arc<Member>>) -> Vec<String> {
+        let mut machines = Set::from_iter([own.id.machine()]);
+        let mut others: Vec<_> = members.filter(|member| member.id != own.id).collect();
+        others.sort_by_cached_key(|_| treadle_net::random::<8>());
+        others.sort_by_cached_key(|member| !machines.insert(member.id.machine()));
+        let mut addresses = vec![self.given_address_of(own).cloned().unwrap_or_else(|| own.address())];
+        addresses.extend(others.iter().take(MOST_OTHER_ADDRESSES).map(|member| member.address()));
+        addresses.extend(self.given_address.clone().filter(|given| !addresses.contains(given)));
+        addresses
     }
 
     fn given_address_of(&self, node: &Member) -> Option<&String> {
@@ -89,9 +103,6 @@ impl Failover {
             progress.dials
         };
         let hello = Hello::Driver { returning: Some((self.driver, dials)) };
-        match Home::open()?.find(address)? {
-            Some(local) => treadle_net::connect_unix(&local.socket, &self.key, hello, FAILOVER_DIAL_LIMIT),
-            None => treadle_net::connect_tls(address, &self.key, hello, FAILOVER_DIAL_LIMIT),
-        }
+        treadle_net::connect_with_key(address, &self.key, hello, FAILOVER_DIAL_LIMIT)
     }
 }

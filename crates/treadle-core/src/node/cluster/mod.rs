@@ -201,6 +201,15 @@ impl Cluster {
         }
     }
 
+    /// Lists a node that only a driver remembers as silent, and dials it. The answer at its address may prove it dead.
+    pub fn on_member_recalled(&mut self, ctx: &mut Context, member: Arc<Member>) {
+        let node = member.id;
+        if self.peers.membership.member_state(node).is_none() {
+            self.merge(ctx, GossipUpdate::Node(MemberState::new(member, 0, MemberStatus::Silent)), None);
+            self.publish_silence(ctx, node);
+        }
+    }
+
     pub fn on_misdirected_dial(&mut self, caller: Arc<Member>, wanted: NodeId) {
         self.cluster_merge.on_misdirected_dial(&self.peers.membership, caller, wanted);
     }

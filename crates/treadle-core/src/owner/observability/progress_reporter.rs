@@ -39,7 +39,7 @@ impl ProgressReporter {
         ctx.send_job(node);
         if ctx.has_credit(node) {
             let new_output = output.range(self.reported.map_or(0, |(_, end)| end), usize::MAX);
-            let message = match self.driver_report(ctx, counter, new_output, None) {
+            let message = match self.driver_report(ctx, counter, new_output) {
                 Some(report) => OwnerToNode::DriverReport(report),
                 None => OwnerToNode::Progress(counter.progress().clone().into()),
             };
@@ -48,22 +48,31 @@ impl ProgressReporter {
         }
     }
 
-    /// Sends a driver's last report. That report repeats all of the output, because it may overtake earlier reports.
-    pub fn report_ending(&self, ctx: &mut Context, counter: &TaskCounter, output: &OutputTail, ending: JobEnding) {
-        if let Some(report) = self.driver_report(ctx, counter, output.clone(), Some(ending)) {
-            ctx.emit(Effect::Send(Frame::FinalReport(report)));
-        }
+    /// Sends a driver's last report, and returns it. That report repeats all of the output, because it may overtake earlier
+    /// reports.
+    pub fn report_ending(
+        &self,
+        ctx: &mut Context,
+        counter: &TaskCounter,
+        output: &OutputTail,
+        ending: Option<JobEnding>,
+    ) -> Option<DriverReport> {
+        let report = *self.driver_report(ctx, counter, output.clone())?;
+        let report = DriverReport { awaits_exit_status: ending.is_none(), ending, ..report };
+        ctx.emit(Effect::Send(Frame::FinalReport(report.clone().into())));
+        Some(report)
     }
 
     /// Returns `None` in a worker.
-    fn driver_report(
-        &self,
-        ctx: &Context,
-        counter: &TaskCounter,
-        output: OutputTail,
-        ending: Option<JobEnding>,
-    ) -> Option<Box<DriverReport>> {
+    fn driver_report(&self, ctx: &Context, counter: &TaskCounter, output: OutputTail) -> Option<Box<DriverReport>> {
         let origin = ctx.job().filter(|_| ctx.is_driver())?.origin.clone();
-        Some(Box::new(DriverReport { origin, moves: self.moves, progress: counter.progress().clone(), output, ending }))
+        Some(Box::new(DriverReport {
+            origin,
+            moves: self.moves,
+            progress: counter.progress().clone(),
+            output,
+            ending: None,
+            awaits_exit_status: false,
+        }))
     }
 }

@@ -38,6 +38,8 @@ pub struct ClusterHealth {
     own_node_silent_since: Option<Time>,
     member_states: Map<NodeId, MemberState>,
     has_membership: bool,
+    /// A driver that has moved may know of nodes that its present node has never heard of.
+    has_moved: bool,
     /// The endpoints that are not healthy, each with the time when it was last known to be good.
     unhealthy: Map<Endpoint, (Health, Time)>,
     /// The node that a driver has just left, and the other nodes of that machine if the driver has left the machine.
@@ -64,6 +66,7 @@ impl ClusterHealth {
             own_node_health: Health::Healthy,
             own_node_silent_since: None,
             has_membership: false,
+            has_moved: false,
             unhealthy: Map::default(),
             just_left: Map::default(),
             newly_accused: Map::default(),
@@ -183,6 +186,14 @@ impl ClusterHealth {
         }
     }
 
+    /// If `member` is new to a driver that has moved, lists the nodes at its address that are not known to be dead.
+    pub(super) fn earlier_members_at_address_of(&self, member: &Member) -> Vec<Arc<Member>> {
+        if !self.has_moved || self.member_states.contains_key(&member.id) {
+            return Vec::new();
+        }
+        self.members().filter(|it| (it.port, &it.host) == (member.port, &member.host)).cloned().collect()
+    }
+
     /// Returns whether this entry is newer than the known one, and says that the node is dead.
     pub(super) fn update_member(&mut self, now: Time, state: MemberState) -> bool {
         let (node, status) = (state.member.id, state.status);
@@ -224,6 +235,7 @@ impl ClusterHealth {
     /// A driver has attached to another node.
     pub(super) fn on_moved(&mut self, now: Time, node: Arc<Member>) {
         self.end_blackout(now);
+        self.has_moved = true;
         let (to, from) = (node.id, mem::replace(&mut self.own_node, node).id);
         (self.own_node_health, self.own_node_silent_since) = (Health::Healthy, None);
         let has_left_the_machine = from.machine() != to.machine();

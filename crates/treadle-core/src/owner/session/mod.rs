@@ -42,7 +42,7 @@ use crate::Set;
 use crate::protocol::frame::{Frame, HealthReport, Packet};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
-use crate::protocol::message::{Message, OwnerToOwner};
+use crate::protocol::message::{Message, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::Job;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
@@ -124,6 +124,9 @@ impl Session {
 
     /// Takes in one entry of the membership. Returns whether it is the news that the node is dead.
     pub fn update_member(&mut self, ctx: &mut Context, state: MemberState) -> bool {
+        for earlier in ctx.cluster.earlier_members_at_address_of(&state.member) {
+            ctx.send_to_own_node(OwnerToNode::RecallMember(earlier));
+        }
         ctx.cluster.update_member(ctx.now, state)
     }
 

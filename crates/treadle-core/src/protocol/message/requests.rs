@@ -9,6 +9,7 @@ use super::{AttemptReport, Batch, ChildPolicy, IdRuns, InputIndices, RequestId, 
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, FunctionId, InputListId, JobId, OperationId, RecordId};
 use crate::protocol::job::DriverReport;
+use crate::protocol::member::Member;
 use crate::protocol::progress::Progress;
 use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
@@ -107,6 +108,9 @@ pub enum OwnerToNode {
     DependsOnAbsentNodes { id: RequestId, answer: bool },
     /// Asks for the cluster's membership. Answered by `Membership`, at once and whenever the membership changes.
     SubscribeToMembership,
+    /// From a driver: names a node that it knew earlier, and whose address another node now has. If every node has been
+    /// restarted, only the driver remembers the old one, and no node would otherwise prove it dead.
+    RecallMember(Arc<Member>),
     /// Says how much of the cluster the process could use. Answered by `NodeSet`, at once and whenever the set changes,
     /// until the demand is withdrawn.
     Demand(super::Demand),

@@ -9,6 +9,7 @@ mod database;
 mod replication;
 mod submitted;
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
@@ -17,16 +18,18 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, JobState, Milestone, Query, Recorder, Version};
-use treadle_core::node::{JobEvent, JobRecordCopies};
+use treadle_core::node::{Event, JobEvent, JobRecordCopies};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::JobOrigin;
 use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::progress::exception_line;
+use treadle_core::protocol::timing::GIVE_UP_AFTER;
+use treadle_net::Link;
 
 pub(super) use self::replication::read_from_replicas;
 use self::submitted::SubmittedJobs;
 pub use self::submitted::{LiveOutput, Submission, SubmitError};
-use super::{Config, Context};
+use super::{Config, Context, admin};
 
 const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
 const TIME_FOR_LAST_PUSH: Duration = Duration::from_secs(1);
@@ -199,6 +202,17 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
             if is_leaving(context).await { JobReply::Leaving } else { JobReply::Stored }
         }
     }
+}
+
+/// Records how a driver has ended, and ends its job. The driver looks for another node if this one is leaving.
+pub(super) async fn take_last_report(mut link: Link, context: Arc<Context>, job: JobId) -> Option<()> {
+    let mut reports = Vec::new();
+    while reports.is_empty() {
+        timeout(GIVE_UP_AFTER, poll_fn(|cx| link.poll_receive(cx, &mut reports))).await.ok()?.ok()?;
+    }
+    context.jobs.on_event(job, JobEvent::Reported(reports.pop()?));
+    context.inbox.send(Event::DriverLeft(job.driver)).await;
+    admin::send(&mut link, &!is_leaving(&context).await).await
 }
 
 async fn is_leaving(context: &Context) -> bool {

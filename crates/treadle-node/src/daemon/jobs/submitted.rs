@@ -4,19 +4,21 @@
 //! job's files from its standard input, and ends the command and all its descendants when that input closes. A command
 //! therefore never outlives its node, and never depends on the client that submitted it.
 
+use std::collections::HashSet;
 use std::os::unix::process::ExitStatusExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, mem};
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::pipe;
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use treadle_core::Map;
 use treadle_core::job_history::{JobState, Query};
@@ -27,6 +29,8 @@ use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::wire::Blob;
 
 use super::{Config, Context, is_leaving, now_ms, replication};
+use crate::exact_text;
+use crate::processes::{self, Process};
 
 const MOST_RUNNING: usize = 128;
 /// A follower that falls further behind than this misses some output. The command never waits for a follower.
@@ -39,6 +43,8 @@ const LONGEST_WAIT_FOR_OUTPUT: Duration = Duration::from_secs(1);
 const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
 /// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
 const TIME_TO_STOP: Duration = Duration::from_millis(3500);
+/// The runner and the processes that the command starts have the job's id in this environment variable.
+const MARK: &str = "TREADLE_SUBMISSION";
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
 const TRACEBACK_HEADING: &str = "Traceback (most recent call last):\n";
 
@@ -82,6 +88,7 @@ pub enum SubmitError {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LiveOutput {
+    /// The text stands for exactly the bytes that the command printed. See [`exact_text`].
     pub output: OutputTail,
     /// The job's state and exit status. They are set once the job has ended, and no output follows `output`.
     pub ending: Option<(JobState, Option<i32>)>,
@@ -151,7 +158,7 @@ impl SubmittedJobs {
         command.args(["-P", "-m", "treadle._job_runner", "run"]).arg(self.folder.join(job.to_string()));
         command.envs(self.environment.clone());
         command.env("TREADLE_ADDRESS", address).env("TREADLE_JOB_NAME", &submission.name);
-        command.env("TREADLE_SUBMISSION", job.to_string()).process_group(0);
+        command.env(MARK, job.to_string()).process_group(0);
         command.stdin(Stdio::piped()).stdout(far_end.try_clone()?).stderr(far_end);
         Ok((command.spawn()?, pipe::Receiver::from_owned_fd(output.into())?))
     }
@@ -237,7 +244,6 @@ impl Supervisor {
     /// exit status as a shell would report it.
     async fn await_exit(&self, mut runner: Child, input: Blob) -> i32 {
         let (mut stdin, mut interruption) = (runner.stdin.take(), self.handle.interruption.subscribe());
-        let group = runner.id().and_then(|pid| Pid::from_raw(pid as i32));
         let send_files = async move {
             stdin.as_mut()?.write_all(&input).await.ok()?;
             drop(input);
@@ -255,22 +261,30 @@ impl Supervisor {
             status = runner.wait() => status.ok(),
             () = interrupted => None,
         };
-        status.and_then(|status| status.code()).unwrap_or_else(|| {
-            // The runner was killed or is stuck, so it has not ended the command.
-            let _ = group.map(|group| kill_process_group(group, Signal::KILL));
-            128 + status.and_then(|status| status.signal()).unwrap_or(libc::SIGKILL)
-        })
+        if let Some(code) = status.and_then(|status| status.code()) {
+            return code;
+        }
+        // The runner was killed or is stuck, so the command may still be running. The job has not ended until it has.
+        let job = self.job.to_string();
+        let _ = spawn_blocking(move || kill_processes_of(&job)).await;
+        128 + status.and_then(|status| status.signal()).unwrap_or(libc::SIGKILL)
     }
 
     async fn relay_output(&self, mut pipe: pipe::Receiver) {
         let (mut buffer, mut undecoded) = (vec![0; READ_BYTES], Vec::new());
         while let Ok(count @ 1..) = pipe.read(&mut buffer).await {
             undecoded.extend_from_slice(&buffer[..count]);
-            let text = take_whole_characters(&mut undecoded);
-            self.context.jobs.update(|recorder| recorder.on_command_output(now_ms(), self.job, &text));
-            self.handle.live.send_modify(|live| live.output.push(&text, LIVE_OUTPUT_BYTES));
+            self.add_output(&take_whole_characters(&mut undecoded));
             sleep(PAUSE_AFTER_READ).await;
         }
+        self.add_output(&undecoded);
+    }
+
+    fn add_output(&self, bytes: &[u8]) {
+        let text = exact_text::encode(bytes);
+        let readable = exact_text::readable(&text);
+        self.context.jobs.update(|recorder| recorder.on_command_output(now_ms(), self.job, &readable));
+        self.handle.live.send_modify(|live| live.output.push(&text, LIVE_OUTPUT_BYTES));
     }
 
     /// Finds the error of a Python program that failed while it was not a driver, for example in an import.
@@ -281,11 +295,29 @@ impl Supervisor {
     }
 }
 
-/// Decodes the bytes as UTF-8. The start of a character that the next read may complete is left in `bytes`.
-fn take_whole_characters(bytes: &mut Vec<u8>) -> String {
+/// Kills every process that has the job's mark, and all their descendants. Returns once none is left.
+fn kill_processes_of(job: &str) {
+    let mut victims = Vec::new();
+    loop {
+        victims.extend(Process::marked(MARK, &HashSet::from([Path::new(job)])));
+        if victims.is_empty() {
+            return;
+        }
+        let killed = Process::with_descendants(victims);
+        let survivors = processes::end(killed.clone(), Signal::KILL, TIME_TO_STOP);
+        // A process that this user may not signal, or that is stuck on a disk, must not keep the job running for ever.
+        if survivors.len() == killed.len() {
+            return tracing::warn!(job, pid = survivors[0].pid, "a process of the job survived SIGKILL");
+        }
+        victims = survivors;
+    }
+}
+
+/// Takes the bytes, except for the start of a character that the next read may complete.
+fn take_whole_characters(bytes: &mut Vec<u8>) -> Vec<u8> {
     let unfinished = bytes.utf8_chunks().last().map_or(0, |chunk| chunk.invalid().len());
     let rest = bytes.split_off(bytes.len() - unfinished);
-    String::from_utf8_lossy(&mem::replace(bytes, rest)).into_owned()
+    mem::replace(bytes, rest)
 }
 
 #[cfg(test)]
@@ -297,7 +329,7 @@ mod tests {
         let mut undecoded = Vec::new();
         let texts = b"a\xe9\x9b\x86\xffb".chunks(2).map(|read| {
             undecoded.extend_from_slice(read);
-            take_whole_characters(&mut undecoded)
+            exact_text::readable(&exact_text::encode(&take_whole_characters(&mut undecoded)))
         });
         assert_eq!(texts.collect::<String>(), "a集\u{fffd}b");
     }

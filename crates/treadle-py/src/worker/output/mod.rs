@@ -39,7 +39,6 @@ struct Relay {
     pipes: [File; 2],
     /// The `flush` methods of Python's own two streams.
     flushes: [Py<PyAny>; 2],
-    to_driver: bool,
     copier: Mutex<Copier>,
 }
 
@@ -59,14 +58,14 @@ struct Destination {
 }
 
 #[pyfunction]
-pub fn relay_output(py: Python<'_>, descriptors: [RawFd; 3], label: String, to_driver: bool) -> PyResult<()> {
+pub fn relay_output(py: Python<'_>, descriptors: [RawFd; 3], label: String) -> PyResult<()> {
     let flush = |stream| Ok::<_, PyErr>(py.import("sys")?.getattr(stream)?.getattr("flush")?.unbind());
     let (session, flushes) = (session::connect::current(py)?, [flush("stdout")?, flush("stderr")?]);
     // SAFETY: the caller gives these up, and they are never closed, since a static is never dropped.
     let [stdout, stderr, log] = descriptors.map(|descriptor| unsafe { File::from_raw_fd(descriptor) });
     let destination = Destination { log, label, has_printed: false };
     let copier = Mutex::new(Copier { peeker: PipePeeker::default(), partial_lines: Default::default(), destination });
-    let relay = Relay { session, pipes: [stdout, stderr], flushes, to_driver, copier };
+    let relay = Relay { session, pipes: [stdout, stderr], flushes, copier };
     RELAY.set(relay).map_err(|_| PyRuntimeError::new_err("This worker's output is already being relayed."))?;
     buffer_c_output_by_line();
     thread::Builder::new().name("treadle-output".into()).spawn(|| RELAY.get().map(Relay::serve))?;
@@ -167,7 +166,7 @@ impl Relay {
     fn pass_on(&self, destination: &mut Destination, stream: usize, lines: Vec<String>) {
         let _a_full_disk_must_not_stop_the_task =
             lines::write_labelled(&mut destination.log, &destination.label, &lines);
-        if self.to_driver && !lines.is_empty() {
+        if !lines.is_empty() {
             destination.has_printed = true;
             let printed =
                 PrintedLines { label: destination.label.clone(), is_stderr: stream == STDERR, lines, omitted: 0 };

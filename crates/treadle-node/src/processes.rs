@@ -1,6 +1,6 @@
 //! Finds, signals and waits for processes that are not children of this one, and hides this one's arguments.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::path::Path;
 use std::thread::sleep;
@@ -14,7 +14,7 @@ const POLL: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Process {
     pub pid: u32,
-    started: u64,
+    pub started: u64,
 }
 
 impl Process {
@@ -35,6 +35,21 @@ impl Process {
         let marked = procfs::process::all_processes().into_iter().flatten().flatten().filter(has_mark);
         let others = marked.map(|process| process.pid as u32).filter(|&pid| pid != std::process::id());
         others.filter_map(Self::running).collect()
+    }
+
+    /// Adds the descendants of these processes.
+    pub fn with_descendants(mut processes: Vec<Self>) -> Vec<Self> {
+        let mut children = HashMap::<u32, Vec<u32>>::new();
+        for stat in procfs::process::all_processes().into_iter().flatten().flatten().flat_map(|it| it.stat()) {
+            children.entry(stat.ppid as u32).or_default().push(stat.pid as u32);
+        }
+        let mut parents: Vec<u32> = processes.iter().map(|process| process.pid).collect();
+        while let Some(parent) = parents.pop() {
+            let found = children.remove(&parent).unwrap_or_default();
+            processes.extend(found.iter().copied().filter_map(Self::running));
+            parents.extend(found);
+        }
+        processes
     }
 
     fn is_running(self) -> bool {

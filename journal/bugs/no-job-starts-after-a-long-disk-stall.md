@@ -1,0 +1,21 @@
+# No job started after a long disk stall
+
+## How it showed
+
+A minute into a stall of the disk under `--dir`, a job that sent no code got no worker.
+
+## The cause
+
+The zygote itself removed an earlier job's code, and blocked on the disk.
+
+## The fix
+
+A short-lived process evicts the code, and the zygote never waits for it.
+
+## The cost
+
+A zygote whose node has a code cache forks twice every 15 s.
+
+## The test
+
+The second test in `tests/faults/test_stalled_node_folder.py`.

@@ -1,0 +1,127 @@
+"""The history says how a driver ended, even if its node was paused or cut off just then."""
+
+import subprocess
+import sys
+import time
+
+import pytest
+
+from support import ON_RAY, eventually
+from support.command import ask, run
+from support.needs import need
+from support.processes import driver, is_gone
+
+pytestmark = pytest.mark.treadle_only("Treadle's own job history")
+
+if not ON_RAY:
+    from faultkit import Fleet
+
+WITH_AN_ACTOR = """
+    import os
+    treadle.init({address!r})
+    model = type("Model", (), {{"pid": lambda self: os.getpid()}})
+    actor = treadle.remote(num_cpus=0, resources={{"licence": 1}})(model).options(name="model").remote()
+    say(treadle.get(actor.pid.remote()))
+    input()
+"""
+IN_A_CHILD = """
+import multiprocessing, os, sys
+
+def job():
+    import treadle
+    treadle.init(sys.argv[1])
+    assert treadle.get(treadle.remote(lambda: 42).remote()) == 42
+    exec(sys.argv[3])
+
+if sys.argv[2] == "multiprocessing":
+    child = multiprocessing.get_context("fork").Process(target=job)
+    child.start()
+    child.join()
+elif os.fork() == 0:
+    job()
+    os._exit(0)
+else:
+    os.wait()
+"""
+
+
+def endings(node):
+    return [(job["outcome"], job["exit_status"]) for job in ask("jobs", "--all", "--address", node.address)["jobs"]]
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_an_exit_status_is_recorded_although_the_drivers_node_is_paused(nodes):
+    with Fleet() as fleet:
+        node = fleet.start(nodes)[0]
+        with driver(f"treadle.init({node.address!r}); say('up'); input(); raise SystemExit(3)") as job:
+            job.hear()
+            node.freeze()
+            job.resume()
+            time.sleep(5)
+            node.thaw()
+            assert job.process.wait() == 3
+        eventually(lambda: endings(node) != [("running", None)])
+        assert endings(node) == [("failed", 3)]
+
+
+def test_a_driver_that_is_killed_after_it_has_shut_down_at_exit_is_never_listed_as_succeeded():
+    program = (
+        "import atexit, os, sys; atexit.register(os.kill, os.getpid(), 9); import treadle; treadle.init(sys.argv[1])"
+    )
+    with Fleet() as fleet:
+        [node] = fleet.start()
+        subprocess.run([sys.executable, "-c", program, node.address])
+        eventually(lambda: endings(node) not in ([], [("running", None)]), 60)
+        assert endings(node) == [("lost", None)]
+
+
+def test_jobs_that_end_while_their_node_is_cut_off_have_ended_and_succeeded():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        [first, other], _ = fleet.start(2), fleet.start(resources="licence=2")
+        program = WITH_AN_ACTOR.format(address=first.address)
+        with (
+            driver(program, fleet.remote_environment()) as exits,
+            driver(program + "    treadle.shutdown()", fleet.remote_environment()) as shuts_down,
+        ):
+            actors = [int(job.hear()) for job in (exits, shuts_down)]
+            fleet.cut_off(first)
+            exits.resume()
+            shuts_down.resume()
+            time.sleep(7)
+            fleet.heal()
+            assert [job.process.wait() for job in (exits, shuts_down)] == [0, 0]
+        eventually(lambda: endings(other) == [("succeeded", None)] * 2 and all(map(is_gone, actors)), 40)
+
+
+@pytest.mark.parametrize(
+    ("how", "last_statement", "ending"),
+    [
+        ("multiprocessing", "pass", ("succeeded", None)),
+        ("multiprocessing", "sys.exit(3)", ("failed", 3)),
+        ("multiprocessing", "1 / 0", ("failed", 1)),
+        ("fork", "pass", ("succeeded", None)),
+        ("fork", "os.kill(os.getpid(), 9)", ("failed", None)),
+    ],
+)
+def test_a_driver_in_a_forked_child_is_listed_with_the_childs_status(how, last_statement, ending):
+    with Fleet() as fleet:
+        [node] = fleet.start()
+        subprocess.run([sys.executable, "-c", IN_A_CHILD, node.address, how, last_statement], check=True)
+        eventually(lambda: endings(node) not in ([], [("running", None)]))
+        assert endings(node) == [ending]
+
+
+def test_the_history_has_what_tasks_printed_although_the_driver_did_not_show_it():
+    with Fleet() as fleet:
+        [node] = fleet.start()
+        program = f"""
+            treadle.init({node.address!r}, log_to_driver=False)
+            treadle.get(treadle.remote(lambda: print("what the task found")).remote())
+            say(treadle.get_runtime_context().get_job_id())
+            input()
+        """
+        with driver(program) as job:
+            options = ["--address", node.address, "--job", job.hear(), "--output"]
+            eventually(lambda: endings(node) and "what the task found" in run("logs", *options))
+            assert job.process.communicate("\n")[0] == ""

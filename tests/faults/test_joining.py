@@ -1,0 +1,88 @@
+"""Nodes find their cluster, and a driver learns what has become of the nodes that it knew."""
+
+import contextlib
+import os
+import signal
+import socket
+import threading
+import time
+
+import pytest
+
+from support import ON_RAY, eventually
+from support.command import alive, foreground, run, up
+from support.needs import need
+from support.processes import driver
+
+pytestmark = [pytest.mark.treadle_only("Treadle's own membership"), pytest.mark.usefixtures("down")]
+
+if not ON_RAY:
+    from faultkit import Fleet
+
+RETRIES_UNTIL_FINAL = """
+    import os, time
+    treadle.init({address!r})
+    ref = treadle.put(os.urandom(300_000))
+    say(len(treadle.wait([ref], timeout=30)[0]))
+    input()
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        try:
+            treadle.get(ref)
+        except treadle.exceptions.ObjectLostError as error:
+            if error.is_final:
+                say("final")
+                break
+            time.sleep(0.2)
+    say("still not final")
+"""
+
+
+def test_a_stranger_at_one_address_in_the_list_does_not_keep_a_node_out(tmp_path):
+    def refuse(listener):
+        with contextlib.suppress(OSError):
+            while True:
+                with listener.accept()[0] as caller:
+                    caller.recv(4096)
+                    caller.sendall(b"HTTP/1.1 400 Bad Request\r\n\r\n")
+
+    run("key", tmp_path / "key")
+    other_cluster, member = up(), up("--key-file", tmp_path / "key")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=refuse, args=[listener], daemon=True).start()
+        up("--key-file", tmp_path / "key", f"--join=127.0.0.1:{listener.getsockname()[1]},{other_cluster},{member}")
+        listener.shutdown(socket.SHUT_RDWR)
+    assert (len(alive(member)), len(alive(other_cluster))) == (2, 1)
+
+
+def test_nodes_that_start_in_a_partition_join_the_rest_of_their_list_when_it_heals():
+    need(networked=True)
+    with Fleet(networked=True) as fleet, contextlib.ExitStack() as stack:
+        old = fleet.start(2)
+        hosts = [fleet.network.add_host() for _ in range(2)]
+        fleet.network.cut(hosts, [node.host for node in old])
+        seeds = ",".join([*(f"{host.ip}:7400" for host in hosts), old[0].address])
+        options = ["--cpus=1", "--port=7400", "--key-file", fleet.key_file, "--join", seeds]
+        nodes = []
+        for host in hosts:
+            with host.entered():
+                nodes.append(stack.enter_context(foreground("--listen", host.ip, *options)))
+            stack.callback(os.kill, nodes[-1].pid, signal.SIGINT)
+        addresses = [node.stdout.readline().strip() for node in nodes]
+        # The partition outlasts the nodes' first attempt to reach the third address.
+        time.sleep(6)
+        fleet.heal()
+        eventually(lambda: all(len(alive(address)) == 4 for address in [*addresses, old[1].address]), 60)
+
+
+def test_a_loss_becomes_final_after_every_node_has_been_restarted():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        nodes = fleet.start(2)
+        with driver(RETRIES_UNTIL_FINAL.format(address=nodes[0].address), fleet.remote_environment()) as job:
+            assert job.hear() == "1"
+            fleet.kill(*nodes)
+            for node in nodes:
+                fleet.restart(node)
+            job.resume()
+            assert job.hear() == "final"
