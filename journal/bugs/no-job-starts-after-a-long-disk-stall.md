@@ -6,15 +6,17 @@ A minute into a stall of the disk under `--dir`, a job that sent no code got no 
 
 ## The cause
 
-The zygote itself removed an earlier job's code, and blocked on the disk.
+The zygote itself removed an earlier job's code, and blocked on the disk. An idle zygote did so as it ended, and the
+node waited for it without limit before it started another.
 
 ## The fix
 
-A short-lived process evicts the code, and the zygote never waits for it.
+A short-lived process evicts the code, and the zygote never waits for it. The node waits only a second for a zygote
+that it has killed.
 
 ## The cost
 
-A zygote whose node has a code cache forks twice every 15 s.
+A zygote whose node has a code cache forks every 15 s.
 
 ## The test
 

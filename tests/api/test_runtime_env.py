@@ -163,6 +163,20 @@ def test_code_is_kept_while_a_process_uses_it_and_no_longer(tmp_path):
     assert not folder.exists()
 
 
+def test_code_is_evicted_in_the_background_once_it_has_long_been_unused(tmp_path):
+    (folder := tmp_path / "treadle-code" / "digest").mkdir(parents=True)
+    program = f"""
+        import time, treadle._runtime_env.code_cache
+        code_cache = treadle._runtime_env.code_cache.CodeCache({str(tmp_path)!r})
+        time.monotonic = lambda real=time.monotonic: 100 * real()
+        while True:
+            code_cache.evict_in_background()
+            time.sleep(0.05)
+    """
+    with driver(program):
+        eventually(lambda: not folder.exists())
+
+
 def test_a_node_leaves_no_code_in_a_folder_that_it_was_given(cluster, tmp_path):
     node = cluster.add_node(folder=tmp_path / "n")
     with treadle.init(address=node.address, runtime_env={"working_dir": write(tmp_path / "p", {"a.py": "ANSWER = 1"})}):

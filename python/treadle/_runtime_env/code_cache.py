@@ -25,7 +25,8 @@ class CodeCache(FolderCache):
     def evict_in_background(self) -> None:
         """Has another process call `evict_unused`, unless the last is still at it. Zygotes call this.
 
-        A zygote must go on starting workers while the disk is stalled, and it may not start a thread.
+        A zygote must go on starting workers while the disk is stalled, and it may not start a thread. It reaps the
+        child as it does any orphan. If it kills the child instead, the next one takes up the work.
         """
         if self._evictor is not None:
             poll = select.poll()
@@ -42,17 +43,15 @@ class CodeCache(FolderCache):
     def _start_evictor(self) -> None:
         self._evictor, writer = os.pipe()
         with open(writer, "wb") as pipe:
-            if child := os.fork():
-                os.waitpid(child, 0)
+            if os.fork():
                 return
             try:
-                if os.fork() == 0:  # The zygote does not have to wait for a grandchild.
-                    os.closerange(0, writer)
-                    os.closerange(writer + 1, os.sysconf("SC_OPEN_MAX"))
-                    signal.set_wakeup_fd(-1)
-                    self.evict_unused()
-                    marshal.dump(self._unused_since, pipe)
-                    pipe.flush()
+                signal.set_wakeup_fd(-1)
+                os.closerange(0, writer)
+                os.closerange(writer + 1, os.sysconf("SC_OPEN_MAX"))
+                self.evict_unused()
+                marshal.dump(self._unused_since, pipe)
+                pipe.flush()
             finally:
                 os._exit(0)
 

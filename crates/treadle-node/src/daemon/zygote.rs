@@ -37,6 +37,7 @@ const DEFAULT_HASH_SEED: u32 = 2000;
 const IDLE_LIFE: Duration = Duration::from_secs(60);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 const TIME_TO_EXIT: Duration = Duration::from_secs(5);
+const TIME_TO_DIE: Duration = Duration::from_secs(1);
 /// This pause keeps a Python that cannot start from being tried in a tight loop.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
@@ -226,7 +227,8 @@ async fn end(mut child: Child) -> io::Result<ExitStatus> {
     if timeout(TIME_TO_EXIT, child.wait()).await.is_err() {
         let _ = child.start_kill();
     }
-    child.wait().await
+    // A zygote that is removing code from a stalled disk survives even SIGKILL, and must not hold up its successor.
+    timeout(TIME_TO_DIE, child.wait()).await.unwrap_or_else(|_| Err(io::Error::other("it is stuck, and was killed")))
 }
 
 #[cfg(test)]
