@@ -57,18 +57,23 @@ one of each group was compared with the known bugs.
 | A rolling restart lost 45 of 1,000 jobs from the job history. | `jobs_stay_listed` | 18 | `a_rolling_restart_loses_the_job_history` |
 | A driver on a slow link heard of an actor's death after 43 s. | `thirty_seconds` | 16 | `large_get_delays_news_of_a_loss` |
 
-## A run with the first fixes
+## Runs with the first fixes
 
 At 2c4ab14, streams, superseded attempts, timeouts and the job history had been fixed. Seeds 22 and 23 ran for 230 s with
 every kind of fault in their schedules. Nothing that those bugs had caused came back. The violations that were left came
 from tables, from results that were not computed again, and from the restart beside a degraded machine, none of which had
 been fixed yet.
 
+At c4a21f2, tables and drains had been fixed too. Seed 31 ran drains and both restarts beside an impaired machine for
+150 s, and seed 32 ran drains, kills and hasty restarts for 130 s. No table changed, and no object was lost with its owner
+in a drain. Results were still not computed again, and those restarts still lost saved data, this time beside a bad disk too.
+
 ## What these runs did not show
 
 - `answers_match` found nothing, so only a hand-written history shows that it can fail. Nor did the limit of 10 s on a
   relayed read.
 - A worker is seldom idle for a minute under this load, so the loss of refs with an idle worker was not seen.
-- `restart-beside-bad-disk` and `power-large` lost nothing that had two copies. A history does not say when a read found
-  a bad disk, and the bugs in choosing a second machine need two machines, a full one, or node sets.
+- A history does not say when a read found a bad disk, so no rule demands that the copies on one are replaced in 30 s.
+- `power-large` lost nothing that had two copies. The bugs in choosing a second machine need two machines, a full one, or
+  node sets.
 - The run of the check in `make test` is `--basic`. It has the stricter rules, and the load and faults that it had before.
