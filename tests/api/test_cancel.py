@@ -408,3 +408,53 @@ def test_cancelled_tasks_that_share_a_worker_all_end():
         for ref in refs:
             treadle.cancel(ref, force=True)
         assert not treadle.wait(refs, num_returns=4, timeout=30)[1]
+
+
+@pytest.mark.treadle_only("Ray ends these tasks by killing their workers when their owners die")
+@pytest.mark.parametrize("is_native", [False, True])
+@pytest.mark.parametrize("how", ["cancel", "crash"])
+def test_the_descendants_of_a_killed_task_are_stopped(gate, log, how, is_native):
+    @treadle.remote(num_cpus=0.5, max_retries=0)
+    def tree(depth):
+        log.add(os.getpid())
+        if depth:
+            ref = tree.remote(depth - 1)
+            return treadle.get(ref)
+        if is_native:
+            # Locking a mutex twice stands for any deadlock in a C library.
+            libc, mutex = ctypes.CDLL(None), ctypes.create_string_buffer(64)
+            libc.pthread_mutex_lock(mutex)
+            libc.pthread_mutex_lock(mutex)
+        return gate.hold()
+
+    ref = tree.remote(3)
+    workers = [int(pid) for pid in log.wait_for(4)]
+    if how == "cancel":
+        treadle.cancel(ref, force=True, recursive=True)
+    else:
+        os.kill(workers[0], signal.SIGKILL)
+    eventually(lambda: all(map(is_gone, workers)), 60)
+
+
+@pytest.mark.treadle_only("Ray leaves an actor's calls alone when it kills their caller")
+def test_a_forced_recursive_cancellation_reaches_the_calls_that_the_task_made(gate, log):
+    keeper = Keeper.remote()
+    keeper.hold.remote(gate)
+    gate.wait_for()
+
+    @treadle.remote
+    def parent():
+        calls = [keeper.add.remote("cancelled")]
+        log.add()
+        treadle.get(calls)
+
+    ref = parent.remote()
+    log.wait_for(1)
+    assert stays_pending(ref)
+    treadle.cancel(ref, force=True, recursive=True)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(ref)
+    # The actor's node may hear of the cancellation a moment after this process.
+    time.sleep(1)
+    gate.open()
+    assert treadle.get(keeper.all.remote()) == []

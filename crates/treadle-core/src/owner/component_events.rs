@@ -8,7 +8,7 @@ use super::tasks::{TaskEvent, actor_died};
 use super::worker::ChildrenToCancel;
 use crate::protocol::ids::{OperationId, RecordId};
 use crate::protocol::message::ChildPolicy;
-use crate::protocol::task::Returns;
+use crate::protocol::task::{Kind, Returns};
 
 impl Owner {
     /// Routes events until none is left. Call it after each call of a component that can raise one.
@@ -132,6 +132,12 @@ impl Owner {
                 children
                     .into_iter()
                     .for_each(|id| _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Cancelled));
+            }
+            ChildrenToCancel::AllByForce(children) => {
+                for id in children {
+                    let force = tasks.get(id).is_none_or(|task| task.template.kind == Kind::Function);
+                    _ = tasks.cancel(ctx, objects, placement, id, force, ChildPolicy::Cancelled);
+                }
             }
             ChildrenToCancel::Unreferenced(children) => {
                 for id in children.into_iter().rev() {

@@ -10,7 +10,7 @@ use crate::protocol::frame::{Frame, HealthReport};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberState};
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToOwner, TaskOutput,
+    AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToNode, OwnerToOwner, TaskOutput,
 };
 use crate::protocol::time::Time;
 
@@ -182,6 +182,11 @@ impl Owner {
             Interrupt { attempt_id, children } => {
                 let children = worker.on_interrupt(ctx, attempt_id, children);
                 self.cancel_children(children);
+            }
+            CancelChildren(attempt_id) => {
+                let children = worker.on_forced_cancellation(attempt_id);
+                self.cancel_children(children);
+                self.ctx.send_to_own_node(OwnerToNode::ChildrenCancelled);
             }
             LeaseUntil(until) => worker.on_lease(ctx, until),
             ResumeCalls(caller) => worker.resume_calls(caller),

@@ -20,6 +20,7 @@ use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
 use crate::protocol::task::{Constraint, Job};
 use crate::protocol::time::Time;
+use crate::protocol::timing::SUSPECT_AFTER;
 
 /// These methods handle the start and the end of jobs, and of the processes that send tasks here.
 impl Executor {
@@ -120,6 +121,13 @@ impl Executor {
     pub fn cancel(&mut self, ctx: &mut Context, attempt_id: AttemptId, force: bool, children: ChildPolicy) {
         let cancelled = Failure::Cancelled { task: attempt_id.record };
         match self.tasks.mark_cancelled(attempt_id) {
+            // Only the worker knows the task's children. If it does not answer, they are stopped as orphans.
+            Some(TaskState::Sent(worker)) if force && children == ChildPolicy::Cancelled => {
+                ctx.send_to_owner(worker, NodeToOwner::CancelChildren(attempt_id));
+                if self.workers.mark_killed_to_stop(worker, attempt_id, cancelled) {
+                    self.workers.set_deadline(worker, Some(ctx.now() + SUSPECT_AFTER));
+                }
+            }
             Some(TaskState::Sent(worker)) if force => self.kill_worker_to_stop(ctx, worker, attempt_id, cancelled),
             Some(TaskState::Sent(worker)) => ctx.send_to_owner(worker, NodeToOwner::Interrupt { attempt_id, children }),
             Some(TaskState::Queued | TaskState::AwaitingPackages(_) | TaskState::Assigned(_)) => {

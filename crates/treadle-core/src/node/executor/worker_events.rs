@@ -164,8 +164,13 @@ impl Executor {
         attempt_id: AttemptId,
         records: Result<Vec<SavedRecord>, Failure>,
     ) {
-        let Some(id) = self.results.on_standby_records(ctx, attempt_id, records) else { return };
-        // These records may have been all that delayed the killing of the worker.
+        if let Some(id) = self.results.on_standby_records(ctx, attempt_id, records) {
+            self.kill_if_nothing_is_awaited(ctx, id);
+        }
+    }
+
+    /// Kills a worker whose killing was delayed, unless another task's result still waits for its records.
+    pub fn kill_if_nothing_is_awaited(&mut self, ctx: &mut Context, id: OwnerId) {
         let stopped_task =
             self.workers.get(id).and_then(|worker| worker.killed_to_stop.as_ref()).map(|(task, _)| *task);
         if stopped_task.is_some_and(|task| self.results.tasks_awaiting_records_from(id).all(|other| other == task)) {
@@ -205,7 +210,7 @@ impl Executor {
     }
 
     pub fn on_worker_tainted(&mut self, ctx: &mut Context, worker: OwnerId) {
-        self.workers.retire(ctx, worker, RetirePolicy::WhenItsTasksEnd);
+        self.workers.retire(ctx, worker, RetirePolicy::OutOfTime);
     }
 
     pub fn on_worker_owns_records(&mut self, worker: OwnerId) {

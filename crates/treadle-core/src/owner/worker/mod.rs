@@ -47,6 +47,8 @@ pub struct Worker {
     /// A function has been interrupted because its owner died. That may have left a library's state half
     /// changed, so this worker starts no other task.
     is_tainted: bool,
+    /// The children of that function, once it has ended.
+    children_of_orphan: Vec<RecordId>,
     /// The node has been told that this worker has created a record.
     owns_records: bool,
     /// The `position` of each caller's latest call that started while another call was running.
@@ -99,6 +101,8 @@ pub struct OwnTasks {
 pub enum ChildrenToCancel {
     None,
     All(Vec<RecordId>),
+    /// As `All`, but the functions among them are cancelled by force.
+    AllByForce(Vec<RecordId>),
     /// Cancel those that nobody has a ref to, unless they are streams. The latest must go first, because cancelling a task
     /// releases its inputs.
     Unreferenced(Vec<RecordId>),
@@ -176,6 +180,13 @@ impl Worker {
             }
         }
         ChildrenToCancel::None
+    }
+
+    pub fn on_forced_cancellation(&mut self, attempt_id: AttemptId) -> ChildrenToCancel {
+        let running = self.running.get_mut(&attempt_id.record).filter(|it| it.attempt == attempt_id.attempt);
+        let Some(running) = running else { return ChildrenToCancel::None };
+        running.cancels_children = true;
+        ChildrenToCancel::AllByForce(running.children.clone())
     }
 
     pub fn on_reread_result(&mut self, RereadResult { task, unreadable }: RereadResult) {
@@ -347,6 +358,9 @@ impl Worker {
         } else if self.queue.is_next(task) {
             ctx.emit(Effect::TaskArrived);
         }
+        if self.is_tainted {
+            self.children_of_orphan.extend(&running.children);
+        }
         if is_superseded { ChildrenToCancel::Unreferenced(running.children) } else { ChildrenToCancel::None }
     }
 
@@ -474,10 +488,10 @@ impl Worker {
         self.retirement.has_program_stopped()
     }
 
-    /// The tasks that were submitted by the tasks which a halt has stopped.
+    /// The tasks that were submitted by the tasks which a halt, or the death of their owner, has stopped.
     pub fn children_of_halted_tasks(&self) -> impl Iterator<Item = RecordId> {
         let halted = self.running.values().filter(|_| self.retirement.has_program_stopped());
-        halted.flat_map(|task| &task.children).copied()
+        halted.flat_map(|task| &task.children).chain(&self.children_of_orphan).copied()
     }
 
     /// Ends the program, hands over and then exits, as soon as the node's request allows each step. `lent` lists the

@@ -122,6 +122,9 @@ pub enum NodeToOwner {
     Execute { batch: Arc<Batch>, executions: Vec<Execution> },
     /// To a worker: tells it to cancel this attempt. The attempt still ends with an `AttemptEnded`.
     Interrupt { attempt_id: AttemptId, children: ChildPolicy },
+    /// To a worker that is about to be killed for this attempt: tells it to cancel the attempt's children by force. Answered
+    /// by `ChildrenCancelled`.
+    CancelChildren(AttemptId),
     /// To a worker: says that this result could not be stored, so the worker need not keep the refs inside it alive.
     ResultDiscarded(AttemptId),
     /// To an actor's worker: says until when the actor may run, on the clock that the worker shares with its node.
@@ -150,7 +153,7 @@ pub enum RetirePolicy {
     /// The worker's actor has ended in good order. The worker starts no more calls, and exits when the tasks and the
     /// calls that it submitted have ended. The actors that it created end with it.
     WhenIdle,
-    /// The node's drain has run out of time. The worker ends those of its actors, and of its halted tasks' children,
-    /// that no other process needs. It exits when the rest have ended.
+    /// The node's drain has run out of time, or the worker's task has lost its owner. The worker ends those of its actors,
+    /// and of its stopped tasks' children, that no other process needs. It exits when the rest have ended.
     OutOfTime,
 }

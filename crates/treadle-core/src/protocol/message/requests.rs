@@ -128,6 +128,8 @@ pub enum OwnerToNode {
     WorkerBlocked(bool),
     /// From a worker: says that it has started a call that ends a window, and so has room for the inputs of more calls.
     CallStarted(AttemptId),
+    /// From a worker: answers `CancelChildren`, so that the worker can now be killed.
+    ChildrenCancelled,
     /// From a worker: answers `InstallPackages`. The error is an exception, as Python encoded it.
     PackagesInstalled(Result<(), Blob>),
     /// From a worker: says that an input of this attempt failed its checksum, and asks for the inputs again. Answered
