@@ -13,11 +13,13 @@ A generator was never kept as lineage, and its items had no digests.
 Each stored item keeps its digest and its task. Any attempt that yields the same bytes replaces the lost replicas. If
 the running attempt has passed the item, a second one is started beside it. The oracle no longer excuses streams.
 
-With `num_returns="dynamic"` the items are the worker's own puts, so they are still not computed again.
+With `num_returns="dynamic"` the items were the worker's own puts. They are now yielded like a stream's, held by the owner,
+and accepted together with the result of the attempt that counts.
 
 ## The cost
 
-One lost item runs the whole generator again. The owner keeps a digest for each stored item.
+One lost item runs the whole generator again. The owner keeps a digest for each stored item. `Returns` has a new
+variant.
 
 ## The test
 

@@ -337,6 +337,7 @@ class Template:
         # A node must meet every (key, values, is_negated) of one of these lists. The most preferred list comes first.
         label_selector: Sequence[Sequence[tuple[str, Sequence[str], bool]]] = ...,
         check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,
+        collects_items: bool = False,  # Whether the task yields items, and its one result lists their refs.
     ) -> Template:
         """`check` must raise if a call's arguments do not fit the function.
 

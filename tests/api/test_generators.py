@@ -249,3 +249,19 @@ def test_dynamic_returns_are_a_value_that_lists_the_items_and_then_the_error(log
         treadle.get(failed)
     with pytest.raises(ValueError, match="generator"):
         treadle.remote(num_returns="dynamic")(lambda: [1])
+
+
+@pytest.mark.parametrize("size", [1, 3 * MIB])
+def test_dynamic_items_live_as_long_as_the_result_that_lists_them_wherever_it_goes(size):
+    def items():
+        yield bytes(size)
+        yield treadle.put("inside")
+
+    dynamic = treadle.remote(num_returns="dynamic")(items)
+    actor = treadle.remote(type("Source", (), {"items": lambda _: (yield from items())})).remote()
+    [returned] = treadle.get(treadle.remote(max_calls=1)(lambda: [dynamic.remote()]).remote())
+    read = treadle.remote(lambda generator: treadle.get(list(generator)))
+    for outer in [dynamic.remote(), actor.items.options(num_returns="dynamic").remote(), returned] * 2:
+        data, ref = treadle.get(on("b", read).remote(outer))
+        assert (len(data), treadle.get(ref)) == (size, "inside")
+        time.sleep(0.3)

@@ -117,11 +117,12 @@ def tables(seed, raises):
         raise ValueError
 
 
+@pytest.mark.parametrize("returns", ["streaming", "dynamic"])
 @pytest.mark.parametrize(("seed", "raises"), [(7, False), (7, True), (None, False)])
-def test_a_lost_item_is_computed_again_if_it_comes_out_the_same(seed, raises):
+def test_a_lost_item_is_computed_again_if_it_comes_out_the_same(seed, raises, returns):
     with connected_fleet(1, cpus=0, object_store_memory="64MiB") as fleet:
         workers = fleet.start(2, cpus=2)
-        item, *_ = tables.remote(seed, raises)
+        item, *_ = treadle.get(tables.options(num_returns=returns).remote(seed, raises))
         [holder] = eventually(lambda: [node for node in workers if node.metrics()["store_memory_bytes"] >= ITEM_BYTES])
         fleet.kill(holder)
         if seed is None:

@@ -231,8 +231,41 @@ fn keep_alive(reference: &Bound<'_, ObjectRef>) -> PyResult<ClusterId> {
 pub fn restore_ref(state: &[u8]) -> PyResult<ObjectRef> {
     let (cluster, object): (Option<ClusterId>, ObjectId) =
         wire::from_bytes(state).map_err(|error| PyValueError::new_err(format!("Not a pickled ObjectRef: {error}.")))?;
+    restore(cluster, object)
+}
+
+fn restore(cluster: Option<ClusterId>, object: ObjectId) -> PyResult<ObjectRef> {
     match session::connect::existing() {
         Some(session) if cluster == Some(session.cluster) => ObjectRef::acquire(&session, object),
         _ => Ok(ObjectRef::uncounted(object)),
     }
+}
+
+/// The result of a task with dynamic returns. It is unpickled as a `DynamicObjectRefGenerator` of the task's items, which
+/// the task's owner keeps alive with that result.
+#[pyclass(frozen, module = "treadle._native")]
+#[derive(Debug)]
+pub struct YieldedItems(Vec<u8>);
+
+impl YieldedItems {
+    pub fn new(session: &Session, task: RecordId, count: u32) -> Self {
+        Self(wire::to_bytes(&(session.cluster, task, count)))
+    }
+}
+
+#[pymethods]
+impl YieldedItems {
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        static RESTORE: Cached<Py<PyAny>> = Cached::new();
+        (RESTORE.import(py, "treadle._native", "_restore_items")?, (PyBytes::new(py, &self.0),)).into_pyobject(py)
+    }
+}
+
+#[pyfunction(name = "_restore_items")]
+pub fn restore_items<'py>(py: Python<'py>, state: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    static GENERATOR: Cached<Py<PyAny>> = Cached::new();
+    let (cluster, task, count): (ClusterId, RecordId, u32) =
+        wire::from_bytes(state).map_err(|error| PyValueError::new_err(format!("Not a task's items: {error}.")))?;
+    let refs = (1..=count).map(|item| restore(Some(cluster), RecordId { item, ..task }.object(0)));
+    GENERATOR.import(py, "treadle", "DynamicObjectRefGenerator")?.call1((refs.collect::<PyResult<Vec<_>>>()?,))
 }

@@ -90,7 +90,7 @@ class CallDetails(NamedTuple):
 
     method: str = ""
     retried: tuple[type[BaseException], ...] = ()
-    dynamic_copies: int = 0  # With `num_returns="dynamic"`, the number of copies of each item. Otherwise zero.
+    is_dynamic: bool = False
     unread_limits: UnreadLimits | None = None
 
 
@@ -135,11 +135,12 @@ def call_keywords(options: Options, yields: bool, retries: int, method: str = ""
     details = CallDetails(
         method,
         (Exception,) if retried is True else tuple(retried or ()),
-        copies if returns == "dynamic" else 0,
+        returns == "dynamic",
         _unread_limits(options) if streams(options, yields) else None,
     )
     return {
         "num_returns": None if streams(options, yields) else 1 if returns == "dynamic" else returns,
+        "collects_items": returns == "dynamic",
         "retries": retries,
         "second_copy": copies > 1,
         "details": b"" if details == CallDetails() else dumps(details),

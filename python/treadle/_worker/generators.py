@@ -7,15 +7,14 @@ from functools import partial
 from typing import Any, NoReturn
 
 from treadle import _native
-from treadle._objects.generator import DynamicObjectRefGenerator
 from treadle._serialization import errors
 from treadle._submission.templates import CallDetails, UnreadLimits
 
 
 def adapted(function: Callable[..., Any], details: CallDetails) -> Callable[..., Any]:
     """Returns what to call for a task with these details. For most tasks that is `function` itself."""
-    if details.dynamic_copies:
-        return partial(_collect_items, function, details)
+    if details.is_dynamic:
+        return partial(_with_error_as_last_item, function, details)
     if details.unread_limits is not None:
         return partial(_with_backpressure, function, details.unread_limits)
     return function
@@ -56,32 +55,18 @@ async def _paced_async(items: AsyncIterable[Any], reserve_item: Callable[..., bo
         waiter.shutdown(wait=False)
 
 
-def _collect_items(
+def _with_error_as_last_item(
     function: Callable[..., Any], details: CallDetails, /, *args: Any, **kwargs: Any
-) -> DynamicObjectRefGenerator:
-    """Stores each item with `put`, and returns their refs. An exception that is not retryable is the last ref."""
+) -> Iterator[Any]:
+    """With `num_returns="dynamic"`, an exception that is not retryable becomes the last item."""
     task = _native.current_task()
     assert task is not None
-    refs, second_copy = [], details.dynamic_copies > 1
     try:
-        for item in function(*args, **kwargs):
-            value = _Boxed(item) if isinstance(item, _native.ObjectRef) else item
-            refs.append(_native.put(value, second_copy))
+        yield from function(*args, **kwargs)
     except Exception as error:
         if errors.interruption_behind(error) or isinstance(error, details.retried):
             raise
-        refs.append(_native.put(_Raising(errors.encode(task.name, error)), second_copy))
-    return DynamicObjectRefGenerator(refs)
-
-
-class _Boxed:
-    """Is unpickled as the ref that it holds, since `put` refuses a bare ref."""
-
-    def __init__(self, ref: _native.ObjectRef[Any]) -> None:
-        self._ref = ref
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return list.pop, ([self._ref],)
+        yield _Raising(errors.encode(task.name, error))
 
 
 class _Raising:

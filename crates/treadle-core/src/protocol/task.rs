@@ -99,6 +99,9 @@ pub enum Returns {
     Fixed(u32),
     /// The task yields any number of items, and then returns one piece that marks the end.
     Stream,
+    /// The task yields any number of items, and then returns one piece that stands for the refs to them. None of the items
+    /// counts until that piece does.
+    Dynamic,
 }
 
 impl Returns {
@@ -106,8 +109,12 @@ impl Returns {
     pub fn pieces(self) -> u32 {
         match self {
             Self::Fixed(count) => count,
-            Self::Stream => 1,
+            Self::Stream | Self::Dynamic => 1,
         }
+    }
+
+    pub fn yields_items(self) -> bool {
+        matches!(self, Self::Stream | Self::Dynamic)
     }
 }
 

@@ -82,7 +82,7 @@ impl Template {
         kind, function_id, name, *, function = None, num_returns = 1, resources = None, spread = false, node_id = None,
         soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
         concurrency_group = 0, details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(),
-        installs_packages = false, label_selector = Vec::new(), check = None,
+        installs_packages = false, label_selector = Vec::new(), check = None, collects_items = false,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -107,6 +107,7 @@ impl Template {
         installs_packages: bool,
         label_selector: Vec<Vec<(String, Vec<String>, bool)>>,
         check: Option<Py<PyAny>>,
+        collects_items: bool,
     ) -> PyResult<Self> {
         let kind = match (kind, &function) {
             ("function", Some(_)) => Kind::Function,
@@ -125,7 +126,11 @@ impl Template {
             kind,
             function: FunctionId(function_id),
             name,
-            returns: num_returns.map_or(Returns::Stream, |count| Returns::Fixed(count.max(1))),
+            returns: match num_returns {
+                _ if collects_items => Returns::Dynamic,
+                Some(count) => Returns::Fixed(count.max(1)),
+                None => Returns::Stream,
+            },
             resources: Resources::from_amounts(
                 resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount)),
             ),
@@ -162,7 +167,7 @@ impl Template {
                 session.drop_queue.release(task.span(0..1));
                 Ok(py.None())
             }
-            Returns::Fixed(1) => ObjectRef::adopt(&session, task.object(0)).into_py_any(py),
+            Returns::Fixed(1) | Returns::Dynamic => ObjectRef::adopt(&session, task.object(0)).into_py_any(py),
             Returns::Fixed(count) => ObjectRef::adopt_all(py, &session, &[task.span(0..count)])?.into_py_any(py),
             Returns::Stream => Stream::adopt(py, &session, task)?.into_py_any(py),
         }

@@ -56,7 +56,8 @@ impl Script {
     }
 
     pub(super) fn start_stream(&mut self, ctx: &mut Context) {
-        let template = draw_template(ctx, Kind::Function, Returns::Stream);
+        let returns = ctx.rng.of([Returns::Stream, Returns::Stream, Returns::Dynamic]);
+        let template = draw_template(ctx, Kind::Function, returns);
         let inputs = ctx.rng.some(self.objects(ctx), 1);
         self.call(ctx, &template, function_for(&template), inputs);
     }
@@ -81,6 +82,7 @@ impl Script {
         self.passed_on.extend(refs);
         match template.returns {
             Returns::Fixed(count) => (0..count).for_each(|index| self.refs.adopt(Ref::Object(task.object(index)))),
+            Returns::Dynamic => self.refs.adopt(Ref::Object(task.object(0))),
             Returns::Stream => self.streams.push(task),
         }
         task

@@ -37,7 +37,7 @@ pub struct Running {
 
 impl Running {
     pub fn has_items_left(&self) -> bool {
-        let streams = self.template.returns == Returns::Stream;
+        let streams = self.template.returns.yields_items();
         streams
             && self.yielded < self.call.items
             && self.stamp.is_some()
@@ -199,7 +199,7 @@ impl Script {
         let running = self.running().expect("only a task has results");
         let stamp = running.stamp.expect("it has read its inputs").wrapping_add(record.item.into());
         let marker =
-            record.item == 0 && (running.template.kind == Kind::Actor || running.template.returns == Returns::Stream);
+            record.item == 0 && (running.template.kind == Kind::Actor || running.template.returns.yields_items());
         let (mut data, mut ends, mut nested) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..count {
             let refs = match running.call.deterministic {
@@ -210,9 +210,14 @@ impl Script {
             if !refs.is_empty() {
                 nested.push((index, spans_of(&refs)));
             }
-            let value = Value { stamp, index, refs, hints: Default::default() };
+            let mut value = Value { stamp, index, refs, hints: Default::default() };
+            // It is the task's owner that keeps these refs alive, so they are not among the output's nested refs.
+            let items = (marker && running.template.returns == Returns::Dynamic).then_some(1..=running.yielded);
+            value
+                .refs
+                .extend(items.into_iter().flatten().map(|item| Ref::Object(RecordId { item, ..record }.object(0))));
             ctx.oracle.made(record.object(index), &value);
-            for object in value.refs.iter().filter_map(|held| held.unless_actor()) {
+            for object in value.refs.iter().filter_map(|held| held.unless_actor()).filter(|_| !marker) {
                 let was_saved = ctx.owner.status(object.record) == Status::Saved;
                 ctx.oracle.returned(ctx.owner.id(), record.object(index), stamp, object, was_saved);
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::Map;
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::message::{AttemptReport, AttemptResult, Batch, OutputBody, TaskOutput};
-use crate::protocol::task::{Kind, Returns};
+use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 
 const LONGEST_WAIT: Duration = Duration::from_millis(5);
@@ -36,7 +36,7 @@ impl ResultBatcher {
         };
         batch.is_brief()
             && batch.template.kind == Kind::Function
-            && batch.template.returns != Returns::Stream
+            && !batch.template.returns.yields_items()
             && segment.data.len() <= batch.inline_bytes as usize
             && report.borrower.is_none()
     }

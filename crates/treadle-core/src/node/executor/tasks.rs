@@ -15,7 +15,7 @@ use crate::node::reader::{BULK_FROM_BYTES, InputRequest};
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::message::{Batch, Execution, InputIndices, InputPieces, ReadMiss, TaskSpec};
 use crate::protocol::resources::Resources;
-use crate::protocol::task::{Function, Kind, Returns};
+use crate::protocol::task::{Function, Kind};
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 use crate::serial_map::SerialMap;
@@ -156,7 +156,7 @@ impl Task {
     /// worker's tasks crashed the worker, so each of them must be one that may run again.
     pub fn may_share_a_worker(&self) -> bool {
         let template = &self.batch.template;
-        let is_plain = template.timeout.is_none() && template.max_calls == 0 && template.returns != Returns::Stream;
+        let is_plain = template.timeout.is_none() && template.max_calls == 0 && !template.returns.yields_items();
         let is_short = self.batch.estimate.is_some_and(|estimate| estimate < PIPELINE_BELOW);
         is_short && template.kind == Kind::Function && template.retries > 0 && is_plain && !self.must_run_alone
     }

@@ -155,6 +155,13 @@ impl Objects {
         }
     }
 
+    /// Hands refs that the caller has counted to a record of one piece, as the refs inside that piece.
+    pub fn move_refs_into(&mut self, id: RecordId, spans: Vec<Span>) {
+        if !spans.is_empty() {
+            self.table[id].add_nested_refs(0, spans);
+        }
+    }
+
     /// Replaces a record's lost replicas with those that a rerun made.
     pub fn accept_recomputed_output(&mut self, ctx: &mut Context, attempt_id: AttemptId, output: TaskOutput) {
         let (id, state) = (attempt_id.record, self.accept_output(ctx, attempt_id, output));

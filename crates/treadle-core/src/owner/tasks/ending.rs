@@ -12,7 +12,7 @@ use crate::owner::types::CannotForce;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::RecordId;
 use crate::protocol::message::{ChildPolicy, OwnerToNode, OwnerToOwner};
-use crate::protocol::task::{Kind, Returns};
+use crate::protocol::task::Kind;
 
 /// Beyond this many bytes, finished tasks are forgotten, and their results rely on their replicas alone.
 const MOST_LINEAGE_BYTES: usize = 256 << 20;
@@ -151,7 +151,7 @@ impl Tasks {
             self.calls.on_call_finished(ctx, objects, actor, id.serial);
         }
         let (template, record) = (&task.template, &objects[id]);
-        let is_stream = template.returns == Returns::Stream;
+        let is_stream = template.returns.yields_items();
         let may_rerun = is_repeatable && template.kind == Kind::Function && template.retries > 0;
         // A small value is kept for other tasks' reruns in place of its own task, unless it has refs inside.
         let may_need_rerun =

@@ -142,6 +142,7 @@ impl Tasks {
         attempt_id: AttemptId,
     ) {
         let Some(node) = self.remove_attempt(ctx, placement, attempt_id, None) else { return };
+        self.discard_held_items(ctx, objects, attempt_id);
         let task = &self.table[attempt_id.record];
         if let Some(actor) = task.target.actor() {
             self.calls.withdraw(actor, attempt_id);

@@ -3,6 +3,9 @@
 //! A stream is the output of one run. The attempt that yielded the latest item is the stream's *source*, and no other
 //! attempt may add to the stream or end it while the source is in flight. After that, another attempt may do so only if it
 //! has repeated all the items exactly. Any attempt may replace a lost item with one that has the same digest.
+//!
+//! A task with dynamic returns has no stream. Nobody sees its items before it ends, so those of the attempt that counts are
+//! accepted together with its result.
 
 use std::sync::Arc;
 
@@ -77,10 +80,13 @@ impl Tasks {
         result: AttemptResult,
     ) {
         let (id, attempt_id) = (item.record, item.task());
-        let digest = if let AttemptResult::Succeeded(output) = &result { output.digest } else { 0 };
+        let digest = digest_of(&result);
         let Some(before) = self.in_flight.add_item(item, digest) else {
             return objects.discard_result(ctx, item, result);
         };
+        if self.table[id.task()].template.returns == Returns::Dynamic && objects[id.task()].is_pending() {
+            return self.streams.hold(item, result);
+        }
         let Some(stream) = self.running_stream(id.task()).filter(|stream| id.item > stream.arrived.count) else {
             return self.on_repeated_item(ctx, objects, placement, item, result);
         };
@@ -93,6 +99,12 @@ impl Tasks {
         if id.item > stream.taken && !stream.is_closed {
             objects.create(id, 1);
         }
+        self.save_item(ctx, objects, item, result);
+    }
+
+    /// Gives an item its outcome, if its record is still wanted.
+    fn save_item(&mut self, ctx: &mut Context, objects: &mut Objects, item: AttemptId, result: AttemptResult) {
+        let (id, digest) = (item.record, digest_of(&result));
         let template = &self.table[id.task()].template;
         if !template.second_copy {
             objects.set_wants_one_replica(id);
@@ -122,7 +134,23 @@ impl Tasks {
         let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false });
         let has_failed = matches!(result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. });
         match self.running_stream(id) {
-            _ if self.table[id].template.returns != Returns::Stream => return Some(result),
+            _ if !self.table[id].template.returns.yields_items() => return Some(result),
+            None if objects[id].is_pending() => {
+                if has_returned {
+                    self.accept_held_items(ctx, objects, attempt_id)
+                } else {
+                    self.discard_held_items(ctx, objects, attempt_id)
+                }
+                return Some(result);
+            }
+            // The task's own record is wanted too. If it was freed, so were the items that a dynamic result names.
+            None if has_returned && objects.unavailable().contains(id) => {
+                if !objects[id].is_freed() {
+                    return Some(result);
+                }
+                self.finish(ctx, objects, placement, id, false);
+                objects.examine_soon(id);
+            }
             None if has_returned || has_raised => {
                 self.forget_items_after(objects, id, yielded.count);
                 self.finish(ctx, objects, placement, id, true);
@@ -135,6 +163,20 @@ impl Tasks {
         }
         objects.discard_result(ctx, attempt_id, result);
         None
+    }
+
+    fn accept_held_items(&mut self, ctx: &mut Context, objects: &mut Objects, attempt_id: AttemptId) {
+        let mut spans = Vec::new();
+        for (item, result) in self.streams.take_held(attempt_id) {
+            objects.create(item.record, 1);
+            self.save_item(ctx, objects, item, result);
+            spans.push(item.record.span(0..1));
+        }
+        objects.move_refs_into(attempt_id.record, spans);
+    }
+
+    pub(super) fn discard_held_items(&mut self, ctx: &mut Context, objects: &mut Objects, attempt_id: AttemptId) {
+        self.streams.take_held(attempt_id).for_each(|(item, result)| objects.discard_result(ctx, item, result));
     }
 
     /// An attempt that could not continue the stream has been dropped. A further one would most likely differ too.
@@ -254,6 +296,10 @@ impl Tasks {
             }
         }
     }
+}
+
+fn digest_of(item: &AttemptResult) -> u64 {
+    if let AttemptResult::Succeeded(output) = item { output.digest } else { 0 }
 }
 
 /// If the task failed, the first item that it did not yield carries the failure. Every other such item marks the end.

@@ -8,7 +8,7 @@ use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use treadle_core::owner::{Answer, Backpressure, Ending, Target, UnreadLimits};
-use treadle_core::protocol::task::{Kind, Returns};
+use treadle_core::protocol::task::Kind;
 
 use super::{Task, finish, running};
 use crate::cancellation::interruption;
@@ -56,7 +56,7 @@ impl Task {
         let (args, kwargs) = self.decode(py)?;
         let body = || {
             let value = function.call(args, kwargs.as_ref())?;
-            if self.template.returns != Returns::Stream {
+            if !self.template.returns.yields_items() {
                 return Ok(value);
             }
             for item in value.try_iter()? {
@@ -118,7 +118,7 @@ impl Task {
 
     #[getter]
     fn streams(&self) -> bool {
-        self.template.returns == Returns::Stream
+        self.template.returns.yields_items()
     }
 
     #[getter]

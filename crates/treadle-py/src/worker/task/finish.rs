@@ -17,6 +17,7 @@ use treadle_core::protocol::wire;
 use super::Task;
 use crate::cancellation::interruption;
 use crate::interpreter::Cached;
+use crate::refs::YieldedItems;
 use crate::session::WakeKey;
 use crate::sync::lock;
 use crate::values::encode::{Encoded, EncodingCache};
@@ -56,7 +57,7 @@ pub fn with_value(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<(
 /// it returns afterwards is not a valid result. A plain function is interrupted instead, and if it catches the
 /// interruption, its result counts.
 fn refuse_result_if_cancelled(task: &Task) -> PyResult<()> {
-    let stops_itself = task.template.kind == Kind::Method || task.template.returns == Returns::Stream;
+    let stops_itself = task.template.kind == Kind::Method || task.template.returns.yields_items();
     if stops_itself && task.cancellation.is_requested() { Err(interruption()) } else { Ok(()) }
 }
 
@@ -113,6 +114,11 @@ fn encode_returns(task: &Task, value: Bound<'_, PyAny>) -> PyResult<Values> {
     let (py, template) = (value.py(), &task.template);
     match (template.kind, template.returns) {
         (Kind::Actor, _) | (_, Returns::Stream) => Ok(smallvec![Encoded::deterministic(py.None().bind(py))?]),
+        (_, Returns::Dynamic) => {
+            let next = task.session.with(|owner| owner.next_yield_id(task.record))?;
+            let items = YieldedItems::new(&task.session, task.record, next.map_or(0, |next| next.item - 1));
+            Ok(smallvec![Encoded::deterministic(Bound::new(py, items)?.as_any())?])
+        }
         (_, Returns::Fixed(1)) if !is_generator(&value)? => Ok(smallvec![Encoded::deterministic(&value)?]),
         (Kind::Function, Returns::Fixed(count)) if is_lazy(&value) => {
             task.cancellation.run_interruptibly(|| split_returns(template, &value, count as usize))

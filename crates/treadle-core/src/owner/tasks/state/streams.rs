@@ -7,8 +7,8 @@ use super::table::TaskTable;
 use crate::Map;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
-use crate::protocol::ids::{Attempt, OwnerId, RecordId};
-use crate::protocol::message::OwnerToOwner;
+use crate::protocol::ids::{Attempt, AttemptId, OwnerId, RecordId};
+use crate::protocol::message::{AttemptResult, OwnerToOwner};
 
 #[derive(Debug, Default)]
 pub struct Streams {
@@ -18,6 +18,8 @@ pub struct Streams {
     subscribers: Map<u64, Vec<OwnerId>>,
     /// The digests of the items that could be computed again. Each such item has a lineage ref to its task's record.
     digests: BTreeMap<(u64, u32), u64>,
+    /// The items that each attempt at a task with dynamic returns has yielded so far.
+    held: Map<AttemptId, Vec<AttemptResult>>,
 }
 
 /// The stream has one ref to each item that has arrived and has not been taken.
@@ -100,10 +102,23 @@ impl Streams {
             let is_running = table.get(task).is_some() && objects[task].is_pending();
             assert_eq!(stream.has_ended, !is_running, "a stream ends with its task");
         }
+        assert!(self.held.keys().all(|it| table.get(it.record).is_some()), "an item is held for a task that is gone");
         for &(serial, item) in self.digests.keys() {
             let task = ctx.own_record(serial);
             assert!(table.get(task).is_some() && objects[RecordId { item, ..task }].has_task(), "an item has no task");
         }
+    }
+}
+
+/// These methods hold the items of a task with dynamic returns, until it is known which attempt counts.
+impl Streams {
+    pub fn hold(&mut self, item: AttemptId, result: AttemptResult) {
+        self.held.entry(item.task()).or_default().push(result);
+    }
+
+    pub fn take_held(&mut self, attempt_id: AttemptId) -> impl Iterator<Item = (AttemptId, AttemptResult)> + use<> {
+        let item = move |item| AttemptId { record: RecordId { item, ..attempt_id.record }, ..attempt_id };
+        (1..).map(item).zip(self.held.remove(&attempt_id).unwrap_or_default())
     }
 }
 
