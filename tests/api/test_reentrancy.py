@@ -4,6 +4,7 @@ Most of these run in a new process, because what they test happens only once in 
 """
 
 import asyncio
+import concurrent.futures
 import gc
 import pathlib
 import subprocess
@@ -123,12 +124,30 @@ def test_a_finalizer_may_wait_for_a_future_on_any_thread(run):
             for allocations in (1, 10, 100, 700):
                 futures = [ref.future() for ref in treadle.remote(num_returns=500)(slow).remote()]
                 gc.collect()
-                Garbage(finalize)
+                finalized = []
+                Garbage(lambda: finalized.append(finalize()))
                 gc.set_threshold(allocations)
                 while not futures[-1].done():
                     time.sleep(0.05)
+                while not finalized:
+                    gc.collect()
+                    time.sleep(0.01)
                 assert not concurrent.futures.wait(futures).not_done
     """)
+
+
+def test_a_finalizer_may_wait_for_the_future_that_its_thread_is_settling(gate, monkeypatch):
+    set_result, interruptions, seen = concurrent.futures.Future.set_result, [lambda: future.result(30)], []
+
+    def interrupted(self, value):
+        if self is future and interruptions:
+            seen.append(interruptions.pop()())
+        set_result(self, value)
+
+    future = after.remote(gate, 1).future()
+    monkeypatch.setattr(concurrent.futures.Future, "set_result", interrupted)
+    gate.open()
+    eventually(lambda: seen == [1])
 
 
 def test_threads_may_meet_a_library_at_the_same_moment():

@@ -26,7 +26,7 @@ class Future(concurrent.futures.Future[T]):
 
     def __init__(self) -> None:
         super().__init__()
-        self._settled = threading.Lock()
+        self._is_cancel_announced = threading.Lock()
         self._ref: ObjectRef[Any] | None = None
         self._stop_watching: callbacks.Stop = _do_nothing
 
@@ -40,18 +40,22 @@ class Future(concurrent.futures.Future[T]):
     def cancel(self) -> bool:
         if not super().cancel():
             return False
-        self.settle(None, None)  # `cancel` alone would not wake `concurrent.futures.wait` or `as_completed`.
+        if self._is_cancel_announced.acquire(blocking=False):
+            self.set_running_or_notify_cancel()  # `cancel` alone would not wake `concurrent.futures.wait`.
+        self._let_go()
         return True
 
     def settle(self, value: Any, error: BaseException | None) -> None:
-        """Sets the result or the error. Any later call does nothing."""
-        self._let_go()
-        if not self._settled.acquire(blocking=False) or not self.set_running_or_notify_cancel():
-            return
-        if error is None:
-            self.set_result(value)
-        else:
-            self.set_exception(error)
+        """Sets the result or the error, unless the future is done. A finalizer may call this in the middle of it."""
+        try:
+            if error is None:
+                self.set_result(value)
+            else:
+                self.set_exception(error)
+        except concurrent.futures.InvalidStateError:
+            pass
+        finally:
+            self._let_go()
 
     def result(self, timeout: float | None = None) -> T:
         self._settle_if_left_to_this_thread(timeout)
