@@ -1,5 +1,6 @@
 """The history says how a driver ended, even if its node was paused or cut off just then."""
 
+import contextlib
 import subprocess
 import sys
 import time
@@ -25,7 +26,7 @@ WITH_AN_ACTOR = """
     input()
 """
 IN_A_CHILD = """
-import multiprocessing, os, sys
+import multiprocessing, os, sys, time
 
 def job():
     import treadle
@@ -77,21 +78,21 @@ def test_a_driver_that_is_killed_after_it_has_shut_down_at_exit_is_never_listed_
 
 def test_jobs_that_end_while_their_node_is_cut_off_have_ended_and_succeeded():
     need(networked=True)
-    with Fleet(networked=True) as fleet:
-        [first, other], _ = fleet.start(2), fleet.start(resources="licence=2")
-        program = WITH_AN_ACTOR.format(address=first.address)
-        with (
-            driver(program, fleet.remote_environment()) as exits,
-            driver(program + "    treadle.shutdown()", fleet.remote_environment()) as shuts_down,
-        ):
-            actors = [int(job.hear()) for job in (exits, shuts_down)]
-            fleet.cut_off(first)
-            exits.resume()
-            shuts_down.resume()
-            time.sleep(7)
-            fleet.heal()
-            assert [job.process.wait() for job in (exits, shuts_down)] == [0, 0]
-        eventually(lambda: endings(other) == [("succeeded", None)] * 2 and all(map(is_gone, actors)), 40)
+    with Fleet(networked=True) as fleet, contextlib.ExitStack() as stack:
+        [first, other], _ = fleet.start(2), fleet.start(resources="licence=8")
+        programs = [WITH_AN_ACTOR.format(address=first.address) + end for end in ("", "    treadle.shutdown()")] * 4
+        jobs = [stack.enter_context(driver(program, fleet.remote_environment())) for program in programs]
+        actors = [int(job.hear()) for job in jobs]
+        time.sleep(1)
+        fleet.cut_off(first)
+        # The jobs end at different moments before their drivers would have moved to another node.
+        for job in jobs:
+            time.sleep(0.125)
+            job.resume()
+        time.sleep(7)
+        fleet.heal()
+        assert [job.process.wait() for job in jobs] == [0] * len(jobs)
+        eventually(lambda: endings(other) == [("succeeded", None)] * len(jobs) and all(map(is_gone, actors)), 40)
 
 
 @pytest.mark.parametrize(
@@ -101,7 +102,7 @@ def test_jobs_that_end_while_their_node_is_cut_off_have_ended_and_succeeded():
         ("multiprocessing", "sys.exit(3)", ("failed", 3)),
         ("multiprocessing", "1 / 0", ("failed", 1)),
         ("fork", "pass", ("succeeded", None)),
-        ("fork", "os.kill(os.getpid(), 9)", ("failed", None)),
+        ("fork", "time.sleep(1); os.kill(os.getpid(), 9)", ("failed", None)),
     ],
 )
 def test_a_driver_in_a_forked_child_is_listed_with_the_childs_status(how, last_statement, ending):

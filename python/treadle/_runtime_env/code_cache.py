@@ -26,7 +26,7 @@ class CodeCache(FolderCache):
         """Has another process call `evict_unused`, unless the last is still at it. Zygotes call this.
 
         A zygote must go on starting workers while the disk is stalled, and it may not start a thread. It reaps the
-        child as it does any orphan. If it kills the child instead, the next one takes up the work.
+        child as it does any orphan.
         """
         if self._evictor is not None:
             poll = select.poll()
