@@ -19,7 +19,9 @@ margin was a few MiB. The kernel then chose the process with the most pages, whi
   room is dropped and invited again.
 - What can never fit is refused at once, and anything else after 10 s in which spilling has not helped. The task or `get` has
   `OutOfMemoryError`, and a result that no other node can take has `OutOfDiskError`.
-- The store spills and the cache is emptied while memory is short.
+- The store spills and the cache is emptied while memory is short. A large repair waits for room, and a large compaction
+  goes to the disk.
+- A function of over 100 MiB is not sent to a node whose whole store is smaller. Its task has `OutOfMemoryError`.
 - The choice of a victim counts shared memory and the workers that are receiving inputs, and the margin is up to 64 MiB on a
   small node.
 - Workers have the highest `oom_score_adj`, and zygotes the next. A worker that the kernel kills is treated like one that the

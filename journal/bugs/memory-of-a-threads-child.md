@@ -10,7 +10,7 @@ The kernel lists a child under the thread that started it, and the sampler read 
 
 ## The fix
 
-The sampler reads the list of every thread.
+The sampler reads the list of every thread. It also counts the orphans that carry a worker's mark.
 
 ## The cost
 

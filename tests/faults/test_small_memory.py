@@ -107,6 +107,12 @@ def test_a_remote_drivers_put_that_is_too_large_is_refused():
         treadle.get(treadle.put(np.ones(700 * MIB, np.uint8)), timeout=60)
 
 
+def test_a_function_that_has_captured_more_than_a_node_has_is_refused():
+    captured = np.ones(600 * MIB, np.uint8)
+    with small_nodes(), pytest.raises(OutOfMemoryError, match="captured"):
+        treadle.get(treadle.remote(lambda: len(captured)).remote(), timeout=60)
+
+
 def test_a_remote_drivers_puts_wait_for_room():
     with small_nodes(remote=True):
         parts = [treadle.put(np.full(40 * MIB, n, np.uint8)) for n in range(20)]

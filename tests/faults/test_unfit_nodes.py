@@ -105,3 +105,21 @@ def test_a_node_outlives_a_task_that_uses_up_its_users_threads():
         environment = os.environ | {"TREADLE_HOME": home, "XDG_STATE_HOME": home}
         command = ["setpriv", *become, sys.executable, "-c", USE_UP_THREADS]
         subprocess.run(command, env=environment, cwd=home, timeout=120, check=True)
+
+
+NEST_DEEPLY = """
+import resource, treadle
+resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
+treadle.init(num_cpus=2, object_store_memory=100 << 20)
+
+@treadle.remote
+def chain(depth):
+    return depth and 1 + treadle.get(chain.remote(depth - 1))
+
+assert treadle.get(chain.remote(140), timeout=100) == 140
+"""
+
+
+@pytest.mark.disruptive
+def test_a_zygote_does_not_spend_its_last_descriptors_on_its_workers_pipes():
+    subprocess.run([sys.executable, "-c", NEST_DEEPLY], timeout=150, check=True)

@@ -40,7 +40,7 @@ def test_tasks_that_select_a_full_node_do_not_keep_an_actor_waiting_there(cluste
 @pytest.mark.disruptive
 @pytest.mark.parametrize("differ_in", ["memory", "label_selector"])
 def test_very_many_classes_do_not_stall_another_job(cluster, gate, tmp_path, differ_in):
-    count = 50_000 if differ_in == "memory" else 10_000
+    count = 50_000
 
     @treadle.remote(num_cpus=0)
     def flood():
@@ -54,6 +54,7 @@ def test_very_many_classes_do_not_stall_another_job(cluster, gate, tmp_path, dif
         cluster.add_node(num_cpus=2, object_store_memory=100 * MIB)
     cluster.connect()
     services = [Service.options(num_cpus=0).remote() for _ in range(2)]
+    treadle.get([service.ping.remote() for service in services])
     done = flood.remote()
 
     def is_done_while_the_services_answer():

@@ -159,11 +159,13 @@ def test_the_commands_and_the_metrics_show_memory_by_job(down, tmp_path: Path):
 
 
 @enforced
-def test_a_process_that_another_thread_started_counts_too(cluster):
+@pytest.mark.parametrize("prefix", [[], ["setsid", "--fork"]], ids=["child", "orphan"])
+def test_a_process_that_another_thread_started_counts_too(cluster, prefix):
     @treadle.remote
     class Converter:
         async def convert(self):
-            subprocess.run([sys.executable, "-c", f"import time; data = b'x' * {2 * LIMIT}; time.sleep(30)"])
+            command = [*prefix, sys.executable, "-c", f"import time; data = b'x' * {2 * LIMIT}; time.sleep(30)"]
+            subprocess.run(command, capture_output=True)
 
     cluster.add_node(num_cpus=1, memory=LIMIT, object_store_memory=100 * MIB)
     cluster.connect()

@@ -3,6 +3,7 @@
 import threading
 import time
 
+import psutil
 import pytest
 
 import treadle
@@ -27,8 +28,11 @@ class Keeper:
     def keep(self, refs):
         self.refs = refs
 
+    def has_refs(self):
+        return self.refs is not None
+
     def read(self):
-        return self.refs and treadle.get(self.refs)
+        return treadle.get(self.refs)
 
 
 def overrun():
@@ -68,6 +72,7 @@ def test_another_tasks_timeout_does_not_lose_what_a_thread_put_after_its_task_ha
     keeper = Keeper.remote()
     treadle.get(leave_thread.remote(keeper))
     gate.open()
-    eventually(lambda: treadle.get(keeper.read.remote()))
+    eventually(lambda: treadle.get(keeper.has_refs.remote()))
     overrun()
+    assert psutil.pid_exists(*gate.arrivals())
     assert treadle.get(keeper.read.remote()) == [VALUE]

@@ -20,10 +20,11 @@ _MOST_WORKERS = 1 << 32
 
 
 def mark_this_worker(number: int) -> None:
+    """A worker that starts Python afresh calls this a second time."""
     os.setpgid(0, 0)
-    zygote, hard = resource.getrlimit(_RLIMIT_LOCKS)
-    if zygote >= _MOST_WORKERS:
-        resource.setrlimit(_RLIMIT_LOCKS, (zygote + number, hard))
+    mark, hard = resource.getrlimit(_RLIMIT_LOCKS)
+    if mark >= _MOST_WORKERS:
+        resource.setrlimit(_RLIMIT_LOCKS, (mark - mark % _MOST_WORKERS + number, hard))
 
 
 def kill_group(worker_pid: int) -> None:

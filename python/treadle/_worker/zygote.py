@@ -102,6 +102,9 @@ class Zygote:
         if pid == 0:
             self.become_worker(number, pipes)
         pipes.close_writers()
+        # The pipes are kept only for a crashed worker's last words, which must not keep other workers from starting.
+        if len(self._children) >= os.sysconf("SC_OPEN_MAX") // 4:
+            pipes.close()
         self._children[pid] = _Child(number, pipes)
 
     def _kill(self, number: int) -> None:

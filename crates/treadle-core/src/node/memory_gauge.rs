@@ -8,6 +8,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use crate::protocol::message::RESERVE_FROM_BYTES;
 use crate::protocol::time::Time;
 
 /// This much is never given out. It is for the data that is too small to need a reservation.
@@ -71,6 +72,11 @@ impl MemoryGauge {
         let has_room = *available >= bytes + MARGIN_BYTES;
         *available -= if has_room { bytes } else { 0 };
         has_room
+    }
+
+    /// Returns whether the node's own upkeep may bring this many bytes into memory now. If not, the store makes room.
+    pub fn has_room_for_upkeep(&mut self, now: Time, bytes: u64) -> bool {
+        bytes < RESERVE_FROM_BYTES || matches!(self.reserve(now, bytes, now), Room::Reserved(_))
     }
 
     pub fn reserve(&mut self, now: Time, bytes: u64, waiting_since: Time) -> Room {

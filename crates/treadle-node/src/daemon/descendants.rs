@@ -8,13 +8,15 @@ use treadle_core::Set;
 
 /// A worker's number is added to its zygote's mark, and fills these bits.
 const NUMBER_BITS: u32 = 32;
+/// This is the highest bit that is set in a mark.
+const MARKED_BIT: u32 = 62;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Mark(u64);
 
 impl Mark {
     pub fn new() -> Self {
-        Self((u64::from_le_bytes(treadle_net::random()) >> 34 | 1 << 30) << NUMBER_BITS)
+        Self(1 << MARKED_BIT | u64::from(u32::from_le_bytes(treadle_net::random()) >> 2) << NUMBER_BITS)
     }
 
     /// Marks the calling process, and has it adopt its descendants' orphans. It may be called between fork and exec. If
@@ -40,9 +42,14 @@ impl Mark {
     }
 
     fn is_on(self, pid: Pid) -> bool {
+        Self::of(pid.as_raw_pid() as u32).is_some_and(|mark| mark.0 >> NUMBER_BITS == self.0 >> NUMBER_BITS)
+    }
+
+    /// Returns a process's mark, which a worker shares with its descendants and with no other process.
+    pub fn of(pid: u32) -> Option<Self> {
         let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
         // SAFETY: the call changes nothing, and writes only to `limit`.
-        let is_read = unsafe { libc::prlimit(pid.as_raw_pid(), libc::RLIMIT_LOCKS, ptr::null(), &mut limit) } == 0;
-        is_read && limit.rlim_cur >> NUMBER_BITS == self.0 >> NUMBER_BITS
+        let is_read = unsafe { libc::prlimit(pid as libc::pid_t, libc::RLIMIT_LOCKS, ptr::null(), &mut limit) } == 0;
+        (is_read && limit.rlim_cur >> MARKED_BIT == 1).then_some(Self(limit.rlim_cur))
     }
 }

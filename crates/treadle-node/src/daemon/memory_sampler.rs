@@ -3,9 +3,10 @@
 //! A node that runs nothing is not sampled. A busy node is sampled once a second while its workers are far from their
 //! limit, and more often as they near it.
 
-use std::fs;
+use std::cell::LazyCell;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+use std::{fs, process};
 
 use rustix::process::Pid;
 use tokio::task::spawn_blocking;
@@ -14,6 +15,7 @@ use treadle_core::node::MemorySample;
 use treadle_core::protocol::ids::OwnerId;
 use treadle_core::protocol::time::Time;
 
+use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
 use super::speed_test::thread_cpu_time;
 use crate::memory_limits;
@@ -96,7 +98,7 @@ struct Overcount {
 impl Meter {
     fn measure(&mut self, workers: &[(OwnerId, Pid)], stored: u64) -> Input {
         let (now, cpu_time_before) = (Instant::now(), thread_cpu_time());
-        let trees: Map<_, _> = workers.iter().map(|&(id, pid)| (id, process_tree(pid.as_raw_pid() as u32))).collect();
+        let trees = process_trees(workers);
         self.overcounts.retain(|id, it| now < it.expires_at && trees.get(id) == Some(&it.processes));
         let quick_count = |(id, tree): (&OwnerId, &Vec<u32>)| {
             let bytes: u64 = tree.iter().copied().filter_map(resident_anonymous_bytes).sum();
@@ -142,14 +144,35 @@ fn pause_after(sample: &MemorySample, cpus: u64) -> Duration {
     Duration::from_secs_f64(sample.headroom() as f64 / growth).max(SHORTEST_PAUSE)
 }
 
-/// Lists a process and its descendants. The kernel lists a child under the thread that started it.
+/// Lists each worker's processes. They include its orphans, which its zygote has adopted.
+fn process_trees(workers: &[(OwnerId, Pid)]) -> Map<OwnerId, Vec<u32>> {
+    let by_pid: Map<u32, OwnerId> = workers.iter().map(|&(id, pid)| (pid.as_raw_pid() as u32, id)).collect();
+    let mut trees: Map<_, _> = by_pid.iter().map(|(&pid, &id)| (id, process_tree(pid))).collect();
+    if !workers.is_empty() {
+        let adopted = children(process::id()).flat_map(children).filter(|pid| !by_pid.contains_key(pid));
+        let by_mark =
+            LazyCell::new(|| Map::from_iter(by_pid.iter().filter_map(|(&pid, &id)| Some((Mark::of(pid)?, id)))));
+        for (orphan, &id) in adopted.filter_map(|pid| Some((pid, by_mark.get(&Mark::of(pid)?)?))) {
+            trees.entry(id).or_default().extend(process_tree(orphan));
+        }
+    }
+    trees
+}
+
+/// The kernel lists a child under the thread that started it.
+fn children(pid: u32) -> impl Iterator<Item = u32> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.flat_map(|thread| {
+        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+        children.split_whitespace().filter_map(|child| child.parse().ok()).collect::<Vec<_>>()
+    })
+}
+
+/// Lists a process and its descendants.
 fn process_tree(root: u32) -> Vec<u32> {
     let (mut tree, mut visited) = (vec![root], 0);
     while let Some(&pid) = tree.get(visited) {
-        for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
-            let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
-            tree.extend(children.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
-        }
+        tree.extend(children(pid));
         visited += 1;
     }
     tree

@@ -149,9 +149,10 @@ impl MemoryMonitor {
                 .filter(|it| it.id != victim.id && !it.worker.is_active() && depth(it) >= depth(victim));
             kill.may_fit_alone |=
                 kill.bytes < limit && peers.map(|it| it.bytes).sum::<u64>() > kill.bytes / NEGLIGIBLE_RATIO;
-            // The store spills when memory is short, so a task that is well within the machine's size may fit next time.
-            kill.may_fit_alone |=
-                is_machine_full && kill.bytes < sample.limit / 2 && sample.stored >= kill.bytes / NEGLIGIBLE_RATIO;
+            // Every store on the machine spills when memory is short, so a task that is well within the machine's size may
+            // fit next time.
+            let fitting_share = if sample.stored >= kill.bytes / NEGLIGIBLE_RATIO { 2 } else { 4 };
+            kill.may_fit_alone |= is_machine_full && kill.bytes < sample.limit / fitting_share;
             self.leaving.insert(victim.id, Leaving { bytes: kill.bytes, expected_by: None, kill: Some(kill.clone()) });
             (victim.id, kill)
         });
@@ -167,8 +168,10 @@ impl MemoryMonitor {
     /// already left the pool.
     pub fn kill_by_kernel(&self, id: OwnerId, worker: &Worker, workers: &WorkerPool, tasks: &TaskTable) -> MemoryKill {
         let (competitors, bytes) = (running_tasks(workers, tasks), self.used_by(id));
-        let may_fit_alone = !competitors.is_empty() || worker.has_ended_a_task || worker.sent.len() > 1;
-        MemoryKill { task: task_to_blame(worker, tasks), bytes, limit: None, competitors, may_fit_alone }
+        let task = task_to_blame(worker, tasks);
+        // The kernel's victim need not be the cause, so its task is always tried alone at least once.
+        let may_fit_alone = !competitors.is_empty() || task.is_some_and(|it| !tasks[it].must_run_alone);
+        MemoryKill { task, bytes, limit: None, competitors, may_fit_alone }
     }
 
     pub fn used_by(&self, worker: OwnerId) -> u64 {

@@ -57,7 +57,7 @@ pub(super) struct Task {
     arguments: Blob,
     /// The task may have crashed its last worker or filled its memory, so it must have a worker to itself to be blamed
     /// or cleared.
-    must_run_alone: bool,
+    pub must_run_alone: bool,
     /// Orders the tasks that have been sent to one worker.
     sent_order: u64,
     /// How much of the prefetch budget the task holds until it ends.

@@ -99,6 +99,11 @@ impl Repairer {
                     }
                 }
                 extent @ Extent::Disk { file, .. } => {
+                    let now = ctx.now();
+                    if !ctx.memory.has_room_for_upkeep(now, extent.bytes()) {
+                        self.planner.finished(now, &stripe, true);
+                        continue;
+                    }
                     self.loading.insert(stripe.clone(), RepairLoad { goal, contents, file });
                     store.load(ctx, Consumer::Maintenance, IoJob::Pack(vec![extent]), LoadFor::Repair(stripe));
                 }

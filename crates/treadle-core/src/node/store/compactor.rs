@@ -89,7 +89,9 @@ impl Compactor {
                     continue;
                 }
                 let stays_on_disk = compaction.from.is_some() && compaction.contents.bytes() > MOST_LOADED_BYTES;
-                compaction.to = stays_on_disk.then(|| FileId(ctx.new_id()));
+                let now = ctx.now();
+                let goes_to_disk = stays_on_disk || !ctx.memory.has_room_for_upkeep(now, compaction.contents.bytes());
+                compaction.to = goes_to_disk.then(|| FileId(ctx.new_id()));
                 let job = match compaction.to {
                     Some(file) => IoJob::Spill { file, extents, caching: Caching::All },
                     None => IoJob::Pack(extents),

@@ -181,6 +181,11 @@ impl Placement {
         }
     }
 
+    /// Has the task of the latest offer failed, once the round is over.
+    pub fn refuse(&mut self, serial: u64, failure: Failure) {
+        self.unschedulable.push(([serial].into(), failure.into()));
+    }
+
     pub fn has_unschedulable_tasks(&self) -> bool {
         !self.unschedulable.is_empty()
     }

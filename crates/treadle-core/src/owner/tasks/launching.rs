@@ -11,12 +11,15 @@ use crate::owner::objects::{Objects, inline_limit};
 use crate::owner::placement::{DispatchOptions, Placement, ReadyTask};
 use crate::owner::session::{Context, OutgoingTask};
 use crate::owner::types::Target;
+use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, RecordId};
 use crate::protocol::message::{ActorCall, ChildPolicy, OwnerToNode};
 use crate::protocol::task::Kind;
 
 /// A task with no inputs that is passed a longer list of refs most likely reads those refs itself, as a reducer does.
 const MOST_REFS_IGNORED_FOR_LOCALITY: usize = 8;
+/// Ray refuses any function that is larger than this.
+const FUNCTION_BYTES_ALWAYS_SENT: u64 = 100 << 20;
 
 /// Returns what `placement` needs to know of a task.
 fn describe(serial: u64, task: &Task) -> ReadyTask<'_> {
@@ -27,6 +30,16 @@ fn describe(serial: u64, task: &Task) -> ReadyTask<'_> {
         may_retry: task.retries_left > 0,
         spillbacks: task.spillbacks,
     }
+}
+
+/// A node keeps a function in memory and cannot spill it, so it is sent none that is larger than its whole store.
+fn refusal_of_function(ctx: &Context, task: &Task, node: NodeId) -> Option<Failure> {
+    let Target::Function(function) = &task.target else { return None };
+    let bytes = Some(function.code.len() as u64).filter(|&bytes| bytes > FUNCTION_BYTES_ALWAYS_SENT)?;
+    let node = ctx.cluster().members().find(|member| member.id == node && member.store_bytes < bytes)?;
+    let what =
+        format!("{}(), which has captured {} MiB that it could be given with put()", task.template.name, bytes >> 20);
+    Some(Failure::no_memory_for(&what, node))
 }
 
 impl Tasks {
@@ -46,7 +59,12 @@ impl Tasks {
         let Some(mut round) = placement.begin_round(ctx, objects, self.unfinished_count()) else { return };
         while let Some((serial, node)) = placement.next_offer(ctx, &mut round) {
             let id = ctx.own_record(serial);
-            if self.prepare_to_launch(ctx, objects, id) {
+            if !self.prepare_to_launch(ctx, objects, id) {
+                continue;
+            }
+            if let Some(failure) = refusal_of_function(ctx, &self.table[id], node) {
+                placement.refuse(serial, failure);
+            } else {
                 let terms = placement.accept_offer(ctx, &round, describe(serial, &self.table[id]));
                 self.send_attempt(ctx, objects, placement, id, node, Destination::Slot(terms));
             }
