@@ -13,14 +13,17 @@ another machine's loopback, or to another socket than the node's.
 ## The fix
 
 A node says on which loopback interface it listens, and with which kind of address (`daemon/loopback.rs`). Only a node
-on that same interface takes a failed dial as proof, and it dials that very socket. Other machines reach the node
-over the links that it dials.
+on that same interface takes a failed dial as proof, and it dials that very socket.
+
+That alone left a cluster in which tasks ran, but the second machine could not copy the job history to the nodes on
+loopback, and so never caught up. A node therefore reads the membership before it joins, and refuses to make such a
+cluster.
 
 ## The cost
 
-`Member` has a new field. A node behind a tunnel on loopback is now only silent when the tunnel refuses a connection.
+`Member` has a new field, and a join takes one more connection and one more copy of the membership. A node behind a
+tunnel on loopback is now only silent when the tunnel refuses a connection.
 
 ## The test
 
-`test_nodes_on_loopback_survive_the_joining_of_another_machine` and
-`test_a_stranger_at_another_address_of_localhost_proves_no_death` in `tests/faults/test_false_proofs.py`.
+The first three tests in `tests/faults/test_false_proofs.py`, and the unit test in `loopback.rs`.

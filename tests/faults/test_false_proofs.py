@@ -1,6 +1,7 @@
 """What happens at a loopback address proves a node's death only if that address is the node's own socket."""
 
 import contextlib
+import dataclasses
 import json
 import os
 import resource
@@ -13,10 +14,11 @@ import pytest
 
 import treadle
 from faultkit import Fleet
-from faultkit.fleet import Member
+from faultkit.fleet import Member, await_membership
 from support import MIB, eventually
 from support.command import COMMAND, run
 from support.needs import need
+from treadle.exceptions import RaySystemError
 
 pytestmark = pytest.mark.treadle_only("these use Treadle's own nodes and ports")
 
@@ -30,40 +32,52 @@ def states_at(address):
     return [node["state"] for node in json.loads(run("status", "--json", "--brief", "--address", address))["nodes"]]
 
 
-@pytest.mark.parametrize("has_namesake", [False, True], ids=["refused", "answered by another node"])
-def test_nodes_on_loopback_survive_the_joining_of_another_machine(has_namesake):
-    """With `has_namesake`, the other machine has a node of its own at the same loopback address."""
+def start_on_loopback(fleet, beside, **options):
+    """A node that joins through a loopback address listens on loopback."""
+    options |= {
+        "join": f"127.0.0.1:{beside.port}",
+        "key_file": fleet.key_file,
+        "cpus": 1,
+        "object_store_memory": "128MiB",
+    }
+    with beside.host.entered():
+        fleet.members.append(Member(None, options))
+    return fleet.members[-1]
+
+
+def start_on_every_address(fleet):
+    host = fleet.network.add_host()
+    options = {"advertise": host.ip, "key_file": fleet.key_file, "cpus": 1, "object_store_memory": "128MiB"}
+    fleet.members.append(Member(dataclasses.replace(host, ip="0.0.0.0"), options))
+    return fleet.members[-1]
+
+
+def test_nodes_on_loopback_survive_another_machines_attempt_to_join():
     need(networked=True)
     with Fleet(networked=True, object_store_memory="128MiB") as fleet:
-        [first] = fleet.start()
-
-        def start_on_loopback(seed, port, **options):
-            options |= {"join": seed.address, "key_file": fleet.key_file, "port": port, "cpus": 1}
-            with seed.host.entered():
-                fleet.members.append(_OnLoopback(seed.host, options | {"object_store_memory": "128MiB"}))
-            return fleet.members[-1]
-
-        hidden = [start_on_loopback(first, port, resources="hidden=1") for port in (7400, 7401)]
+        first = start_on_every_address(fleet)
+        hidden = [start_on_loopback(fleet, first, resources="hidden=1") for _ in range(2)]
         with treadle.init(first.address):
             makers = [treadle.remote(Maker).options(resources={"hidden": 1}).remote() for _ in hidden]
             refs = [makers[number % 2].make.remote(number) for number in range(20)]
             treadle.wait(refs, num_returns=len(refs))
 
-            [other] = fleet.start(resources="other=1")
-            if has_namesake:
-                start_on_loopback(other, 7400)
-            # The other machine dials the hidden nodes, to watch them and to fetch their results.
-            size = treadle.remote(resources={"other": 1})(lambda value: len(value))
-            assert treadle.get([size.remote(ref) for ref in refs]) == [400_000] * 20
-            assert "dead" not in states_at(other.address) + states_at(first.address)
+            with pytest.raises(RaySystemError, match=r"node at 127.0.0.1:\d+ listens only on loopback.*--listen"):
+                fleet.start()
+            eventually(lambda: states_at(first.address) == ["alive"] * 3)
             assert treadle.get(refs) == [Maker().make(number) for number in range(20)]
             assert treadle.get([maker.make.remote(0) for maker in makers]) == [Maker().make(0)] * 2
 
 
-class _OnLoopback(Member):
-    def __init__(self, host, options):
-        super().__init__(None, options | {"advertise": "127.0.0.1"})
-        self.host = host
+def test_a_node_on_loopback_cannot_join_a_cluster_of_several_machines():
+    need(networked=True)
+    with Fleet(networked=True, object_store_memory="128MiB") as fleet:
+        first = start_on_every_address(fleet)
+        fleet.start()
+        await_membership(fleet.members)
+        with pytest.raises(RaySystemError, match="listens only on loopback"):
+            start_on_loopback(fleet, first)
+        assert states_at(first.address) == ["alive"] * 2
 
 
 def answer_as_a_web_server(listener):

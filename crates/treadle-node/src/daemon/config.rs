@@ -54,6 +54,11 @@ pub enum Error {
     Key(treadle_net::Error),
     #[error("cannot join {address}: {cause}")]
     Join { address: String, cause: treadle_net::Error },
+    #[error(
+        "cannot join: the node at {0} listens only on loopback, so other machines could not reach it. \
+         Start that node with --listen and an address of its machine's network"
+    )]
+    HiddenOnLoopback(String),
     #[error("the node was told to stop before it had joined")]
     Stopped,
     #[error("cannot start the node: {0}")]

@@ -15,8 +15,9 @@ use treadle_core::protocol::member::Member;
 use treadle_net::Hello;
 
 use super::accept::with_handshake_timeout;
+use super::admin::{self, Reply, Request};
 use super::inbox::Input;
-use super::{Context, Error};
+use super::{Context, Error, loopback};
 
 /// Joining is retried for long enough that machines which were all started at the same moment find each other.
 const KEEP_TRYING_FOR: Duration = Duration::from_secs(10);
@@ -83,7 +84,18 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
     let mut failure = None;
     while !addresses.is_empty() {
         let address = addresses.remove(0);
-        match open_link(&address, context).await {
+        let reached = match with_handshake_timeout(members_at(&address, context)).await {
+            Ok(members) => {
+                // This comes before the link, which makes this node a member that the others would wait for.
+                if let Some(hidden) = members.iter().find_map(|member| loopback::hidden_one_of(&context.member, member))
+                {
+                    return Err(Error::HiddenOnLoopback(hidden.address()));
+                }
+                open_link(&address, context).await
+            }
+            Err(cause) => Err(cause),
+        };
+        match reached {
             Ok(None) => {}
             Ok(Some(member)) => {
                 context.inbox.send(Event::JoinThrough(member)).await;
@@ -100,6 +112,17 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
         }
     }
     failure.map_or(Ok(None), Err)
+}
+
+/// Returns the running members of the cluster at the address, without joining it.
+async fn members_at(address: &str, context: &Context) -> Result<Vec<Arc<Member>>, treadle_net::Error> {
+    let (link, welcome) = context.connector.dial(address, &Hello::Admin).await?;
+    match admin::ask_peer(context, &welcome.member, &mut Some(link), Request::Membership).await {
+        Some(Reply::Membership(states)) => {
+            Ok(states.into_iter().filter(|state| state.status.is_running()).map(|state| state.member).collect())
+        }
+        _ => Err(treadle_net::Error::Closed),
+    }
 }
 
 /// Opens a link to whichever node is at the address, and returns that node. Returns `None` if it is this node.

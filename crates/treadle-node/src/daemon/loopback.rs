@@ -31,6 +31,14 @@ pub fn socket_of(member: &Member) -> Option<SocketAddr> {
     Some((loopback_ip(&member.host, loopback.is_ipv6)?, member.port).into())
 }
 
+/// If this node and a member are on different machines, returns the one of them that listens only on loopback.
+pub fn hidden_one_of<'a>(this_node: &'a Member, member: &'a Member) -> Option<&'a Member> {
+    match member.loopback {
+        Some(loopback) => (Some(loopback.interface) != *OUR_INTERFACE).then_some(member),
+        None => (this_node.loopback.is_some() && member.id.machine() != this_node.id.machine()).then_some(this_node),
+    }
+}
+
 /// Whether two nodes could not both be listening at the addresses that they advertise.
 pub fn share_an_address(one: &Member, other: &Member) -> bool {
     let is_relative = loopback_ip(&one.host, false).is_some();
