@@ -67,7 +67,7 @@ long as they share a stripe, and not only while they push to each other.
 
 - A spilled stripe is read whole in order to be copied, so one very large object needs its size in memory during a
   repair.
-- One corrupt piece invalidates the whole replica that it is in.
+- One corrupt piece invalidated its whole replica, until [that was fixed](bugs/damage-loses-neighbours.md).
 
 ## Wrong guesses
 

@@ -27,6 +27,7 @@ The second and the third were built together, in 6d3e3dc.
   node that its repairs are done.
 - **Every join would then read the whole cluster's data.** So a store reuses a verification for as long as it would take
   to read that store at 64 MiB/s. That is 16 s for 1 GiB, and 27 minutes for 100 GiB. A drain reuses nothing.
+  [A restart now reuses nothing either](bugs/alive-too-early.md).
 - **The background scrub** takes only replicas that are over a minute old, at up to 8 MiB/s. The main job's objects are
   freed sooner, so it reads none of them. A staged test checks that no young replica is read.
 - **The checksums are computed on the I/O threads,** one block of 4 MiB at a time, so a piece of any size needs little memory.

@@ -88,10 +88,12 @@ impl Node {
                 replicator.on_loaded(ctx, cluster.peers_mut(), store, stripe, results);
             }
             StoreEvent::Loaded(LoadFor::Scrub, results) => replicator.on_scrubbed(ctx, store, results),
-            StoreEvent::FoundCorrupt { attempt_id, indices } => replicator.on_pieces_lost(ctx, attempt_id, indices),
+            StoreEvent::FoundCorrupt { attempt_id, indices } => {
+                replicator.on_found_corrupt(ctx, store, attempt_id, indices)
+            }
             StoreEvent::Changed(attempt_id) => {
                 reader.on_store_changed(attempt_id);
-                replicator.on_store_changed(store, attempt_id);
+                replicator.on_store_changed(ctx, store, attempt_id);
             }
         }
     }

@@ -285,7 +285,7 @@ pub type IoResult = Result<Bytes, IoError>;
 /// Says why an I/O job failed, and so whether the replica that the job was reading is still worth keeping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoError {
-    /// A spill file is missing, or is shorter than it was written. The replica in that file is lost.
+    /// A spill file is missing, or is shorter than it was written. The bytes that were asked for are lost.
     Damaged,
     /// Any other error, such as a lack of descriptors, memory or space, or an `EIO`. It says nothing about the replica.
     Transient,

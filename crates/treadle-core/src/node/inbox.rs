@@ -273,11 +273,15 @@ impl Node {
             NodeToNode::Pushed { id, push_result } => {
                 replicator.on_pushed(ctx, cluster.peers_mut(), store, id, push_result)
             }
-            NodeToNode::ReplicaAdded { attempt_id, indices, replaces } => {
-                replicator.on_replica_added(ctx, cluster.peers(), node, StripeId { attempt_id, indices }, replaces);
+            NodeToNode::ReplicaAdded { attempt_id, indices, replaces, gaps } => {
+                let stripe = StripeId { attempt_id, indices };
+                replicator.on_replica_added(ctx, cluster.peers(), store, (node, stripe), replaces, gaps);
+            }
+            NodeToNode::ReplicaGaps { attempt_id, indices, gaps } => {
+                replicator.on_replica_gaps(ctx, store, node, &StripeId { attempt_id, indices }, gaps);
             }
             NodeToNode::ReplicaLost { attempt_id, indices } => {
-                replicator.on_replica_lost(node, &StripeId { attempt_id, indices });
+                replicator.on_replica_lost(ctx, store, node, &StripeId { attempt_id, indices });
             }
             NodeToNode::VerifyReplicas => replicator.on_verify_replicas(node),
             NodeToNode::ReplicasVerified { is_complete } => replicator.on_replicas_verified(ctx, node, is_complete),

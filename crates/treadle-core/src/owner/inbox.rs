@@ -157,6 +157,7 @@ impl Owner {
                 recovery.on_replica_report(ctx, objects, (tasks, inheritance), (node, reported_up_to), replicas);
             }
             ReplicaLost { attempt_id, indices } => recovery.on_replica_lost(objects, node, attempt_id, indices),
+            DamagedPieces { attempt_id, pieces } => recovery.on_damaged_pieces(objects, node, attempt_id, pieces),
             DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(ctx, node, stalled_for, copies),
             CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
             DiskRecovered => recovery.on_disk_stall_ended(objects, node),

@@ -181,6 +181,17 @@ impl Segment {
         Segment { contents, data: Blob(slice(&self.data, place)) }
     }
 
+    /// Returns the pieces that pass the test, which are copied unless they all do.
+    pub fn only(self, is_wanted: impl Fn(u32) -> bool) -> Segment {
+        let wanted = || self.contents.iter().filter(|&(index, _)| is_wanted(index));
+        if wanted().count() == self.contents.count() {
+            return self;
+        }
+        let data: Vec<Bytes> = wanted().map(|(_, place)| slice(&self.data, place)).collect();
+        let contents = Contents::packed(wanted().map(|(index, place)| (index, place.end - place.start)));
+        Segment { contents, data: Blob(data.concat().into()) }
+    }
+
     /// Whether every piece passes its checksum for its index in this record.
     pub fn is_intact(&self, record: RecordId) -> bool {
         self.contents

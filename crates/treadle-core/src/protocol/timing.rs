@@ -173,6 +173,8 @@ pub const FIRST_READ_BACKOFF: Duration = TICK;
 /// The pause before a spill, and before a compaction, is retried after a transient error.
 pub const RETRY_SPILL_AFTER: Duration = Duration::from_secs(1);
 pub const RETRY_COMPACTION_AFTER: Duration = Duration::from_secs(10);
+/// A piece that could not be read for this long is copied again from another holder. It is not deleted.
+pub const REPLACE_UNREADABLE_AFTER: Duration = GIVE_UP_AFTER;
 /// How long a fetch stays with the last holder of a piece, if that holder answers probes while its link is failing.
 pub const LAST_HOLDER_WAIT: Duration = Duration::from_secs(7);
 /// How long a redirected fetch waits for a piece that is still on its way. Two holders can redirect their readers to each

@@ -120,8 +120,13 @@ impl Oracle {
                 .outages_at(time)
                 .any(|it| matches!(*it, Outage::DiskFull(its) | Outage::DiskFailing(its) if its == node))
         };
-        let takes_copies = move |&node: &NodeId| self.was_in_service(node, time) && has_disk(node);
-        self.running_nodes(time).filter(takes_copies).filter(move |&node| !self.obstructed(from, node.into(), time))
+        self.nodes_within_reach(from, time).filter(move |&node| has_disk(node))
+    }
+
+    /// Returns the nodes in service that this endpoint could reach, whatever the state of their disks.
+    pub(super) fn nodes_within_reach(&self, from: Endpoint, time: Time) -> impl Iterator<Item = NodeId> {
+        let in_service = self.running_nodes(time).filter(move |&node| self.was_in_service(node, time));
+        in_service.filter(move |&node| !self.obstructed(from, node.into(), time))
     }
 
     fn partitioned(&self, one: Site, other: Site, time: Time) -> bool {

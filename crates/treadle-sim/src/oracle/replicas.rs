@@ -13,7 +13,7 @@ use treadle_core::protocol::outcome::Outcome;
 use treadle_core::protocol::time::Time;
 
 use super::allowed_errors::AllowedError;
-use super::reachability::Period;
+use super::reachability::{Outage, Period};
 use super::{End, Oracle};
 
 /// A repair is due 30 s after a replica is destroyed, plus the time to copy, which is short for the simulator's values.
@@ -153,25 +153,64 @@ impl Oracle {
         // helped.
         let is_elsewhere =
             |node: NodeId| !holders.contains(&node) && (holders.len() == 1 || node.machine() != holders[0].machine());
-        let was_stuck = |holder: NodeId, time| {
+        let was_alone = |holder: NodeId, time| {
+            self.was_alive(holder.into(), time) && !self.nodes_within_reach(holder.into(), time).any(is_elsewhere)
+        };
+        let was_held_up_by_a_disk = |holder: NodeId, time| {
             let has_nowhere = !self.nodes_with_room(holder.into(), time).any(is_elsewhere);
             self.was_alive(holder.into(), time) && (has_nowhere || !self.could_read_its_disk(holder, time))
         };
         // A departure that was planned after the damage was done should have found it.
-        let explains_loss = |damage: Period| {
-            damage.until >= lately.from
-                && !holders.iter().all(|&holder| self.departure_planned_at(holder) > Some(damage.from))
-        };
+        let is_unplanned_for = |at| !holders.iter().all(|&holder| self.departure_planned_at(holder) > Some(at));
+        let explains_loss = |damage: Period| damage.until >= lately.from && is_unplanned_for(damage.from);
         let was_weakened =
             history.weakened_at.is_some_and(|at| at >= lately.from) || history.latent_damage.is_some_and(explains_loss);
+        let was_any = |period, test: &dyn Fn(NodeId, Time) -> bool| {
+            self.moments(period).any(|time| holders.iter().any(|&holder| test(holder, time)))
+        };
         if !self.wants_second_copy(object) {
             Some(AllowedError::OneCopyByChoice)
         } else if holders.is_empty() || was_weakened {
             Some(AllowedError::DestroyedBeforeRepairWasDue)
+        } else if was_any(lately, &was_alone) {
+            Some(AllowedError::NoSecondNode)
+        } else if !was_any(lately, &was_held_up_by_a_disk) {
+            None
+        // A full or failing disk only prolongs a repair. It does not explain why one was needed, and a departure that was
+        // planned meanwhile should have waited for it.
+        } else if history.weakened_at.or(history.latent_damage.map(|it| it.from)).is_some_and(is_unplanned_for) {
+            Some(AllowedError::DestroyedBeforeRepairWasDue)
         } else {
-            let had_nowhere = self.moments(lately).any(|time| holders.iter().any(|&holder| was_stuck(holder, time)));
-            had_nowhere.then_some(AllowedError::NoSecondNode)
+            let stored_at = history.intact.first().map_or(self.now, |&(at, _)| at);
+            let since_stored = Period { from: stored_at.earlier_by(REPAIR_TIME), ..lately };
+            was_any(since_stored, &was_alone).then_some(AllowedError::NoSecondNode)
         }
+    }
+
+    /// Checks that a replica on a disk that has been failing for long enough has been made again elsewhere.
+    pub fn check_unreadable_replica_is_replaced(&self, process: OwnerId, object: ObjectId) {
+        let lately = Period { from: self.now.earlier_by(REPAIR_TIME), until: self.now };
+        let Some((since, replicas)) = self.piece_history(object, self.now).and_then(|it| it.intact.last()) else {
+            return;
+        };
+        let is_unreadable =
+            |it: &Replica| it.on_disk && self.moments(lately).all(|time| !self.could_read_its_disk(it.node, time));
+        let [good, bad] = &replicas[..] else { return };
+        let (good, bad) = if is_unreadable(good) { (bad, good) } else { (good, bad) };
+        let could_repair = |time| {
+            self.could_read_its_disk(good.node, time)
+                && !self.obstructed(good.node.into(), bad.node.into(), time)
+                && self.nodes_with_room(good.node.into(), time).any(|node| node != good.node)
+                && self.outages_at(time).all(Outage::is_disk_fault)
+        };
+        let is_overdue = *since < lately.from
+            && process == object.record.owner
+            && !self.job_has_ended(process)
+            && self.wants_second_copy(object)
+            && !self.was_ever_damaged(object)
+            && is_unreadable(bad)
+            && self.moments(lately).all(could_repair);
+        assert!(!is_overdue, "a replica on a failing disk was never replaced: {object:?} {replicas:?}");
     }
 
     /// Checks that an object has been repaired, once no fault has been active for long enough. An object that its owner

@@ -89,10 +89,14 @@ impl Oracle {
                 >= LEAST_TO_GIVE_UP
     }
 
-    /// Whether a disk was full or failing, and fewer than two reachable nodes had a working disk.
+    /// Whether a disk was full or failing, and the reachable nodes with working disks could not have held two replicas:
+    /// on two machines, if two were within reach.
     pub(super) fn had_too_little_room(&self, endpoint: Endpoint, period: Period) -> bool {
         self.moments(period).any(|time| {
-            self.outages_at(time).any(Outage::is_disk_fault) && self.nodes_with_room(endpoint, time).count() < 2
+            let machines = |nodes: Vec<NodeId>| nodes.into_iter().map(NodeId::machine).collect::<Set<_>>().len();
+            let with_room: Vec<NodeId> = self.nodes_with_room(endpoint, time).collect();
+            let wanted = machines(self.nodes_within_reach(endpoint, time).collect()).min(2);
+            self.outages_at(time).any(Outage::is_disk_fault) && (with_room.len() < 2 || machines(with_room) < wanted)
         })
     }
 

@@ -20,6 +20,7 @@ pub struct Disk {
     pub stalled_until: Time,
     /// Until this time every read and write gives an error, as when the process has no free descriptor.
     pub failing_until: Time,
+    pub reads_failing_until: Time,
 }
 
 impl Disk {
@@ -36,13 +37,18 @@ impl Disk {
     /// Carries out an I/O job against the simulated disk, and returns its results.
     pub fn perform(&mut self, now: Time, job: IoJob) -> Vec<IoResult> {
         let read = |extent: &Extent| match extent {
-            Extent::Disk { .. } if now < self.failing_until => Err(IoError::Transient),
+            Extent::Disk { .. } if now < self.failing_until.max(self.reads_failing_until) => Err(IoError::Transient),
             _ => self.read(extent),
         };
         match job {
             IoJob::Load(extents) => extents.iter().map(read).collect(),
             IoJob::Verify(replicas) => replicas.iter().map(|replica| replica.verify(|extent| read(&extent))).collect(),
             _ if now < self.failing_until && Self::is_touched_by(&job) => vec![Err(IoError::Transient)],
+            IoJob::Spill { ref extents, .. } | IoJob::Pack(ref extents)
+                if extents.iter().any(|extent| read(extent) == Err(IoError::Transient)) =>
+            {
+                vec![Err(IoError::Transient)]
+            }
             IoJob::Spill { .. } if now < self.full_until => vec![Err(IoError::Transient)],
             IoJob::Spill { file, extents, .. } => vec![self.pack(&extents).map(|data| {
                 assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");

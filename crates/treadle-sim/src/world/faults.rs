@@ -100,7 +100,7 @@ impl World {
                 return self.partition_with_a_bridge(fault, site);
             }
             Fault::KillForwardingBorrowers => self.kill_forwarding_borrowers(),
-            Fault::FlipByte | Fault::FillDisk | Fault::StallDisk | Fault::IoErrors => {
+            Fault::FlipByte | Fault::FillDisk | Fault::StallDisk | Fault::IoErrors | Fault::LastingReadErrors => {
                 return self.damage_disk(fault, node);
             }
             Fault::KillNode if others_remain => return self.kill_node(node),
@@ -278,6 +278,7 @@ impl World {
 
     fn damage_disk(&mut self, fault: Fault, node: NodeId) -> Duration {
         let (now, lasts) = (self.now(), self.rng.millis(1_000..60_000));
+        let lasts = if fault == Fault::LastingReadErrors { lasts + 2 * REPAIR_TIME } else { lasts };
         let daemon = self.daemons.get_mut(&node).expect("it was just picked");
         let disk = &mut daemon.disk;
         match fault {
@@ -287,6 +288,10 @@ impl World {
             }
             Fault::StallDisk => {
                 disk.stalled_until = now + lasts;
+                self.oracle.outage(Outage::DiskFailing(node), lasts);
+            }
+            Fault::LastingReadErrors => {
+                disk.reads_failing_until = now + lasts;
                 self.oracle.outage(Outage::DiskFailing(node), lasts);
             }
             Fault::IoErrors => {

@@ -2,14 +2,14 @@
 //!
 //! Nothing here changes a node or a process, or draws a random number, so inspecting more often never changes a run.
 
+use treadle_core::Map;
 use treadle_core::node::Extent;
 use treadle_core::protocol::frame::{Frame, Packet};
-use treadle_core::protocol::ids::{AttemptId, Endpoint, RecordId};
+use treadle_core::protocol::ids::{Endpoint, RecordId};
 use treadle_core::protocol::message::{Inheritance, OwnerToOwner};
 use treadle_core::protocol::message::{Message, OwnerToNode};
 use treadle_core::protocol::outcome::Outcome;
 use treadle_core::protocol::piece;
-use treadle_core::{Map, Set};
 
 use super::World;
 use crate::oracle::{Inventory, Replica};
@@ -34,15 +34,9 @@ impl World {
         let may_be_damaged = self.injected_faults.contains(&Fault::FlipByte);
         let mut inventory = Inventory::default();
         for (&node, daemon) in &self.daemons {
-            // The pieces of one result that a node holds are one replica, which is damaged if any of them is.
-            let is_damaged = |(attempt_id, index, extent): &(AttemptId, u32, Extent)| {
-                let bytes = daemon.disk.read(extent).expect("a store lists only files that it has written");
-                piece::open(&bytes, attempt_id.record.object(*index)).is_none()
-            };
-            let suspects = daemon.node.stored_pieces().filter(|_| may_be_damaged);
-            let damaged: Set<AttemptId> = suspects.filter(is_damaged).map(|(attempt_id, ..)| attempt_id).collect();
             for (attempt_id, index, extent) in daemon.node.stored_pieces() {
-                let intact = !damaged.contains(&attempt_id);
+                let bytes = daemon.disk.read(&extent).expect("a store lists only files that it has written");
+                let intact = !may_be_damaged || piece::open(&bytes, attempt_id.record.object(index)).is_some();
                 let listed = recorded_locations
                     .get(&attempt_id)
                     .is_none_or(|locations| locations.holders(locations.stripe_of(index)).contains(&node));

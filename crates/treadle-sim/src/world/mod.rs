@@ -101,7 +101,7 @@ impl World {
         let plan = Plan::draw(seed, &mut rng);
 
         Self {
-            topology: Topology::new(plan.machines, &mut rng),
+            topology: Topology::new(plan.machines, plan.has_large_machine, &mut rng),
             budget: Budget::new(plan.nodes),
             plan,
             rng,

@@ -59,7 +59,10 @@ impl World {
             self.observe();
             let drivers = self.processes.iter().filter(|(id, _)| id.is_driver());
             for (&id, driver) in drivers {
-                driver.python.held_objects().for_each(|object| self.oracle.check_is_repaired(id, object));
+                for object in driver.python.held_objects() {
+                    self.oracle.check_is_repaired(id, object);
+                    self.oracle.check_unreadable_replica_is_replaced(id, object);
+                }
             }
         }
         self.oracle.awaited_by_tasks = self.processes.values().flat_map(|it| it.python.awaited_by_tasks()).collect();

@@ -64,15 +64,17 @@ struct DropRule {
 pub struct Topology {
     /// What each machine's clock showed when the run began.
     uptimes: Vec<Duration>,
+    /// Whether the second machine has every site that is left once each machine has one.
+    has_large_machine: bool,
     /// The latest node to listen at each site, which may have died.
     listeners: Vec<Option<NodeId>>,
     drop_rules: Vec<DropRule>,
 }
 
 impl Topology {
-    pub fn new(machines: u32, rng: &mut Rng) -> Self {
+    pub fn new(machines: u32, has_large_machine: bool, rng: &mut Rng) -> Self {
         let uptimes = (0..machines).map(|_| rng.millis(1_000..100_000_000)).collect();
-        Self { uptimes, listeners: Vec::new(), drop_rules: Vec::new() }
+        Self { uptimes, has_large_machine, listeners: Vec::new(), drop_rules: Vec::new() }
     }
 
     pub fn add_site(&mut self) -> Site {
@@ -85,7 +87,8 @@ impl Topology {
     }
 
     pub fn machine(&self, site: Site) -> u32 {
-        u32::from(site.0) % self.uptimes.len() as u32
+        let (nth, machines) = (u32::from(site.0), self.uptimes.len() as u32);
+        if self.has_large_machine && nth >= machines { 1 } else { nth % machines }
     }
 
     pub fn uptime(&self, site: Site) -> Duration {

@@ -10,4 +10,5 @@ mod dying_workers;
 mod passing_errors;
 mod reruns;
 mod streams;
+mod unstored_puts;
 mod vanished_owners;

@@ -112,7 +112,7 @@ impl Puller {
                 }
                 None => {
                     if request.holders.contains(&ctx.me()) {
-                        store.report_lost(ctx, request.attempt_id, request.index..request.index + 1);
+                        store.report_missing(ctx, request.attempt_id, request.index);
                     }
                     self.next_holder(ctx, peers, store, &mut request)
                 }

@@ -116,7 +116,7 @@ impl Server {
                     extents.push(Extent::Disk { file, range });
                 }
                 None => {
-                    store.report_lost(ctx, attempt_id, index..index + 1);
+                    store.report_missing(ctx, attempt_id, index);
                     reply.pieces.push(Bytes::new());
                 }
             }

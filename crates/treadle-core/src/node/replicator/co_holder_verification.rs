@@ -1,8 +1,8 @@
 //! Which co-holders have verified the replicas that they share with this node, and when they were asked to.
 //!
 //! A node asks for that before it lets a planned departure go ahead: its own drain, or the next step of a rolling
-//! restart. A co-holder reports each damaged replica before it answers, on the same channel. So once every co-holder
-//! has answered, the replica table lists only intact replicas, and the repair planner's assessment can be trusted.
+//! restart. A co-holder reports the gaps in its replicas before it answers that the rest is intact, on the same channel.
+//! So once every co-holder has, the replica table counts only intact replicas, and the repair planner's assessment can be trusted.
 //!
 //! This component only keeps track of the questions. At most one is open for each co-holder.
 

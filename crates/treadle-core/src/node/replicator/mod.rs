@@ -9,7 +9,7 @@
 //! - The owner and the other holders of a stripe end up with the right list of holders, because each node reports only
 //!   on its own replicas, over ordered channels.
 //!
-//! It removes only replicas that are damaged. It leaves holding the bytes to the store, and reporting a result to the
+//! It removes no replica. It leaves holding the bytes to the store, and reporting a result to the
 //! executor.
 //!
 //! - `committer` makes the first two replicas of a result.
@@ -17,6 +17,7 @@
 //! - `pusher` sends one replica until some node keeps it, and `receiver` takes in the replicas that other nodes send.
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
+//! - `gaps` knows which pieces each holder cannot serve, so that a replica with gaps is kept but not counted.
 //! - `scrub_planner` decides which replicas to verify, in the background or because a co-holder has asked, and
 //!   `scrubber` carries that plan out. `co_holder_verification` keeps track of what this node has asked its co-holders
 //!   to verify.
@@ -26,6 +27,7 @@
 mod catch_up;
 mod co_holder_verification;
 mod committer;
+mod gaps;
 mod job_records;
 mod pusher;
 mod receiver;
@@ -45,6 +47,7 @@ use self::catch_up::{CatchUp, Question};
 use self::co_holder_verification::CoHolderVerification;
 use self::committer::Committer;
 pub(super) use self::committer::{CommitRequest, NoRoom};
+use self::gaps::Gaps;
 use self::job_records::JobRecords;
 pub(super) use self::pusher::Replica;
 use self::pusher::{PushReason, Pusher};
@@ -68,6 +71,7 @@ use crate::protocol::time::Time;
 #[derive(Debug, Default)]
 pub(crate) struct Replicator {
     table: ReplicaTable,
+    gaps: Gaps,
     pusher: Pusher,
     receiver: Receiver,
     committer: Committer,
@@ -129,10 +133,23 @@ impl Replicator {
                 self.committer.on_first_replica_decided(ctx, peers, store, &mut self.pusher, attempt_id, admission);
                 self.handle_ended_pushes(ctx, peers, store);
             }
-            ReplyTo::Push(node, id) => self.receiver.answer(ctx, peers, store, &mut self.table, (node, id), admission),
+            ReplyTo::Push(node, id) => self.answer_push(ctx, peers, store, (node, id), admission),
         }
     }
 
+    fn answer_push(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &Store,
+        push: (NodeId, RequestId),
+        admission: Admission,
+    ) {
+        let stripe = self.receiver.answer(ctx, peers, store, &mut self.table, push, admission);
+        self.gaps.review(ctx, store, &mut self.table, &stripe);
+    }
+
+    /// Takes in a replica. If this node has the stripe already, it keeps only the pieces that fill its gaps.
     pub fn on_push(
         &mut self,
         ctx: &mut Context,
@@ -142,17 +159,19 @@ impl Replicator {
         replica: Replica,
         origin: PushOrigin,
     ) {
-        let was_intact = if let PushOrigin::Repair(repair) = &origin { Some(repair.was_intact) } else { None };
+        let gaps = if let PushOrigin::Repair(repair) = &origin { repair.gaps.clone() } else { Vec::new() };
         let Some(Replica { stripe, segment }) = self.receiver.accept(ctx, peers, store, push, replica, origin) else {
             return;
         };
-        if self.table.get(&stripe).is_some() {
-            self.receiver.answer(ctx, peers, store, &mut self.table, push, Admission::Admitted);
-        } else {
-            if let Some(was_intact) = was_intact {
-                self.scrubber.note_repair(ctx, stripe.clone(), was_intact);
-            }
-            store.insert(ctx, stripe, segment, Role::Primary, ReplyTo::Push(push.0, push.1));
+        let (attempt_id, reply_to) = (stripe.attempt_id, ReplyTo::Push(push.0, push.1));
+        if self.table.get(&stripe).is_none() {
+            store.insert(ctx, stripe, segment, Role::Primary, reply_to);
+            return store.note_gaps_of_last_part(attempt_id, &gaps);
+        }
+        let own_gaps = store.parts().gaps_in(&stripe);
+        match segment.only(|index| own_gaps.binary_search(&index).is_ok()) {
+            patch if patch.contents.count() > 0 => store.insert(ctx, stripe, patch, Role::Primary, reply_to),
+            _ => self.answer_push(ctx, peers, store, push, Admission::Admitted),
         }
     }
 
@@ -201,18 +220,20 @@ impl Replicator {
                     self.committer.on_push_ended(ctx, peers, store, &mut self.pusher, ended)
                 }
                 // The new holder has already announced itself, on the same channel as its acknowledgement.
-                PushReason::Repair(_) => self.repairer.on_push_ended(ctx, &ended),
+                PushReason::Repair(_) => self.repairer.on_push_ended(ctx, store, &ended),
             }
         }
     }
 
-    fn track(&mut self, ctx: &Context, peers: &mut Peers, store: &Store, stripe: StripeId, set: ReplicaSet) {
+    fn track(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, stripe: StripeId, set: ReplicaSet) {
         self.table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set);
+        self.gaps.review(ctx, store, &mut self.table, &stripe);
         peers.publish_that_replicas_exist(ctx);
     }
 
     pub fn check_invariants(&self, store: &Store) {
         self.table.check_invariants(|stripe| store.parts().bytes_of(stripe));
+        self.gaps.check_invariants(&self.table);
         self.committer.check_invariants(&self.pusher);
         self.repairer.check_invariants(store, &self.pusher);
         self.scrubber.check_invariants(store);
@@ -221,15 +242,20 @@ impl Replicator {
 
 /// These methods replace the replicas that have been lost.
 impl Replicator {
-    pub fn on_store_changed(&mut self, store: &Store, attempt_id: AttemptId) {
+    pub fn on_store_changed(&mut self, ctx: &mut Context, store: &Store, attempt_id: AttemptId) {
+        let stripes = self.table.stripes_of(attempt_id);
         self.table.resize(attempt_id, |indices| store.parts().bytes_of(&StripeId { attempt_id, indices }));
+        stripes.iter().for_each(|stripe| self.gaps.review(ctx, store, &mut self.table, stripe));
     }
 
-    /// Tells the other holders that this node no longer has a good replica of these pieces.
-    pub fn on_pieces_lost(&mut self, ctx: &mut Context, attempt_id: AttemptId, lost: Range<u32>) {
-        let is_lost = |stripe: &StripeId| lost.start <= stripe.indices.start && stripe.indices.end <= lost.end;
+    /// Some of these pieces have proved corrupt. The other holders are told of each stripe that has no good piece left.
+    pub fn on_found_corrupt(&mut self, ctx: &mut Context, store: &Store, attempt_id: AttemptId, among: Range<u32>) {
+        let is_lost = |stripe: &StripeId| {
+            stripe.indices.start < among.end && among.start < stripe.indices.end && store.parts().bytes_of(stripe) == 0
+        };
         for stripe in self.table.stripes_of(attempt_id).into_iter().filter(is_lost) {
             let (_, set) = self.table.remove(&stripe).expect("the table has just listed the stripe");
+            self.gaps.review(ctx, store, &mut self.table, &stripe);
             for &node in set.co_holders() {
                 ctx.send_to_node(node, NodeToNode::ReplicaLost { attempt_id, indices: stripe.indices.clone() });
             }
@@ -240,9 +266,10 @@ impl Replicator {
         &mut self,
         ctx: &mut Context,
         peers: &Peers,
-        holder: NodeId,
-        stripe: StripeId,
+        store: &Store,
+        (holder, stripe): (NodeId, StripeId),
         replaces: Option<NodeId>,
+        gaps: Vec<u32>,
     ) {
         if self.table.get(&stripe).is_none() {
             // The new holder was told by its source that this node has a replica, and must not count on that.
@@ -251,10 +278,25 @@ impl Replicator {
         }
         let is_still_a_holder = |node: NodeId| Some(node) != replaces && peers.status(node) != MemberStatus::Dead;
         self.table.update_co_holders(&stripe, Some(holder), is_still_a_holder);
+        self.gaps.tell(ctx, &stripe, holder);
+        self.on_replica_gaps(ctx, store, holder, &stripe, gaps);
     }
 
-    pub fn on_replica_lost(&mut self, holder: NodeId, stripe: &StripeId) {
+    pub fn on_replica_lost(&mut self, ctx: &mut Context, store: &Store, holder: NodeId, stripe: &StripeId) {
         self.table.update_co_holders(stripe, None, |node| node != holder);
+        self.on_replica_gaps(ctx, store, holder, stripe, Vec::new());
+    }
+
+    pub fn on_replica_gaps(
+        &mut self,
+        ctx: &mut Context,
+        store: &Store,
+        holder: NodeId,
+        stripe: &StripeId,
+        gaps: Vec<u32>,
+    ) {
+        self.gaps.set(stripe, holder, gaps);
+        self.gaps.review(ctx, store, &mut self.table, stripe);
     }
 
     /// Watches the other holders, and works out afresh which stripes need copying.

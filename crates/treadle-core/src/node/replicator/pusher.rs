@@ -10,7 +10,7 @@ use std::ops::Range;
 use super::repair_planner::Goal;
 use super::replica_table::ReplicaSet;
 use super::targets::TargetSelector;
-use super::targets::may_push_to;
+use super::targets::{can_take_replicas, may_push_to};
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::store::{Store, StripeId};
@@ -79,6 +79,8 @@ struct Push {
     origin: PushOrigin,
     /// The nodes that must not be tried: this node, the nodes that have a replica, and the nodes that have refused one.
     except: Holders,
+    /// The holders whose replicas have gaps. They are tried first, because they need to take only a few pieces.
+    lacking: Holders,
     /// The nodes that have had no room for the replica, or have received it damaged, and when the first said so.
     refused_by: Vec<NodeId>,
     first_refused_at: Option<Time>,
@@ -148,7 +150,8 @@ impl Pusher {
         stripe: u32,
         set: &ReplicaSet,
     ) {
-        let push = Push::joining(ctx, replica, PushReason::FirstReplica { stripe }, set.co_holders().into(), set);
+        let push =
+            Push::joining(ctx, store, replica, PushReason::FirstReplica { stripe }, set.co_holders().into(), set);
         self.try_next_target(ctx, peers, store, push);
     }
 
@@ -164,7 +167,8 @@ impl Pusher {
         // The new holder is not told of co-holders that have been given up on. It would count on them until it had
         // given up on them too.
         let reachable = set.co_holders().iter().copied().filter(|&node| peers.health(ctx, node) < Health::GivenUp);
-        let push = Push::joining(ctx, replica, PushReason::Repair(goal), reachable.chain([ctx.me()]).collect(), set);
+        let push =
+            Push::joining(ctx, store, replica, PushReason::Repair(goal), reachable.chain([ctx.me()]).collect(), set);
         self.targets.refresh_row(ctx, peers);
         self.try_next_target(ctx, peers, store, push);
     }
@@ -242,7 +246,9 @@ impl Pusher {
                 .targets
                 .choose_in_row_of_job(ctx, peers, job, is_promising)
                 .or_else(|| self.targets.fallback_for(ctx, peers, intended).filter(|&node| is_promising(node))),
-            PushReason::FirstReplica { .. } | PushReason::Repair(_) => None,
+            PushReason::FirstReplica { .. } | PushReason::Repair(_) => {
+                push.lacking.iter().copied().find(|&node| is_allowed(node) && can_take_replicas(ctx, peers, node))
+            }
         };
         preferred.or_else(|| self.targets.choose(ctx, peers, &is_allowed, &push.refused_by))
     }
@@ -352,8 +358,8 @@ enum NextStep {
 
 impl Push {
     fn new(replica: Replica, reason: PushReason, origin: PushOrigin, except: Holders) -> Self {
-        let (refused_by, first_refused_at, stalled) = Default::default();
-        Self { replica, reason, origin, except, refused_by, first_refused_at, stalled, is_hedged: false }
+        let (lacking, refused_by, first_refused_at, stalled) = Default::default();
+        Self { replica, reason, origin, except, lacking, refused_by, first_refused_at, stalled, is_hedged: false }
     }
 
     fn send_bytes(&self, ctx: &mut Context, store: &Store, to: NodeId, id: RequestId) {
@@ -364,10 +370,21 @@ impl Push {
     }
 
     /// Describes a push whose receiver joins existing `holders`, and announces itself to them and to the owner.
-    fn joining(ctx: &Context, replica: Replica, reason: PushReason, holders: Holders, set: &ReplicaSet) -> Self {
+    fn joining(
+        ctx: &Context,
+        store: &Store,
+        replica: Replica,
+        reason: PushReason,
+        holders: Holders,
+        set: &ReplicaSet,
+    ) -> Self {
         let was_intact = replica.segment.is_intact(replica.stripe.attempt_id.record);
-        let origin = PushOrigin::Repair(RepairOrigin { holders, second_copy: set.second_copy(), was_intact }.into());
-        Self::new(replica, reason, origin, set.co_holders().iter().copied().chain([ctx.me()]).collect())
+        let mut gaps = store.parts().gaps_in(&replica.stripe);
+        gaps.retain(|&index| replica.segment.contents.find(index).is_none());
+        let origin = RepairOrigin { holders, second_copy: set.second_copy(), was_intact, gaps };
+        let push =
+            Self::new(replica, reason, PushOrigin::Repair(origin.into()), set.whole().chain([ctx.me()]).collect());
+        Self { lacking: set.lacking().into(), ..push }
     }
 
     /// Returns whether a commit cannot do without this replica.

@@ -37,7 +37,11 @@ impl Receiver {
         };
         let is_damaged = was_intact && !replica.segment.is_intact(replica.stripe.attempt_id.record);
         ctx.counters.corrupt_copies += u64::from(is_damaged);
-        if is_damaged || peers.is_leaving() || store.is_abandoned(ctx, replica.stripe.attempt_id) {
+        // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
+        let is_on_failing_disk = !store.disk_unreadable_for(ctx).is_zero()
+            && store.parts().parts_with(&replica.stripe).any(|part| part.file().is_some());
+        if is_damaged || is_on_failing_disk || peers.is_leaving() || store.is_abandoned(ctx, replica.stripe.attempt_id)
+        {
             let push_result = if is_damaged { PushResult::Damaged } else { PushResult::Declined };
             ctx.send_to_node(from, NodeToNode::Pushed { id, push_result });
             return None;
@@ -47,6 +51,7 @@ impl Receiver {
     }
 
     /// Tells the node that pushed a replica whether the store has kept it, and records a kept replica in the table.
+    /// Returns the replica's stripe.
     pub fn answer(
         &mut self,
         ctx: &mut Context,
@@ -55,7 +60,7 @@ impl Receiver {
         table: &mut ReplicaTable,
         (from, id): (NodeId, RequestId),
         admission: Admission,
-    ) {
+    ) -> StripeId {
         let (stripe, origin) = self.unanswered.remove(&(from, id)).expect("each push is answered once");
         let push_result = match admission {
             // This node began to drain while the store was making room. It may be about to leave, so it must not be
@@ -71,20 +76,20 @@ impl Receiver {
                 PushOrigin::Repair(repair) => (&repair.holders[..], repair.second_copy),
             };
             let known = table.get(&stripe).map_or(&[][..], |(_, set)| set.co_holders());
-            let set = ReplicaSet::new(holders.iter().chain(known).copied(), second_copy);
+            let set =
+                ReplicaSet::new(holders.iter().chain(known).copied().filter(|&node| node != ctx.me()), second_copy);
             table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set);
             peers.publish_that_replicas_exist(ctx);
             if matches!(origin, PushOrigin::Repair(_)) {
                 let (attempt_id, replaces) = (stripe.attempt_id, Some(from).filter(|from| !holders.contains(from)));
-                for &node in holders {
-                    ctx.send_to_node(
-                        node,
-                        NodeToNode::ReplicaAdded { attempt_id, indices: stripe.indices.clone(), replaces },
-                    );
+                for node in holders.iter().copied().filter(|&node| node != ctx.me()).collect::<Vec<_>>() {
+                    let (indices, gaps) = (stripe.indices.clone(), store.parts().gaps_in(&stripe));
+                    ctx.send_to_node(node, NodeToNode::ReplicaAdded { attempt_id, indices, replaces, gaps });
                 }
-                store.report_added(ctx, stripe);
+                store.report_added(ctx, stripe.clone());
             }
         }
         ctx.send_to_node(from, NodeToNode::Pushed { id, push_result });
+        stripe
     }
 }

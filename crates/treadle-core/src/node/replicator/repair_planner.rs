@@ -53,11 +53,11 @@ pub(super) struct CoHolder {
 
 impl ClusterView {
     fn co_holders_where(&self, set: &ReplicaSet, test: impl Fn(CoHolder) -> bool) -> impl Iterator<Item = NodeId> {
-        set.co_holders().iter().copied().filter(move |node| self.co_holders.get(node).is_some_and(|&it| test(it)))
+        set.whole().filter(move |node| self.co_holders.get(node).is_some_and(|&it| test(it)))
     }
 
     fn has_target(&self, set: &ReplicaSet, goal: Goal) -> bool {
-        self.targets.iter().any(|&node| !set.co_holders().contains(&node) && goal.accepts(node))
+        self.targets.iter().any(|&node| set.whole().all(|holder| holder != node) && goal.accepts(node))
     }
 }
 

@@ -10,8 +10,8 @@ use crate::Map;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
-use crate::node::event::{Extent, FileId, IoError, IoJob, IoResult};
-use crate::node::store::{LoadFor, Store, StripeId};
+use crate::node::event::{Extent, IoJob, IoResult};
+use crate::node::store::{Flaw, LoadFor, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::segment::{Contents, Segment};
@@ -31,7 +31,6 @@ pub(super) struct Repairer {
 struct RepairLoad {
     goal: Goal,
     contents: Contents,
-    file: FileId,
 }
 
 impl Repairer {
@@ -75,43 +74,32 @@ impl Repairer {
         table: &ReplicaTable,
         pusher: &mut Pusher,
     ) {
-        let is_on_disk =
-            |stripe: &StripeId| store.parts().with_stripe(stripe).is_some_and(|part| part.file().is_some());
+        let is_on_disk = |stripe: &StripeId| store.parts().parts_with(stripe).any(|part| part.file().is_some());
         for (stripe, goal) in self.planner.start(ctx.now(), table, is_on_disk) {
-            // An earlier stripe of the same part may have just proved damaged.
-            let Some(part) = store.parts().with_stripe(&stripe) else {
-                self.planner.finished(ctx.now(), &stripe, false);
-                continue;
-            };
-            let (contents, range) = part.contents.slice(stripe.indices.clone());
-            match part.extent(range) {
-                Extent::Memory(data) => {
-                    let replica = Replica { stripe, segment: Segment { contents, data: data.into() } };
-                    // A damaged replica is passed on only if it is the last. Otherwise a co-holder copies its own.
-                    let (attempt_id, part_id) = (replica.stripe.attempt_id, part.id);
-                    let co_holders = table.get(&replica.stripe).map_or(&[][..], |(_, set)| set.co_holders());
-                    let has_co_holder = co_holders.iter().any(|&node| peers.health(ctx, node) < Health::GivenUp);
-                    if has_co_holder && !replica.segment.is_intact(attempt_id.record) {
-                        store.remove_corrupt_part(ctx, attempt_id, |part| part.id == part_id);
-                        self.planner.finished(ctx.now(), &replica.stripe, false);
-                    } else {
+            let sound = store.parts().sound_pieces(&stripe);
+            let lengths = sound.iter().flat_map(|it| it.contents.iter()).map(|(index, at)| (index, at.end - at.start));
+            let contents = Contents::packed(lengths);
+            let extents: Vec<Extent> = sound.into_iter().map(|pieces| pieces.extent).collect();
+            let now = ctx.now();
+            match &extents[..] {
+                [] => self.planner.finished(ctx.now(), &stripe, true),
+                [Extent::Memory(data)] => {
+                    if let Some(replica) = self.verify(ctx, store, stripe, contents, Ok(data.clone())) {
                         self.push(ctx, peers, store, table, pusher, (replica, goal));
                     }
                 }
-                extent @ Extent::Disk { file, .. } => {
-                    let now = ctx.now();
-                    if !ctx.memory.has_room_for_upkeep(now, extent.bytes()) {
-                        self.planner.finished(now, &stripe, true);
-                        continue;
-                    }
-                    self.loading.insert(stripe.clone(), RepairLoad { goal, contents, file });
-                    store.load(ctx, Consumer::Maintenance, IoJob::Pack(vec![extent]), LoadFor::Repair(stripe));
+                _ if !ctx.memory.has_room_for_upkeep(now, contents.bytes()) => {
+                    self.planner.finished(now, &stripe, true)
+                }
+                _ => {
+                    self.loading.insert(stripe.clone(), RepairLoad { goal, contents });
+                    store.load(ctx, Consumer::Maintenance, IoJob::Pack(extents), LoadFor::Repair(stripe));
                 }
             }
         }
     }
 
-    /// Returns a loaded stripe that is fit to push. A replica that has gone bad on disk must not be passed on.
+    /// Returns a loaded stripe that is fit to push.
     pub fn verify_loaded(
         &mut self,
         ctx: &mut Context,
@@ -119,19 +107,28 @@ impl Repairer {
         stripe: StripeId,
         mut results: Vec<IoResult>,
     ) -> Option<(Replica, Goal)> {
-        let RepairLoad { goal, contents, file } = self.loading.remove(&stripe).expect("each load ends once");
+        let RepairLoad { goal, contents } = self.loading.remove(&stripe).expect("each load ends once");
         let result = results.pop().expect("packing gives one result");
-        match result.map(|data| Segment { contents, data: data.into() }) {
-            Ok(segment) if segment.is_intact(stripe.attempt_id.record) => {
-                return Some((Replica { stripe, segment }, goal));
-            }
-            Err(IoError::Transient) => self.planner.finished(ctx.now(), &stripe, true),
-            Ok(_) | Err(IoError::Damaged) => {
-                store.remove_corrupt_part(ctx, stripe.attempt_id, |part| part.file() == Some(file));
-                self.planner.finished(ctx.now(), &stripe, false);
+        Some((self.verify(ctx, store, stripe, contents, result)?, goal))
+    }
+
+    /// A piece that has gone bad must not be passed on. The store finds out which it is, and the next copy leaves it out.
+    fn verify(
+        &mut self,
+        ctx: &Context,
+        store: &mut Store,
+        stripe: StripeId,
+        contents: Contents,
+        read: IoResult,
+    ) -> Option<Replica> {
+        match read.map(|data| Segment { contents, data: data.into() }) {
+            Ok(segment) if segment.is_intact(stripe.attempt_id.record) => Some(Replica { stripe, segment }),
+            _ => {
+                store.doubt(ctx, &stripe);
+                self.planner.finished(ctx.now(), &stripe, true);
+                None
             }
         }
-        None
     }
 
     pub fn push(
@@ -150,8 +147,10 @@ impl Repairer {
         }
     }
 
-    pub fn on_push_ended(&mut self, ctx: &Context, ended: &EndedPush) {
-        self.planner.finished(ctx.now(), &ended.stripe, ended.holder.is_none());
+    /// A copy that left out an unreadable piece has not ended the shortage, so the next must wait as after a failure.
+    pub fn on_push_ended(&mut self, ctx: &Context, store: &Store, EndedPush { stripe, holder, .. }: &EndedPush) {
+        let mut gaps = store.parts().gaps(stripe.attempt_id, stripe.indices.clone());
+        self.planner.finished(ctx.now(), stripe, holder.is_none() || gaps.any(|(_, flaw)| flaw == Flaw::Unreadable));
     }
 
     pub fn check_invariants(&self, store: &Store, pusher: &Pusher) {

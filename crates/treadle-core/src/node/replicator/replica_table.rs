@@ -23,6 +23,9 @@ pub(super) struct ReplicaSet {
     /// The co-holders are sorted, so that equal sets compare equal. Some of these nodes may have died since they were
     /// listed.
     co_holders: Holders,
+    /// The co-holders that cannot serve some piece that this node has, and so do not count as a replica. They are
+    /// sorted too.
+    lacking: Holders,
     second_copy: bool,
 }
 
@@ -31,11 +34,20 @@ impl ReplicaSet {
         let mut co_holders: Holders = co_holders.into_iter().collect();
         co_holders.sort_unstable();
         co_holders.dedup();
-        Self { co_holders, second_copy }
+        Self { co_holders, lacking: Holders::new(), second_copy }
     }
 
     pub fn co_holders(&self) -> &[NodeId] {
         &self.co_holders
+    }
+
+    pub fn lacking(&self) -> &[NodeId] {
+        &self.lacking
+    }
+
+    /// Lists the co-holders that have every piece that this node has.
+    pub fn whole(&self) -> impl Iterator<Item = NodeId> {
+        self.co_holders.iter().copied().filter(|node| !self.lacking.contains(node))
     }
 
     pub fn second_copy(&self) -> bool {
@@ -109,6 +121,14 @@ impl ReplicaTable {
         if let Some((bytes, set)) = self.remove(id) {
             let kept = set.co_holders.iter().copied().filter(|&node| keep(node));
             self.insert(id.clone(), bytes, ReplicaSet::new(kept.chain(added), set.second_copy));
+        }
+    }
+
+    /// Says afresh which co-holders are lacking. Call it after anything that gives the stripe a new set.
+    pub fn set_lacking(&mut self, id: &StripeId, is_lacking: impl Fn(NodeId) -> bool) {
+        if let Some((bytes, set)) = self.remove(id) {
+            let lacking = set.co_holders.iter().copied().filter(|&node| is_lacking(node)).collect();
+            self.insert(id.clone(), bytes, ReplicaSet { lacking, ..set });
         }
     }
 

@@ -4,12 +4,12 @@
 //! another node still has a good replica to repair it from. The planner guarantees that:
 //!
 //! - Each request from another holder is answered, and only after every replica in it has been verified, has been
-//!   freed or has proved unreadable.
+//!   freed or has failed.
 //! - In the background, every replica that is older than [`SCRUB_FROM_AGE`] is verified about once in [`SCRUB_EVERY`],
 //!   at an average of no more than [`BACKGROUND_BYTES_PER_SECOND`]. A job whose objects are freed sooner pays nothing.
 //! - One batch of replicas is read at a time.
 //!
-//! The planner leaves it to the `scrubber` to list the replicas, to read them and to drop those that are damaged.
+//! The planner leaves it to the `scrubber` to list the replicas and to read them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -58,9 +58,10 @@ enum Batch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verification {
     Intact,
-    /// The replica was damaged and has been dropped, or it was freed while it was being read.
+    /// The replica was freed while it was being read.
     Gone,
-    Unreadable,
+    /// Some piece is damaged or could not be read, and the store has yet to find out which.
+    Failed,
 }
 
 impl ScrubPlanner {
@@ -84,12 +85,6 @@ impl ScrubPlanner {
         self.verified_at.retain(|stripe, _| is_stored(stripe));
         old_replicas.retain(|stripe| self.verified_at.get(stripe).is_none_or(|&at| at <= now.earlier_by(SCRUB_EVERY)));
         (self.background, self.next_pass_at) = (old_replicas, now + SCRUB_FROM_AGE);
-    }
-
-    /// A replica has arrived in a repair, and was verified then. One that was known to be damaged at its source was
-    /// copied only for the sake of its other pieces. It is never scrubbed, since it has no better replica.
-    pub fn note_repair(&mut self, now: Time, stripe: StripeId, was_intact: bool) {
-        self.verified_at.insert(stripe, if was_intact { now } else { Time(u64::MAX) });
     }
 
     /// Returns the replicas to read now, if there are any. The caller must then call `finish_batch`. `size_of` gives
@@ -122,8 +117,8 @@ impl ScrubPlanner {
         for (stripe, verification) in results {
             match verification {
                 Verification::Intact => _ = self.verified_at.insert(stripe, now),
-                Verification::Unreadable if batch == Batch::OfOldestRequest => self.requests[0].is_complete = false,
-                Verification::Unreadable | Verification::Gone => {}
+                Verification::Failed if batch == Batch::OfOldestRequest => self.requests[0].is_complete = false,
+                Verification::Failed | Verification::Gone => {}
             }
         }
     }
@@ -175,7 +170,7 @@ mod tests {
 
     #[test]
     fn a_request_is_answered_after_its_last_replica_and_says_whether_all_could_be_read() {
-        for (first, is_complete) in [(Verification::Gone, true), (Verification::Unreadable, false)] {
+        for (first, is_complete) in [(Verification::Gone, true), (Verification::Failed, false)] {
             let mut planner = ScrubPlanner::default();
             planner.request(holder(), stripes(2));
             run_batch(&mut planner, START, first);
@@ -188,9 +183,11 @@ mod tests {
     #[test]
     fn a_request_reads_even_a_replica_that_has_just_been_verified() {
         let mut planner = ScrubPlanner::default();
-        planner.note_repair(START, stripe(0, 0..1), true);
-        planner.request(holder(), stripes(1));
-        assert_eq!(run_batch(&mut planner, START, Verification::Intact), 1);
+        for _ in 0..2 {
+            planner.request(holder(), stripes(1));
+            assert_eq!(run_batch(&mut planner, START, Verification::Intact), 1);
+            assert_eq!(planner.take_answer(), Some((holder(), true)));
+        }
     }
 
     #[test]

@@ -1,12 +1,12 @@
 //! Carries out the plans of the `scrub_planner`. It lists replicas for the planner, has the store verify the ones that
-//! the planner chooses, removes those that are damaged, and answers the co-holders that asked.
+//! the planner chooses, has it inspect those that fail, and answers the co-holders that asked.
 
 use super::replica_table::{ReplicaSet, ReplicaTable};
 use super::scrub_planner::{ScrubPlanner, Verification};
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
-use crate::node::event::{FileId, IoError, IoJob, IoResult, StoredPieces};
-use crate::node::store::{LoadFor, Part, PartId, Store, StripeId};
+use crate::node::event::{IoJob, IoResult};
+use crate::node::store::{LoadFor, Part, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::NodeToNode;
 use crate::protocol::time::Time;
@@ -15,16 +15,8 @@ use crate::protocol::timing::SCRUB_FROM_AGE;
 #[derive(Debug, Default)]
 pub(super) struct Scrubber {
     planner: ScrubPlanner,
-    /// The replicas that the store is verifying, in the order of its results.
-    reading: Vec<ScrubRead>,
-}
-
-#[derive(Debug)]
-struct ScrubRead {
-    stripe: StripeId,
-    part: PartId,
-    /// The spill file that is read, or `None` for memory.
-    file: Option<FileId>,
+    /// The replicas that the store is verifying, in the order of its results, each with its number of results.
+    reading: Vec<(StripeId, usize)>,
 }
 
 impl Scrubber {
@@ -34,16 +26,12 @@ impl Scrubber {
         self.planner.request(co_holder, shared);
     }
 
-    pub fn note_repair(&mut self, ctx: &Context, stripe: StripeId, was_intact: bool) {
-        self.planner.note_repair(ctx.now(), stripe, was_intact);
-    }
-
-    /// An only replica is not scrubbed, because finding its damage would lose its other pieces and repair nothing.
+    /// An only replica is not scrubbed, because finding its damage would repair nothing.
     pub fn tick(&mut self, ctx: &Context, store: &Store, table: &ReplicaTable) {
         if self.planner.is_background_pass_due(ctx.now()) {
             let is_old = |part: &Part| ctx.now() - part.stored_at >= SCRUB_FROM_AGE;
             let replicated = stripes_where(table, |set| !set.co_holders().is_empty());
-            let old = replicated.filter(|stripe| store.parts().with_stripe(stripe).is_some_and(is_old));
+            let old = replicated.filter(|stripe| store.parts().parts_with(stripe).any(is_old));
             self.planner.begin_background_pass(ctx.now(), old.cloned().collect(), |stripe| table.get(stripe).is_some());
         }
     }
@@ -57,13 +45,14 @@ impl Scrubber {
         while let Some((co_holder, is_complete)) = self.planner.take_answer() {
             ctx.send_to_node(co_holder, NodeToNode::ReplicasVerified { is_complete });
         }
-        let size_of = |stripe: &StripeId| Some(store.parts().bytes_of(stripe)).filter(|&bytes| bytes > 0);
+        let size_of = |stripe: &StripeId| {
+            Some(store.parts().sound_pieces(stripe).iter().map(|it| it.contents.bytes()).sum()).filter(|&it| it > 0)
+        };
         let mut replicas = Vec::new();
         for stripe in self.planner.start_batch(ctx.now(), size_of) {
-            let part = store.parts().with_stripe(&stripe).expect("the stripe has just been measured");
-            let (contents, range) = part.contents.slice(stripe.indices.clone());
-            replicas.push(StoredPieces { record: stripe.attempt_id.record, contents, extent: part.extent(range) });
-            self.reading.push(ScrubRead { stripe, part: part.id, file: part.file() });
+            let sound = store.parts().sound_pieces(&stripe);
+            self.reading.push((stripe, sound.len()));
+            replicas.extend(sound);
         }
         if !replicas.is_empty() {
             store.load(ctx, Consumer::Maintenance, IoJob::Verify(replicas), LoadFor::Scrub);
@@ -71,16 +60,15 @@ impl Scrubber {
     }
 
     pub fn on_verified(&mut self, ctx: &mut Context, store: &mut Store, results: Vec<IoResult>) {
-        let mut verifications = Vec::new();
-        for (ScrubRead { stripe, part, file }, result) in self.reading.drain(..).zip(results) {
-            let was_read = |stored: &Part| stored.id == part && stored.file() == file;
-            let verification = match result {
-                Ok(_) => Verification::Intact,
-                Err(IoError::Damaged) if store.remove_corrupt_part(ctx, stripe.attempt_id, was_read) => {
-                    Verification::Gone
+        let (mut verifications, mut results) = (Vec::new(), results.into_iter());
+        for (stripe, count) in self.reading.drain(..) {
+            let verification = match results.by_ref().take(count).filter(Result::is_err).count() {
+                0 => Verification::Intact,
+                _ if store.parts().bytes_of(&stripe) == 0 => Verification::Gone,
+                _ => {
+                    store.doubt(ctx, &stripe);
+                    Verification::Failed
                 }
-                Err(_) if store.parts().with_stripe(&stripe).is_none() => Verification::Gone,
-                Err(_) => Verification::Unreadable,
             };
             verifications.push((stripe, verification));
         }

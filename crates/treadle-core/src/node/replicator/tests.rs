@@ -135,7 +135,9 @@ fn the_other_holder_is_told_of_a_corrupt_replica() {
     let mut fixture = Fixture::with_other_nodes(1);
     fixture.commit(1, true);
     fixture.answer_only_push(PushResult::Stored);
-    fixture.replicator.on_pieces_lost(&mut fixture.ctx, attempt(0), 0..1);
+    let Fixture { ctx, store, replicator, .. } = &mut fixture;
+    assert!(store.check_piece(ctx, (attempt(0), 0), None, true, Ok("damaged".into())).is_err());
+    replicator.on_found_corrupt(ctx, store, attempt(0), 0..1);
     assert!(matches!(sent_to_nodes(&mut fixture.ctx)[..], [(_, NodeToNode::ReplicaLost { .. })]));
     assert_eq!(fixture.replicator.co_holders().count(), 0);
 }
@@ -147,7 +149,12 @@ fn a_repair_that_was_damaged_on_its_way_is_not_kept() {
         let mut data = output(0, 1).data.to_vec();
         data[40] ^= u8::from(is_damaged);
         let replica = Replica { stripe: stripe(), segment: Segment::single(data.into()) };
-        let origin = RepairOrigin { holders: [node(1)].into_iter().collect(), second_copy: true, was_intact: true };
+        let origin = RepairOrigin {
+            holders: [node(1)].into_iter().collect(),
+            second_copy: true,
+            was_intact: true,
+            gaps: Vec::new(),
+        };
         let (push, origin) = ((node(1), RequestId(1)), PushOrigin::Repair(origin.into()));
         replicator.on_push(&mut ctx, cluster.peers_mut(), &mut store, push, replica, origin);
         assert_eq!(store.parts().count(), usize::from(!is_damaged));

@@ -52,8 +52,8 @@ impl Compaction {
         self.attempt_id
     }
 
-    pub fn reads_from(&self, part: &Part) -> bool {
-        part.id == self.part && part.file() == self.from
+    pub fn part(&self) -> PartId {
+        self.part
     }
 
     /// Returns the compaction and the extents to keep, or `None` if compacting the part is neither required nor
@@ -103,24 +103,18 @@ impl Compactor {
         jobs
     }
 
-    /// Replaces a part with its compacted form. `result` is `None` if the part proved corrupt and has been removed.
-    pub fn on_ended(
-        &mut self,
-        ctx: &mut Context,
-        parts: &mut PartTable,
-        compaction: Compaction,
-        result: Option<IoResult>,
-    ) {
+    /// Replaces a part with its compacted form.
+    pub fn on_ended(&mut self, ctx: &mut Context, parts: &mut PartTable, compaction: Compaction, result: IoResult) {
         let Compaction { attempt_id, part, contents, live, to, .. } = compaction;
         self.running -= 1;
         let is_smaller = parts.get(attempt_id, part).is_some_and(|part| contents.count() < part.contents.count());
         match result {
-            Some(Ok(data)) if is_smaller => {
+            Ok(data) if is_smaller => {
                 parts.replace(attempt_id, part, contents, to.map_or(Place::Memory(data), Place::Disk))
             }
-            Some(Ok(_)) => to.into_iter().for_each(|file| ctx.emit(Effect::Delete(file))),
-            Some(Err(_)) => self.backing_off.push_back((ctx.now() + RETRY_COMPACTION_AFTER, attempt_id, live)),
-            None => {}
+            Ok(_) => to.into_iter().for_each(|file| ctx.emit(Effect::Delete(file))),
+            Err(_) if !is_smaller => {}
+            Err(_) => self.backing_off.push_back((ctx.now() + RETRY_COMPACTION_AFTER, attempt_id, live)),
         }
     }
 

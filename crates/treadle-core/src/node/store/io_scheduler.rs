@@ -9,7 +9,7 @@ use crate::Map;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::{ByteCredit, Consumer, Grant};
-use crate::node::event::{Effect, Extent, IoError, IoJob, IoJobId, IoResult};
+use crate::node::event::{Effect, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
 use crate::protocol::piece::BLOCK_BYTES;
 use crate::protocol::time::Time;
 
@@ -22,6 +22,8 @@ pub(super) struct IoScheduler<P> {
     running: Map<IoJobId, Running<P>>,
     /// The loads that wait for credit.
     credit: ByteCredit<(IoJob, P)>,
+    /// How many of the I/O jobs that are waiting or running read from each file.
+    readers_of_files: Map<FileId, usize>,
     disk: DiskMonitor,
 }
 
@@ -30,11 +32,13 @@ struct Running<P> {
     purpose: P,
     result_count: usize,
     grant: Option<Grant>,
+    files: Vec<FileId>,
 }
 
 impl<P> Default for IoScheduler<P> {
     fn default() -> Self {
-        Self { running: Map::default(), credit: ByteCredit::default(), disk: DiskMonitor::default() }
+        let (running, credit, readers_of_files, disk) = Default::default();
+        Self { running, credit, readers_of_files, disk }
     }
 }
 
@@ -48,7 +52,21 @@ impl<P> IoScheduler<P> {
         self.running.values().map(|running| &running.purpose).chain(self.credit.waiting().map(|(_, purpose)| purpose))
     }
 
+    /// A file must not be deleted while this is true, or the read would report it as missing.
+    pub fn will_read(&self, file: FileId) -> bool {
+        self.readers_of_files.contains_key(&file)
+    }
+
+    fn hold_files_of(&mut self, job: &IoJob) {
+        files_read_by(job).into_iter().for_each(|file| *self.readers_of_files.entry(file).or_default() += 1);
+    }
+
+    fn release_files(&mut self, files: Vec<FileId>) {
+        files.into_iter().for_each(|file| crate::count_down(&mut self.readers_of_files, file));
+    }
+
     pub fn start(&mut self, ctx: &mut Context, consumer: Consumer, job: IoJob, purpose: P) {
+        self.hold_files_of(&job);
         match loaded_bytes(&job) {
             0 => self.run(ctx, job, purpose, None),
             bytes => self.credit.request(consumer, bytes, (job, purpose)),
@@ -56,6 +74,7 @@ impl<P> IoScheduler<P> {
     }
 
     pub fn start_without_credit(&mut self, ctx: &mut Context, job: IoJob, purpose: P) {
+        self.hold_files_of(&job);
         self.run(ctx, job, purpose, None);
     }
 
@@ -64,7 +83,11 @@ impl<P> IoScheduler<P> {
     pub fn start_granted_loads(&mut self, ctx: &mut Context) -> Vec<(P, Vec<IoResult>)> {
         if self.disk.are_reads_stalled(ctx.now()) {
             let waiting = self.credit.take_waiting().into_iter();
-            return waiting.map(|(job, purpose)| (purpose, transient_errors(result_count(&job)))).collect();
+            let fail = |(job, purpose)| {
+                self.release_files(files_read_by(&job));
+                (purpose, transient_errors(result_count(&job)))
+            };
+            return waiting.map(fail).collect();
         }
         while self.disk.reads_running() < IO_JOBS_AT_ONCE
             && let Some((grant, (job, purpose))) = self.credit.grant_next()
@@ -81,7 +104,8 @@ impl<P> IoScheduler<P> {
         } else if loaded_bytes(&job) > 0 {
             self.disk.read_started(ctx.now(), id);
         }
-        self.running.insert(id, Running { purpose, result_count: result_count(&job), grant });
+        self.running
+            .insert(id, Running { purpose, result_count: result_count(&job), grant, files: files_read_by(&job) });
         ctx.emit(Effect::Io { id, job });
     }
 
@@ -93,7 +117,8 @@ impl<P> IoScheduler<P> {
     /// that load has been failed already.
     pub fn on_done(&mut self, now: Time, id: IoJobId, results: Vec<IoResult>) -> Option<(P, Vec<IoResult>)> {
         self.disk.ended(now, id, results.iter().all(|result| *result == Err(IoError::Transient)));
-        let Running { purpose, grant, .. } = self.running.remove(&id)?;
+        let Running { purpose, grant, files, .. } = self.running.remove(&id)?;
+        self.release_files(files);
         grant.into_iter().for_each(|grant| self.credit.release_on_delivery(grant));
         Some((purpose, results))
     }
@@ -104,7 +129,8 @@ impl<P> IoScheduler<P> {
         let mut stalled: Vec<IoJobId> = self.disk.stalled_reads(now).collect();
         stalled.sort_unstable();
         let fail = |id| {
-            let Running { purpose, result_count, grant } = self.running.remove(&id)?;
+            let Running { purpose, result_count, grant, files } = self.running.remove(&id)?;
+            self.release_files(files);
             grant.into_iter().for_each(|grant| self.credit.release(grant));
             Some((purpose, transient_errors(result_count)))
         };
@@ -148,6 +174,18 @@ fn loaded_bytes(job: &IoJob) -> u64 {
             replicas.iter().map(|replica| from_disk(&replica.extent)).sum::<u64>().min(BLOCK_BYTES as u64)
         }
     }
+}
+
+fn files_read_by(job: &IoJob) -> Vec<FileId> {
+    let file_of = |extent: &Extent| if let Extent::Disk { file, .. } = extent { Some(*file) } else { None };
+    let mut files: Vec<FileId> = match job {
+        IoJob::Spill { extents, .. } | IoJob::Load(extents) | IoJob::Pack(extents) => {
+            extents.iter().filter_map(file_of).collect()
+        }
+        IoJob::Verify(replicas) => replicas.iter().filter_map(|replica| file_of(&replica.extent)).collect(),
+    };
+    files.dedup();
+    files
 }
 
 fn result_count(job: &IoJob) -> usize {

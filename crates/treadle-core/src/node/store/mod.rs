@@ -2,7 +2,7 @@
 //!
 //! The store guarantees three things:
 //!
-//! - It keeps a replica that it has admitted until the replica's owner deletes it, its job ends, or it proves corrupt.
+//! - It keeps a piece that it has admitted until the piece's owner deletes it, its job ends, or that piece proves corrupt.
 //! - It admits a replica only while the replicas in memory fit in the store's size.
 //! - It answers every load in bounded time. A load that stalls fails with a transient error, so that its reader can try
 //!   another replica.
@@ -13,12 +13,14 @@
 //! - `parts` is the table of what is stored, and `worker_jobs` knows which process is responsible for each part.
 //! - `spill_manager` admits new parts and chooses what to spill. A new rule for either belongs there.
 //! - `compactor` rewrites a part when many of its pieces have been freed.
+//! - `inspector` finds out which pieces of a part are bad, once a read of it has gone wrong.
 //! - `io_scheduler` runs the I/O jobs, which read and write the disk, and `disk_monitor` judges the disk by their
 //!   progress.
 //! - `replica_reports` tells owners what is stored here, so that orphans are collected and a stalled disk is noticed.
 
 mod compactor;
 mod disk_monitor;
+mod inspector;
 mod io_scheduler;
 mod parts;
 mod replica_reports;
@@ -33,8 +35,9 @@ use std::time::Duration;
 
 pub(super) use self::compactor::LivePieces;
 use self::compactor::{Compaction, Compactor};
+use self::inspector::{Inspection, Inspector};
 use self::io_scheduler::IoScheduler;
-pub(super) use self::parts::{Part, PartId, PartTable, Place, Role, StripeId};
+pub(super) use self::parts::{Flaw, Part, PartId, PartTable, Place, Role, StripeId};
 use self::replica_reports::ReplicaReporter;
 pub(super) use self::spill_manager::{Admission, ReplyTo};
 use self::spill_manager::{Spill, SpillManager};
@@ -50,6 +53,7 @@ use crate::protocol::message::{Message, NodeToNode};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::piece;
 use crate::protocol::segment::Segment;
+use crate::protocol::timing::REPLACE_UNREADABLE_AFTER;
 
 #[derive(Debug, Default)]
 pub(crate) struct Store {
@@ -57,6 +61,7 @@ pub(crate) struct Store {
     worker_jobs: WorkerJobs,
     spill_manager: SpillManager,
     compactor: Compactor,
+    inspector: Inspector,
     io: IoScheduler<IoPurpose>,
     reporter: ReplicaReporter,
     /// The owners that have just searched for a replica which this node no longer has, and which is still on its way to
@@ -73,9 +78,9 @@ pub(crate) enum StoreEvent {
     AdmissionDecided { reply_to: ReplyTo, admission: Admission },
     /// An I/O job that was given to [`Store::load`] has ended, with these results.
     Loaded(LoadFor, Vec<IoResult>),
-    /// These pieces were corrupt and have been removed. This event comes before the `Changed` for the same removal.
+    /// Some of these pieces have proved corrupt. This event comes before the `Changed` that shows which are left.
     FoundCorrupt { attempt_id: AttemptId, indices: Range<u32> },
-    /// A part of this attempt's output has been removed, spilled or compacted.
+    /// A part of this attempt's output has been removed, spilled or compacted, or the flaws of its pieces have changed.
     Changed(AttemptId),
 }
 
@@ -101,8 +106,9 @@ pub(crate) enum ReadLoad {
 enum IoPurpose {
     Spill(Spill),
     Compaction(Box<Compaction>),
-    /// One byte of this attempt's spill file is being read, to see whether the disk works.
-    DiskProbe(AttemptId, FileId),
+    Inspection(Inspection),
+    /// One byte of this part's spill file is being read, to see whether the disk works.
+    DiskProbe(AttemptId, PartId),
     Load(LoadFor),
 }
 
@@ -122,7 +128,10 @@ impl Store {
 
     pub fn admitted_pieces(&self) -> impl Iterator<Item = (AttemptId, u32, Extent)> {
         let admitted = self.parts.iter().filter(|(_, part)| !self.spill_manager.is_awaiting_room(part.id));
-        admitted.flat_map(|(id, part)| part.contents.iter().map(move |(index, range)| (id, index, part.extent(range))))
+        admitted.flat_map(|(id, part)| {
+            let undamaged = part.contents.iter().filter(|&(index, _)| part.has(index));
+            undamaged.map(move |(index, range)| (id, index, part.extent(range)))
+        })
     }
 
     /// Adds a part, which can be read at once. [`StoreEvent::AdmissionDecided`] later says whether the store keeps it.
@@ -132,6 +141,12 @@ impl Store {
         let part = self.parts.insert(ctx.now(), attempt_id, indices, segment, role);
         self.spill_manager.await_room(attempt_id, part, reply_to);
         self.is_dirty = true;
+    }
+
+    /// Notes that the part which was inserted last lacks these pieces, because its source had lost them.
+    pub fn note_gaps_of_last_part(&mut self, attempt_id: AttemptId, gaps: &[u32]) {
+        gaps.iter()
+            .for_each(|&index| self.parts.set_flaw(attempt_id, self.parts.last_id(), index, Some(Flaw::Damaged)));
     }
 
     pub fn remove(&mut self, attempt_id: AttemptId) {
@@ -182,7 +197,9 @@ impl Store {
         {
             self.events.push_back(StoreEvent::AdmissionDecided { reply_to, admission });
         }
-        self.parts.take_unused_files().into_iter().for_each(|file| ctx.emit(Effect::Delete(file)));
+        self.inspect(ctx);
+        let unused = self.parts.take_unused_files(|file| !self.io.will_read(file));
+        unused.into_iter().for_each(|file| ctx.emit(Effect::Delete(file)));
     }
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &Peers) {
@@ -194,14 +211,28 @@ impl Store {
             self.probe_disk(ctx);
         }
         let unreadable_for = self.disk_unreadable_for(ctx);
+        if unreadable_for >= REPLACE_UNREADABLE_AFTER {
+            self.inspector.on_disk_failed(ctx.now().earlier_by(unreadable_for), &self.parts);
+        }
+        self.inspector.mark_unreadable(ctx.now(), &mut self.parts);
+        self.inspect(ctx);
         self.reporter.report_disk_state(ctx, &self.parts, &self.worker_jobs, unreadable_for);
+    }
+
+    /// While reads are failing the disk is only probed, which tells one bad file from a bad disk.
+    fn inspect(&mut self, ctx: &mut Context) {
+        if self.disk_unreadable_for(ctx).is_zero()
+            && let Some((job, inspection)) = self.inspector.start(ctx.now(), &self.parts)
+        {
+            self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Inspection(inspection));
+        }
     }
 
     /// The file is chosen at random, so that one file that always fails does not make the whole disk look unreadable.
     fn probe_disk(&mut self, ctx: &mut Context) {
         let nth = ctx.rng.usize(..self.parts.spilled().count());
         let (attempt_id, part) = self.parts.spilled().nth(nth).expect("the index is below the count");
-        let purpose = IoPurpose::DiskProbe(attempt_id, part.file().expect("a spilled part has a file"));
+        let purpose = IoPurpose::DiskProbe(attempt_id, part.id);
         self.io.start_without_credit(ctx, IoJob::Load(vec![part.extent(0..1)]), purpose);
     }
 
@@ -211,6 +242,7 @@ impl Store {
         let spills =
             self.io.purposes().filter_map(|it| if let IoPurpose::Spill(spill) = it { Some(spill) } else { None });
         self.spill_manager.check_invariants(spills);
+        self.inspector.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Inspection(_))).count());
         self.compactor.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Compaction(_))).count());
     }
 }
@@ -262,11 +294,12 @@ impl Store {
         let is_only_in_transit = |message: &Message| {
             let Message::NodeToNode(NodeToNode::Push { attempt_id, indices, .. }) = message else { return false };
             let stripe = StripeId { attempt_id: *attempt_id, indices: indices.clone() };
-            self.parts.with_stripe(&stripe).is_none() && attempt_ids.contains(attempt_id)
+            self.parts.bytes_of(&stripe) == 0 && attempt_ids.contains(attempt_id)
         };
         if ctx.transport.undelivered_messages().any(is_only_in_transit) {
             self.seekers_of_undelivered_replicas.insert(owner);
         }
+        attempt_ids.iter().for_each(|&attempt_id| self.report_any_damage(ctx, owner, attempt_id));
         let replicas_of = |&id: &AttemptId| self.parts.of(id).iter().map(move |part| (id, part.indices.clone()));
         let replicas: Vec<_> = attempt_ids.iter().flat_map(replicas_of).collect();
         if !replicas.is_empty() {
@@ -284,6 +317,7 @@ impl Store {
 
     /// Tells the responsible process that this node now holds a stripe.
     pub fn report_added(&self, ctx: &mut Context, StripeId { attempt_id, indices }: StripeId) {
+        self.report_any_damage(ctx, self.responsible_for(ctx, attempt_id), attempt_id);
         let report = NodeToOwner::ReplicaReport {
             reported_up_to: self.parts.last_id().0,
             replicas: vec![(attempt_id, indices)],
@@ -291,9 +325,26 @@ impl Store {
         ctx.send_to_owner(self.responsible_for(ctx, attempt_id), report);
     }
 
-    /// Tells the responsible process that this node has no good replica of these pieces.
-    pub fn report_lost(&self, ctx: &mut Context, attempt_id: AttemptId, indices: Range<u32>) {
-        ctx.send_to_owner(self.responsible_for(ctx, attempt_id), NodeToOwner::ReplicaLost { attempt_id, indices });
+    /// Tells the responsible process that this node was asked for a piece, and has no good copy of it.
+    pub fn report_missing(&self, ctx: &mut Context, attempt_id: AttemptId, index: u32) {
+        let (owner, indices) = (self.responsible_for(ctx, attempt_id), index..index + 1);
+        if self.parts.gaps(attempt_id, indices.clone()).next().is_some() {
+            self.report_damage(ctx, owner, attempt_id);
+        } else {
+            ctx.send_to_owner(owner, NodeToOwner::ReplicaLost { attempt_id, indices });
+        }
+    }
+
+    fn report_any_damage(&self, ctx: &mut Context, owner: OwnerId, attempt_id: AttemptId) {
+        if self.parts.of(attempt_id).iter().any(|part| !part.flaws.is_empty()) {
+            self.report_damage(ctx, owner, attempt_id);
+        }
+    }
+
+    fn report_damage(&self, ctx: &mut Context, owner: OwnerId, attempt_id: AttemptId) {
+        let damaged = self.parts.gaps(attempt_id, 0..u32::MAX).filter(|&(_, flaw)| flaw == Flaw::Damaged);
+        let pieces = damaged.map(|(index, _)| index).collect();
+        ctx.send_to_owner(owner, NodeToOwner::DamagedPieces { attempt_id, pieces });
     }
 }
 
@@ -343,6 +394,7 @@ impl Store {
     }
 
     fn on_io_ended(&mut self, ctx: &mut Context, (purpose, mut results): (IoPurpose, Vec<IoResult>)) {
+        self.is_dirty |= self.parts.has_unused_files();
         let mut only_result = || results.pop().expect("this kind of job gives one result");
         match purpose {
             IoPurpose::Spill(spill) => {
@@ -350,13 +402,19 @@ impl Store {
             }
             IoPurpose::Compaction(compaction) => {
                 let result = only_result();
-                let is_corrupt = result == Err(IoError::Damaged)
-                    && self.remove_corrupt_part(ctx, compaction.attempt_id(), |part| compaction.reads_from(part));
-                self.compactor.on_ended(ctx, &mut self.parts, *compaction, (!is_corrupt).then_some(result));
+                if result == Err(IoError::Damaged) {
+                    self.doubt_part(ctx, compaction.attempt_id(), compaction.part());
+                }
+                self.compactor.on_ended(ctx, &mut self.parts, *compaction, result);
             }
-            IoPurpose::DiskProbe(attempt_id, file) => {
-                if only_result() == Err(IoError::Damaged) {
-                    self.remove_corrupt_part(ctx, attempt_id, |part| part.file() == Some(file));
+            IoPurpose::Inspection(inspection) => {
+                let damaged = self.inspector.on_ended(ctx.now(), &mut self.parts, &inspection, results);
+                self.condemn(ctx, inspection.attempt_id, inspection.part, &damaged);
+                self.is_dirty = true;
+            }
+            IoPurpose::DiskProbe(attempt_id, part) => {
+                if only_result().is_err() {
+                    self.doubt_part(ctx, attempt_id, part);
                 }
             }
             IoPurpose::Load(load_for) => self.events.push_back(StoreEvent::Loaded(load_for, results)),
@@ -366,7 +424,7 @@ impl Store {
     /// Judges a piece that was read from `file`, or from memory if `file` is `None`, and checks its checksum if
     /// `verify`.
     ///
-    /// `Damaged` means that the piece's part was corrupt and has been removed. If the part was moved or removed during
+    /// `Damaged` means that the piece was corrupt, and will not be served again. If its part was moved or removed during
     /// the read, the part is not to blame, and the error is `Transient`.
     pub fn check_piece(
         &mut self,
@@ -376,34 +434,58 @@ impl Store {
         verify: bool,
         result: IoResult,
     ) -> IoResult {
-        let was_read = |part: &Part| part.file() == file && part.contents.find(index).is_some();
-        match result {
-            Ok(bytes) if !verify || piece::open(&bytes, attempt_id.record.object(index)).is_some() => Ok(bytes),
-            Ok(_) | Err(IoError::Damaged) if self.remove_corrupt_part(ctx, attempt_id, was_read) => {
-                Err(IoError::Damaged)
-            }
-            _ => Err(IoError::Transient),
+        let error = match result {
+            Ok(bytes) if !verify || piece::open(&bytes, attempt_id.record.object(index)).is_some() => return Ok(bytes),
+            Ok(_) => IoError::Damaged,
+            Err(error) => error,
+        };
+        let part = self.parts.of(attempt_id).iter().find(|part| part.file() == file && part.has(index));
+        let part = part.ok_or(IoError::Transient)?.id;
+        if error == IoError::Transient {
+            self.inspector.on_read_failed(ctx.now(), attempt_id, part, index);
+        } else {
+            self.condemn(ctx, attempt_id, part, &[index]);
+            self.doubt_part(ctx, attempt_id, part);
         }
+        Err(error)
     }
 
-    /// Removes the part that has proved corrupt, and returns whether that part was still stored. Only a failed checksum
-    /// or [`IoError::Damaged`] is proof. `is_corrupt` should compare the file that was read, because compaction may
-    /// have replaced and deleted that file during the read.
-    pub fn remove_corrupt_part(
-        &mut self,
-        ctx: &mut Context,
-        attempt_id: AttemptId,
-        is_corrupt: impl Fn(&Part) -> bool,
-    ) -> bool {
-        let Some(part) = self.parts.of(attempt_id).iter().find(|part| is_corrupt(part)) else { return false };
-        let (id, indices) = (part.id, part.indices.clone());
-        ctx.counters.corrupt_copies += 1;
+    /// Call this when a read of many of a stripe's pieces has gone wrong, to find out which of them are bad.
+    pub fn doubt(&mut self, ctx: &Context, stripe: &StripeId) {
+        let parts: Vec<PartId> = self.parts.parts_with(stripe).map(|part| part.id).collect();
+        parts.into_iter().for_each(|part| self.doubt_part(ctx, stripe.attempt_id, part));
+    }
+
+    fn doubt_part(&mut self, ctx: &Context, attempt_id: AttemptId, part: PartId) {
+        self.inspector.doubt(ctx.now(), attempt_id, part);
+        self.is_dirty = true;
+    }
+
+    /// Marks these pieces of a part as damaged. Only a failed checksum or [`IoError::Damaged`] is proof of that.
+    ///
+    /// A part with no good piece left is removed, unless it overlaps another part, whose gaps it then has to record.
+    fn condemn(&mut self, ctx: &mut Context, attempt_id: AttemptId, id: PartId, damaged: &[u32]) {
+        let Some(part) = self.parts.get(attempt_id, id).filter(|_| !damaged.is_empty()) else { return };
+        let (indices, owner) = (part.indices.clone(), self.responsible_for(ctx, attempt_id));
+        let was_damaged = part.flaws.values().any(|&flaw| flaw == Flaw::Damaged);
+        ctx.counters.corrupt_copies += u64::from(!was_damaged);
         ctx.record_incident(Incident::CorruptReplica);
+        damaged.iter().for_each(|&index| self.parts.set_flaw(attempt_id, id, index, Some(Flaw::Damaged)));
+        self.events.push_back(StoreEvent::FoundCorrupt { attempt_id, indices: indices.clone() });
+
+        let is_needed = |part: &Part| match part.id == id {
+            true => part.contents.iter().any(|(index, _)| part.has(index)),
+            false => part.indices.start < indices.end && indices.start < part.indices.end,
+        };
         // The owner is told here and not through the event, so that it hears of the loss before it hears of the failed
         // read.
-        self.report_lost(ctx, attempt_id, indices.clone());
-        self.events.push_back(StoreEvent::FoundCorrupt { attempt_id, indices });
-        self.parts.remove_part(attempt_id, id);
-        true
+        let is_removed = !self.parts.of(attempt_id).iter().any(is_needed);
+        if is_removed {
+            self.parts.remove_part(attempt_id, id);
+            ctx.send_to_owner(owner, NodeToOwner::ReplicaLost { attempt_id, indices });
+        }
+        if was_damaged || !is_removed {
+            self.report_damage(ctx, owner, attempt_id);
+        }
     }
 }

@@ -1,18 +1,20 @@
 //! The table of the parts that this node stores. A part is a whole result or one stripe of a result, and is either in
 //! memory or in a spill file of its own.
 //!
+//! A piece that is damaged or unreadable has a flaw, which leaves the other pieces of its part in use. A good copy of the
+//! piece comes as a further part, so several parts may cover one stripe.
+//!
 //! The table only does the bookkeeping. It never decides to add, move or remove a part.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::mem;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::Map;
-use crate::node::event::{Extent, FileId};
-use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::node::event::{Extent, FileId, StoredPieces};
+use crate::protocol::ids::{AttemptId, OwnerId, RecordId};
 use crate::protocol::segment;
 use crate::protocol::segment::{Contents, Segment};
 use crate::protocol::time::Time;
@@ -73,7 +75,7 @@ pub(crate) struct PartTable {
     last_id: PartId,
     /// The spill files of removed or rewritten parts, which have not been deleted yet.
     unused_files: Vec<FileId>,
-    /// The attempts of which a part has been removed or rewritten, and which `pop_changed` has not returned yet.
+    /// The attempts of which a part has been removed or changed, and which `pop_changed` has not returned yet.
     changed: VecDeque<AttemptId>,
     memory_bytes: u64,
     spilled_bytes: u64,
@@ -89,6 +91,17 @@ pub(crate) struct Part {
     pub indices: Range<u32>,
     pub contents: Contents,
     pub place: Place,
+    /// The pieces that cannot be relied on, by index. A piece that the part has never had, because its source had lost
+    /// it, counts as damaged.
+    pub flaws: BTreeMap<u32, Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    /// Reads of the piece have long been failing, but one may yet succeed.
+    Unreadable,
+    /// The piece has failed its checksum, or its bytes are gone.
+    Damaged,
 }
 
 #[derive(Debug)]
@@ -101,6 +114,17 @@ impl Part {
     /// Returns the part's spill file, if the part is on disk.
     pub fn file(&self) -> Option<FileId> {
         if let Place::Disk(file) = self.place { Some(file) } else { None }
+    }
+
+    /// Returns whether the part has this piece, and has not found it damaged.
+    pub fn has(&self, index: u32) -> bool {
+        self.contents.find(index).is_some() && self.flaws.get(&index) != Some(&Flaw::Damaged)
+    }
+
+    /// Returns the part's pieces within a range of indices, in the form in which they are verified.
+    pub fn pieces(&self, record: RecordId, indices: Range<u32>) -> StoredPieces {
+        let (contents, range) = self.contents.slice(indices);
+        StoredPieces { record, contents, extent: self.extent(range) }
     }
 
     pub fn extent(&self, range: Range<u64>) -> Extent {
@@ -142,7 +166,8 @@ impl PartTable {
     ) -> PartId {
         self.last_id.0 += 1;
         let Segment { contents, data } = segment;
-        let part = Part { id: self.last_id, stored_at: now, role, indices, contents, place: Place::Memory(data.0) };
+        let (place, flaws) = (Place::Memory(data.0), BTreeMap::new());
+        let part = Part { id: self.last_id, stored_at: now, role, indices, contents, place, flaws };
         self.put(attempt_id, part);
         self.last_id
     }
@@ -155,18 +180,73 @@ impl PartTable {
         self.of(attempt_id).iter().find(|part| part.id == id)
     }
 
+    /// Returns where the piece is, unless it is absent or damaged.
     pub fn find(&self, attempt_id: AttemptId, index: u32) -> Option<Extent> {
-        self.of(attempt_id).iter().find_map(|part| Some(part.extent(part.contents.find(index)?)))
+        let part = match self.of(attempt_id) {
+            [only] if only.flaws.is_empty() => only,
+            _ => self.best_part_for(attempt_id, index)?,
+        };
+        Some(part.extent(part.contents.find(index)?))
     }
 
-    /// Returns the part that holds some piece of this stripe.
-    pub fn with_stripe(&self, stripe: &StripeId) -> Option<&Part> {
-        self.of(stripe.attempt_id).iter().find(|part| part.contents.bytes_within(stripe.indices.clone()) > 0)
+    fn best_part_for(&self, attempt_id: AttemptId, index: u32) -> Option<&Part> {
+        self.of(attempt_id).iter().filter(|part| part.has(index)).min_by_key(|part| part.flaws.contains_key(&index))
     }
 
-    /// Returns how many bytes of this stripe are stored.
+    /// Lists, in ascending order, the pieces in a range of indices that have a flaw and no good copy in another part.
+    pub fn gaps(&self, attempt_id: AttemptId, indices: Range<u32>) -> impl Iterator<Item = (u32, Flaw)> {
+        let flawed = self.of(attempt_id).iter().flat_map(|part| part.flaws.range(indices.clone()));
+        let flawed: BTreeSet<u32> = flawed.map(|(&index, _)| index).collect();
+        flawed.into_iter().filter_map(move |index| match self.best_part_for(attempt_id, index) {
+            Some(part) => Some((index, *part.flaws.get(&index)?)),
+            None => Some((index, Flaw::Damaged)),
+        })
+    }
+
+    pub fn gaps_in(&self, stripe: &StripeId) -> Vec<u32> {
+        self.gaps(stripe.attempt_id, stripe.indices.clone()).map(|(index, _)| index).collect()
+    }
+
+    /// Returns the stripe's pieces that have no flaw, each once and in order. They usually lie back to back in one part.
+    pub fn sound_pieces(&self, stripe: &StripeId) -> Vec<StoredPieces> {
+        let (attempt_id, indices) = (stripe.attempt_id, &stripe.indices);
+        let parts: Vec<&Part> = self.parts_with(stripe).collect();
+        if let [only] = parts[..]
+            && only.flaws.range(indices.clone()).next().is_none()
+        {
+            return vec![only.pieces(attempt_id.record, indices.clone())];
+        }
+        let sound = |index| {
+            let part = self.best_part_for(attempt_id, index).filter(|part| !part.flaws.contains_key(&index))?;
+            Some(part.pieces(attempt_id.record, index..index + 1))
+        };
+        indices.clone().filter_map(sound).collect()
+    }
+
+    /// Lists the parts that hold some piece of this stripe.
+    pub fn parts_with(&self, stripe: &StripeId) -> impl Iterator<Item = &Part> {
+        self.of(stripe.attempt_id).iter().filter(|part| part.contents.bytes_within(stripe.indices.clone()) > 0)
+    }
+
+    /// Returns the size of this stripe's replica, which is zero if none of its pieces is left undamaged.
     pub fn bytes_of(&self, stripe: &StripeId) -> u64 {
-        self.with_stripe(stripe).map_or(0, |part| part.contents.bytes_within(stripe.indices.clone()))
+        let indices = || stripe.indices.clone();
+        let has_any =
+            |part: &&Part| part.flaws.is_empty() || part.contents.within(indices()).any(|(it, _)| part.has(it));
+        self.parts_with(stripe).filter(has_any).map(|part| part.contents.bytes_within(indices())).max().unwrap_or(0)
+    }
+
+    /// Gives a piece a flaw, or clears its flaw. Damage is for good.
+    pub(super) fn set_flaw(&mut self, attempt_id: AttemptId, id: PartId, index: u32, flaw: Option<Flaw>) {
+        let mut parts = self.parts.get_mut(&attempt_id).into_iter().flatten();
+        let Some(Part { flaws, .. }) = parts.find(|part| part.id == id) else { return };
+        if ![flaw, Some(Flaw::Damaged)].contains(&flaws.get(&index).copied()) {
+            _ = match flaw {
+                Some(flaw) => flaws.insert(index, flaw),
+                None => flaws.remove(&index),
+            };
+            self.changed.extend((self.changed.back() != Some(&attempt_id)).then_some(attempt_id));
+        }
     }
 
     /// Lists the parts that have at least one byte on disk.
@@ -235,8 +315,12 @@ impl PartTable {
         }
     }
 
-    pub(super) fn take_unused_files(&mut self) -> Vec<FileId> {
-        mem::take(&mut self.unused_files)
+    pub(super) fn has_unused_files(&self) -> bool {
+        !self.unused_files.is_empty()
+    }
+
+    pub(super) fn take_unused_files(&mut self, may_delete: impl Fn(FileId) -> bool) -> Vec<FileId> {
+        self.unused_files.extract_if(.., |&mut file| may_delete(file)).collect()
     }
 
     pub(super) fn pop_changed(&mut self) -> Option<AttemptId> {
@@ -310,7 +394,7 @@ mod tests {
     use std::iter;
 
     use super::*;
-    use crate::protocol::ids::{Attempt, NodeId, RecordId};
+    use crate::protocol::ids::{Attempt, NodeId};
 
     fn driver(nth: u32) -> OwnerId {
         OwnerId::driver(NodeId::from_bits(1), nth)

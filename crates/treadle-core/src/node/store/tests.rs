@@ -130,16 +130,35 @@ fn a_stalled_load_fails_once_and_its_late_result_is_dropped() {
 }
 
 #[test]
-fn only_a_damaged_read_of_the_current_file_removes_a_part() {
+fn only_a_damaged_read_of_the_current_file_condemns_a_piece_and_the_last_piece_removes_the_part() {
     let (mut fixture, _) = Fixture::loading_from_disk();
     let Fixture { ctx, store, .. } = &mut fixture;
     let file = store.parts().of(attempt(0))[0].file();
-    let mut check = |file, error| store.check_piece(ctx, (attempt(0), 0), file, false, Err(error));
-    assert_eq!(check(file, IoError::Transient), Err(IoError::Transient));
-    assert_eq!(check(Some(FileId(u64::MAX)), IoError::Damaged), Err(IoError::Transient));
-    assert_eq!(check(file, IoError::Damaged), Err(IoError::Damaged));
+    let mut check = |index, file, error| store.check_piece(ctx, (attempt(0), index), file, false, Err(error));
+    assert_eq!(check(0, file, IoError::Transient), Err(IoError::Transient));
+    assert_eq!(check(0, Some(FileId(u64::MAX)), IoError::Damaged), Err(IoError::Transient));
+    assert_eq!(check(0, file, IoError::Damaged), Err(IoError::Damaged));
+    assert_eq!([0, 1].map(|index| store.parts().find(attempt(0), index).is_some()), [false, true]);
+    assert!(matches!(&sent_to_owners(ctx)[..], [(_, NodeToOwner::DamagedPieces { pieces, .. })] if *pieces == [0]));
     assert!(matches!(fixture.events()[..], [StoreEvent::FoundCorrupt { .. }, StoreEvent::Changed(_)]));
-    assert!(matches!(sent_to_owners(&mut fixture.ctx)[..], [(_, NodeToOwner::ReplicaLost { .. })]));
+
+    let Fixture { ctx, store, .. } = &mut fixture;
+    assert_eq!(store.check_piece(ctx, (attempt(0), 1), file, false, Err(IoError::Damaged)), Err(IoError::Damaged));
+    assert!(store.parts().of(attempt(0)).is_empty());
+    assert!(matches!(sent_to_owners(ctx)[..], [(_, NodeToOwner::ReplicaLost { .. }), _]));
+}
+
+#[test]
+fn a_file_is_not_deleted_until_the_loads_that_were_asked_of_it_have_ended() {
+    let (mut fixture, id) = Fixture::loading_from_disk();
+    fixture.store.remove(attempt(0));
+    let deletes = |fixture: &mut Fixture| {
+        fixture.store.make_room(&mut fixture.ctx, fixture.cluster.peers());
+        effects(&mut fixture.ctx).iter().any(|effect| matches!(effect, Effect::Delete(_)))
+    };
+    assert!(!deletes(&mut fixture));
+    fixture.store.on_io_done(&mut fixture.ctx, id, vec![Ok(Bytes::new())]);
+    assert!(fixture.store.needs_to_make_room() && deletes(&mut fixture));
 }
 
 #[test]

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use self::holder_reports::HolderReports;
 use self::search::ReplicaSearch;
-use self::stripes::{StalledDisks, Stripes};
+use self::stripes::{DamagedPieces, StalledDisks, Stripes};
 use super::inheritance::InheritanceProtocol;
 use super::objects::{DeclaredLoss, Objects, Record, RecordScan, SearchResult};
 use super::placement::Placement;
@@ -42,6 +42,7 @@ pub struct Recovery {
     /// The records that have yet to be examined since someone's health last changed.
     scan: RecordScan,
     stalled_disks: StalledDisks,
+    damaged_pieces: DamagedPieces,
     holder_reports: HolderReports,
     search: ReplicaSearch,
     reruns: u64,
@@ -131,6 +132,11 @@ impl Recovery {
         self.holder_reports.on_replica_lost(objects, node, attempt_id, indices);
     }
 
+    pub fn on_damaged_pieces(&mut self, objects: &mut Objects, node: NodeId, attempt_id: AttemptId, pieces: Vec<u32>) {
+        self.damaged_pieces.set(node, attempt_id, pieces);
+        objects.examine_soon(attempt_id.record);
+    }
+
     /// A restarted node wants to know whether the cluster can do without these silent nodes. A holder that answers speaks
     /// for its own replicas, so only the stripes that have no such holder are looked for here.
     pub fn on_asked_about_absent_nodes(
@@ -146,7 +152,7 @@ impl Recovery {
             && objects.iter().any(|(id, record)| {
                 record.has_refs()
                     && objects.judges_replicas_of(ctx, id)
-                    && Stripes::of(ctx, &self.stalled_disks, objects, id).is_any_only_on(&absent)
+                    && self.stripes(ctx, objects, id).is_any_only_on(&absent)
             });
         ctx.send_to_node(node, OwnerToNode::DependsOnAbsentNodes { id, answer });
     }
@@ -227,6 +233,7 @@ impl Recovery {
             let is_expected = is_result_expected(ctx, objects, tasks, inheritance, attempt_id);
             self.holder_reports.on_replica(ctx, objects, node, (attempt_id, indices), is_expected);
         }
+        self.damaged_pieces.prune(objects);
         self.search.tick(ctx, objects);
     }
 
@@ -243,6 +250,10 @@ impl Recovery {
 
 /// These methods decide whether a record can be read, must be computed again, or is lost.
 impl Recovery {
+    fn stripes<'a>(&'a self, ctx: &'a Context, objects: &'a Objects, id: RecordId) -> Stripes<'a> {
+        Stripes::of(ctx, (&self.stalled_disks, &self.damaged_pieces), objects, id)
+    }
+
     /// Works out afresh whether a record can be read, from where its replicas are and from the health of their holders.
     fn examine(
         &mut self,
@@ -258,7 +269,7 @@ impl Recovery {
         if !objects.owns(id) {
             objects.watch_holders_of(id);
         }
-        let Some(health) = Stripes::of(ctx, &self.stalled_disks, objects, id).worst_health() else { return };
+        let Some(health) = self.stripes(ctx, objects, id).worst_health() else { return };
         let search = self.search.result_for(ctx, objects, id, health);
         if health != Health::Healthy || objects[id].lacks_wanted_pieces() {
             tasks.forget_if_its_refs_are_gone(ctx, objects, id.task());
@@ -272,7 +283,7 @@ impl Recovery {
             return objects.mark_available(ctx, id);
         }
         let may_rerun = record.has_task() && !tasks.is_being_computed(id);
-        let last_good = Stripes::of(ctx, &self.stalled_disks, objects, id).last_good();
+        let last_good = self.stripes(ctx, objects, id).last_good();
         objects.mark_unavailable(now, id, last_good);
         if may_rerun && search.is_some() {
             self.reruns += 1;
@@ -315,7 +326,7 @@ impl Recovery {
         if record.is_freed() {
             return loss(&(0..0), Health::Dead).map(DeclaredLoss::Whole);
         }
-        let stripes = Stripes::of(ctx, &self.stalled_disks, objects, id).health_of_each();
+        let stripes = self.stripes(ctx, objects, id).health_of_each();
         let losses = stripes.iter().filter_map(|(pieces, health)| Some((pieces.clone(), loss(pieces, *health)?)));
         let losses: Vec<_> = losses.collect();
         let &(_, cause) = losses.first()?;

@@ -61,7 +61,11 @@ pub enum NodeToNode {
         indices: Range<u32>,
         /// A node that the receiver counts as a holder, but which had no room for its own replica.
         replaces: Option<NodeId>,
+        /// This is as in `ReplicaGaps`.
+        gaps: Vec<u32>,
     },
+    /// From a holder to a stripe's other holders: lists all the pieces that are damaged or unreadable in its replica.
+    ReplicaGaps { attempt_id: AttemptId, indices: Range<u32>, gaps: Vec<u32> },
     /// From a node that was thought to hold a stripe, to the stripe's other holders: says that the sender has no good
     /// replica.
     ReplicaLost { attempt_id: AttemptId, indices: Range<u32> },
@@ -71,10 +75,10 @@ pub enum NodeToNode {
     /// Answers `AwaitRepairs`. There is no obstacle once everything that the sender and its processes know of has its
     /// copies.
     RepairStatus { id: RequestId, obstacle: Option<Obstacle> },
-    /// Asks the receiver to read and verify the replicas that it shares with the sender. Answered by `ReplicaLost` for
-    /// each one that is damaged, and then by `ReplicasVerified`.
+    /// Asks the receiver to read and verify the replicas that it shares with the sender. Answered by `ReplicasVerified`.
     VerifyReplicas,
-    /// Answers `VerifyReplicas`. `is_complete` is false if the sender could not read some of the replicas.
+    /// Answers `VerifyReplicas`. `is_complete` is true if every piece is intact, except for the gaps that
+    /// the sender has already reported.
     ReplicasVerified { is_complete: bool },
     /// From a draining node to each node that shares a stripe with it, with the sender's own state. Answered by
     /// `LeavingNoted`.
@@ -108,9 +112,10 @@ pub struct RepairOrigin {
     pub holders: Holders,
     /// Whether the stripe should have two replicas, and not just one.
     pub second_copy: bool,
-    /// Whether every piece passed its checksum at the sender. A replica with a damaged piece is still copied, for the
-    /// sake of its other pieces.
+    /// Whether every piece passed its checksum at the sender.
     pub was_intact: bool,
+    /// The pieces that are left out because the sender's are damaged or unreadable.
+    pub gaps: Vec<u32>,
 }
 
 /// The bytes of a replica or a piece of this size are sent to a node only when the node has reserved memory for them.
@@ -132,7 +137,7 @@ pub enum PushResult {
 /// How a fetch is to be served.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FetchOptions {
-    /// Makes the holder verify each piece's checksum first, and drop a replica that fails.
+    /// Makes the holder verify each piece's checksum first, and withhold a piece that fails.
     pub verify: bool,
     /// Makes the holder leave out this many bytes at the start of the piece, which the reader already has.
     pub offset: u64,

@@ -58,6 +58,8 @@ pub enum NodeToOwner {
     ReplicaReport { reported_up_to: u64, replicas: Vec<(AttemptId, Range<u32>)> },
     /// To an owner: says that this node was thought to hold these pieces, but has no good replica of them.
     ReplicaLost { attempt_id: AttemptId, indices: Range<u32> },
+    /// To an owner: lists all the pieces of this attempt that this node lacks although it holds their stripes.
+    DamagedPieces { attempt_id: AttemptId, pieces: Vec<u32> },
     /// To an owner: says that these replicas are on a disk that was last known to be readable `stalled_for` ago.
     /// `DiskRecovered` follows if the disk recovers.
     DiskStalled { copies: Vec<(AttemptId, Range<u32>)>, stalled_for: Duration },

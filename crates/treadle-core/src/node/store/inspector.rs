@@ -1,0 +1,144 @@
+//! Finds out exactly which pieces of a part are bad, once a read of the part has gone wrong.
+//!
+//! The inspector reads a part that is in doubt piece by piece. A piece that cannot be read is tried again and again. It
+//! is marked as unreadable after `REPLACE_UNREADABLE_AFTER`, so that another copy is made, and the mark is cleared if a
+//! read succeeds after all. The inspector deletes nothing.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::parts::{Flaw, Part, PartId, PartTable};
+use crate::node::event::{FileId, IoError, IoJob, IoResult};
+use crate::protocol::ids::AttemptId;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{REPLACE_UNREADABLE_AFTER, RETRY_REPAIR_AFTER};
+
+#[derive(Debug, Default)]
+pub(super) struct Inspector {
+    doubts: BTreeMap<PartId, Doubt>,
+    /// Each part that is in doubt is in one of these queues, or is being read.
+    waiting: VecDeque<PartId>,
+    backing_off: VecDeque<(Time, PartId)>,
+    is_reading: bool,
+}
+
+#[derive(Debug)]
+struct Doubt {
+    attempt_id: AttemptId,
+    since: Time,
+    /// Every piece must be read, and not only those that have failed.
+    must_read_all: bool,
+    /// The pieces whose last read failed, and whether they have all been marked.
+    failing: BTreeSet<u32>,
+    are_marked: bool,
+}
+
+/// One reading of some pieces of a part, which may be moved or removed meanwhile.
+#[derive(Debug)]
+pub(super) struct Inspection {
+    pub attempt_id: AttemptId,
+    pub part: PartId,
+    file: Option<FileId>,
+    indices: Vec<u32>,
+}
+
+impl Inspector {
+    /// Has every piece of a part read.
+    pub fn doubt(&mut self, now: Time, attempt_id: AttemptId, part: PartId) {
+        self.entry(now, attempt_id, part).must_read_all = true;
+    }
+
+    pub fn on_read_failed(&mut self, now: Time, attempt_id: AttemptId, part: PartId, index: u32) {
+        let doubt = self.entry(now, attempt_id, part);
+        doubt.are_marked &= !doubt.failing.insert(index);
+    }
+
+    /// The whole disk has been unreadable since this time, and so has every piece on it.
+    pub fn on_disk_failed(&mut self, since: Time, parts: &PartTable) {
+        for (attempt_id, part) in parts.spilled().filter(|(_, part)| part.flaws.len() < part.contents.count()) {
+            let doubt = self.entry(since, attempt_id, part.id);
+            (doubt.since, doubt.failing, doubt.are_marked) = (doubt.since.min(since), undamaged(part).collect(), false);
+        }
+    }
+
+    fn entry(&mut self, now: Time, attempt_id: AttemptId, part: PartId) -> &mut Doubt {
+        self.doubts.entry(part).or_insert_with(|| {
+            self.waiting.push_back(part);
+            Doubt { attempt_id, since: now, must_read_all: true, failing: BTreeSet::new(), are_marked: true }
+        })
+    }
+
+    /// Marks the pieces that have been failing for too long. Call it at every tick.
+    pub fn mark_unreadable(&mut self, now: Time, parts: &mut PartTable) {
+        self.doubts.retain(|&part, doubt| parts.get(doubt.attempt_id, part).is_some());
+        for (&part, doubt) in &mut self.doubts {
+            if !doubt.are_marked && now - doubt.since >= REPLACE_UNREADABLE_AFTER {
+                doubt.failing.iter().for_each(|&it| parts.set_flaw(doubt.attempt_id, part, it, Some(Flaw::Unreadable)));
+                doubt.are_marked = true;
+            }
+        }
+    }
+
+    /// Returns the next reading to start, if one is due. One part is read at a time.
+    pub fn start(&mut self, now: Time, parts: &PartTable) -> Option<(IoJob, Inspection)> {
+        while let Some((_, part)) = self.backing_off.pop_front_if(|(at, _)| *at <= now) {
+            self.waiting.push_back(part);
+        }
+        while let Some(id) = self.waiting.pop_front_if(|_| !self.is_reading) {
+            let Some(doubt) = self.doubts.get_mut(&id) else { continue };
+            let (attempt_id, must_read_all) = (doubt.attempt_id, std::mem::take(&mut doubt.must_read_all));
+            let part = parts.get(attempt_id, id);
+            let is_wanted = |index: &u32| must_read_all || doubt.failing.contains(index);
+            let indices: Vec<u32> = part.into_iter().flat_map(undamaged).filter(is_wanted).collect();
+            let Some(part) = part.filter(|_| !indices.is_empty()) else {
+                self.doubts.remove(&id);
+                continue;
+            };
+            self.is_reading = true;
+            let job = IoJob::Verify(indices.iter().map(|&it| part.pieces(attempt_id.record, it..it + 1)).collect());
+            return Some((job, Inspection { attempt_id, part: id, file: part.file(), indices }));
+        }
+        None
+    }
+
+    /// Takes the results of a reading, and returns the pieces that it found damaged.
+    pub fn on_ended(
+        &mut self,
+        now: Time,
+        parts: &mut PartTable,
+        read: &Inspection,
+        results: Vec<IoResult>,
+    ) -> Vec<u32> {
+        self.is_reading = false;
+        let Some(doubt) = self.doubts.get_mut(&read.part) else { return Vec::new() };
+        let has_moved = parts.get(read.attempt_id, read.part).is_none_or(|part| part.file() != read.file);
+        doubt.must_read_all |= has_moved;
+        let mut damaged = Vec::new();
+        for (&index, result) in read.indices.iter().zip(results).filter(|_| !has_moved) {
+            if result == Err(IoError::Transient) {
+                doubt.are_marked &= !doubt.failing.insert(index);
+                continue;
+            }
+            doubt.failing.remove(&index);
+            match result {
+                Ok(_) => parts.set_flaw(read.attempt_id, read.part, index, None),
+                Err(_) => damaged.push(index),
+            }
+        }
+        if doubt.must_read_all || !doubt.failing.is_empty() {
+            self.backing_off.push_back((now + RETRY_REPAIR_AFTER, read.part));
+        } else {
+            self.doubts.remove(&read.part);
+        }
+        damaged
+    }
+
+    pub fn check_invariants(&self, inspections: usize) {
+        assert_eq!(usize::from(self.is_reading), inspections, "the inspector waits for a job that is not running");
+        let queued = self.waiting.len() + self.backing_off.len() + inspections;
+        assert!(self.doubts.len() <= queued, "a part that is in doubt would never be read");
+    }
+}
+
+fn undamaged(part: &Part) -> impl Iterator<Item = u32> {
+    part.contents.iter().map(|(index, _)| index).filter(|&index| part.has(index))
+}

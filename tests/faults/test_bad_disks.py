@@ -1,0 +1,131 @@
+"""A bad disk, or a flipped bit, costs only the bytes that are bad."""
+
+import random
+
+import pytest
+
+import treadle
+from support import MIB, ON_RAY, eventually
+from support.needs import need
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from drills import repair
+from faultkit import Fleet
+from faultkit.corruption import flip_in_memory, flip_on_disk
+from treadle.exceptions import ObjectLostError
+
+COUNT = 8
+
+
+@pytest.fixture
+def fleet():
+    with Fleet() as fleet:
+        try:
+            yield fleet
+        finally:
+            treadle.shutdown()
+
+
+def value(index, size=300_000):
+    return random.Random(index).randbytes(size)
+
+
+@treadle.remote(num_cpus=0, resources={"n0": 0.1})
+class Maker:
+    """An actor's results cannot be computed again."""
+
+    @treadle.method(num_returns=COUNT)
+    def many(self):
+        return tuple(value(index) for index in range(COUNT))
+
+    def one(self, index):
+        return value(index, 2 * MIB)
+
+
+def save(refs):
+    assert not treadle.wait(refs, num_returns=len(refs), timeout=60, fetch_local=False)[1]
+    return refs
+
+
+def save_neighbours_on_two_nodes(fleet, store):
+    nodes = [fleet.start(resources=f"n{index}=1", object_store_memory=store)[0] for index in range(2)]
+    treadle.init(address=nodes[0].address)
+    return nodes, save(Maker.remote().many.remote())
+
+
+def damage(node, index):
+    sample = value(index)[5000:5064]
+    assert flip_in_memory(node.pid, sample) + flip_on_disk(node.folder, sample)
+
+
+def is_right_on(node, ref, index):
+    check = treadle.remote(resources={f"n{node}": 0.1})(lambda data: data == value(index))
+    return treadle.get(check.remote(ref), timeout=40)
+
+
+@pytest.mark.parametrize("store", ["100MiB", "1MiB"], ids=["in memory", "on disk"])
+def test_two_copies_that_are_damaged_in_different_objects_lose_nothing_and_mend_each_other(fleet, store):
+    nodes, refs = save_neighbours_on_two_nodes(fleet, store)
+    damage(nodes[0], 0)
+    damage(nodes[1], 1)
+    assert all(is_right_on(index % 2, ref, index) for index, ref in enumerate(refs))
+
+    fleet.start(1)
+    eventually(lambda: repair.all_are_alive(fleet))
+    fleet.kill(nodes[1])
+    assert treadle.get(refs, timeout=40) == [value(index) for index in range(COUNT)]
+
+
+def test_an_object_that_is_damaged_in_both_copies_is_lost_alone(fleet):
+    nodes, refs = save_neighbours_on_two_nodes(fleet, "100MiB")
+    damage(nodes[0], 2)
+    damage(nodes[1], 2)
+    with pytest.raises(ObjectLostError) as raised:
+        treadle.get(refs[2], timeout=40)
+    assert raised.value.is_final
+
+    # Its neighbours outlive both of their first holders.
+    for node in nodes:
+        fleet.restart(node)
+        eventually(lambda: repair.all_are_alive(fleet))
+    others = [index for index in range(COUNT) if index != 2]
+    assert treadle.get([refs[index] for index in others], timeout=40) == [value(index) for index in others]
+    with pytest.raises(ObjectLostError):
+        treadle.get(refs[2], timeout=40)
+    assert treadle.get(refs[3], timeout=40) == value(3)
+
+
+def test_the_copies_on_a_disk_that_cannot_be_read_are_made_again_and_are_not_deleted(fleet):
+    need(disk=True)
+    disk = fleet.add_disk(200 * MIB)
+    [first] = fleet.start(resources="n0=1")
+    [second] = fleet.start(dir=disk.path / "node", object_store_memory="1MiB")
+    treadle.init(address=second.address)
+    maker = Maker.remote()
+    refs = save([maker.one.remote(index) for index in range(20)])
+    [third] = fleet.start()
+    eventually(lambda: repair.all_are_alive(fleet))
+
+    disk.fail_reads()
+    eventually(lambda: third.metrics()["stored_parts"] == 20, within_s=35)
+    assert second.metrics()["stored_parts"] == 20
+    fleet.restart(first)
+    assert treadle.get(refs, timeout=40) == [value(index, 2 * MIB) for index in range(20)]
+
+
+def test_copies_that_cannot_be_read_are_counted_as_missing_until_their_disk_recovers(fleet):
+    need(disk=True)
+    disk = fleet.add_disk(200 * MIB)
+    [first] = fleet.start(resources="n0=1")
+    fleet.start(dir=disk.path / "node", object_store_memory="1MiB")
+    treadle.init(address=first.address)
+    maker = Maker.remote()
+    refs = save([maker.one.remote(index) for index in range(4)])
+    disk.fail_reads()
+    eventually(lambda: first.metrics()["under_replicated_bytes"] >= 8 * MIB, within_s=30)
+    disk.resume()
+    eventually(lambda: fleet.total("under_replicated_bytes") == 0)
+    fleet.kill(first)
+    assert treadle.get(refs, timeout=40) == [value(index, 2 * MIB) for index in range(4)]
