@@ -35,7 +35,7 @@ def justify_error(history: History, request: Request) -> str | None:
         return DYING_READER
     # If an error names some of the objects, the reason must apply to one of those.
     names = request.answer.get("blamed") or request.ask["names"]
-    if "RayError" in request.error and any(_lost_its_only_run(history, name, request.end) for name in names):
+    if any(_lost_its_only_run(history, request, name) for name in names):
         return NO_RETRY
     if request.tells_of_loss:
         reasons = (
@@ -68,13 +68,16 @@ def ways_to_fail(history: History, name: str, request: Request) -> dict[str, str
     return ways
 
 
-def _lost_its_only_run(history: History, name: str, until: float) -> bool:
+def _lost_its_only_run(history: History, request: Request, name: str) -> bool:
     """Whether the item belongs to a nondeterministic stream whose run died after its first item, and before this one.
 
-    No other run can continue such a stream, so it has no retry left.
+    No other run can continue such a stream, so it has no retry left. That allows the stream to fail, or to be late. It
+    allows no final loss, and no error for an item that was saved.
     """
-    declared = history.objects[name]
-    if not declared.get("varies"):
+    declared, until = history.objects[name], request.end
+    is_late = request.tells_of_loss and not request.answer.get("is_final")
+    has_failed = not {"GeneratorDivergedError", "NodeDiedError", "WorkerCrashedError"}.isdisjoint(request.error)
+    if not declared.get("varies") or not (is_late or has_failed) or history.saved_at(name) < request.start:
         return False
     began = history.made_at(declared["names"][0])
     faults = (each for each in history.harmful_faults if each.overlaps(began, until))

@@ -45,7 +45,11 @@ def _due_after(history: History, request: Request, fault: Fault, due: float, res
     needed = [(name, each) for name in request.ask["names"] for each in history.lineage(name)]
     overlap = fault.end - max(fault.start, request.start)
     if fault.kind == "slow":  # A value takes its time on a slow link, and so does whatever its job sends after it.
-        return due + overlap if history.hits(fault, history.driver_of(request.ask["names"][0])) else due
+        if not history.hits(fault, history.driver_of(request.ask["names"][0])):
+            return due
+        # The news of a loss gets no more time, so its wait is excused only until the last possible cause.
+        causes = (each.start for each in history.harmful_faults if each.start < request.end)
+        return min(due + overlap, max(causes, default=due)) if request.tells_of_loss else due + overlap
     is_pending = any(history.saved_at(name) > max(fault.start, request.start) for name in request.ask["names"])
     if is_pending and _leaves_job_no_slots(history, request, fault):
         return max(due + overlap, due if fault.harmless else restarted_due)

@@ -208,11 +208,18 @@ class History:
     def makers(self, name: str) -> set[str]:
         """Returns the nodes on which the object was made, or may have been put.
 
-        A driver that moves before its put is saved may store the value on any of the nodes that it used meanwhile.
+        If a fault holds up a put, its driver may store the value on any of the nodes that it uses until it is saved.
         """
-        # A driver records a move to another node up to a second late.
-        spans = [(process_of(each), each["time"], self.saved_at(name) + 1) for each in self._made.get(name, [])]
-        return {node for span in spans for node in self.nodes_of(*span)}
+        nodes: set[str] = set()
+        for event in self._made.get(name, []):
+            maker, time = process_of(event), event["time"]
+            # A driver records a move to another node up to a second late.
+            used = self.nodes_of(maker, time, time + 1)
+            if used != (until_saved := self.nodes_of(maker, time, max(time, self.saved_at(name)) + 1)):
+                faults = (each for each in self.faults if each.overlaps(time, time + HEAL_S, lingering=HEAL_S))
+                used = until_saved if any(each.kind != "clock" for each in faults) else used
+            nodes |= used
+        return nodes
 
     def moved_during_put(self, name: str) -> bool:
         return len(self._made.get(name, [])) == 1 and len(self.makers(name)) > 1

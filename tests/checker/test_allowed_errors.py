@@ -568,10 +568,10 @@ HEIRS: Cases = {
 }
 
 
-def put_while_moving(moved: float) -> list[Event]:
-    """The driver puts an only copy at 2, knows at 9 that it is saved, and moves from n1 to n2."""
-    moves = [event("attached", 0, node="n1"), event("attached", moved, node="n2")]
-    return [declare(X, copies=1), event("made", 2, digests={X: "200000:0"}), *moves, *get(3, 9, ready=[X])]
+def put_while_moving(moved: float, paused: float = 2, saved: float = 9) -> list[Event]:
+    """The driver puts an only copy at 2, and moves from n1, which is paused, to n2."""
+    moves = [event("attached", 0, node="n1"), fault("freeze", paused, moved, "n1"), event("attached", moved, node="n2")]
+    return [declare(X, copies=1), event("made", 2, digests={X: "200000:0"}), *moves, *get(3, saved, ready=[X])]
 
 
 VARYING = [declare(X, streamed=True, varies=True), started(X, 1), made(X, "n1")]
@@ -579,6 +579,18 @@ FURTHER_LOSSES: Cases = {
     "a driver moved before its put was saved": (
         lost_after(kill(30, "n2"), of=put_while_moving(6)),
         lost_after(kill(30, "n2"), of=put_while_moving(12)),
+    ),
+    "a driver moved long after a put that nothing held up": (
+        lost_after(kill(30, "n2"), of=put_while_moving(6, saved=25)),
+        lost_after(kill(30, "n2"), of=put_while_moving(20, paused=16, saved=25)),
+    ),
+    "a stream's item is lost for good with its run": (
+        [*VARYING, kill(10, "n1"), *get(20, 21, error=["GeneratorDivergedError", "RayError"])],
+        [*VARYING, kill(10, "n1"), *get(20, 21, error=LOST, is_final=True)],
+    ),
+    "a stream's saved item fails with its run": (
+        [*VARYING, kill(10, "n1"), *get(20, 21, error=LOST)],
+        [*VARYING, kill(10, "n1"), *get(11, 12, ready=[X]), *get(20, 21, error=LOST)],
     ),
     "a slow link gives an error": (
         lost_after(fault("cut", 10, 48, "n0"), at=30),
@@ -597,6 +609,10 @@ FURTHER_LOSSES: Cases = {
 SLOW_LINK = fault("slow", 4, 50, "n0")
 SLOW_LINKS: Cases = {
     "another job's link is slow": (wait_of(50, SLOW_LINK), wait_of(50, fault("slow", 4, 50, "far"))),
+    "news of a loss that was not certain waits behind a value": (
+        [*PUT, SLOW_LINK, kill(40, "n1", "n2"), *get(5, 65, error=LOST)],
+        [*PUT, SLOW_LINK, kill(6, "n1", "n2"), *get(5, 65, error=LOST)],
+    ),
     "news of a loss waits behind a value": (
         [declare(X, 1, "n1"), SLOW_LINK, kill_owner(6), *get(5, 35, error=LOST)],
         [declare(X, 1, "n1"), SLOW_LINK, kill_owner(6), *get(5, 50, error=LOST)],
