@@ -138,6 +138,12 @@ def test_the_workers_of_all_nodes_hash_alike_and_so_keep_a_bags_groups_whole(ena
     assert [len(members) for _, members in bag.groupby(frozenset).compute()] == [60] * 10
 
 
+def test_a_bags_groups_stay_whole_where_a_keys_order_depends_on_addresses(enabled):
+    baskets = list(itertools.combinations([(name, None) for name in ("milk", "bread", "eggs", "tea", "jam")], 3)) * 60
+    bag = dask.bag.from_sequence(baskets, npartitions=12).map_partitions(lambda part: time.sleep(0.3) or list(part))
+    assert [len(members) for _, members in bag.groupby(frozenset).compute()] == [60] * 10
+
+
 def test_a_join_is_three_tasks_for_each_partition_even_without_enabling(job):
     left, right = dd.from_pandas(sales(), npartitions=40), dd.from_pandas(sales(seed=1), npartitions=40)
     joined = left.merge(right, on="row")

@@ -16,10 +16,13 @@ import pandas as pd
 import pytest
 from dask._task_spec import Task, TaskRef, convert_legacy_graph
 from fsspec.implementations.local import LocalFileSystem
+from fsspec.implementations.memory import MemoryFileSystem
 
 import treadle
 from support import eventually
 from support.fleets import connected_fleet
+from support.needs import cannot_run
+from treadle._dask.staging import StagingFileSystem, StagingFolder, collecting
 from treadle.exceptions import UnsupportedError
 from treadle.util.dask import enable_dask_on_treadle, get
 
@@ -235,6 +238,65 @@ def test_store_fills_the_users_own_target_from_chunks_that_the_cluster_computed(
     source = da.zeros(4, chunks=1, dtype=int).map_blocks(lambda chunk: chunk + os.getpid()) + 0
     stored = da.store(source, pids, lock=lock, return_stored=True)
     assert stored.compute().tolist() == pids.tolist() and not {0, os.getpid()} & set(pids)
+
+
+def test_store_refuses_a_copy_that_a_task_has_made_of_its_target(enabled, tmp_path):
+    np.save(path := tmp_path / "block.npy", np.zeros(4))
+    with pytest.raises(UnsupportedError, match="only a copy"):
+        da.store(da.ones(4, chunks=2), dask.delayed(np.load)(path, mmap_mode="r+"))
+    da.store(da.ones(4, chunks=2), dask.delayed(OneBlockOnDisk)(path))
+    assert (np.load(path) == 1).all()
+
+
+def test_output_that_could_not_be_read_back_is_refused(enabled, tmp_path):
+    with pytest.raises(UnsupportedError, match="memory://"):
+        frame_of(rows).to_csv("memory://sales/*.csv")
+    with pytest.raises(UnsupportedError, match="zip"):
+        frame_of(rows, 2).to_csv(str(tmp_path / "sales.zip"), single_file=True, compression="zip")
+
+
+def test_a_users_own_call_of_numpy_save_gets_its_extension(enabled, tmp_path):
+    dask.delayed(np.save)(str(tmp_path / "20240101"), [1]).compute()
+    assert os.listdir(tmp_path) == ["20240101.npy"]
+
+
+def test_a_file_with_two_names_is_written_through(enabled, tmp_path):
+    (tmp_path / "first").touch()
+    os.link(tmp_path / "first", tmp_path / "second")
+    frame_of(rows).to_csv(str(tmp_path / "first"), single_file=True)
+    assert len(pd.read_csv(tmp_path / "second")) == ROWS
+
+
+def test_a_commit_in_an_object_store_takes_names_literally(tmp_path):
+    fs, target = MemoryFileSystem(), f"{tmp_path}/sales[1]/part"
+    folder = StagingFolder(fs, f"{os.path.dirname(target)}/.hidden")
+    folder.create()
+    with collecting() as files, StagingFileSystem(folder).open(target, "wb") as file:
+        file.write(b"rows")
+    files[0].commit()
+    folder.remove()
+    assert fs.find(str(tmp_path)) == [target] and fs.cat_file(target) == b"rows"
+
+
+class CreatedAsAnotherUser(LocalFileSystem):
+    """A file system on which what the driver creates belongs to another user than the nodes'."""
+
+    def makedirs(self, path, exist_ok=False):
+        super().makedirs(path, exist_ok)
+        if ".treadle-" in path and treadle.get_runtime_context().get_task_id() is None:
+            os.chown(path, 12345, -1)
+
+
+def test_the_hidden_folder_belongs_to_the_nodes_user(enabled, tmp_path):
+    if os.geteuid() != 0:
+        cannot_run("giving a folder to another user needs root")
+
+    def make(_):
+        assert [folder.stat().st_uid for folder in tmp_path.glob(".treadle-*")] == [os.geteuid()]
+        return rows(0)
+
+    frame_of(make).to_parquet(tmp_path, filesystem=CreatedAsAnotherUser())
+    assert os.listdir(tmp_path) == ["part.0.parquet"]
 
 
 def test_options_that_would_not_be_obeyed_are_refused(enabled):

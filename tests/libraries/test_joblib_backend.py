@@ -28,12 +28,14 @@ def write(output, index):
 def test_a_memmap_can_be_read_and_a_write_to_it_raises(parallel, tmp_path, items):
     output = np.memmap(tmp_path / "file", dtype=int, shape=items, mode="w+")
     output[:] = 7
-    for call in (partial(write, output), partial(write, {"array": output[1:]})):
+    views = output[1:], np.asarray(output), np.asarray(output)[::2]
+    for call in (partial(write, output), *(partial(write, {"array": view}) for view in views)):
         with pytest.raises(ValueError, match="read-only"):
             parallel(joblib.delayed(call)(index) for index in range(2))
-    with pytest.raises(ValueError, match="read-only"):
-        parallel(joblib.delayed(write)(output, index) for index in range(2))
-    assert parallel(joblib.delayed(np.max)(output) for _ in range(2)) == [7, 7]
+    for array in (output, *views):
+        with pytest.raises(ValueError, match="read-only"):
+            parallel(joblib.delayed(write)(array, index) for index in range(2))
+        assert parallel(joblib.delayed(np.max)(array) for _ in range(2)) == [7, 7]
 
 
 def test_the_arrays_of_a_stream_are_freed_while_it_goes_on(parallel):

@@ -5,11 +5,13 @@ import concurrent.futures
 import sys
 import time
 
+import joblib
 import numpy as np
 import pytest
 
 import treadle
 from support import MIB, metrics
+from treadle.util.joblib import register_treadle
 
 pytestmark = pytest.mark.treadle_only("Ray releases a task's CPUs only for a wait on its main thread")
 
@@ -150,3 +152,18 @@ def test_tasks_that_all_wait_for_each_other_all_get_a_process(cluster):
     start(cluster, num_cpus=2)
     barrier, meet = Barrier.remote(), treadle.remote(lambda barrier: treadle.get(barrier.meet.remote(120)))
     treadle.get([meet.remote(barrier) for _ in range(120)], timeout=60)
+
+
+def test_tasks_that_hold_every_cpu_can_each_use_joblib(cluster, gate):
+    @treadle.remote
+    def fit():
+        register_treadle()
+        gate.hold()
+        with joblib.parallel_config("treadle"):
+            return joblib.Parallel(n_jobs=2)(joblib.delayed(abs)(-number) for number in range(3))
+
+    start(cluster, num_cpus=2)
+    refs = [fit.remote(), fit.remote()]
+    gate.wait_for(2)
+    gate.open()
+    assert treadle.get(refs, timeout=45) == [[0, 1, 2]] * 2

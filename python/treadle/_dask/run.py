@@ -14,6 +14,7 @@ from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 from dask._task_spec import Alias, DataNode
+from dask.tokenize import normalize_token, tokenize
 from dask.utils import key_split
 
 import treadle
@@ -28,6 +29,10 @@ Step = Stage | Transposition
 # Each CPU runs one root stage while the next is on its way to it.
 _ROOTS_FOR_EACH_CPU = 2
 _BATCH = 1024
+
+# A bag's `groupby` finds a key's partition by its token, and Dask's own token of a frozen set depends on the order of
+# its members. That order differs between nodes if a member's hash comes from an address, as that of `None` does.
+normalize_token.register(frozenset, lambda members: ("frozenset", sorted(map(tokenize, members))))
 
 
 def run(steps: Sequence[Step], outputs: Collection[Key], staging: Staging) -> dict[Key, ObjectRef[Any]]:

@@ -8,15 +8,18 @@ hidden folder is removed when the graph has been computed. No attempt creates it
 from __future__ import annotations
 
 import contextlib
+import glob
 import os
 import posixpath
 import shutil
+import stat
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 from fsspec.implementations.local import LocalFileSystem
+from fsspec.implementations.memory import MemoryFileSystem
 
 import treadle
 from treadle.exceptions import UnsupportedError
@@ -34,6 +37,11 @@ class StagingFolder(NamedTuple):
 
     @staticmethod
     def inside(fs: Any, output: str) -> StagingFolder:
+        if isinstance(fs, MemoryFileSystem):
+            raise UnsupportedError(
+                "Each process has a memory:// file system of its own, so the output would be lost. Write to a file "
+                "system that all the nodes share, or to an object store."
+            )
         return StagingFolder(fs, posixpath.join(output, f".treadle-{uuid.uuid4().hex}"))
 
     def create(self) -> None:
@@ -44,6 +52,11 @@ class StagingFolder(NamedTuple):
         self.fs.invalidate_cache(self.path)
         return bool(self.fs.exists(posixpath.join(self.path, _MARKER)))
 
+    def is_own(self) -> bool:
+        """Whether the folder exists, and this process may do in it whatever its creator may."""
+        is_local = isinstance(self.fs, LocalFileSystem)
+        return self.exists() and (not is_local or os.stat(self.path).st_uid == os.geteuid())
+
     def remove(self) -> None:
         with contextlib.suppress(FileNotFoundError):
             self.fs.rm_file(posixpath.join(self.path, _MARKER))
@@ -53,8 +66,10 @@ class StagingFolder(NamedTuple):
                 os.rename(self.path, closed := f"{self.path}-closed")
                 shutil.rmtree(closed, ignore_errors=True)
         else:
-            with contextlib.suppress(FileNotFoundError):
-                self.fs.rm(self.path, recursive=True)
+            # Some file systems take the path for a pattern, and others take it as it is.
+            for path in {self.path, glob.escape(self.path)}:
+                with contextlib.suppress(FileNotFoundError):
+                    self.fs.rm(path, recursive=True)
 
 
 class StagedFile(NamedTuple):
@@ -80,13 +95,18 @@ class StagedFile(NamedTuple):
             fs.rm_file(self.path)
 
     def _rename(self) -> bool:
-        """Moves the file, unless its target is a device, a pipe or a link, which must be written through."""
+        """Moves the file, unless that would replace a device, a pipe, a link, or a protected or another user's file."""
         if not isinstance(self.folder.fs, LocalFileSystem):
+            # `mv` would take such a name for a pattern, and would move the file into an object store's folder.
+            if glob.escape(self.path) != self.path or self.folder.fs.isdir(self.target):
+                return False
             self.folder.fs.mv(self.path, self.target)
             return True
-        if os.path.islink(self.target) or (os.path.exists(self.target) and not os.path.isfile(self.target)):
-            return False
         with contextlib.suppress(FileNotFoundError):
+            old = os.lstat(self.target)
+            is_plain = stat.S_ISREG(old.st_mode) and old.st_nlink == 1
+            if not (is_plain and old.st_uid == os.geteuid() and old.st_mode & stat.S_IWUSR):
+                return False
             shutil.copymode(self.target, self.path)
         shutil.move(self.path, self.target)
         return True
@@ -137,13 +157,13 @@ class StagingFileSystem:
 class Staging:
     """The hidden folders of one graph. Use it in a `with` statement, which creates and removes them.
 
-    This process changes a folder itself if the nodes see what it sees there. Otherwise a task does, which is never run
-    again, so that the death of its node is an error and never a second commit.
+    This process changes a folder itself if the nodes see what it sees there, as the same user. Otherwise a task does,
+    which is never run again, so that the death of its node is an error and never a second commit.
     """
 
     def __init__(self, folders: Sequence[StagingFolder]) -> None:
         self._folders = folders
-        self._seen_only_by_nodes: set[str] = set()
+        self._left_to_nodes: set[str] = set()
         self._removals = contextlib.ExitStack()
 
     def __enter__(self) -> Staging:
@@ -152,9 +172,9 @@ class Staging:
                 removals.callback(self._remove, folder)
                 with contextlib.suppress(OSError):
                     folder.create()
-                if not treadle.get(_EXISTS.remote(folder)):
+                if not treadle.get(_IS_OWN.remote(folder)):
                     self._remove(folder)
-                    self._seen_only_by_nodes.add(folder.path)
+                    self._left_to_nodes.add(folder.path)
                     self._once(folder, folder.create)
             self._removals = removals.pop_all()
         return self
@@ -171,19 +191,19 @@ class Staging:
             self._once(folder, folder.remove)
 
     def _once(self, folder: StagingFolder, step: Callable[[], None]) -> None:
-        if folder.path in self._seen_only_by_nodes:
+        if folder.path in self._left_to_nodes:
             treadle.get(_CALL_ONCE.remote(step))
         else:
             step()
 
 
-def _exists(folder: StagingFolder) -> bool:
-    return folder.exists()
+def _is_own(folder: StagingFolder) -> bool:
+    return folder.is_own()
 
 
 def _call(step: Callable[[], None]) -> None:
     step()
 
 
-_EXISTS = treadle.remote(name="find-output")(_exists)
+_IS_OWN = treadle.remote(name="find-output")(_is_own)
 _CALL_ONCE = treadle.remote(name="commit-output", max_retries=0)(_call)

@@ -10,6 +10,8 @@ from __future__ import annotations
 import copy
 import os
 import posixpath
+import re
+import sys
 import uuid
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -22,6 +24,7 @@ from fsspec.core import OpenFile
 from treadle._dask.nodes import InDriver, Key, Write
 from treadle._dask.staging import StagingFileSystem, StagingFolder
 from treadle._native import ObjectRef
+from treadle.exceptions import UnsupportedError
 
 # The writers are known by name, because their modules need packages that may not be installed.
 _OF_OPEN_FILES = {
@@ -37,11 +40,8 @@ _OF_FOLDERS = {
 _OF_PARQUET = "dask.dataframe.io.parquet.core.ToParquetFunctionWrapper"
 _OF_ARRAYS = "numpy.save"
 _OF_FILES = {*_OF_OPEN_FILES, *_OF_FOLDERS, _OF_PARQUET, _OF_ARRAYS}
-_IN_PLACE = {
-    "dask.array.core.load_store_chunk",
-    "dask.dataframe.io.hdf._pd_to_hdf",
-    "dask.dataframe.io.sql._to_sql_chunk",
-}
+_STORE = "dask.array.core.load_store_chunk"
+_IN_PLACE = {_STORE, "dask.dataframe.io.hdf._pd_to_hdf", "dask.dataframe.io.sql._to_sql_chunk"}
 _WRITERS = _OF_FILES | _IN_PLACE
 # These call their first argument.
 _CALLERS = {"dask.utils.apply", "dask.dataframe.io.sql._extra_deps"}
@@ -74,7 +74,7 @@ class _Rewriter:
         data = {source: self._data(source) for source in node.dependencies}
         node = node.substitute({source: value for source, value in data.items() if value is not None})
         if writers & _IN_PLACE:
-            self.nodes[key] = InDriver(key, _identity, node)
+            self.nodes[key] = InDriver(key, _identity, _with_checked_target(node))
         elif (staged := self._staged(node)) is not node:
             self.nodes[key] = Write(key, _identity, staged)
 
@@ -120,7 +120,7 @@ class _Rewriter:
             fs, output = first(AbstractFileSystem), first(str)
         elif name in _OF_OPEN_FILES:
             fs, output = first(OpenFile).fs, posixpath.dirname(first(OpenFile).path)
-        elif literals[:1] and isinstance(literals[0], str) and os.path.basename(literals[0])[:-4].isdigit():
+        elif literals[:1] and isinstance(literals[0], str) and re.fullmatch(r".*/\d+\.npy", literals[0]):
             fs, output = filesystem("file"), os.path.dirname(os.path.abspath(literals[0]))
         else:
             return None  # This call of `numpy.save` is the user's own, and not one of `to_npy_stack`.
@@ -138,6 +138,11 @@ class _Diverted:
 
         def diverted(value: Any) -> Any:
             if isinstance(value, OpenFile):
+                if value.compression == "zip" and "a" in value.mode:
+                    raise UnsupportedError(
+                        f"Appending to {value.path} would hide the rows that it has, since it is a zip file. Write a "
+                        "file for each partition, or use another compression, such as gzip."
+                    )
                 value = copy.copy(value)
                 value.fs = fs
             return fs if isinstance(value, AbstractFileSystem) else value
@@ -150,6 +155,23 @@ class _Diverted:
             with fs.open(target, "wb") as file:
                 return writer(file, *arguments[1:], **keywords)
         return writer(*map(diverted, arguments), **keywords)
+
+
+def _with_checked_target(node: Any) -> Any:
+    """Returns the node, with a check of the target if it stores into one that another task makes."""
+    if _name_of(node.func) != _STORE or not isinstance(node.args[1], TaskRef | Alias):
+        return node
+    chunk, target, *rest = node.args
+    return Task(node.key, node.func, chunk, Task(None, _refuse_copy, target), *rest, **node.kwargs)
+
+
+def _refuse_copy(target: Any) -> Any:
+    if isinstance(target, sys.modules["numpy"].ndarray):
+        raise UnsupportedError(
+            "The target of `store` is a NumPy array that a task has returned, so it is only a copy, and what was "
+            "stored in it would be lost. Open the target in this process, and pass it without `delayed`."
+        )
+    return target
 
 
 def _identity(value: Any) -> Any:

@@ -17,7 +17,8 @@ from joblib.parallel import AutoBatchingMixin, BatchedCalls, ParallelBackendBase
 
 import treadle
 from treadle._options import TaskOptions
-from treadle._serialization.pickling import serializers
+from treadle._serialization.imports import loads
+from treadle._serialization.pickling import _Pickler, serializers
 
 __all__ = ["TreadleBackend", "register_ray", "register_treadle"]
 
@@ -28,12 +29,33 @@ _SHARED_FROM_BYTES = 1 << 20
 class _Shared:
     """Stores a value once with `put`, and is unpickled as that value."""
 
-    def __init__(self, value: object, on_freed: Callable[[object], object]) -> None:
-        self._ref = treadle.put(value)
+    def __init__(self, value: Any, on_freed: Callable[[object], object]) -> None:
+        # Only a contiguous array is read in place, and so is read-only.
+        self._ref = treadle.put(value.copy("A") if _is_view_of_a_file(value) else value)
         self.original = weakref.ref(value, on_freed)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return treadle.get, (self._ref,)
+
+
+class _BatchPickler(_Pickler):
+    """Treats a plain array that is a view of a `numpy.memmap` as it does the memmap, as joblib's own backends do."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        return (_read_only, (obj.copy("A"),)) if _is_view_of_a_file(obj) else super().reducer_override(obj)
+
+
+class _Batch:
+    """Wraps a batch of calls, and is unpickled as that batch."""
+
+    def __init__(self, calls: BatchedCalls) -> None:
+        self._calls, self.__name__ = calls, type(calls).__name__
+
+    def __call__(self) -> Any:
+        return self._calls()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return loads, (_BatchPickler(out_of_band=False).parts(self._calls)[0],)
 
 
 class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]  # joblib has no types.
@@ -63,7 +85,7 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
             (function, [*map(self._share, args)], {name: self._share(value) for name, value in kwargs.items()})
             for function, args, kwargs in func.items
         ]
-        future = self._executor.submit(func)
+        future = self._executor.submit(_Batch(func))
         if callback is not None:
             future.add_done_callback(callback)
         return future
@@ -107,6 +129,19 @@ def _memmap_copy(array: Any, is_private: bool) -> Any:
     view = (array.copy() if is_private else array).view(numpy.memmap)
     view.flags.writeable = is_private
     return view
+
+
+def _is_view_of_a_file(value: Any) -> bool:
+    if (numpy := sys.modules.get("numpy")) is None or type(value) is not numpy.ndarray:
+        return False
+    while type(value) is numpy.ndarray:
+        value = value.base
+    return isinstance(value, numpy.memmap) and value.mode not in ("c", None)
+
+
+def _read_only(array: Any) -> Any:
+    array.flags.writeable = False
+    return array
 
 
 def register_treadle() -> None:

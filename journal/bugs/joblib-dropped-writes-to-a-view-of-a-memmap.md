@@ -1,0 +1,21 @@
+# joblib dropped writes to a plain view of a memmap
+
+## How it showed
+
+Calls wrote to `numpy.asarray(memmap)`. `Parallel` returned normally, and the file was unchanged.
+
+## The cause
+
+Only arrays of the class `memmap` were sent read-only. joblib's own backends also look at an array's base.
+
+## The fix
+
+A batch is pickled by a pickler that sends any view of a memmap read-only, wherever it is in the call.
+
+## The cost
+
+A large view is copied once more in the driver.
+
+## The test
+
+`tests/libraries/test_joblib_backend.py`: `test_a_memmap_can_be_read_and_a_write_to_it_raises`.
