@@ -57,7 +57,7 @@ def small_nodes(*, cpus=2, with_large_node=False, remote=False, attach_to=-1):
             treadle.wait(bystanders, num_returns=20, fetch_local=False)
             yield
             assert all(node.is_running() for node in fleet.members)
-            assert treadle.get(bystanders, timeout=30) == [BYSTANDER] * 20
+            assert treadle.get([*bystanders, maker.make.remote()], timeout=30) == [BYSTANDER] * 21
         finally:
             treadle.shutdown()
 
@@ -82,6 +82,16 @@ def test_a_task_that_reads_more_than_its_node_has_fails(how):
         parts = [saved(make.remote(n, 50 * MIB)) for n in range(14)]
         with pytest.raises(OutOfMemoryError):
             treadle.get(total.remote(*parts) if how == "arguments" else fetch.remote(parts), timeout=90)
+
+
+def test_a_flood_of_second_copies_ends_no_actor():
+    flood = make.options(resources={"large": 0.1}, num_cpus=0)
+    with small_nodes(with_large_node=True):
+        makers = [Maker.options(resources={"small": 0.1}).remote() for _ in range(6)]
+        treadle.get([maker.make.remote() for maker in makers])
+        parts = [flood.remote(1, size * MIB) for size in [10] * 60 + [150] * 4]
+        assert treadle.get([total.options(resources={"large": 0.1}).remote(part) for part in parts]) == [1] * len(parts)
+        treadle.get([maker.make.remote() for maker in makers])
 
 
 def test_a_result_that_is_too_large_for_the_other_nodes_is_not_sent_to_them():

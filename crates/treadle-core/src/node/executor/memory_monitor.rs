@@ -140,7 +140,11 @@ impl MemoryMonitor {
                 });
             }
         }
-        let victim = choose_victim(&candidates).filter(|_| used > limit).map(|victim| {
+        // If objects are the larger part of a shortage, the store is spilling them. That is worth waiting for, rather than
+        // end an actor or a task that cannot run again.
+        let is_stores_fault = is_machine_full && used + shared.values().sum::<u64>() < sample.stored;
+        let must_die = |victim: &&Candidate| used > limit && (victim.is_retryable || !is_stores_fault);
+        let victim = choose_victim(&candidates).filter(must_die).map(|victim| {
             let mut kill = kill_of(victim, &candidates, limit + if is_machine_full { sample.in_objects() } else { 0 });
             // A task that waits is no competitor, but one that is not an ancestor of the victim ends without it.
             let depth = |it: &Candidate| it.task.map(|task| tasks[task].rank.depth.0);

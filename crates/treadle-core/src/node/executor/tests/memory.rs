@@ -209,3 +209,36 @@ fn of_the_nodes_that_share_a_machine_only_the_one_that_uses_much_acts() {
         assert_eq!(fixture.take(&sample), killed);
     }
 }
+
+#[test]
+fn a_task_that_cannot_run_again_is_not_killed_for_objects_that_the_store_can_spill() {
+    for (stored, killed) in [(400, vec![]), (0, vec![0])] {
+        let mut fixture = Fixture::new();
+        fixture.submit(task(0), 0..1);
+        fixture.poll();
+        let sample = fixture.sample_of(&[(0, 200)]);
+        let sample = MemorySample { available: 10 * MIB, allowance: None, stored: stored * MIB, ..sample };
+        assert_eq!(fixture.take(&sample), killed);
+    }
+}
+
+#[test]
+fn the_objects_that_a_worker_has_mapped_count_only_when_the_machine_is_full() {
+    for (available, allowance, killed) in [(10 * MIB, None, [1]), (1 << 40, Some(50 * MIB), [0])] {
+        let mut fixture = Fixture::with_tasks(2);
+        let shared = vec![(fixture.worker_of(1), 700 * MIB)];
+        let sample = MemorySample { available, allowance, shared, ..fixture.sample_of(&[(0, 60), (1, 5)]) };
+        assert_eq!(fixture.take(&sample), killed);
+    }
+}
+
+#[test]
+fn a_task_that_the_kernel_kills_is_tried_alone_and_then_fails_for_lack_of_memory() {
+    let mut fixture = Fixture::with_tasks(1);
+    for (failed, started) in [(vec![], vec![0]), (vec![0], vec![])] {
+        let &(worker, _) = fixture.executed.last().unwrap();
+        fixture.executor.on_killed_by_kernel(worker);
+        fixture.executor.on_worker_exited(&mut fixture.ctx, worker, "killed");
+        assert_eq!((fixture.poll(), fixture.out_of_memory()), (started, failed));
+    }
+}
