@@ -15,6 +15,7 @@ it again, and was then interrupted.
 `_dask/writers.py` finds Dask's writers in the graph, and diverts their files to a hidden folder. The driver renames or
 appends the accepted attempt's files, once, before anything that follows the writer starts. It then removes the folder,
 which no attempt can create. If only the nodes see the folder, tasks that are never run again do these steps.
+`create_metadata_file` was missed at first, and is now staged too.
 
 ## The cost
 

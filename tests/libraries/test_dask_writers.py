@@ -13,8 +13,10 @@ import dask.bag as db
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
+import pyarrow.parquet as pq
 import pytest
 from dask._task_spec import Task, TaskRef, convert_legacy_graph
+from dask.dataframe.io.parquet import create_metadata_file
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.implementations.memory import MemoryFileSystem
 
@@ -190,6 +192,16 @@ class SeenOnlyByWorkers(LocalFileSystem):
 def test_nodes_write_to_a_folder_that_the_driver_does_not_see(enabled, tmp_path):
     frame_of(rows, 2).to_parquet(tmp_path, filesystem=SeenOnlyByWorkers())
     assert sorted(os.listdir(tmp_path)) == ["part.0.parquet", "part.1.parquet"]
+
+
+def test_a_metadata_file_that_is_made_later_is_staged_too(enabled, tmp_path):
+    frame_of(rows, 5).to_parquet(tmp_path)
+    (metadata := tmp_path / "_metadata").touch()
+    paths = sorted(map(str, tmp_path.glob("*.parquet")))
+    with metadata.open("rb") as old:
+        create_metadata_file(paths, split_every=2)
+        assert old.read() == b""
+    assert pq.read_metadata(metadata).num_rows == 5 * ROWS
 
 
 def test_a_writer_that_fails_leaves_no_hidden_files(enabled, tmp_path):

@@ -35,6 +35,7 @@ _OF_OPEN_FILES = {
 }
 _OF_FOLDERS = {
     "dask.dataframe.io.orc.arrow.ArrowORCEngine.write_partition",
+    "dask.dataframe.io.parquet.arrow.ArrowDatasetEngine.aggregate_metadata",
     "dask.dataframe.io.parquet.arrow.ArrowDatasetEngine.write_metadata",
 }
 _OF_PARQUET = "dask.dataframe.io.parquet.core.ToParquetFunctionWrapper"
@@ -118,6 +119,8 @@ class _Rewriter:
             fs, output = writer.fs, writer.path
         elif name in _OF_FOLDERS:
             fs, output = first(AbstractFileSystem), first(str)
+            if not output:
+                return None  # This call only merges some of the metadata.
         elif name in _OF_OPEN_FILES:
             fs, output = first(OpenFile).fs, posixpath.dirname(first(OpenFile).path)
         elif literals[:1] and isinstance(literals[0], str) and re.fullmatch(r".*/\d+\.npy", literals[0]):
