@@ -352,3 +352,23 @@ def test_what_a_full_node_makes_is_kept_on_two_others(networked):
             assert all(node.metrics()["store_memory_bytes"] >= 6 * MIB for node in others)
             fleet.kill(others[0])
             assert treadle.get(refs, timeout=30) == [value, value * 2]
+
+
+def test_tasks_in_a_full_cluster_get_errors_although_a_node_that_nobody_watches_is_silent():
+    need(networked=True, disk=True)
+    make = treadle.remote(max_retries=0)(lambda: bytes(2 * MIB))
+    with Fleet(networked=True, object_store_memory="8MiB") as fleet:
+        disk = fleet.add_disk(64 * MIB)
+        fleet.start(1, dir=disk.path / "first")
+        fleet.power_off(fleet.start(1)[0].host)
+        # The nodes that join after this hear of the silent node only as gossip, and are given time to forget it.
+        time.sleep(17)
+        nodes = [fleet.start(1, dir=disk.path / f"node-{number}")[0] for number in range(6)]
+        time.sleep(17)
+        disk.fill()
+        with treadle.init(address=nodes[-1].address):
+            refs = [make.remote() for _ in range(60)]
+            assert not treadle.wait(refs, num_returns=len(refs), timeout=50)[1]
+            for ref in refs:
+                with contextlib.suppress(treadle.exceptions.OutOfDiskError):
+                    assert treadle.get(ref) == bytes(2 * MIB)

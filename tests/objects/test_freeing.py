@@ -4,6 +4,7 @@ import os
 import pickle
 import signal
 
+import psutil
 import pytest
 
 import treadle
@@ -219,3 +220,19 @@ def test_a_return_that_was_freed_is_reported_at_once_though_its_sibling_lives(re
 def test_a_return_that_was_freed_is_made_again_though_nobody_wants_its_sibling(reader):
     freed = one_of_two_freed(treadle.remote(lambda: [bytes(SIZE), bytes(SIZE)]))[0]
     assert treadle.get(READERS[reader](freed), timeout=10) == bytes(SIZE)
+
+
+@pytest.mark.disruptive
+@pytest.mark.treadle_only("this is about Treadle's limit on lineage")
+def test_the_closures_of_finished_tasks_do_not_pile_up():
+    def private_bytes():
+        memory = psutil.Process().memory_info()
+        return memory.rss - memory.shared
+
+    state, before = treadle.put(bytes(160 * KIB)), private_bytes()
+    for step in range(1500):
+        # A value of under a mebibyte is kept in the driver's own memory, where it is easy to measure.
+        batch = step.to_bytes(4) * (200 * KIB)
+        state = treadle.remote(lambda state, batch=batch: batch[:4] + state[4:]).remote(state)
+        assert treadle.get(state)[:4] == step.to_bytes(4)
+    assert private_bytes() - before < 700 * MIB

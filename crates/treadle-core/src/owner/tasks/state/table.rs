@@ -9,9 +9,10 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 
+use crate::Map;
 use crate::owner::objects::{Objects, Record};
 use crate::owner::types::Target;
-use crate::protocol::ids::{Attempt, InputListId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{Attempt, FunctionId, InputListId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::message::{InputIndices, TaskSpec};
 use crate::protocol::task::Template;
 use crate::serial_map::SerialMap;
@@ -199,17 +200,44 @@ impl Totals {
     }
 }
 
+/// How many unfinished tasks, and how many finished ones, keep each function alive.
+#[derive(Debug, Default)]
+struct FunctionUsers(Map<(FunctionId, bool), usize>);
+
+impl FunctionUsers {
+    /// Adds a task or subtracts it. A function's code counts once in a total, however many of its tasks do.
+    fn apply(&mut self, totals: &mut Totals, task: &Task, operation: impl Fn(&mut usize, usize)) {
+        let Target::Function(function) = &task.target else { return };
+        if task.has_constructed {
+            return;
+        }
+        let key = (function.id, task.is_unfinished());
+        let users = self.0.entry(key).or_default();
+        let was_unused = *users == 0;
+        operation(users, 1);
+        if was_unused || *users == 0 {
+            let total = if task.is_unfinished() { &mut totals.backlog_bytes } else { &mut totals.lineage_bytes };
+            operation(total, function.code.len());
+        }
+        if *users == 0 {
+            self.0.remove(&key);
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct TaskTable {
     me: OwnerId,
     by_serial: SerialMap<u64, Box<Task>>,
     totals: Totals,
+    function_users: FunctionUsers,
     latest_dependencies: Weak<Dependencies>,
 }
 
 impl TaskTable {
     pub fn new(me: OwnerId) -> Self {
-        Self { me, by_serial: Default::default(), totals: Totals::default(), latest_dependencies: Weak::new() }
+        let (by_serial, totals, function_users, latest_dependencies) = Default::default();
+        Self { me, by_serial, totals, function_users, latest_dependencies }
     }
 
     pub fn totals(&self) -> &Totals {
@@ -235,12 +263,14 @@ impl TaskTable {
 
     pub fn insert(&mut self, id: RecordId, task: Task) {
         self.totals.apply(&task, usize::add_assign);
+        self.function_users.apply(&mut self.totals, &task, usize::add_assign);
         self.by_serial.insert(id.serial, Box::new(task));
     }
 
     pub fn remove(&mut self, id: RecordId) -> Option<Box<Task>> {
         let task = (id.owner == self.me && id.item == 0).then(|| self.by_serial.remove(&id.serial)).flatten()?;
         self.totals.apply(&task, usize::sub_assign);
+        self.function_users.apply(&mut self.totals, &task, usize::sub_assign);
         if self.by_serial.len() < self.by_serial.capacity() / 8 && self.by_serial.capacity() > 2 * LEAST_CAPACITY {
             self.by_serial.shrink_to((2 * self.by_serial.len()).max(LEAST_CAPACITY));
         }
@@ -250,8 +280,10 @@ impl TaskTable {
     fn update<T>(&mut self, id: RecordId, change: impl FnOnce(&mut Task) -> T) -> T {
         let task = self.by_serial.get_mut(&id.serial).expect("the caller has seen the task");
         self.totals.apply(task, usize::sub_assign);
+        self.function_users.apply(&mut self.totals, task, usize::sub_assign);
         let result = change(task);
         self.totals.apply(task, usize::add_assign);
+        self.function_users.apply(&mut self.totals, task, usize::add_assign);
         result
     }
 
@@ -291,9 +323,10 @@ impl TaskTable {
     }
 
     pub fn check_invariants(&self, objects: &Objects) {
-        let mut totals = Totals::default();
+        let (mut totals, mut function_users) = (Totals::default(), FunctionUsers::default());
         for (id, task) in self.iter() {
             totals.apply(task, usize::add_assign);
+            function_users.apply(&mut totals, task, usize::add_assign);
             assert!(objects.get(id).is_some_and(Record::has_task), "a task's record does not know of it: {id:?}");
             assert!(task.is_unfinished() || !objects[id].is_pending(), "a finished task has no outcome: {id:?}");
             assert!(task.inline_inputs.is_empty() || task.dependencies.is_none(), "a task has two lists of inputs");
