@@ -12,7 +12,7 @@ The owner took any node that it had given up on to be at fault.
 ## The fix
 
 While an actor's node is silent, its owner watches every node. It holds the restart back if it has also lost another
-machine and no longer hears a majority, and for 10 s afterwards, because nodes come back one at a time.
+machine and no longer hears a majority and the driver, and for 10 s afterwards, because nodes come back one at a time.
 
 ## The cost
 

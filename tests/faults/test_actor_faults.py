@@ -41,7 +41,7 @@ def test_a_call_that_a_transient_loss_interrupts_is_not_overtaken(gate):
     try:
         first = register.call.remote(lambda items: items.append(treadle.get(box[0])))
         register.add.remote("sent before")
-        # The first call's own `get` fails at about the same time as this one.
+        # This error says that the first call has been interrupted, and waits to be run again.
         with pytest.raises(ObjectLostError):
             treadle.get(first, timeout=30)
         register.add.remote("sent after")

@@ -6,12 +6,13 @@ import random
 import signal
 import threading
 import time
+from functools import partial
 
-import psutil
 import pytest
 
 import treadle
 from support import MIB, ON_RAY, eventually
+from support.processes import is_gone
 from support.tasks import Keeper, echo
 
 if ON_RAY:
@@ -77,8 +78,9 @@ def test_a_paused_generator_keeps_its_stream(gate):
 
 
 @treadle.remote
-def brief(node=None):
+def brief(node=None, log=None):
     if node:
+        log.add(os.getpid())
         time.sleep(0.1)
         os.kill(node, signal.SIGSTOP)
     yield "first"
@@ -88,7 +90,7 @@ def brief(node=None):
         threading.Timer(0.1, os._exit, [1]).start()
 
 
-def test_a_brief_generator_whose_worker_crashes_at_its_end_is_not_cut_short(cluster):
+def test_a_brief_generator_whose_worker_crashes_at_its_end_is_not_cut_short(cluster, log):
     cluster.add_node(num_cpus=0, object_store_memory=100 * MIB)
     node = cluster.add_node(num_cpus=1, resources={"licence": 4}, object_store_memory=100 * MIB)
     cluster.wait_for_nodes()
@@ -97,13 +99,12 @@ def test_a_brief_generator_whose_worker_crashes_at_its_end_is_not_cut_short(clus
     holder = Keeper.options(num_cpus=0, resources={"licence": 4}).remote()
     treadle.get(holder.pid.remote())
     _queued = [echo.options(num_cpus=0, resources={"licence": 1}).remote(0) for _ in range(4)]
-    for _ in range(8):
+    for count in range(1, 9):
         # These runs teach the driver that the generator is brief.
         for _ in range(40):
             treadle.get(brief.remote().completed())
-        generator = brief.options(max_retries=0).remote(node.pid)
-        eventually(lambda: psutil.Process(node.pid).status() == psutil.STATUS_STOPPED)
-        time.sleep(0.5)
+        generator = brief.options(max_retries=0).remote(node.pid, log)
+        eventually(partial(is_gone, int(log.wait_for(count)[-1])))
         os.kill(node.pid, signal.SIGCONT)
         with contextlib.suppress(exceptions.WorkerCrashedError):
             treadle.get(generator.completed(), timeout=30)

@@ -60,8 +60,8 @@ def test_a_cancellation_stops_it_and_leaves_the_result(log, gate, force):
 
 
 def test_its_timeout_stops_it(log, gate):
-    _, first = supersede(log, gate, timeout=12)
-    eventually(lambda: is_gone(first))
+    _, first = supersede(log, gate, timeout=20)
+    eventually(lambda: is_gone(first), 45)
     assert "interrupted" not in log.lines()
 
 

@@ -1,7 +1,8 @@
 //! Whether this process may itself be cut off, so that the silence of an actor's node says nothing against that node.
 //!
 //! A restart resets an actor's state, which must not happen to an actor that the rest of the cluster can hear. So a silent
-//! node is blamed only if this process has lost nothing but that node's machine, or still hears most of the cluster.
+//! node is blamed only if this process has lost nothing but that node's machine, or still hears both the job's driver
+//! and most of the cluster.
 
 use crate::Set;
 use crate::owner::session::Context;
@@ -35,5 +36,6 @@ fn seems_cut_off(ctx: &Context, silent: NodeId) -> bool {
     let is_heard = |&node: &NodeId| ctx.health(node) == Health::Healthy && !ctx.is_given_up(node);
     let heard: Set<_> = living().filter(is_heard).map(unit_of).collect();
     let lost: Set<_> = living().map(unit_of).filter(|unit| !heard.contains(unit)).collect();
-    ctx.has_no_node() || (lost.iter().any(|&unit| unit != unit_of(silent)) && lost.len() >= heard.len())
+    let is_on_main_side = heard.len() > lost.len() && ctx.health(ctx.driver_id()) == Health::Healthy;
+    ctx.has_no_node() || (lost.iter().any(|&unit| unit != unit_of(silent)) && !is_on_main_side)
 }

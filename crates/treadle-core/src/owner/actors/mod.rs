@@ -29,7 +29,7 @@ use self::names::{NameRegistry, NameRequests};
 use super::objects::Objects;
 use super::session::Context;
 use super::tasks::{Task, TaskState, Tasks};
-use crate::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
+use crate::protocol::ids::{Attempt, Endpoint, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::ActorState;
 use crate::protocol::time::Time;
@@ -94,10 +94,12 @@ impl Actors {
         self.all.values().filter_map(|actor| Some(actor.instance?.0))
     }
 
-    /// The nodes whose health would show whether the silence of an actor's node is this process's own fault.
-    pub fn witnesses(&self, ctx: &Context) -> impl Iterator<Item = NodeId> {
+    /// The endpoints whose health would show whether the silence of an actor's node is this process's own fault.
+    pub fn witnesses(&self, ctx: &Context) -> impl Iterator<Item = Endpoint> {
         let is_any_host_silent = self.hosts().any(|node| ctx.health(node) != Health::Healthy);
-        is_any_host_silent.then(|| ctx.cluster().members()).into_iter().flatten().map(|member| member.id)
+        let nodes = ctx.cluster().members().map(|member| Endpoint::Node(member.id));
+        let driver = (is_any_host_silent && !ctx.is_driver()).then(|| Endpoint::Owner(ctx.driver_id()));
+        is_any_host_silent.then_some(nodes).into_iter().flatten().chain(driver)
     }
 
     /// The record has been removed. If it stood for an actor, that actor is dead.

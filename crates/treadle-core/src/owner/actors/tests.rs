@@ -3,7 +3,7 @@ use std::time::Duration;
 use super::Actors;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
-use crate::owner::samples::{inline_result, sample_submission, sample_template};
+use crate::owner::samples::{inline_result, sample_node, sample_submission, sample_template};
 use crate::owner::session::Context;
 use crate::owner::tasks::{TaskEvent, Tasks};
 use crate::protocol::ids::{Attempt, NodeId, RecordId};
@@ -61,6 +61,19 @@ fn an_actor_on_a_silent_node_is_restarted_only_after_that_nodes_lease_has_run_ou
     assert_eq!(creator.after(LEASE, Health::GivenUp), (ActorState::Starting, true));
     creator.actors.on_renew_lease(&mut creator.ctx, creator.node, Time(1));
     assert_eq!(creator.after(2 * LEASE_SLACK, Health::GivenUp), (ActorState::Starting, false));
+}
+
+#[test]
+fn an_owner_that_has_lost_most_nodes_restarts_an_actor_only_well_after_it_has_the_others_back() {
+    let mut creator = Creator::new(1);
+    let others: Vec<_> = (2..=4).map(|number| sample_node(number).into()).collect();
+    let Creator { ctx, objects, placement, tasks, actors, actor, .. } = &mut creator;
+    ctx.pass_time(2 * LEASE);
+    ctx.set_health(&others, Health::GivenUp);
+    actors.check_all(ctx, objects, placement, tasks);
+    assert!(actors.is_running(*actor, Attempt(0)));
+    assert!(matches!(creator.after(LEASE_SLACK, Health::GivenUp), (ActorState::Unavailable(_), true)));
+    assert_eq!(creator.after(LEASE, Health::GivenUp), (ActorState::Starting, false));
 }
 
 #[test]

@@ -46,6 +46,10 @@ impl Tasks {
             ctx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id: attempt.attempt_id(id), force, children });
         }
         if self.in_flight.has_any(id.serial) {
+            // A speculative attempt that is queued must not be sent.
+            if self.table[id].state() == TaskState::Queued {
+                self.table[id].set_state(TaskState::Placed);
+            }
             self.advance(ctx, objects, placement, id)
         } else {
             self.fail_as_cancelled(ctx, objects, placement, id)

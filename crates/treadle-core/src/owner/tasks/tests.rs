@@ -9,7 +9,7 @@ use crate::owner::types::{Status, Submission, Target};
 use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::{ActorState, AttemptReport, AttemptResult, OwnerToNode};
+use crate::protocol::message::{ActorState, AttemptReport, AttemptResult, ChildPolicy, OwnerToNode};
 use crate::protocol::task::{Kind, Strategy, Template};
 
 /// A driver in a cluster of four nodes with one CPU each.
@@ -146,6 +146,20 @@ fn an_attempt_gives_back_the_room_that_it_took_even_if_a_soft_affinity_has_given
     driver.report(straggler, AttemptResult::NoWorker);
     driver.report(speculative, inline_result("done"));
     assert!(driver.poll().is_empty() && driver.status(task) == Status::Saved);
+}
+
+#[test]
+fn a_task_that_is_cancelled_while_its_speculative_attempt_is_queued_is_not_sent_again() {
+    let mut driver = Submitter::new();
+    driver.ctx.set_member(1, MemberStatus::Draining);
+    let task = driver.submit_function(1, &[]);
+    let straggler = driver.only_attempt();
+    driver.set_health(straggler.0, Health::Suspect);
+    let Submitter { ctx, objects, placement, tasks } = &mut driver;
+    tasks.cancel(ctx, objects, placement, task, false, ChildPolicy::Spared).expect("it is a function");
+    assert!(driver.poll().is_empty());
+    driver.set_health(straggler.0, Health::GivenUp);
+    assert_eq!(driver.status(task), Status::Failed(Failure::Cancelled { task }.into()));
 }
 
 #[test]
