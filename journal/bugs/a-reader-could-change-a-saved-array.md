@@ -17,10 +17,11 @@ larger one is mapped again from its memory file, copy-on-write, so it is still r
 ## The cost
 
 Values under 1 MiB are copied once more, unless they came through the arena, from which they were always copied. A large
-value is mapped twice, and takes a descriptor until it is decoded. One that is in no memory file, as on a remote driver,
-is copied.
+value is mapped twice, and takes a descriptor until it is decoded. One that is in no memory file is copied. That at first
+doubled the memory that a remote driver needed for a large read, so it now receives large values into memory files.
 
 ## The test
 
 `test_a_write_that_ignores_the_read_only_flag_changes_only_that_readers_array` in
-`tests/serialization/test_exact_tables.py`.
+`tests/serialization/test_exact_tables.py`, and `test_a_remote_driver_holds_a_large_array_only_once` in
+`tests/faults/test_slow_driver_link.py`.

@@ -68,26 +68,31 @@ def test_a_finalizer_may_pickle_during_the_first_pickle(run, allocations):
 
 @pytest.mark.parametrize(
     ("library", "making"),
-    [("numpy", "arange(3)"), ("pandas", "Series([1])"), ("pyarrow", "table({'a': [1]})"), ("polars", "Series([1])")],
+    [("numpy", "arange(3)"), ("pandas", "Series([1])"), ("pyarrow", "table({'a': [1]})")]
+    + [("polars", f"{kind}([1])") for kind in ("Series", "DataFrame")],
 )
-def test_a_signal_handler_may_read_a_value_while_its_library_is_first_imported(run, library, making):
+@pytest.mark.parametrize(("nesting", "imported"), [("{}", "itself"), ("[{}]", "itself"), ("{}", "numpy")])
+def test_a_signal_handler_may_read_a_value_while_its_library_is_first_imported(run, library, making, nesting, imported):
+    value = nesting.format(f"__import__('{library}').{making}")
+    interrupted, first = ("numpy", "import numpy") if imported == "numpy" else (library, "")
     run(f"""
-        ref, handled = treadle.remote(lambda: __import__("{library}").{making}).remote(), []
+        ref, handled = treadle.remote(lambda: {value}).remote(), []
         treadle.wait([ref])
 
         def show(*_):
             handled.append(True)
             try:
                 treadle.get(ref)
-            except (ImportError, AttributeError):
-                pass  # The library is only half imported.
+            except treadle.exceptions.RaySystemError as error:
+                assert "interrupted the import" in str(error)
 
         def interrupt(event, arguments):
-            if event == "import" and arguments[0].startswith("{library}.") and not handled:
+            if event == "import" and arguments[0].startswith("{interrupted}.") and not handled:
                 signal.raise_signal(signal.SIGALRM)
 
         signal.signal(signal.SIGALRM, show)
         sys.addaudithook(interrupt)
+        {first}
         assert len(treadle.get(ref)) and handled and len(treadle.get(ref))
     """)
 

@@ -55,3 +55,26 @@ def test_the_news_of_a_loss_overtakes_a_large_value(transfer, meanwhile):
         program = PROGRAM.format(address=first.address, transfer=transfer, meanwhile=meanwhile)
         with laptop.entered(), driver(program, fleet.remote_environment()) as slow:
             assert slow.hear() == "told while the transfer went on: True"
+
+
+READER = """
+import numpy, treadle
+
+def private_mib():
+    return next(int(line.split()[1]) for line in open("/proc/self/status") if line.startswith("RssAnon")) >> 10
+
+treadle.init(address={address!r})
+before, large = private_mib(), treadle.remote(lambda: numpy.ones(100 << 20, numpy.uint8)).remote()
+array = treadle.get(large)
+say("copied:", private_mib() - before > 50, "right:", array.all())
+"""
+
+
+def test_a_remote_driver_holds_a_large_array_only_once():
+    """The array must be read from the memory file in which it arrived."""
+    need(networked=True)
+    with Fleet(networked=True, object_store_memory="400MiB") as fleet:
+        (node,) = fleet.start(1)
+        program = READER.format(address=node.address)
+        with fleet.network.add_host().entered(), driver(program, fleet.remote_environment()) as reader:
+            assert reader.hear() == "copied: False right: True"

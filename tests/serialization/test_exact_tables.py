@@ -162,3 +162,34 @@ def test_an_older_polars_is_given_no_categories_through_arrow(monkeypatch):
     for value in (frame[:0], frame.group_by("key").agg("tag")):
         assert treadle._native.table_buffers(value) is None
         assert treadle.get(treadle.put(value)).equals(value)
+
+
+def test_a_column_that_polars_own_pickle_would_change_is_refused(monkeypatch):
+    """Polars 1.30 loses the categories of some nested columns, and 1.38 an extension type that is not registered."""
+    series = pl.Series([1], dtype=pl.Int128)
+    saved, load = treadle.put(series), pl.Series.__setstate__
+    monkeypatch.setattr(pl.Series, "__setstate__", lambda self, _: load(self, pl.Series([1]).__getstate__()))
+    subclass = type("Subclass", (pl.DataFrame,), {})
+    for value in (series, series.to_frame(), subclass(series)):
+        with pytest.raises(treadle.exceptions.SerializationError, match="cannot give back this column of Int128"):
+            treadle.put(value)
+    with pytest.raises(treadle.exceptions.SerializationError, match="cannot give back this column of Int128"):
+        treadle.get(saved)
+
+
+def test_a_decimal_of_an_older_polars_is_not_given_a_precision_by_arrow():
+    from treadle._serialization import tables
+
+    dtype = pl.Decimal(38, 1)
+    assert tables.polars_survives_arrow(["a"], [pl.List(dtype)])
+    dtype.precision = None
+    assert not tables.polars_survives_arrow(["a"], [pl.List(dtype)])
+
+
+def test_a_polars_column_that_is_saved_can_be_read():
+    series = pl.Series([[], []], dtype=pl.Array(pl.Int8, 0))
+    try:
+        saved = treadle.put(series)
+    except treadle.exceptions.SerializationError:
+        return
+    assert treadle.get(saved).equals(series, check_dtypes=True)

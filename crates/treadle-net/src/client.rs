@@ -89,7 +89,10 @@ pub fn connect_tls(address: &str, key: &ClusterKey, hello: Hello, timeout: Durat
     let (stream, welcome) = bridge::open(address, key.clone(), hello, timeout)?;
     let mut writer = FrameWriter::default();
     writer.interleave_lanes();
-    Ok(Connection { is_remote: true, ..Connection::new(stream, welcome, writer)? })
+    let mut connection = Connection { is_remote: true, ..Connection::new(stream, welcome, writer)? };
+    // A large value goes into a memory file, from which it can be decoded without a second copy.
+    connection.receiver.reader = FrameReader::for_a_store();
+    Ok(connection)
 }
 
 /// Connects to the node that listens on the Unix socket at `path`. This function starts no thread.

@@ -12,21 +12,29 @@ import os
 import pickle
 import sys
 import threading
+import traceback
 from collections.abc import Iterable
 from types import ModuleType
 from typing import Any
+
+from treadle.exceptions import RaySystemError
 
 # The thread whose turn it is may be waiting for this one, in a finalizer or in the code of a module. So a thread waits
 # only this long, and then relies on Python's own locks.
 _LONGEST_WAIT_SECONDS = 5.0
 
+# Arrays and tables need these, and they import one another.
+_LIBRARIES = ("numpy.", "pyarrow.", "polars.", "pandas.", "treadle._serialization.pandas_frames.")
+
 _turn = threading.RLock()
 
 
 def import_module(name: str) -> ModuleType:
-    module = sys.modules.get(name)
-    if module is not None and not getattr(getattr(module, "__spec__", None), "_initializing", False):
-        return module
+    is_library = f"{name}.".startswith(_LIBRARIES)
+    if _is_imported(name) and (not is_library or _is_imported(name.partition(".")[0])):
+        return sys.modules[name]
+    if is_library:
+        _refuse_to_interrupt_a_library()
     turn = _turn
     has_turn = turn.acquire(timeout=_LONGEST_WAIT_SECONDS)
     try:
@@ -36,6 +44,22 @@ def import_module(name: str) -> ModuleType:
     finally:
         if has_turn:
             turn.release()
+
+
+def _is_imported(name: str) -> bool:
+    module = sys.modules.get(name)
+    return module is not None and not getattr(getattr(module, "__spec__", None), "_initializing", False)
+
+
+def _refuse_to_interrupt_a_library() -> None:
+    """A finalizer or a signal handler cannot wait for the import that it has interrupted, nor use half a library."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        name = frame.f_globals.get("__name__")
+        if frame.f_code.co_name == "<module>" and f"{name}.".startswith(_LIBRARIES):
+            raise RaySystemError(
+                f"This value cannot be used yet, because a finalizer or a signal handler has interrupted the import of "
+                f"{name}. Try again later, or import the value's library before you install the handler."
+            )
 
 
 def _forget_parent() -> None:

@@ -113,6 +113,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reducer(obj)
         if str(kind.__module__).startswith(tables.LIBRARIES):
             return tables.reduce(obj)
+        if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:
+            tables.check_subclass(obj)
         self._kinds.add(kind)
         return NotImplemented
 

@@ -13,9 +13,13 @@ from typing import Any
 
 from treadle import _native
 from treadle._serialization.imports import import_module
+from treadle.exceptions import SerializationError
 
 LIBRARIES = ("pyarrow", "polars", "pandas")
 """`reduce` handles only values whose class is in a module whose name starts with one of these."""
+
+POLARS_MODULES = ("polars.series.series", "polars.dataframe.frame")
+"""`check_subclass` is for values that inherit their `__getstate__` from one of these modules."""
 
 _SIMPLE_POLARS_TYPES = frozenset(
     {f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)}
@@ -89,7 +93,7 @@ def _wrap_storage(extension_type: Any, storage: Any) -> Any:
 
 
 def _reduce_polars(value: Any) -> Any:
-    """Pickles a frame as its columns, and nested categories as strings.
+    """Pickles a frame as its columns, and a column in a form from which it is seen to come back the same.
 
     Polars would pickle a slice of a string column with all of the column's strings.
     """
@@ -97,13 +101,55 @@ def _reduce_polars(value: Any) -> Any:
 
     if type(value) is pl.DataFrame and value.width > 0:
         return pl.DataFrame, ({column.name: column.alias("") for column in value},)
-    if type(value) is pl.Series and (strings := _without_categories(value)) is not None:
-        return _cast, (strings, value.dtype)
+    if type(value) is pl.Series:
+        if (strings := _as_strings(value)) is not None:
+            return _cast, (strings, value.dtype)
+        return _load_polars_series, (_polars_state(value), value.dtype)
     return NotImplemented
 
 
-def _without_categories(series: Any) -> Any:
-    """Returns the series with strings in place of its nested categories, if casting it back gives the same series."""
+def check_subclass(value: Any) -> None:
+    """Refuses an instance of a subclass of Polars' classes, if its own pickle would not give it back."""
+    import polars as pl
+
+    for column in pl.DataFrame.get_columns(value) if isinstance(value, pl.DataFrame) else [value]:
+        _polars_state(column)
+
+
+def _polars_state(series: Any) -> bytes:
+    """Returns Polars' own pickle of the series, and refuses a series that this release would not give back."""
+    import polars as pl
+
+    try:
+        state: bytes = pl.Series.__getstate__(series)
+        _load_polars_series(state, series.dtype)
+    except (pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
+        raise _inexact_polars(series.dtype) from error
+    return state
+
+
+def _load_polars_series(state: bytes, dtype: Any) -> Any:
+    """The reader checks the type as well, because it may not have registered the same extension types as the writer."""
+    import polars as pl
+
+    series = pl.Series.__new__(pl.Series)
+    series.__setstate__(state)
+    if series.dtype != dtype:
+        raise _inexact_polars(dtype)
+    return series
+
+
+def _inexact_polars(dtype: Any) -> SerializationError:
+    import polars as pl
+
+    return SerializationError(
+        f"Polars {pl.__version__} cannot give back this column of {dtype} unchanged. Upgrade Polars or cast the "
+        "column, or register its extension type in every process that reads it"
+    )
+
+
+def _as_strings(series: Any) -> Any:
+    """Returns the series with strings in place of what Arrow would change, if casting it back gives the same series."""
     import polars as pl
 
     def with_strings(dtype: Any) -> Any:
@@ -114,7 +160,7 @@ def _without_categories(series: Any) -> Any:
                 return pl.Array(with_strings(dtype.inner), dtype.size)
             case "Struct":
                 return pl.Struct({field.name: with_strings(field.dtype) for field in dtype.fields})
-        return pl.String() if _is_known_dictionary(dtype) else dtype
+        return pl.String() if _is_known_dictionary(dtype) or _lacks_precision(dtype) else dtype
 
     dtype = with_strings(series.dtype)
     if dtype == series.dtype or not polars_survives_arrow([series.name], [dtype]):
@@ -133,13 +179,12 @@ def _cast(series: Any, dtype: Any) -> Any:
 
 def polars_frame_maker() -> Callable[[Any], Any]:
     """Returns a function that makes a frame from an Arrow stream, without first trying other kinds of input."""
-    import polars as pl
-
+    pl = import_module("polars")
     try:
         series_class = type(pl.Series()._s)
         read, unnest, wrap = series_class.from_arrow_c_stream, series_class.struct_unnest, pl.DataFrame._from_pydf
     except AttributeError:
-        return pl.DataFrame
+        return pl.DataFrame  # type: ignore[no-any-return]
     return lambda stream: wrap(unnest(read(stream)))
 
 
@@ -168,7 +213,12 @@ def _is_simple(dtype: Any) -> bool:
         case "Struct":
             fields = dtype.fields
             return _are_plain([field.name for field in fields]) and all(_is_simple(field.dtype) for field in fields)
-    return name in _SIMPLE_POLARS_TYPES
+    return name in _SIMPLE_POLARS_TYPES and not _lacks_precision(dtype)
+
+
+def _lacks_precision(dtype: Any) -> bool:
+    """Older releases have decimals with no precision, to which Arrow and Polars' own pickle would give one."""
+    return type(dtype).__name__ == "Decimal" and dtype.precision is None
 
 
 def _is_known_dictionary(dtype: Any) -> bool:
