@@ -16,11 +16,16 @@ A driver sends its last report again over a new connection, to one node after an
 also ends the job. At exit the first report claims no outcome, and the confirmed one waits for the exit status. If that
 never comes, the job is lost.
 
+The first version did this inside `shutdown`, which then took 12 s beside a frozen node instead of the promised two, and
+gave up for good after that. A thread now does it, for up to an hour. `shutdown` waits for that thread only within its two
+seconds, and the process's exit waits until it has tried for twelve.
+
 ## The cost
 
-Each shutdown makes one more connection, and takes up to 12 s more if no node answers. `DriverReport` and
-`Hello::ExitingDriver` changed. A driver that reaches no node in that time still leaves its job silent.
+Each shutdown makes one more connection, and the exit takes up to 12 s more if no node answers. `DriverReport` and
+`Hello::ExitingDriver` changed. A driver whose process has exited without reaching any node leaves its job silent and
+`lost`. No node can tell it from a driver that is still cut off, so only `treadle stop` or the hour of silence may end it.
 
 ## The test
 
-The first three tests in `tests/faults/test_job_endings.py`, and the unit tests in `job_history/recorder.rs`.
+The tests of paused, frozen and cut-off nodes in `tests/faults/test_job_endings.py`, and the unit tests in `job_history/recorder.rs`.

@@ -13,14 +13,17 @@ killed just the runner's process group, including the runner, and recorded the e
 ## The fix
 
 The runner is two processes that both adopt orphans, so either can clean up. They signal whole process groups as they
-find them. If the runner dies or is late, the node kills every process that has the job's id in its environment, with
-all descendants, and records the end only when they are gone.
+find them. If the runner dies or is late, the node kills every process that has the job's id in its environment, or
+the mark that survives `env -i` (`daemon/descendants.rs`), with all descendants. It records the end only when they are gone.
+
+The first version made the command the leader of its process group. A submitted `setsid PROGRAM` then succeeded at once,
+and its program was killed. The group now has a leader that has already exited.
 
 ## The cost
 
-One more forked process for each submitted job. A process that has cleared its environment and lost its parent escapes
-if both runners are killed at once.
+Two more forks for each submitted job, one of which lasts.
 
 ## The test
 
-The tests of a killed runner and of a job that starves its node, in `tests/operations/test_truthful_commands.py`.
+The tests of a killed runner, of a command that starts a session, and of a job that starves its node, in
+`tests/operations/test_truthful_commands.py`.

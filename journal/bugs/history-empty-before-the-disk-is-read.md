@@ -10,7 +10,8 @@ The node waited a second for the disk, and then answered from memory as if that 
 
 ## The fix
 
-The answer says whether the disk has been read, and commands warn if it has not.
+The answer says whether the disk has been read, and commands and the dashboard warn if it has not. A drain of such a node
+used to succeed and take the history away, and now waits until the disk has answered.
 
 ## The cost
 
@@ -18,4 +19,5 @@ The reply to a query for records has one more field.
 
 ## The test
 
-`test_a_node_that_has_not_read_its_disk_says_that_jobs_may_be_missing` in `tests/faults/test_job_history_handover.py`.
+The last two tests in `tests/faults/test_job_history_handover.py`, and the test of missing jobs in
+`tests/operations/test_dashboard.py`.

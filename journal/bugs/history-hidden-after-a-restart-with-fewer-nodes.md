@@ -14,6 +14,9 @@ A node opened only the newest unlocked file, which could be that of a node that 
 A node reads every unlocked file. It keeps the others locked until their records are in its own file, and then deletes
 them.
 
+In the first version, one old file that could not be read kept the node from reading or saving any. Such a file is now
+tried again every five seconds, and commands warn meanwhile (`test_a_file_that_cannot_be_read_hides_only_its_own_jobs_and_only_until_it_can`).
+
 ## The cost
 
 The first node to start reads more files. The format is unchanged.

@@ -120,9 +120,24 @@ def _spawn(command: list[str], variables: dict[str, str]) -> int:
         command,
         os.environ | variables | {"PYTHONUNBUFFERED": "1"},
         file_actions=[(os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0)],
-        setpgroup=0,
+        setpgroup=_new_process_group(),
         setsigdef=[signal.SIGPIPE, signal.SIGXFSZ],  # Python ignores these two, and the command would inherit that.
     )
+
+
+def _new_process_group() -> int:
+    """Makes a group whose leader exits at once. The group lasts until that process is reaped, or while it has members.
+
+    The command must not lead its group, because a leader cannot start a session. `setsid` would then run its program in
+    the background and report success at once.
+    """
+    if (leader := os.fork()) == 0:
+        try:
+            os.setpgid(0, 0)
+        finally:
+            os._exit(0)
+    os.waitid(os.P_PID, leader, os.WEXITED | os.WNOWAIT)
+    return leader
 
 
 def _wait(command: int, woken: int, parent_gone: int) -> int:

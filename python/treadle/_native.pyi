@@ -110,12 +110,15 @@ def disconnect(
 ) -> None:
     """Leaves the cluster within two seconds, and makes blocked calls raise. With no session it does nothing.
 
-    A driver's `error` and `exit_status` go into the job history. With `must_confirm`, it tries for twelve seconds more
-    to have a node confirm that. If the process `is_exiting` and has neither, that is done once its status is known.
+    A driver's `error` and `exit_status` go into the job history. With `must_confirm`, a thread goes on trying to have a
+    node confirm that. If the process `is_exiting` and has neither, that is done once its status is known.
     """
 
-def report_exit_status(status: int) -> None:
-    """Gives the job history the status of a process that has disconnected, and will run no exit handlers."""
+def report_exit_status(status: int, must_confirm: bool) -> None:
+    """Gives the job history the status of a process that is about to end without running its exit handlers.
+
+    It waits up to twelve seconds for nodes to confirm the process's jobs' endings, and lets no other thread run.
+    """
 
 def has_local_cluster() -> bool:
     """Whether a node runs on this machine that the address "auto" could mean, even if that node does not answer."""

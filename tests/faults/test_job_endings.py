@@ -65,6 +65,76 @@ def test_an_exit_status_is_recorded_although_the_drivers_node_is_paused(nodes):
         assert endings(node) == [("failed", 3)]
 
 
+def test_shutdown_returns_beside_a_frozen_node_and_the_exit_waits_for_the_outcome_to_be_recorded():
+    with Fleet() as fleet:
+        [node] = fleet.start()
+        program = f"""
+            import time
+            treadle.init({node.address!r}); say("up"); input()
+            began = time.monotonic()
+            treadle.shutdown()
+            say(time.monotonic() - began)
+        """
+        with driver(program) as job:
+            job.hear()
+            node.freeze()
+            job.resume()
+            # The promise is two seconds. The rest is for a busy machine.
+            assert float(job.hear()) < 5
+            node.thaw()
+            assert job.process.wait() == 0
+        assert endings(node) == [("succeeded", None)]
+
+
+@pytest.mark.parametrize("lives_on", [True, False])
+def test_a_job_that_shuts_down_in_a_long_partition_ends_at_the_heal_or_can_be_stopped(lives_on):
+    """A process that has exited can tell nobody, and to the cluster it looks like one that is still cut off."""
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        [node] = fleet.start(resources="licence=1")
+        program = WITH_AN_ACTOR.format(address=node.address) + "    treadle.shutdown(); say('down'); input()"
+        with driver(program, fleet.remote_environment()) as job:
+            actor = int(job.hear())
+            eventually(lambda: endings(node))
+            fleet.cut_off(node)
+            job.resume()
+            job.hear()
+            if not lives_on:
+                job.resume()
+                job.process.wait()
+            eventually(lambda: endings(node) == [("lost", None)], 60)
+            if lives_on:
+                fleet.heal()
+            else:
+                run("stop", ask("jobs", "--address", node.address)["jobs"][0]["job_id"], "--address", node.address)
+            outcome = "succeeded" if lives_on else "stopped"
+            eventually(lambda: endings(node) == [(outcome, None)] and is_gone(actor), 60)
+
+
+@pytest.mark.parametrize(("status", "ending"), [(0, ("succeeded", None)), (3, ("failed", 3))])
+@pytest.mark.parametrize("is_forked", [False, True])
+def test_an_immediate_exit_is_listed_with_its_status_and_lets_no_other_thread_go_on(is_forked, status, ending):
+    with Fleet() as fleet:
+        [node] = fleet.start()
+        program = f"""
+            import os, pickle, threading
+            if {is_forked} and os.fork():
+                raise SystemExit(os.waitstatus_to_exitcode(os.wait()[1]))
+            treadle.init({node.address!r})
+            assert pickle.loads(pickle.dumps(os._exit)) is os._exit
+            never = treadle.remote(resources={{"absent": 1}})(lambda: None).remote()
+            threading.Timer(1, os._exit, [{status}]).start()
+            try:
+                treadle.get(never)
+            finally:
+                say("the main thread went on")
+        """
+        with driver(program) as job:
+            assert (job.process.communicate()[0], job.process.returncode) == ("", status)
+        eventually(lambda: endings(node) not in ([], [("running", None)]))
+        assert endings(node) == [ending]
+
+
 def test_a_driver_that_is_killed_after_it_has_shut_down_at_exit_is_never_listed_as_succeeded():
     program = (
         "import atexit, os, sys; atexit.register(os.kill, os.getpid(), 9); import treadle; treadle.init(sys.argv[1])"

@@ -1,5 +1,6 @@
 """The job history is saved data, so drains and restarts wait until it has its copies."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -95,6 +96,27 @@ def test_one_node_reads_the_files_of_all_the_nodes_that_had_its_folder(tmp_path)
         eventually(lambda: sorted(job["name"] for job in history()) == ["0", "1", "2"])
 
 
+def test_a_file_that_cannot_be_read_hides_only_its_own_jobs_and_only_until_it_can(tmp_path):
+    folder = tmp_path / "history"
+    clusters = [up(SMALL, "--history-dir", folder) for _ in range(2)]
+    for nth, address in enumerate(clusters):
+        run("submit", "--name", nth, "--address", address, "--", "true")
+    run("down")
+    # A folder is a file that not even root can read.
+    file = min(folder.iterdir()).rename(tmp_path / "aside")
+    (stand_in := folder / "jobs-old.redb").mkdir()
+    os.utime(stand_in, (0, 0))
+    up(SMALL, "--history-dir", folder)
+    run("submit", "--name=2", "--", "true")
+    run("down")
+    up(SMALL, "--history-dir", folder)
+    eventually(lambda: len(history()) == 2)
+    assert "jobs may be missing" in attempt("jobs", "--all").stderr
+    file.rename(folder / "jobs-back.redb")
+    stand_in.rmdir()
+    eventually(lambda: len(history()) == 3 and attempt("jobs", "--all").stderr == "")
+
+
 @pytest.mark.parametrize("command", ["up", "node"])
 def test_a_history_folder_that_cannot_be_used_is_refused(command, tmp_path):
     (tmp_path / "file").touch()
@@ -120,4 +142,25 @@ def test_a_node_that_has_not_read_its_disk_says_that_jobs_may_be_missing():
             disk.resume()
         eventually(lambda: len(history()) == 1)
         eventually(lambda: attempt("jobs", "--all").stderr == "")
+        run("down")
+
+
+def test_a_drain_waits_until_its_node_has_read_the_history_on_its_stalled_disk():
+    need(disk=True)
+    with Fleet() as fleet:
+        disk = fleet.add_disk(32 * MIB)
+        folder = f"--history-dir={disk.path}/history"
+        up(SMALL, folder)
+        run("submit", "--name=nightly", "--", "true")
+        run("down")
+        disk.stall()
+        try:
+            old = up(SMALL, folder)
+            new = up(SMALL, "--join", old)
+            drain = subprocess.Popen([COMMAND, "drain", old], stdout=subprocess.PIPE, text=True)
+            assert any("Waiting for the job history" in line for line in drain.stdout)
+        finally:
+            disk.resume()
+        drain.communicate()
+        assert (drain.returncode, len(history(new))) == (0, 1)
         run("down")

@@ -154,11 +154,12 @@ def test_what_a_killed_borrower_held_is_freed():
 
 
 @pytest.mark.parametrize(
-    "ending", ["treadle.shutdown(); input()", "pass", "1 / 0", "os._exit(0)", "os.kill(os.getpid(), 9)"]
+    "ending",
+    ["treadle.shutdown(); input()", "pass", "1 / 0", "os._exit(0)", "posix._exit(0)", "os.kill(os.getpid(), 9)"],
 )
 def test_all_that_a_job_held_is_released_however_its_driver_ends(shared_cluster, gate, ending):
     program = f"""
-        import os, pathlib
+        import os, pathlib, posix
         from support.signals import Gate
         from support.tasks import Keeper, after, on
 

@@ -120,3 +120,12 @@ def test_a_jobs_page_shows_its_functions_and_only_with_details_its_errors_and_ou
     expect(page.locator("#functions tr", has_text="load")).to_contain_text("1 of 1")
     expect(page.locator("#withheld")).to_be_visible()
     assert not any(words in page.content() for words in ("KeyError", "ValueError", "parsing"))
+
+
+def test_the_page_says_that_jobs_may_be_missing_until_the_history_has_been_read(page, tmp_path):
+    (unreadable := tmp_path / "history" / "jobs-old.redb").mkdir(0o700, parents=True)
+    up("--history-dir", unreadable.parent)
+    page.goto(run("dashboard").strip())
+    expect(page.locator("#past-jobs")).to_contain_text("Jobs may be missing")
+    unreadable.rmdir()
+    expect(page.locator("#past-jobs")).to_have_text("No job has ended yet.")

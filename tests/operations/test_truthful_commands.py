@@ -69,8 +69,7 @@ def test_stop_refuses_a_name_that_a_job_on_a_paused_node_has_too():
 @pytest.mark.parametrize("victim", ["runner", "its child", "both"])
 def test_a_job_whose_runner_is_killed_is_listed_as_failed_only_once_its_processes_have_ended(victim):
     up()
-    escape = "setsid env -i" if victim != "both" else "setsid"
-    script = f"({escape} sleep 600 & echo $!); timeout 600 sh -c 'echo $$; exec sleep 600'; echo finished"
+    script = "(setsid env -i sleep 600 & echo $!); timeout 600 sh -c 'echo $$; exec sleep 600'; echo finished"
     job = submit("work", script)
     eventually(lambda: len(run("logs", "--job", job, "--output").split()) == 2)
     pids = [int(pid) for pid in run("logs", "--job", job, "--output").split()]
@@ -83,6 +82,14 @@ def test_a_job_whose_runner_is_killed_is_listed_as_failed_only_once_its_processe
             process.kill()
     eventually(lambda: past_job(job)["outcome"] == "failed")
     assert all(map(is_gone, pids))
+
+
+@pytest.mark.parametrize(
+    "command", [["setsid", "sh", "-c", "sleep 0.5; exit 3"], ["python", "-c", "import os; os.setsid(); exit(3)"]]
+)
+def test_a_command_may_start_a_session_of_its_own(command):
+    up()
+    assert attempt("submit", "--", *command).returncode == 3
 
 
 @pytest.mark.disruptive

@@ -31,8 +31,10 @@ export function drawJobs(jobs) {
   show(byId("jobs"), jobs.length ? jobs.map(jobRow) : [emptyRow(10, "No job is running.")]);
 }
 
-export function drawPastJobs(jobs) {
-  show(byId("past-jobs"), jobs.length ? jobs.map(pastJobRow) : [emptyRow(7, "No job has ended yet.")]);
+export function drawPastJobs({ jobs, has_unread_disk }) {
+  const warning = element("span", "bad", "Jobs may be missing, because a node could not yet read the history's disk.");
+  const rows = [...(has_unread_disk ? [emptyRow(7, warning)] : []), ...jobs.map(pastJobRow)];
+  show(byId("past-jobs"), rows.length ? rows : [emptyRow(7, "No job has ended yet.")]);
 }
 
 function pastJobRow(job) {

@@ -67,5 +67,5 @@ async function refresh() {
 repeat(PERIOD_MS, refresh);
 repeat(PAST_JOBS_PERIOD_MS, async () => {
   const answer = await ask("jobs");
-  if (answer?.status === 200) drawPastJobs(JSON.parse(answer.text).jobs);
+  if (answer?.status === 200) drawPastJobs(JSON.parse(answer.text));
 });

@@ -8,9 +8,7 @@ import traceback
 from collections.abc import Callable
 from typing import NoReturn
 
-# The kernel's `PF_FORKNOEXEC`, in the ninth field of a process's `stat` file.
-_FORKED_WITHOUT_EXEC = 0x40
-_process_that_wrapped_exit: int | None = None
+_is_exit_wrapped = False
 
 
 def describe(is_exiting: bool) -> tuple[str | None, int | None]:
@@ -27,32 +25,26 @@ def describe(is_exiting: bool) -> tuple[str | None, int | None]:
     return _encodable("".join(traceback.format_exception(error))), None
 
 
-def call_before_forked_exit(leave: Callable[[int], None]) -> None:
-    """In a forked process, such as a child of `multiprocessing`, has `os._exit` call `leave` with its status first.
+def call_before_immediate_exit(report: Callable[[int], None]) -> None:
+    """Has `os._exit` call `report` with its status first.
 
-    That is the orderly way for such a process to end, but it runs no exit handler, so it would look like a crash.
+    A child of `multiprocessing` ends in that way, as does a script that will not wait for its threads. No exit handler
+    runs then, so the end would look like a crash.
     """
-    global _process_that_wrapped_exit
-    pid, exit_at_once = os.getpid(), os._exit
-    if pid == _process_that_wrapped_exit or not _is_forked():
+    global _is_exit_wrapped
+    if _is_exit_wrapped:
         return
+    exit_at_once = os._exit
 
-    def leave_and_exit(status: int) -> NoReturn:
+    def _exit(status: int) -> NoReturn:
         try:
-            if os.getpid() == pid:
-                leave(status)
+            report(status)
         finally:
             exit_at_once(status)
 
-    os._exit, _process_that_wrapped_exit = leave_and_exit, pid
-
-
-def _is_forked() -> bool:
-    try:
-        with open("/proc/self/stat", "rb") as stat:
-            return bool(int(stat.read().rpartition(b")")[2].split()[6]) & _FORKED_WITHOUT_EXEC)
-    except OSError:
-        return False
+    # With these names it is pickled by reference, as the original is.
+    _exit.__module__, _exit.__qualname__ = "os", "_exit"
+    os._exit, _is_exit_wrapped = _exit, True
 
 
 def _uncaught_exception() -> BaseException | None:

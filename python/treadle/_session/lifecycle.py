@@ -169,7 +169,8 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
         setup.check_nodes(nodes := _native.membership())
         _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes)).encode())
         _driver.output_printer = OutputPrinter(setup.log_to_driver)
-        job_ending.call_before_forked_exit(_leave_with_status)
+        if _driver.embedded is None:
+            job_ending.call_before_immediate_exit(_report_exit_status)
     except BaseException:
         shutdown()
         raise
@@ -278,9 +279,8 @@ def _leave_at_exit() -> None:
     shutdown()
 
 
-def _leave_with_status(status: int) -> None:
-    _leave_at_exit()
-    _native.report_exit_status(status)
+def _report_exit_status(status: int) -> None:
+    _native.report_exit_status(status, must_confirm=_driver.embedded is None)
 
 
 def _forget_parent() -> None:

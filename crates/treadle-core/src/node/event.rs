@@ -128,6 +128,8 @@ pub struct JobRecordCopies {
     pub changed_at: Option<Time>,
     /// Each of these nodes has all that this node had at that time, and has said so since, while it was not draining.
     pub complete_at: Map<NodeId, Time>,
+    /// The shell is still waiting for its disk, which may have records that no other node has.
+    pub is_reading_disk: bool,
 }
 
 #[derive(Debug)]

@@ -1,4 +1,4 @@
-//! Marks the processes that descend from a zygote, so that they can be killed if the zygote dies without doing so.
+//! Marks the descendants of a zygote or of a job's runner, so that they can be killed if that dies without doing so.
 //! `python/treadle/_worker/descendants.py` describes the mark, and has the zygote's side.
 
 use std::{fs, ptr};
@@ -31,14 +31,18 @@ impl Mark {
     pub fn kill_all(self) {
         let mut killed = Set::default();
         loop {
-            let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-            let pids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
-            let marked: Vec<Pid> = pids.filter(|&pid| self.is_on(pid) && killed.insert(pid)).collect();
+            let marked: Vec<Pid> = self.carriers().filter(|&pid| killed.insert(pid)).collect();
             if marked.is_empty() {
                 return;
             }
             marked.into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
         }
+    }
+
+    pub fn carriers(self) -> impl Iterator<Item = Pid> {
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let pids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+        pids.filter(move |&pid| self.is_on(pid))
     }
 
     fn is_on(self, pid: Pid) -> bool {

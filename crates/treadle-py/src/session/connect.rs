@@ -162,29 +162,42 @@ pub fn disconnect(py: Python<'_>, error: Option<&str>, exit_status: Option<i32>,
     let awaits_exit_status =
         CAN_AWAIT_EXIT_STATUS && must_confirm && is_exiting && (error, exit_status) == (None, None);
     let leave = |owner: &mut Owner| {
-        let report = owner.report_ending((!awaits_exit_status).then(|| JobEnding::new(error, exit_status)));
+        let last_report =
+            report_ending(&session, owner, (!awaits_exit_status).then(|| JobEnding::new(error, exit_status)));
         owner.leave();
-        let failover = session.failover.as_ref().filter(|_| must_confirm)?;
-        let addresses = failover.addresses(owner.node(), owner.known_members());
-        Some(LastReport { job: JobId { driver: owner.id() }, report: report?, key: failover.key().clone(), addresses })
+        last_report.filter(|_| must_confirm)
     };
     // A job that has been stopped has no goodbye to say.
     let last_report = session.apply_drops().and_then(|()| session.with(leave)).ok().flatten();
     session.drop_queue.close();
     lock(&CURRENT).take();
+    let deadline = Instant::now() + GOODBYE_TIMEOUT;
     py.detach(|| {
-        let deadline = Instant::now() + GOODBYE_TIMEOUT;
         session.flush_by(deadline);
         session.link.close();
         session.drop_queue.alarm.ring_by(clock::now());
         session.wake_everyone();
-        last_report.into_iter().for_each(LastReport::deliver);
     });
+    if let Some(delivery) = last_report.and_then(LastReport::deliver) {
+        py.detach(|| delivery.wait_until(deadline));
+    }
 }
 
+/// This keeps the GIL, so that no other thread's Python code runs in a process that has been told to end at once.
 #[pyfunction]
-pub fn report_exit_status(py: Python<'_>, status: i32) {
-    py.detach(|| last_report::deliver_with_exit_status(status));
+pub fn report_exit_status(status: i32, must_confirm: bool) {
+    if let Some(session) = existing().filter(|_| must_confirm) {
+        let last_report = session.with(|owner| report_ending(&session, owner, None));
+        last_report.ok().flatten().and_then(LastReport::deliver);
+    }
+    last_report::finish_with_exit_status(status);
+}
+
+/// Returns `None` in a worker.
+fn report_ending(session: &Session, owner: &mut Owner, ending: Option<JobEnding>) -> Option<LastReport> {
+    let (report, failover) = (owner.report_ending(ending)?, session.failover.as_ref()?);
+    let addresses = failover.addresses(owner.node(), owner.known_members());
+    Some(LastReport { job: JobId { driver: owner.id() }, report, key: failover.key().clone(), addresses })
 }
 
 #[pyfunction]

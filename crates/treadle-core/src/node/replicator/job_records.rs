@@ -32,6 +32,12 @@ impl JobRecords {
         ctx.emit(Effect::ConfirmJobRecords);
     }
 
+    /// Returns whether the node can leave without taking any record away, including those that are still on its disk.
+    pub fn are_handed_over(&self, ctx: &Context, peers: &Peers, since: Time) -> bool {
+        let is_cluster_ending = peers.membership().others().next().is_none();
+        (!self.copies.is_reading_disk || is_cluster_ending) && self.are_copied(ctx, peers, since)
+    }
+
     /// Returns whether each of the history's replicas has every record that this node had at `since`.
     pub fn are_copied(&self, ctx: &Context, peers: &Peers, since: Time) -> bool {
         let Some(changed_at) = self.copies.changed_at else { return true };
@@ -62,7 +68,11 @@ mod tests {
         ctx.advance_clock(changed_at + TICK);
         for (confirmed, expected) in [(&[node(1)][..], false), (&[node(1), node(2)], true)] {
             let complete_at = confirmed.iter().map(|&node| (node, changed_at)).collect();
-            records.on_report(&ctx, cluster.peers_mut(), JobRecordCopies { changed_at: Some(changed_at), complete_at });
+            records.on_report(
+                &ctx,
+                cluster.peers_mut(),
+                JobRecordCopies { changed_at: Some(changed_at), complete_at, is_reading_disk: false },
+            );
             assert_eq!(records.are_copied(&ctx, cluster.peers(), ctx.now()), expected);
         }
         records.confirm(&mut ctx);

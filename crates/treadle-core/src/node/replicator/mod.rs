@@ -440,7 +440,7 @@ impl Replicator {
 
     /// Returns whether each of the history's replicas has every job record that this node had at `since`.
     pub fn are_job_records_copied(&self, ctx: &Context, peers: &Peers, since: Time) -> bool {
-        self.job_records.are_copied(ctx, peers, since)
+        self.job_records.are_handed_over(ctx, peers, since)
     }
 
     /// A node catches up whenever it joins a cluster that has stored a replica, because the machine that it replaces

@@ -69,7 +69,8 @@ async fn overview(State(dashboard): Shared, uri: Uri, headers: HeaderMap) -> Res
 
 async fn jobs(State(dashboard): Shared, uri: Uri, headers: HeaderMap) -> Result<Response, Denial> {
     let scope = admit_viewer(&dashboard.context, &uri, &headers)?;
-    Ok(respond(JSON, serde_json::json!({ "jobs": dashboard.job_pages.past_jobs(scope).await? }).to_string()))
+    let (jobs, has_unread_disk) = dashboard.job_pages.past_jobs(scope).await?;
+    Ok(respond(JSON, serde_json::json!({ "jobs": jobs, "has_unread_disk": has_unread_disk }).to_string()))
 }
 
 async fn job(

@@ -31,17 +31,18 @@ impl JobPages {
         Self { context, poller, reads: Semaphore::new(MOST_READS_AT_ONCE) }
     }
 
-    /// Lists the jobs that have most recently ended or been lost, the latest first.
-    pub async fn past_jobs(&self, scope: Scope) -> Result<Vec<JobView>, Denial> {
-        let mut jobs = self.read(Query::Latest(RECORDS_FOR_PAST_JOBS)).await?;
+    /// Lists the jobs that have most recently ended or been lost, the latest first. The flag says that jobs may be
+    /// missing, because a node has not yet read its disk.
+    pub async fn past_jobs(&self, scope: Scope) -> Result<(Vec<JobView>, bool), Denial> {
+        let (mut jobs, has_unread_disk) = self.read(Query::Latest(RECORDS_FOR_PAST_JOBS)).await?;
         jobs.retain(|job| job.outcome != JobState::Running);
         jobs.sort_by_key(|job| job.last_seen);
-        Ok(jobs.into_iter().rev().take(MOST_PAST_JOBS).map(|job| visible_with(scope, job)).collect())
+        Ok((jobs.into_iter().rev().take(MOST_PAST_JOBS).map(|job| visible_with(scope, job)).collect(), has_unread_disk))
     }
 
     pub async fn job(&self, scope: Scope, id: &str) -> Result<Option<JobView>, Denial> {
         let Some(id) = JobId::parse(id) else { return Ok(None) };
-        let Some(mut job) = self.read(Query::Job(id)).await?.pop() else { return Ok(None) };
+        let Some(mut job) = self.read(Query::Job(id)).await?.0.pop() else { return Ok(None) };
         if job.outcome == JobState::Running {
             // The history counts only what drivers submit. The nodes also know what the job's tasks submit, but they
             // forget a driver that has ended, so the larger count is the more complete one.
@@ -54,10 +55,11 @@ impl JobPages {
         Ok(Some(visible_with(scope, job)))
     }
 
-    async fn read(&self, query: Query) -> Result<Vec<JobView>, Denial> {
+    async fn read(&self, query: Query) -> Result<(Vec<JobView>, bool), Denial> {
         let _turn = self.reads.acquire().await;
         let membership = self.context.inbox.membership().await.ok_or(Denial::Leaving)?;
-        Ok(JobView::list(read_from_replicas(&self.context, &membership, query).await, &membership))
+        let (records, has_unread_disk) = read_from_replicas(&self.context, &membership, query).await;
+        Ok((JobView::list(records, &membership), has_unread_disk))
     }
 }
 

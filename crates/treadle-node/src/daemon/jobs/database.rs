@@ -15,7 +15,7 @@ use std::{fs, io};
 
 use redb::{DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition, TableError};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use treadle_core::job_history::{JobRecord, Version};
 use treadle_core::protocol::ids::JobId;
 use treadle_core::{Map, Set};
@@ -45,22 +45,30 @@ pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
         let folder = folder.clone();
         match spawn_blocking(move || step(&folder, database, &records)).await.ok()? {
             Ok(Step::Opened(opened, found)) => {
-                database = Some(opened);
                 jobs.update(|recorder| recorder.merge(found));
-                jobs.has_read_disk.store(true, Ordering::Release);
+                jobs.has_read_disk.store(!opened.has_unread_neighbour, Ordering::Release);
+                jobs.on_disk_answered();
+                database = Some(opened);
             }
             Ok(Step::Saved(used)) => {
+                let has_read_all = used.as_ref().is_none_or(|used| !used.has_unread_neighbour);
                 (database, is_failing) = (used, false);
-                jobs.has_read_disk.store(true, Ordering::Release);
+                jobs.has_read_disk.store(has_read_all, Ordering::Release);
+                jobs.on_disk_answered();
                 jobs.saved.send_replace(Some(generation));
                 sleep(PAUSE_AFTER_WRITE).await;
-                recorder.changed().await.ok()?;
+                if has_read_all {
+                    recorder.changed().await.ok()?;
+                } else {
+                    let _ = timeout(PAUSE_AFTER_FAILURE, recorder.changed()).await;
+                }
             }
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
                     tracing::warn!(%error, "cannot save the job history. This node keeps it in memory, and tries again");
                 }
                 database = None;
+                jobs.on_disk_answered();
                 jobs.saved.send_replace(Some(u64::MAX));
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
@@ -81,9 +89,22 @@ fn step(folder: &Path, database: Option<Database>, records: &[Arc<JobRecord>]) -
     if let Some(mut database) = database {
         database.save(records)?;
         database.delete_absorbed()?;
+        if database.has_unread_neighbour {
+            let (others, error) = open_unused(folder)?;
+            let found = database.absorb(others, error.is_some());
+            if !database.absorbed.is_empty() {
+                return Ok(Step::Opened(database, found));
+            }
+        }
         return Ok(Step::Saved(Some(database)));
     }
-    let mut unused = open_unused(folder)?.into_iter();
+    let (unused, error) = open_unused(folder)?;
+    let (mut unused, has_unread_neighbour) = (unused.into_iter(), error.is_some());
+    match error {
+        Some(error) if unused.len() == 0 => return Err(error),
+        Some(error) => tracing::warn!(%error, "cannot read one of the job history's files. This node tries again"),
+        None => {}
+    }
     let file = match unused.next() {
         Some((_, file)) => file,
         None if records.is_empty() => return Ok(Step::Saved(None)),
@@ -94,19 +115,19 @@ fn step(folder: &Path, database: Option<Database>, records: &[Arc<JobRecord>]) -
     };
     let mut found = read_all(&file)?;
     let saved = found.iter().map(|record| (record.id, record.version())).collect();
-    let absorbed: Vec<_> = unused.collect();
-    for (_, other) in &absorbed {
-        found.extend(read_all(other)?);
-    }
-    Ok(Step::Opened(Database { file, saved, absorbed }, found))
+    let mut database = Database { file, saved, absorbed: Vec::new(), has_unread_neighbour };
+    found.extend(database.absorb(unused, has_unread_neighbour));
+    Ok(Step::Opened(database, found))
 }
 
+type LockedFile = (PathBuf, redb::Database);
+
 /// Opens every database in the folder that no other node has locked, the most recently written first. A damaged file is
-/// deleted, since other nodes have its records too.
-fn open_unused(folder: &Path) -> Result<Vec<(PathBuf, redb::Database)>, Error> {
-    let mut opened = Vec::new();
+/// deleted, since other nodes have its records too. A file that cannot be read is left alone, and its error is returned.
+fn open_unused(folder: &Path) -> Result<(Vec<LockedFile>, Option<Error>), Error> {
+    let (mut opened, mut unreadable) = (Vec::new(), None);
     if !folder.try_exists()? {
-        return Ok(opened);
+        return Ok((opened, unreadable));
     }
     let mut paths: Vec<PathBuf> = fs::read_dir(private_folder(folder)?)?.flatten().map(|file| file.path()).collect();
     let is_ours = |name: &str| name.starts_with("jobs-") && name.ends_with(EXTENSION);
@@ -121,12 +142,12 @@ fn open_unused(folder: &Path) -> Result<Vec<(PathBuf, redb::Database)>, Error> {
                 tracing::warn!(%error, path = %path.display(), "deleted a damaged copy of the job history");
                 fs::remove_file(path)?;
             }
-            Err(DatabaseError::Storage(error)) => return Err(error.into()),
+            Err(DatabaseError::Storage(error)) => unreadable = Some(format!("{}: {error}", path.display()).into()),
             // Another node has the file, or another version of Treadle wrote it.
             Err(_) => {}
         }
     }
-    Ok(opened)
+    Ok((opened, unreadable))
 }
 
 fn is_damage(error: &StorageError) -> bool {
@@ -161,10 +182,28 @@ struct Database {
     /// The version of each record in the file.
     saved: Map<JobId, Version>,
     /// Other nodes' old files, whose records have been read. They stay locked until `file` has those records.
-    absorbed: Vec<(PathBuf, redb::Database)>,
+    absorbed: Vec<LockedFile>,
+    /// Another file in the folder could not be read, so the history may be incomplete.
+    has_unread_neighbour: bool,
 }
 
 impl Database {
+    /// Returns the records of those files that can be read. `are_more` says that yet others could not be opened.
+    fn absorb(&mut self, files: impl IntoIterator<Item = LockedFile>, are_more: bool) -> Vec<Arc<JobRecord>> {
+        let mut found = Vec::new();
+        self.has_unread_neighbour = are_more;
+        for file in files {
+            match read_all(&file.1) {
+                Ok(records) => {
+                    found.extend(records);
+                    self.absorbed.push(file);
+                }
+                Err(_) => self.has_unread_neighbour = true,
+            }
+        }
+        found
+    }
+
     fn delete_absorbed(&mut self) -> io::Result<()> {
         self.absorbed.drain(..).try_for_each(|(path, _locked)| fs::remove_file(path))
     }

@@ -88,12 +88,16 @@ impl Jobs {
     pub fn new(config: &Config, node: NodeId) -> Self {
         let saved = watch::Sender::new(config.history.is_none().then_some(u64::MAX));
         let (recorder, has_read_disk) = (watch::Sender::new(Recorder::new(node)), config.history.is_none().into());
-        let (copies, review, must_confirm) = Default::default();
+        let copies =
+            watch::Sender::new(JobRecordCopies { is_reading_disk: config.history.is_some(), ..Default::default() });
+        let (review, must_confirm) = Default::default();
         Self { recorder, saved, has_read_disk, copies, review, must_confirm, submitted: SubmittedJobs::new(config) }
     }
 
     pub fn copies(&self) -> watch::Receiver<JobRecordCopies> {
-        self.copies.subscribe()
+        let mut copies = self.copies.subscribe();
+        copies.mark_changed();
+        copies
     }
 
     /// Has the replicas chosen again without delay, because the membership may have changed.
@@ -127,6 +131,11 @@ impl Jobs {
         if context.jobs.recorder.borrow().table().generation() > 0 {
             replication::push_with_timeout(context, None).await;
         }
+    }
+
+    /// Notes that the disk has answered, with its records or with an error. Its records must be in the table by now.
+    fn on_disk_answered(&self) {
+        self.copies.send_if_modified(|copies| std::mem::take(&mut copies.is_reading_disk));
     }
 
     /// Waits until the records on the disk have been read, or until the disk has proved too slow.

@@ -29,6 +29,7 @@ use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::wire::Blob;
 
 use super::{Config, Context, is_leaving, now_ms, replication};
+use crate::daemon::descendants::Mark;
 use crate::exact_text;
 use crate::processes::{self, Process};
 
@@ -44,7 +45,7 @@ const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
 /// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
 const TIME_TO_STOP: Duration = Duration::from_millis(3500);
 /// The runner and the processes that the command starts have the job's id in this environment variable.
-const MARK: &str = "TREADLE_SUBMISSION";
+const JOB_VARIABLE: &str = "TREADLE_SUBMISSION";
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
 const TRACEBACK_HEADING: &str = "Traceback (most recent call last):\n";
 
@@ -152,14 +153,26 @@ impl SubmittedJobs {
         self.handles.lock().expect("a panic ends the daemon")
     }
 
-    fn spawn_runner(&self, job: JobId, address: &str, submission: &Submission) -> io::Result<(Child, pipe::Receiver)> {
+    fn spawn_runner(
+        &self,
+        job: JobId,
+        mark: Mark,
+        address: &str,
+        submission: &Submission,
+    ) -> io::Result<(Child, pipe::Receiver)> {
         let (output, far_end) = io::pipe()?;
         let mut command = Command::new(&self.python);
         command.args(["-P", "-m", "treadle._job_runner", "run"]).arg(self.folder.join(job.to_string()));
         command.envs(self.environment.clone());
         command.env("TREADLE_ADDRESS", address).env("TREADLE_JOB_NAME", &submission.name);
-        command.env(MARK, job.to_string()).process_group(0);
+        command.env(JOB_VARIABLE, job.to_string()).process_group(0);
         command.stdin(Stdio::piped()).stdout(far_end.try_clone()?).stderr(far_end);
+        let apply_mark = move || {
+            mark.apply();
+            Ok(())
+        };
+        // SAFETY: the closure neither allocates nor locks.
+        unsafe { command.pre_exec(apply_mark) };
         Ok((command.spawn()?, pipe::Receiver::from_owned_fd(output.into())?))
     }
 }
@@ -174,7 +187,8 @@ pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<Job
         return Err(SubmitError::Full);
     }
     let job = JobId { driver: context.new_driver_id() };
-    let spawned = jobs.submitted.spawn_runner(job, &context.member.address(), &submission);
+    let mark = Mark::new();
+    let spawned = jobs.submitted.spawn_runner(job, mark, &context.member.address(), &submission);
     let (runner, output) = spawned.map_err(|error| SubmitError::NoRunner(error.to_string()))?;
     let origin = JobOrigin {
         name: JobOrigin::truncate_name(&submission.name),
@@ -189,7 +203,7 @@ pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<Job
     jobs.submitted.handles().insert(job, handle.clone());
     let input = submission.runner_input();
     jobs.update(|recorder| recorder.on_command_started(now_ms(), job, origin, submission.command));
-    let supervisor = Supervisor { context: context.clone(), job, handle };
+    let supervisor = Supervisor { context: context.clone(), job, mark, handle };
     tokio::spawn(supervisor.run(runner, output, input));
     await_durable(context, job).await;
     Ok(job)
@@ -203,6 +217,7 @@ async fn await_durable(context: &Arc<Context>, job: JobId) {
 struct Supervisor {
     context: Arc<Context>,
     job: JobId,
+    mark: Mark,
     handle: Handle,
 }
 
@@ -265,8 +280,8 @@ impl Supervisor {
             return code;
         }
         // The runner was killed or is stuck, so the command may still be running. The job has not ended until it has.
-        let job = self.job.to_string();
-        let _ = spawn_blocking(move || kill_processes_of(&job)).await;
+        let (job, mark) = (self.job.to_string(), self.mark);
+        let _ = spawn_blocking(move || kill_processes_of(&job, mark)).await;
         128 + status.and_then(|status| status.signal()).unwrap_or(libc::SIGKILL)
     }
 
@@ -295,11 +310,12 @@ impl Supervisor {
     }
 }
 
-/// Kills every process that has the job's mark, and all their descendants. Returns once none is left.
-fn kill_processes_of(job: &str) {
+/// Kills every process that has the job's mark or its variable, and all their descendants. Returns once none is left.
+fn kill_processes_of(job: &str, mark: Mark) {
     let mut victims = Vec::new();
     loop {
-        victims.extend(Process::marked(MARK, &HashSet::from([Path::new(job)])));
+        victims.extend(mark.carriers().filter_map(|pid| Process::running(pid.as_raw_pid() as u32)));
+        victims.extend(Process::marked(JOB_VARIABLE, &HashSet::from([Path::new(job)])));
         if victims.is_empty() {
             return;
         }
