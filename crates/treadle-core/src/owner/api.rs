@@ -172,6 +172,12 @@ impl Owner {
         self.tasks.renew(&mut self.ctx, permit)
     }
 
+    /// Whether an argument of more than [`LONG_ARGUMENT_BYTES`](super::LONG_ARGUMENT_BYTES) should be put and passed as an
+    /// input, because the finished tasks that are kept for reruns take up much of this process's memory.
+    pub fn prefers_stored_arguments(&self) -> bool {
+        self.tasks.prefers_stored_arguments()
+    }
+
     /// Takes a task that a permit has admitted as `id`. The caller gets one ref to each object that the task returns.
     pub fn submit(&mut self, id: RecordId, submission: Submission) {
         self.objects.create(id, submission.template.returns.pieces());
@@ -383,10 +389,10 @@ impl Owner {
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.
     pub fn leave(&mut self) {
         self.print_last_unread_errors();
-        let Self { ctx, session, objects, tasks, .. } = self;
+        let Self { ctx, session, objects, inheritance, tasks, .. } = self;
         if ctx.is_driver() {
             session.say_goodbye(ctx);
-        } else if tasks.unfinished_count() == 0 && !objects.has_lent_any() {
+        } else if tasks.unfinished_count() == 0 && !objects.has_lent_any() && !inheritance.has_passed_refs_on() {
             objects.release_all_borrows(ctx);
         }
     }

@@ -91,6 +91,9 @@ impl Owner {
                 if has_task {
                     tasks.forget(ctx, objects, id);
                 }
+            } else if has_task && id.item == 0 && objects[id].is_in_memory() && !tasks.has_repeatable_items(id) {
+                // The small value is kept for other tasks' reruns, in place of its own task.
+                tasks.forget(ctx, objects, id);
             }
         }
     }

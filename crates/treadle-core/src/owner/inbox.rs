@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::Owner;
 use super::actors::InstanceEnd;
+use super::inheritance::LineageNews;
 use super::session::{HealthChanges, Inbound};
 use super::types::{Answer, Effect};
 use crate::protocol::frame::{Frame, HealthReport};
@@ -160,6 +161,7 @@ impl Owner {
             DamagedPieces { attempt_id, pieces } => recovery.on_damaged_pieces(objects, node, attempt_id, pieces),
             DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(ctx, node, stalled_for, copies),
             CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
+            DiskFull { is_urgent } => self.on_disk_full(is_urgent, true),
             DiskRecovered => recovery.on_disk_stall_ended(objects, node),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
@@ -203,6 +205,16 @@ impl Owner {
         }
     }
 
+    fn on_disk_full(&mut self, is_urgent: bool, tells_borrowers: bool) {
+        let Self { ctx, objects, tasks, .. } = self;
+        tasks.make_room_on_disks(ctx, objects, is_urgent);
+        for borrower in objects.borrowers().iter().filter(|_| tells_borrowers) {
+            if ctx.has_credit(borrower) {
+                ctx.send_to_owner(borrower, OwnerToOwner::DiskFull { is_urgent });
+            }
+        }
+    }
+
     /// A node reports in the same way on a task, on a put, and on a value that was stored for an heir.
     fn on_attempt_ended(&mut self, node: NodeId, report: AttemptReport) {
         let Self { ctx, objects, inheritance, placement, tasks, .. } = self;
@@ -238,7 +250,11 @@ impl Owner {
             BorrowBarrier(id) => objects.send_once_registered(from, BorrowBarrierReached(id)),
             BorrowBarrierReached(id) => objects.on_barrier_reached(from, id),
             Inheritance(message) => {
-                inheritance.on_message(ctx, objects, from, message);
+                match inheritance.on_message(ctx, objects, from, message) {
+                    LineageNews::None => {}
+                    LineageNews::Inherited(lineage) => tasks.inherit_lineage(ctx, objects, lineage),
+                    LineageNews::Freed(records) => records.into_iter().for_each(|id| tasks.forget(ctx, objects, id)),
+                }
                 if inheritance.has_handover_begun() {
                     self.exit_if_ready();
                 }
@@ -274,6 +290,8 @@ impl Owner {
 
             SubscribeToReads(task) => tasks.on_subscribe_to_reads(ctx, from, task),
             ItemsRead { task, count } => worker.on_items_read(ctx, task, count),
+            // The driver also counts borrows of records that workers own.
+            DiskFull { is_urgent } => self.on_disk_full(is_urgent, self.ctx.is_driver()),
             CollectGarbage => _ = objects.request_cycle_collection(ctx),
 
             Explain(operation, target) => {

@@ -8,6 +8,7 @@
 //! that runs it and the code that says when it is due.
 
 use super::Owner;
+use super::inheritance::Estate;
 use super::types::Effect;
 use super::worker::OwnTasks;
 use crate::protocol::ids::{Endpoint, RecordId};
@@ -206,7 +207,11 @@ impl Owner {
                     self.on_watcher_fired(id, watcher);
                 }
             }
-            Worklist::RecordsToInherit => inheritance.inherit_one(ctx, objects),
+            Worklist::RecordsToInherit => {
+                if let Some(id) = inheritance.inherit_one(ctx, objects) {
+                    tasks.on_record_inherited(objects, id);
+                }
+            }
             Worklist::CreatorScan => objects.scan_one_creator(ctx),
             Worklist::InputLists => tasks.examine_one_input_list(ctx, objects),
             Worklist::TasksToAdvance => tasks.advance_one(ctx, objects, placement),
@@ -369,10 +374,16 @@ impl Owner {
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
         // The exit of their owner would have the superseded attempts interrupted.
         let awaits_superseded = !tasks.superseded().is_empty() && policy <= RetirePolicy::WhenItsTasksEnd;
-        let (are_any_unfinished, has_lineage) =
-            (tasks.unfinished_count() > 0 || awaits_superseded, tasks.has_lineage());
+        let (are_any_unfinished, has_lineage) = (
+            tasks.unfinished_count() > 0 || awaits_superseded,
+            policy == RetirePolicy::WhenUnneeded && tasks.has_lineage_to_stay_for(),
+        );
         let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited, has_lineage };
-        worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| tasks.lent_records(objects));
+        worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| {
+            let mut records = tasks.lent_records(objects);
+            let lineage = tasks.save_lineage(objects, &mut records);
+            Estate { records, lineage }
+        });
     }
 
     /// Ends the actors, and the children of halted tasks, that no other process needs. Returns whether the worker must

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::ids::{FunctionId, JobId, NodeId};
+use crate::protocol::ids::{Attempt, AttemptId, FunctionId, JobId, NodeId};
 use crate::protocol::job::JobOrigin;
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
@@ -45,6 +45,9 @@ pub struct Template {
     /// Workers with equal requests are forked from the same zygote. It is empty for most tasks.
     pub preload: Blob,
     pub environment: Environment,
+    /// For a task with which the driver makes an inherited record again, that record, and the attempt number under which
+    /// the result of the task's first attempt is stored.
+    pub replaces: Option<AttemptId>,
 }
 
 /// What decides, beside its resources, which nodes a task may be placed on.
@@ -67,6 +70,13 @@ impl Template {
         let is_spread = takes_no_slot && self.strategy == Strategy::Default;
         let strategy = if is_spread { Strategy::Spread } else { self.strategy };
         Constraint { strategy, label_selector: self.label_selector.clone() }
+    }
+
+    /// Returns the id to which this attempt's result is bound, and under which the result is stored.
+    pub fn stored_as(&self, attempt_id: AttemptId) -> AttemptId {
+        let replacing =
+            |first: AttemptId| AttemptId { attempt: Attempt(first.attempt.0 + attempt_id.attempt.0), ..first };
+        self.replaces.map_or(attempt_id, replacing)
     }
 
     /// Returns whether the task's worker is killed if the task overruns.

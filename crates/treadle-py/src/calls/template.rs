@@ -141,6 +141,7 @@ impl Template {
             timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
             second_copy,
             may_be_passed,
+            replaces: None,
             concurrency_group,
             details: details.to_vec().into(),
             preload: preload.to_vec().into(),

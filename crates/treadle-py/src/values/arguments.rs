@@ -10,6 +10,7 @@ use bytes::Bytes;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyString, PyTuple};
 use smallvec::SmallVec;
+use treadle_core::owner::LONG_ARGUMENT_BYTES;
 use treadle_core::protocol::ids::{ObjectId, Span};
 use treadle_core::protocol::piece::{self, Header};
 
@@ -60,7 +61,11 @@ impl Arguments {
             return self.add_input(reference.get());
         }
         let mut encoded = Encoded::with_hints(value, session)?;
-        if encoded.body_bytes() <= INLINE_BYTES {
+        let is_inline = match encoded.body_bytes() {
+            ..=LONG_ARGUMENT_BYTES => true,
+            bytes => bytes <= INLINE_BYTES && !session.with(|owner| owner.prefers_stored_arguments())?,
+        };
+        if is_inline {
             // Pickling a later argument may run code that changes this one.
             encoded.copy_shared_memory();
             self.append(encoded);

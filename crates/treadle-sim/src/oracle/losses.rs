@@ -206,15 +206,25 @@ impl Oracle {
         };
         let may_rerun = |task: &super::Task| task.template.kind == Kind::Function && task.template.retries > 0;
         self.tasks.get(&record.task()).is_some_and(|task| may_rerun(task) && is_wanted(task))
-            && self.is_alive(record.owner.into())
-            && self.ancestry(object).into_iter().any(|it| self.holds_up_a_rerun(record.owner, it, time))
+            && self.keeper_of_lineage(record).is_some_and(|keeper| {
+                self.ancestry(object).into_iter().any(|it| self.holds_up_a_rerun(keeper, record.owner, it, time))
+            })
+    }
+
+    /// The living process that can run the record's task again. A worker that exits in good order leaves that to its driver.
+    fn keeper_of_lineage(&self, record: RecordId) -> Option<OwnerId> {
+        match self.lives[&record.owner.into()].ended {
+            None => Some(record.owner),
+            Some((_, End::Requested)) => self.driver_of(record.owner).filter(|&driver| self.is_alive(driver.into())),
+            Some(_) => None,
+        }
     }
 
     /// Whether an object in a rerun's lineage explains a delay. It does if it was unreachable. It also does if it had
     /// no replica, and its own task had been sent out again, could run nowhere, or found every node busy.
-    fn holds_up_a_rerun(&self, owner: OwnerId, object: ObjectId, time: Time) -> bool {
+    fn holds_up_a_rerun(&self, owner: OwnerId, creator: OwnerId, object: ObjectId, time: Time) -> bool {
         let id = object.record.task();
-        if self.replicas(object, time).is_some_and(|replicas| !replicas.is_empty()) || id.owner != owner {
+        if self.replicas(object, time).is_some_and(|replicas| !replicas.is_empty()) || id.owner != creator {
             return self.is_unreadable(owner, object, time);
         }
         let Some(task) = self.tasks.get(&id) else { return false };
@@ -230,17 +240,27 @@ impl Oracle {
             || self.nodes_with_room(owner.into(), time).all(is_busy)
     }
 
-    /// Whether the task, and every task in its lineage, may be run again and is known to give the same bytes.
+    /// Whether the task, and every task in its lineage, may be run again and is known to give the same bytes. A put or
+    /// another process's object in that lineage must be kept, unless a fault has destroyed it or a disk has been full.
     fn can_surely_be_recomputed(&self, record: RecordId) -> bool {
+        let may_keep = !self.outages.iter().any(|(_, outage)| outage.is_disk_fault());
+        let is_kept = |object: ObjectId| {
+            let is_foreign = object.record.owner != record.owner;
+            let is_intact = !self.was_destroyed(object) && self.is_alive(object.record.owner.into());
+            may_keep && is_intact && (is_foreign || self.puts.contains_key(&object)) && self.is_settled(object)
+        };
         let is_repeatable = |id: RecordId| {
             let Some(task) = self.tasks.get(&id) else { return false };
             let template = &task.template;
             let is_plain = template.kind == Kind::Function;
             let is_free = template.timeout.is_none() && !matches!(template.strategy, Strategy::OnNode { .. });
             let is_wanted = id.owner == record.owner && self.cancels_of(id).next().is_none();
-            task.is_pure && is_plain && is_free && is_wanted && self.has_retry_left(id)
+            task.is_pure && (may_keep || !task.has_refs) && is_plain && is_free && is_wanted && self.has_retry_left(id)
         };
         self.is_alive(record.owner.into())
-            && self.ancestry(record.object(0)).iter().all(|it| is_repeatable(it.record.task()))
+            && self
+                .ancestry(record.object(0))
+                .iter()
+                .all(|&it| (it.record != record && is_kept(it)) || is_repeatable(it.record.task()))
     }
 }

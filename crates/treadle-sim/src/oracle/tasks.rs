@@ -26,6 +26,8 @@ pub(super) struct Task {
     pub runs: Vec<Run>,
     /// Whether every attempt gives the same bytes. This is known only once a worker has received the task.
     pub is_pure: bool,
+    /// Whether there are refs inside the task's arguments.
+    pub has_refs: bool,
     /// Whether the task's exception may be retried. This is known only once a worker has received the task.
     pub is_flaky: bool,
     pub starts: u32,
@@ -103,6 +105,7 @@ impl Oracle {
             attempts: Vec::new(),
             runs: Vec::new(),
             is_pure: false,
+            has_refs: false,
             is_flaky: false,
             starts: 0,
             raises: 0,
@@ -136,9 +139,16 @@ impl Oracle {
                 || !self.has_created_records(worker),
             "a task with a timeout was given to a worker that owns records: {id:?}"
         );
+        let refs: Option<Vec<ObjectId>> = call.refs.iter().map(|held| held.unless_actor()).collect();
+        // A ref to an object that was not ready, or to another process's, may lead to an actor, which lineage must not keep.
+        let refs = refs.filter(|refs| refs.iter().all(|&it| it.record.owner == id.owner && self.is_settled(it)));
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
         task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None });
-        task.is_pure = call.deterministic && call.refs.is_empty() && call.end == CallEnd::Return;
+        if task.runs.len() == 1 {
+            let keeps_its_refs = call.refs.is_empty() || (refs.is_some() && call.steps == 0);
+            task.is_pure = call.deterministic && keeps_its_refs && call.end == CallEnd::Return;
+        }
+        task.has_refs = !call.refs.is_empty();
         task.is_flaky = call.end == CallEnd::Flake;
         let inputs = task.inputs.clone();
         match task.template.kind {
@@ -197,7 +207,7 @@ impl Oracle {
 
     /// The worker is about to raise an exception in the middle of this task's code.
     pub fn interrupting(&mut self, id: RecordId, worker: OwnerId) {
-        if self.cancels_of(id).next().is_none() {
+        if self.is_task(id) && self.cancels_of(id).next().is_none() {
             assert!(self.tasks[&id].template.kind == Kind::Function, "an actor's call was interrupted unasked: {id:?}");
             let has_no_owner = !self.is_alive(id.owner.into()) || self.job_has_ended(worker);
             assert!(has_no_owner, "a task was interrupted unasked, though its owner lives: {id:?}");

@@ -128,7 +128,15 @@ impl Script {
         };
         let padding = if ctx.rng.one_in(20) { ctx.draw_size() } else { 0 };
         let arguments = padded(&call, padding).into();
-        Submission { template: template.clone(), target, arguments, inputs, put_bytes: 0, nested, parent: self.task() }
+        Submission {
+            template: template.clone(),
+            target,
+            arguments,
+            inputs,
+            put_bytes: 0,
+            nested,
+            parent: self.running().map(|it| it.task),
+        }
     }
 
     pub(super) fn put(&mut self, ctx: &mut Context) {
@@ -181,6 +189,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         timeout: None,
         second_copy: !(ctx.features.options && ctx.rng.one_in(4)),
         may_be_passed: kind == Kind::Method && function == 0,
+        replaces: None,
         concurrency_group: 0,
         details: Default::default(),
         preload: Default::default(),

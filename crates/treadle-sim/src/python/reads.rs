@@ -91,7 +91,7 @@ impl Script {
         let spans = spans(waiter.objects.iter().copied());
         let step = match request {
             Request::Get { retry } => ctx.owner.get(&spans, retry),
-            Request::Inputs => ctx.owner.reread_inputs(self.task().expect("only a task has inputs")),
+            Request::Inputs => ctx.owner.reread_inputs(self.running().expect("only a task has inputs").task),
             Request::Name { claim } => {
                 ctx.owner.resolve_name(ctx.rng.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use treadle_core::owner::{Assignment, Ending, Output, Status, Target};
 use treadle_core::protocol::failure::{Failure, Interruption};
-use treadle_core::protocol::ids::{ObjectId, RecordId};
+use treadle_core::protocol::ids::{AttemptId, ObjectId, RecordId};
 use treadle_core::protocol::segment::Segment;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::time::Time;
@@ -19,7 +19,10 @@ use super::value::{Call, CallEnd, Ref, Value, spans_of};
 
 #[derive(Debug)]
 pub struct Running {
+    /// The record that the task makes.
     pub id: RecordId,
+    /// The task as its owner knows it. It differs from `id` only if the driver is making an inherited record again.
+    pub task: RecordId,
     pub template: Arc<Template>,
     pub call: Call,
     /// The records that this attempt has made.
@@ -55,7 +58,8 @@ pub struct Instance {
 
 impl Script {
     pub fn for_task(ctx: &mut Context, assignment: Assignment) -> Self {
-        let Assignment { task: id, attempt, template, target, arguments, inputs: pieces, input_ids, .. } = assignment;
+        let Assignment { task, attempt, template, target, arguments, inputs: pieces, input_ids, .. } = assignment;
+        let AttemptId { record: id, attempt } = template.stored_as(AttemptId { record: task, attempt });
         let call: Call = wire::from_bytes(&arguments).expect("arguments arrive as they were sent");
         ctx.note(format_args!("starts {id:?} {attempt:?} {call:?}"));
         let actor = match target {
@@ -74,6 +78,7 @@ impl Script {
         let (created, began) = (Vec::new(), ctx.now);
         let running = Running {
             id,
+            task,
             template,
             call,
             created,
@@ -125,7 +130,7 @@ impl Script {
     }
 
     pub fn interrupt(&mut self, task: RecordId) {
-        if let Some(running) = self.running_mut().filter(|running| running.id == task) {
+        if let Some(running) = self.running_mut().filter(|running| running.task == task) {
             running.interrupted = true;
         }
     }
@@ -144,7 +149,7 @@ impl Script {
     pub fn finish_task(mut self, ctx: &mut Context, instance: &mut Option<Instance>) {
         let ending = self.draw_ending(ctx, instance);
         let running = self.running().expect("only a task finishes");
-        let (id, took) = (running.id, ctx.now - running.began);
+        let (id, task, took) = (running.id, running.task, ctx.now - running.began);
         if running.template.kind == Kind::Actor && matches!(ending, Ending::Returned(_)) {
             *instance = Some(Instance { concurrency: ctx.rng.of([1, 1, 3]), kept: Refs::default() });
         }
@@ -163,7 +168,7 @@ impl Script {
         ctx.note(format_args!("finishes {id:?}: {ending:?}"));
         ctx.oracle.active_until(ctx.now);
         ctx.oracle.finished(id, ctx.owner.id());
-        ctx.owner.finish(ctx.local, id, ending, took);
+        ctx.owner.finish(ctx.local, task, ending, took);
         self.release_everything(ctx);
     }
 

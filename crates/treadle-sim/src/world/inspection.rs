@@ -54,13 +54,11 @@ impl World {
         };
         for message in messages.iter() {
             match (message, *to) {
-                (Message::OwnerToNode(OwnerToNode::RunTasks { specs, .. }), Endpoint::Node(node)) => {
+                (Message::OwnerToNode(OwnerToNode::RunTasks { batch, specs }), Endpoint::Node(node)) => {
                     for spec in specs {
-                        self.oracle.dispatched(
-                            RecordId { owner: *owner, serial: spec.serial, item: 0 },
-                            spec.attempt,
-                            node,
-                        );
+                        let record = RecordId { owner: *owner, serial: spec.serial, item: 0 };
+                        let made = batch.template.stored_as(AttemptId { record, attempt: spec.attempt });
+                        self.oracle.dispatched(made.record, made.attempt, node);
                     }
                 }
                 (Message::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::StandbyAccepted(records))), _) => {

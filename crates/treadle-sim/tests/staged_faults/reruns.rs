@@ -1,12 +1,11 @@
-//! A task is never run again with a ref, inside its arguments or inputs, whose object has been freed.
-//!
-//! A rerun takes new refs to its inputs in the hope that they still exist. Such a ref must not be taken for proof that
-//! its object is alive.
+//! A task that may be run again keeps what it needs, and is never run again with a ref whose object has been freed.
 
+use treadle_core::node::Event;
 use treadle_core::owner::Ending;
 use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::ids::{ObjectId, OwnerId};
 use treadle_core::protocol::task::{Returns, Template};
+use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 

@@ -22,6 +22,8 @@ pub(super) struct ResultReporter {
     queues: Map<AttemptId, VecDeque<AttemptReport>>,
     /// The queued results that are being committed, each with the job that is charged for its bytes, and those bytes.
     committing: Map<AttemptId, Option<(JobId, u64)>>,
+    /// The attempts whose results are being committed under another id, by that id.
+    replacements: Map<AttemptId, AttemptId>,
     /// The queued results that wait for standby records, each with the worker that must supply the records.
     awaiting_records: Map<AttemptId, OwnerId>,
     /// The queued results that cannot be reported as they are, each with what to report in its place, if anything.
@@ -42,6 +44,8 @@ pub(super) struct Storage {
     pub job: Option<JobId>,
     /// The job whose tasks are held back while too many of its bytes are uncommitted.
     pub charged_job: Option<JobId>,
+    /// The id under which the result is stored, if that is not its attempt's.
+    pub stored_as: Option<AttemptId>,
 }
 
 impl ResultReporter {
@@ -79,9 +83,11 @@ impl ResultReporter {
                 && segment.data.len() > storage.inline_bytes as usize
                 && !ctx.is_dead(attempt_id.record.owner)
             {
+                self.replacements.extend(storage.stored_as.map(|stored_as| (stored_as, attempt_id)));
                 self.committing.insert(attempt_id, storage.charged_job.map(|job| (job, segment.contents.bytes())));
                 self.queues.entry(attempt_id.task()).or_default();
                 let Storage { second_copy, is_already_saved, job, .. } = storage;
+                let attempt_id = storage.stored_as.unwrap_or(attempt_id);
                 request =
                     Some(CommitRequest { attempt_id, segment: segment.clone(), second_copy, is_already_saved, job });
             }
@@ -98,6 +104,7 @@ impl ResultReporter {
         attempt_id: AttemptId,
         result: Result<ReplicaLocations, NoRoom>,
     ) -> Option<(JobId, u64)> {
+        let attempt_id = self.replacements.remove(&attempt_id).unwrap_or(attempt_id);
         let charge = self.committing.remove(&attempt_id).expect("each commit ends once");
         match result {
             Ok(locations) => self.queued_output(attempt_id).body = OutputBody::Stored(Arc::new(locations)),
@@ -186,7 +193,8 @@ impl ResultReporter {
     }
 
     pub fn committing(&self) -> impl Iterator<Item = AttemptId> {
-        self.committing.keys().copied()
+        let is_stored_as_itself = |id: &&AttemptId| !self.replacements.values().any(|replacement| replacement == *id);
+        self.committing.keys().filter(is_stored_as_itself).chain(self.replacements.keys()).copied()
     }
 
     pub fn uncommitted_bytes_of(&self, job: JobId) -> u64 {

@@ -24,6 +24,8 @@ pub(super) struct DiskMonitor {
     /// When a write last made progress, or was started while no other write was running.
     write_progress_at: Time,
     write_failed_at: Option<Time>,
+    /// When the latest run of failed writes began.
+    full_since: Time,
 }
 
 impl DiskMonitor {
@@ -55,6 +57,9 @@ impl DiskMonitor {
             if has_failed { self.are_reads_failing = true } else { self.note_readable(now) }
         } else if self.writes.remove(&id) {
             self.write_progress_at = now;
+            if has_failed && self.write_failed_at.is_none_or(|at| now - at > 2 * RETRY_SPILL_AFTER) {
+                self.full_since = now;
+            }
             self.write_failed_at = if has_failed { Some(now) } else { self.write_failed_at };
         }
     }
@@ -93,6 +98,11 @@ impl DiskMonitor {
     /// Returns false for a moment after a write has failed, so that a full disk is not tried in a loop.
     pub fn may_write(&self, now: Time) -> bool {
         self.write_failed_at.is_none_or(|at| now - at >= RETRY_SPILL_AFTER)
+    }
+
+    /// Returns for how long writes had been failing when the latest one failed, if that was just now.
+    pub fn full_for(&self, now: Time) -> Option<Duration> {
+        self.write_failed_at.filter(|_| !self.may_write(now)).map(|at| at - self.full_since)
     }
 
     /// Returns whether it is futile to wait for spills to make room in memory.

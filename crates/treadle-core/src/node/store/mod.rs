@@ -187,6 +187,9 @@ impl Store {
         if spill_manager::is_nearly_full(ctx, self.parts.memory_bytes()) {
             self.reporter.request_garbage_collection(ctx, &self.parts, &self.worker_jobs);
         }
+        if let Some(full_for) = self.io.disk().full_for(ctx.now()) {
+            self.reporter.report_full_disk(ctx, &self.parts, &self.worker_jobs, full_for);
+        }
         while let Some((job, spill)) = self.spill_manager.next_spill(ctx, peers, &self.parts, self.io.disk()) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Spill(spill));
         }

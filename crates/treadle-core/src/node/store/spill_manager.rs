@@ -22,6 +22,7 @@ use crate::node::incident::Incident;
 use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::message::RequestId;
 use crate::protocol::segment::Contents;
+use crate::protocol::timing::OWNERS_MAKE_ROOM_WITHIN;
 
 /// This is few enough that the disk stays free for reads.
 const EARLY_SPILLS_AT_ONCE: usize = 3;
@@ -91,6 +92,9 @@ impl SpillManager {
         if parts.memory_bytes() <= ctx.member().store_bytes {
             let (attempt_id, part, reply_to) = self.awaiting_room.pop_front()?;
             return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));
+        }
+        if disk.full_for(ctx.now()).is_some_and(|full_for| full_for < OWNERS_MAKE_ROOM_WITHIN) {
+            return None;
         }
         let (attempt_id, part, reply_to) = self.awaiting_room.pop_back_if(|_| disk.is_unwritable(ctx.now()))?;
         parts.remove_part(attempt_id, part);

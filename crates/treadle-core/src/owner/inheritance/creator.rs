@@ -26,8 +26,6 @@ use crate::{Map, Set};
 
 /// The values that travel in one batch add up to no more than this, except for tiny values. The rest are stored.
 const INLINE_TOTAL_BYTES: usize = 1 << 20;
-/// A value this small takes no more room than the list of nodes that would hold it.
-const TINY_BYTES: usize = 256;
 /// A small value that is moved to the store for an heir is stored under an attempt number of at least this. No task has
 /// so many attempts, so the value's replicas are never mistaken for those of an attempt at the task that made it.
 const LOWEST_ATTEMPT_FOR_HEIRS: u32 = 1 << 31;
@@ -152,7 +150,9 @@ impl Creator {
             records.extend(saved.records_inside());
             let is_unstorable = recipient == Recipient::Handover && self.unstorable.contains(&id);
             match record.piece(0).filter(|_| record.piece_count() == 1) {
-                Some(value) if is_unstorable || value.len() <= room.min(inline_bytes as usize).max(TINY_BYTES) => {
+                Some(value)
+                    if is_unstorable || value.len() <= room.min(inline_bytes as usize).max(Record::TINY_BYTES) =>
+                {
                     room = room.saturating_sub(value.len());
                     saved.outcome = Outcome::Value(value.clone().into());
                     batch.saved.push(saved);

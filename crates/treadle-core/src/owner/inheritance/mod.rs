@@ -33,7 +33,7 @@ use super::session::Context;
 use crate::Set;
 use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{AttemptResult, Inheritance, SavedRecord};
+use crate::protocol::message::{AttemptResult, Inheritance, SavedRecord, SavedTask};
 use crate::protocol::time::Time;
 
 #[derive(Debug, Default)]
@@ -42,11 +42,35 @@ pub struct InheritanceProtocol {
     heir: Heir,
     takeovers: Takeovers,
     handover: Handover,
+    /// The lineage that was handed over needs objects of other workers, which the driver may have yet to borrow.
+    has_passed_refs_on: bool,
+}
+
+/// What a message means for the finished tasks that this process has inherited.
+#[derive(Debug)]
+pub enum LineageNews {
+    None,
+    Inherited(Vec<SavedTask>),
+    /// The creator has freed these records, so their tasks are not needed.
+    Freed(Vec<RecordId>),
+}
+
+/// What an exiting worker has that other processes may need.
+#[derive(Debug, Default)]
+pub struct Estate {
+    pub records: Set<RecordId>,
+    pub lineage: Vec<SavedTask>,
 }
 
 /// These methods handle the inheritance messages of other processes, and the events of `objects`.
 impl InheritanceProtocol {
-    pub fn on_message(&mut self, ctx: &mut Context, objects: &mut Objects, from: OwnerId, message: Inheritance) {
+    pub fn on_message(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        from: OwnerId,
+        message: Inheritance,
+    ) -> LineageNews {
         match message {
             Inheritance::RequestStandby { records, inline_bytes } => {
                 self.creator.on_requested(ctx, objects, from, records.unfold(), inline_bytes);
@@ -57,15 +81,18 @@ impl InheritanceProtocol {
             }
             Inheritance::StandbyAccepted(records) => self.creator.on_accepted(ctx, objects, from, records.unfold()),
             Inheritance::Freed(records) => {
-                records.unfold().into_iter().for_each(|id| _ = objects.remove_standby_record(ctx, id));
+                let mut records = records.unfold();
+                records.retain(|&id| objects.remove_standby_record(ctx, id).is_some());
+                return LineageNews::Freed(records);
             }
-            Inheritance::HandOver { id, saved, escaped, no_other_borrowers } => {
+            Inheritance::HandOver { id, saved, escaped, lineage, no_other_borrowers } => {
                 objects.accept_standby_records(ctx, from, saved);
                 escaped.iter().flat_map(|span| span.objects()).for_each(|object| objects.mark_escaped(ctx, object));
                 if no_other_borrowers {
                     self.takeovers.waive_grace_period(ctx.now(), from);
                 }
                 ctx.send_inheritance(from, Inheritance::HandedOver(id));
+                return LineageNews::Inherited(lineage);
             }
             Inheritance::HandedOver(id) => {
                 objects.confirm_request(id);
@@ -81,6 +108,7 @@ impl InheritanceProtocol {
             }
             Inheritance::LookAgain => objects.start_creator_scan(),
         }
+        LineageNews::None
     }
 
     /// Some process has become healthy, silent or dead.
@@ -162,7 +190,7 @@ impl InheritanceProtocol {
         self.handover != Handover::NotBegun
     }
 
-    /// Leaves to the driver every saved record that is `lent`, every standby record that this worker has, and the
+    /// Leaves to the driver the worker's `estate`, every standby record that this worker has, and the
     /// objects whose refs have escaped. Call this until the handover has begun, since values may have to be stored
     /// first. `may_lend_more` says whether the worker's tasks, or refs in transit, can add a borrower.
     pub fn advance_handover(
@@ -170,12 +198,12 @@ impl InheritanceProtocol {
         ctx: &mut Context,
         objects: &mut Objects,
         may_lend_more: bool,
-        lent: impl FnOnce(&Objects) -> Set<RecordId>,
+        estate: impl FnOnce(&Objects) -> Estate,
     ) {
         if self.has_handover_begun() || self.creator.is_waiting_for_store(ctx.now()) {
             return;
         }
-        let (lent, escaped) = (lent(objects), Vec::from_iter(objects.escaped()));
+        let (Estate { records: lent, lineage }, escaped) = (estate(objects), Vec::from_iter(objects.escaped()));
         let is_an_heir = !objects.standby().is_empty() || !self.heir.is_idle();
         if lent.is_empty() && escaped.is_empty() && !is_an_heir && !self.creator.has_heirs() {
             self.handover = Handover::Needless;
@@ -189,9 +217,17 @@ impl InheritanceProtocol {
         let no_other_borrowers = !may_lend_more && objects.borrowers().iter().all(|borrower| borrower == driver);
         let is_redundant =
             escaped.is_empty() && saved.iter().all(|record| self.creator.driver_has_accepted(ctx, objects, record.id));
-        ctx.send_inheritance(driver, Inheritance::HandOver { id, saved, escaped, no_other_borrowers });
+        let needed =
+            |task: &SavedTask| Vec::from_iter(task.inputs.iter().map(|it| it.span()).chain(task.nested.clone()));
+        self.has_passed_refs_on =
+            lineage.iter().flat_map(needed).any(|it| ![driver, ctx.id()].contains(&it.record.owner));
+        ctx.send_inheritance(driver, Inheritance::HandOver { id, saved, escaped, lineage, no_other_borrowers });
         self.handover = Handover::Sent { id, is_redundant };
         self.heir.check_creators(ctx, objects, &mut self.takeovers);
+    }
+
+    pub fn has_passed_refs_on(&self) -> bool {
+        self.has_passed_refs_on
     }
 
     /// Returns whether an exiting worker has finished leaving its records to the driver. [`Handover::is_over`] has the
@@ -207,8 +243,9 @@ impl InheritanceProtocol {
         self.takeovers.has_records_to_inherit()
     }
 
-    pub fn inherit_one(&mut self, ctx: &mut Context, objects: &mut Objects) {
-        self.takeovers.inherit_one(ctx, objects);
+    /// Returns the record that was inherited, if one was.
+    pub fn inherit_one(&mut self, ctx: &mut Context, objects: &mut Objects) -> Option<RecordId> {
+        self.takeovers.inherit_one(ctx, objects)
     }
 
     pub fn has_unsent(&self, objects: &Objects) -> bool {

@@ -113,12 +113,13 @@ impl Takeovers {
         !self.to_inherit.is_empty()
     }
 
-    pub fn inherit_one(&mut self, ctx: &mut Context, objects: &mut Objects) {
-        let Some(id) = self.to_inherit.pop().filter(|&id| objects.inherit(ctx, id)) else { return };
+    pub fn inherit_one(&mut self, ctx: &mut Context, objects: &mut Objects) -> Option<RecordId> {
+        let id = self.to_inherit.pop().filter(|&id| objects.inherit(ctx, id))?;
         match self.open(ctx.now(), id.owner) {
             Some(takeover) => takeover.inherited.push(id),
             None => objects.unpin_later([id]),
         }
+        Some(id)
     }
 
     pub fn defer_unclaimed_replica(

@@ -195,6 +195,14 @@ impl Objects {
         }
     }
 
+    /// Makes the driver the owner of a record that a dead worker had freed, and that a rerun wants again. The caller adds
+    /// a ref to it.
+    pub fn inherit_as_freed(&mut self, ctx: &mut Context, id: RecordId) {
+        self.table.take_ownership(id);
+        self.table.set_state(ctx, id, RecordState::Freed);
+        self.table.unpin(id);
+    }
+
     /// Makes the driver the owner of a dead worker's record, if it has the standby record. Returns whether it had. The
     /// inherited record has one pin, which the caller removes once every borrower must have registered here.
     pub fn inherit(&mut self, ctx: &mut Context, id: RecordId) -> bool {

@@ -70,7 +70,7 @@ impl HolderReports {
     }
 
     pub fn check_invariants(&self, ctx: &Context) {
-        let is_own = |(_, attempt_id, _): &(_, AttemptId, _)| attempt_id.record.owner == ctx.id();
+        let is_own = |(_, attempt_id, _): &(_, AttemptId, _)| attempt_id.record.owner == ctx.id() || ctx.is_driver();
         assert!(self.early.iter().all(is_own), "a result is expected for another process's record");
     }
 }

@@ -343,8 +343,8 @@ fn is_result_expected(
     inheritance: &InheritanceProtocol,
     attempt_id: AttemptId,
 ) -> bool {
-    attempt_id.record.owner == ctx.id()
-        && (objects.is_storing_put(attempt_id)
-            || inheritance.is_storing(attempt_id)
-            || tasks.in_flight().contains(attempt_id))
+    if attempt_id.record.owner != ctx.id() {
+        return tasks.is_replacing(attempt_id.record);
+    }
+    objects.is_storing_put(attempt_id) || inheritance.is_storing(attempt_id) || tasks.in_flight().contains(attempt_id)
 }

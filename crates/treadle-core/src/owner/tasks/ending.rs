@@ -14,9 +14,6 @@ use crate::protocol::ids::RecordId;
 use crate::protocol::message::{ChildPolicy, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::Kind;
 
-/// Beyond this many bytes, finished tasks are forgotten, and their results rely on their replicas alone.
-const MOST_LINEAGE_BYTES: usize = 256 << 20;
-
 impl Tasks {
     /// A task that has not been sent ends at once. A task that has been sent ends as its node reports, and is not retried.
     /// Another process's task is cancelled by its owner. A superseded attempt is stopped even if its task has finished.
@@ -144,6 +141,16 @@ impl Tasks {
             self.abandon(ctx, objects, placement, attempt_id);
         }
         self.set_blocked_by(ctx, objects, id, None);
+        let (template, record) = (&self.table[id].template, &objects[id]);
+        let is_stream = template.returns.yields_items();
+        let may_rerun = template.kind == Kind::Function && template.retries > 0 && template.replaces.is_none();
+        // A small value is kept for other tasks' reruns in place of its own task. A worker may yet store it for an heir.
+        let is_stored = if is_stream { self.has_repeatable_items(id) } else { !record.is_in_memory() };
+        let may_be_stored = !is_stream && !ctx.is_driver() && !record.always_travels_inline();
+        let is_kept = is_repeatable && may_rerun && (is_stored || may_be_stored);
+        if is_kept {
+            self.add_to_lineage(ctx, objects, id, is_stored);
+        }
         self.table.finish(id).iter().for_each(|input| objects.unpin(input.record));
         let task = &self.table[id];
         objects.stop_keeping_alive(ctx, task.nested_refs());
@@ -154,17 +161,15 @@ impl Tasks {
         if let Some(actor) = task.target.actor() {
             self.calls.on_call_finished(ctx, objects, actor, id.serial);
         }
-        let (template, record) = (&task.template, &objects[id]);
-        let is_stream = template.returns.yields_items();
-        let may_rerun = is_repeatable && template.kind == Kind::Function && template.retries > 0;
-        // A small value is kept for other tasks' reruns in place of its own task, unless it has refs inside.
-        let may_need_rerun =
-            if is_stream { self.has_repeatable_items(id) } else { !record.is_in_memory() || record.has_refs_inside() };
-        if !record.has_refs() {
+        if !objects[id].has_refs() {
             objects.mark_for_gc(id);
         }
-        let has_room = self.table.totals().lineage_bytes + self.input_lists.bytes() < MOST_LINEAGE_BYTES;
-        if !(may_rerun && may_need_rerun && has_room) {
+        if let Some(replaced) = task.template.replaces {
+            self.on_replacement_finished(objects, replaced.record, is_repeatable);
+        }
+        if is_kept {
+            self.forget_oldest_beyond_limit(ctx, objects);
+        } else {
             self.forget(ctx, objects, id);
         }
         if is_stream {
@@ -193,9 +198,13 @@ impl Tasks {
 
     /// Drops a finished task or a stream's item from the lineage, if it is there.
     pub fn forget(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
+        if id.owner != ctx.id() {
+            return self.forget_inherited(ctx, objects, id);
+        }
         if id.item > 0 {
             return self.forget_item(objects, id);
         }
+        self.remove_from_lineage(ctx, objects, id);
         let Some(task) = self.table.remove(id) else { return };
         self.forget_items_after(objects, id, 0);
         debug_assert!(!task.is_unfinished());

@@ -22,12 +22,16 @@
 //! - `results` and `streaming`: what an attempt's report means.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
+//! - `lineage`: what a finished task keeps alive, and which tasks are forgotten when room is short.
+//! - `inherited_tasks`: how the driver takes over a worker's lineage, and runs those tasks again.
 //! - `needed`: which tasks other processes need of a worker that is exiting.
 
 mod advancing;
 mod calls;
 mod ending;
+mod inherited_tasks;
 mod launching;
+mod lineage;
 mod missed_inputs;
 mod needed;
 mod results;
@@ -48,14 +52,16 @@ pub use self::state::call_queues::actor_died;
 pub use self::state::counter::TaskCounter;
 use self::state::functions::SentFunctions;
 use self::state::in_flight::InFlight;
+use self::state::inherited::InheritedTasks;
 use self::state::input_lists::InputLists;
+use self::state::lineage::Lineage;
 use self::state::parked::ParkedTasks;
 use self::state::partitions::Partitions;
 pub use self::state::permit::Permit;
 use self::state::streams::Streams;
 use self::state::superseded::SupersededAttempts;
 use self::state::table::TaskTable;
-pub use self::state::table::{Task, TaskState};
+pub use self::state::table::{LONG_ARGUMENT_BYTES, Task, TaskState};
 use super::objects::{Objects, RecordScan};
 use super::placement::Placement;
 use super::session::Context;
@@ -79,6 +85,8 @@ pub enum TaskEvent {
 pub struct Tasks {
     table: TaskTable,
     input_lists: InputLists,
+    lineage: Lineage,
+    inherited: InheritedTasks,
     in_flight: InFlight,
     superseded: SupersededAttempts,
     calls: CallQueues,
@@ -102,6 +110,8 @@ impl Tasks {
         Self {
             table: TaskTable::new(me),
             input_lists: Default::default(),
+            lineage: Default::default(),
+            inherited: Default::default(),
             in_flight: Default::default(),
             superseded: Default::default(),
             calls: Default::default(),
@@ -171,6 +181,8 @@ impl Tasks {
     pub fn check_invariants(&self, ctx: &Context, objects: &Objects, placement: &Placement) {
         assert!(self.events.is_empty(), "a task event has not been routed");
         self.table.check_invariants(objects);
+        let is_listed = |(id, task): (RecordId, &Task)| task.is_unfinished() == self.lineage.get(id.serial).is_none();
+        assert!(self.table.iter().all(is_listed), "the lineage does not list exactly the finished tasks");
         self.input_lists.check_invariants(objects, &self.table);
         self.in_flight.check_invariants(ctx, &self.table);
         self.calls.check_invariants(ctx, &self.table, &self.in_flight);

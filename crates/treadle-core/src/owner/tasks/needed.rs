@@ -11,10 +11,6 @@ impl Tasks {
         self.table.iter().filter(|(_, task)| task.is_unfinished())
     }
 
-    pub fn has_lineage(&self) -> bool {
-        self.table.totals().lineage_bytes > 0
-    }
-
     /// The records to which other processes may have refs, if only because a task's arguments have carried a ref there.
     pub fn lent_records(&self, objects: &Objects) -> Set<RecordId> {
         let in_arguments = self.unfinished().flat_map(|(_, task)| task.nested_refs());

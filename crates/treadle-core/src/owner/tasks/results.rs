@@ -77,6 +77,9 @@ impl Tasks {
                 self.on_constructed(ctx, objects, attempt_id, output);
                 self.events.push_back(TaskEvent::ActorConstructed(node, attempt_id));
             }
+            (AttemptResult::Succeeded(output), _) if task.template.replaces.is_some() => {
+                self.on_replacement_succeeded(ctx, objects, placement, attempt_id, output)
+            }
             (AttemptResult::Succeeded(output), _) if is_rerun => {
                 self.on_rerun_succeeded(ctx, objects, placement, attempt_id, output)
             }
@@ -95,7 +98,7 @@ impl Tasks {
             // slow machine is likelier than a hang. The rerun is therefore tried again, because failing it would lose
             // the object.
             (AttemptResult::Failed { failure: Failure::TimedOut(limit), .. }, _)
-                if kind == Kind::Function && is_rerun =>
+                if kind == Kind::Function && (is_rerun || task.template.replaces.is_some()) =>
             {
                 Arc::make_mut(&mut task.template).timeout = Some(limit.saturating_mul(2));
                 self.try_again(ctx, objects, placement, id);

@@ -206,13 +206,15 @@ impl Tasks {
 
 /// These methods compute lost items again.
 impl Tasks {
-    pub(super) fn has_repeatable_items(&self, task: RecordId) -> bool {
+    pub fn has_repeatable_items(&self, task: RecordId) -> bool {
         self.streams.repeatable_items(task).next().is_some()
     }
 
     /// Whether the record's task is unfinished and, if the record is an item, some attempt has yet to come to that item.
     pub fn is_being_computed(&self, id: RecordId) -> bool {
-        let Some(task) = self.table.get(id.task()).filter(|task| task.is_unfinished()) else { return false };
+        let Some(task) = self.table.get(id.task()).filter(|task| task.is_unfinished()) else {
+            return self.is_replacing(id);
+        };
         id.item == 0
             || task.state() != TaskState::Placed
             || self.in_flight.of(id.serial).iter().any(|attempt| attempt.yielded.count < id.item)

@@ -107,16 +107,16 @@ impl Tasks {
         }
     }
 
-    /// A finished task does not keep the refs inside its arguments alive. If this process has released one of those refs
-    /// since, its object may no longer exist, and so the task cannot be run again. The same goes for the refs inside an
-    /// input that this process has freed from its memory, because a node may still have that input in its cache.
+    /// A finished task does not keep alive everything that it needs. If this process has released such an object since,
+    /// the object may no longer exist, and so the task cannot be run again. The same goes for an input that this process
+    /// has freed from its memory.
     pub fn forget_if_its_refs_are_gone(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
-        let is_alive = |span: &Span| objects.get(span.record).is_some_and(|record| record.keeps_alive(span.indices()));
+        let is_alive = |span: Span| objects.get(span.record).is_some_and(|record| record.keeps_alive(span.indices()));
         let is_freed_from_memory = |input: ObjectId| {
             objects.get(input.record).is_some_and(|record| record.is_in_memory() && record.has_freed_piece(input.index))
         };
         let has_lost_refs =
-            |task: &Task| !task.nested_refs().iter().all(is_alive) || self.inputs(task).any(is_freed_from_memory);
+            |task: &Task| !self.unheld_needs(id, task).all(is_alive) || self.inputs(task).any(is_freed_from_memory);
         if self.table.get(id).is_some_and(|task| !task.is_unfinished() && has_lost_refs(task)) {
             self.forget(ctx, objects, id);
         }
@@ -126,6 +126,9 @@ impl Tasks {
     ///
     /// The record may be a stream's item. If its generator is running and has passed that item, a second attempt is made.
     pub fn rerun(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, record: RecordId) {
+        if record.owner != ctx.id() {
+            return self.submit_replacement(ctx, objects, placement, record);
+        }
         let id = record.task();
         if self.is_unfinished(id) {
             return self.repeat_running_stream(ctx, objects, placement, id);
@@ -140,6 +143,7 @@ impl Tasks {
         }
         self.table.reopen(id);
         self.keep_dependencies_alive(ctx, objects, id);
+        self.remove_from_lineage(ctx, objects, id);
         self.advance(ctx, objects, placement, id);
         objects.release_all(ctx, &inputs);
     }

@@ -23,11 +23,12 @@ use std::time::Duration;
 use self::queue::TaskQueue;
 use self::retirement::Retirement;
 use self::unread_items::UnreadItems;
-use super::inheritance::InheritanceProtocol;
+use super::inheritance::{Estate, InheritanceProtocol};
 use super::objects::{Objects, Record};
 use super::reads::RereadResult;
 use super::session::Context;
 use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimits};
+use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
 use crate::protocol::message::{
@@ -36,7 +37,6 @@ use crate::protocol::message::{
 };
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
-use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub struct Worker {
@@ -91,7 +91,7 @@ pub struct OwnTasks {
     pub are_any_unfinished: bool,
     /// Whether an unfinished task or a living actor must not end with the worker.
     pub are_any_awaited: bool,
-    /// Whether a finished task is kept so that its result can be computed again.
+    /// Whether a finished task is kept for reruns, and cannot be handed over.
     pub has_lineage: bool,
 }
 
@@ -494,15 +494,14 @@ impl Worker {
         halted.flat_map(|task| &task.children).chain(&self.children_of_orphan).copied()
     }
 
-    /// Ends the program, hands over and then exits, as soon as the node's request allows each step. `lent` lists the
-    /// records to which other processes may have refs.
+    /// Ends the program, hands over and then exits, as soon as the node's request allows each step.
     pub fn exit_if_ready(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         inheritance: &mut InheritanceProtocol,
         own_tasks: OwnTasks,
-        lent: impl FnOnce(&Objects) -> Set<RecordId>,
+        estate: impl FnOnce(&Objects) -> Estate,
     ) {
         let Some(policy) = self.retirement.policy() else { return };
         let in_transit = objects.in_transit();
@@ -523,7 +522,7 @@ impl Worker {
         if !self.retirement.has_program_stopped() || is_needed || objects.has_unstored_puts() {
             return;
         }
-        inheritance.advance_handover(ctx, objects, may_lend_more, lent);
+        inheritance.advance_handover(ctx, objects, may_lend_more, estate);
         if inheritance.is_handover_over(ctx, policy < RetirePolicy::BeforeItsNodeLeaves) {
             self.retirement.exit(ctx);
         }

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 
 use super::{OwnTasks, Worker};
-use crate::owner::inheritance::InheritanceProtocol;
+use crate::owner::inheritance::{Estate, InheritanceProtocol};
 use crate::owner::objects::Objects;
 use crate::owner::samples::{other_worker, sample_record};
 use crate::owner::session::Context;
@@ -36,7 +36,10 @@ impl IdleWorker {
         self.worker.on_retire(&mut self.ctx, when);
         let Self { ctx, objects, inheritance, worker } = self;
         for _ in 0..2 {
-            worker.exit_if_ready(ctx, objects, inheritance, OwnTasks::default(), |it| it.lent_records([].into_iter()));
+            worker.exit_if_ready(ctx, objects, inheritance, OwnTasks::default(), |objects| Estate {
+                records: objects.lent_records([].into_iter()),
+                lineage: Vec::new(),
+            });
             worker.on_wound_down(ctx);
         }
         worker.retire_policy().is_none()

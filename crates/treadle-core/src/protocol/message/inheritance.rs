@@ -3,11 +3,15 @@
 //! The *creator* is the worker that owns a record. An *heir* is a process that keeps a standby copy of the record's
 //! metadata. If the creator dies, the heirs give their copies to the driver, which becomes the owner.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::{IdRuns, RefsByPiece, RequestId, Sources};
-use crate::protocol::ids::{Attempt, OwnerId, RecordId, Span};
+use crate::protocol::ids::{Attempt, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::outcome::Outcome;
+use crate::protocol::task::{Function, Template};
+use crate::protocol::wire::Blob;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Inheritance {
@@ -26,7 +30,14 @@ pub enum Inheritance {
     /// From a worker to the driver: asks the driver to keep standby copies of these records. `no_other_borrowers` means
     /// that the worker is exiting, and that no process but the driver borrows from it. Answered by `HandedOver`.
     /// The driver keeps the `escaped` objects until the job ends, because refs to them were pickled by hand.
-    HandOver { id: RequestId, saved: Vec<SavedRecord>, escaped: Vec<Span>, no_other_borrowers: bool },
+    /// `lineage` has the tasks that could make the records again, each after the tasks that make its inputs.
+    HandOver {
+        id: RequestId,
+        saved: Vec<SavedRecord>,
+        escaped: Vec<Span>,
+        lineage: Vec<SavedTask>,
+        no_other_borrowers: bool,
+    },
     /// From the driver to a worker, in answer to `HandOver`: says that the driver has the records.
     HandedOver(RequestId),
 
@@ -54,6 +65,19 @@ pub struct SavedRecord {
     pub outcome: Outcome,
     pub nested: RefsByPiece,
     pub one_copy: bool,
+}
+
+/// Everything that the driver needs in order to run a worker's finished task again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedTask {
+    pub id: RecordId,
+    pub template: Arc<Template>,
+    pub function: Arc<Function>,
+    pub arguments: Blob,
+    pub inputs: Vec<ObjectId>,
+    /// The refs inside the arguments and inside the function.
+    pub nested: Vec<Span>,
+    pub digest: u64,
 }
 
 impl SavedRecord {

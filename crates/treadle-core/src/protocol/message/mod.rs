@@ -18,7 +18,7 @@ mod work;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::inheritance::{Inheritance, SavedRecord};
+pub use self::inheritance::{Inheritance, SavedRecord, SavedTask};
 pub use self::nodes::{
     DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult,
     RESERVE_FROM_BYTES, Redirect, RepairOrigin,

@@ -68,6 +68,9 @@ pub enum NodeToOwner {
     /// To the owners of this node's replicas, when its store is nearly full: asks them to run Python's cycle collector,
     /// since refs in unreachable cycles keep objects alive.
     CollectGarbage,
+    /// To the owners of this node's replicas, when its disk takes no more: asks them to free what they keep only for
+    /// reruns. `is_urgent` means that an earlier request has not made enough room.
+    DiskFull { is_urgent: bool },
     /// Answers `FlushReports`.
     ReportsFlushed(RequestId),
     /// Answers `ListBarrierParticipants`, with the further endpoints that must answer the borrow barrier.
@@ -145,7 +148,7 @@ pub enum NodeToOwner {
 /// exits only after the driver has the records that other processes need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RetirePolicy {
-    /// The worker exits as for `WhenItsTasksEnd`, but stays while it could compute again what another process borrows.
+    /// The worker exits as for `WhenItsTasksEnd`, but stays while it could compute a borrowed stream again.
     WhenUnneeded,
     /// The worker exits when the tasks and the actors that it created have ended.
     WhenItsTasksEnd,

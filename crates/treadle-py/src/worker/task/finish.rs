@@ -45,9 +45,10 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
 }
 
 pub fn with_value(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
+    let record = task.get().template.replaces.map_or(task.get().record, |replaced| replaced.record);
     let encoded =
         encode_returns(task.get(), value).and_then(|values| refuse_result_if_cancelled(task.get()).map(|()| values));
-    match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), task.get().record, &mut values)?, values))) {
+    match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), record, &mut values)?, values))) {
         Ok((output, _holding_the_nested_refs)) => end(task.py(), task.get(), Ending::Returned(output)),
         Err(error) => with_error(task, error),
     }

@@ -19,6 +19,8 @@ use crate::serial_map::SerialMap;
 
 /// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
 const TASK_BYTES: usize = 400;
+/// Arguments of more than this many bytes are long. They are put instead if the lineage has too many of them.
+pub const LONG_ARGUMENT_BYTES: usize = 1 << 10;
 const LEAST_CAPACITY: usize = 1024;
 
 #[derive(Debug)]
@@ -121,6 +123,10 @@ impl Task {
         self.dependencies.as_ref()
     }
 
+    pub fn arguments(&self) -> &[u8] {
+        &self.arguments
+    }
+
     pub fn inline_inputs(&self) -> &[ObjectId] {
         &self.inline_inputs
     }
@@ -180,6 +186,8 @@ pub struct Totals {
     pub put_bytes: usize,
     /// The memory that the finished tasks take in this process.
     pub lineage_bytes: usize,
+    /// The part of `lineage_bytes` that is long arguments.
+    pub long_argument_bytes: usize,
 }
 
 impl Totals {
@@ -196,6 +204,9 @@ impl Totals {
             }
         } else {
             operation(&mut self.lineage_bytes, task.bytes());
+            if task.arguments.len() > LONG_ARGUMENT_BYTES {
+                operation(&mut self.long_argument_bytes, task.arguments.len());
+            }
         }
     }
 }

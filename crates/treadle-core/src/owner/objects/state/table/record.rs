@@ -141,6 +141,14 @@ pub enum SearchResult {
 }
 
 impl Record {
+    /// A value this small takes no more room than the list of nodes that would hold it.
+    pub const TINY_BYTES: usize = 256;
+
+    /// Whether the record's value is in this process's memory, and is never stored for the sake of an heir.
+    pub fn always_travels_inline(&self) -> bool {
+        self.piece_count() == 1 && self.piece(0).is_some_and(|value| value.len() <= Self::TINY_BYTES)
+    }
+
     pub(super) fn rare(&mut self) -> &mut RareFields {
         self.rare.get_or_insert_default()
     }

@@ -1,0 +1,118 @@
+//! What a finished task keeps alive so that it can be run again, and which tasks are forgotten when room is short.
+//!
+//! A task in the lineage keeps everything that it needs and that cannot be computed again: puts, other processes' objects
+//! and the refs inside its arguments. It also keeps any input that has refs inside, so a rerun is never given a ref whose
+//! object has been freed. It keeps no actor alive, because a program counts on an actor's end to free resources.
+
+use super::Tasks;
+use super::state::lineage::Needs;
+use super::state::table::{Task, Totals};
+use crate::Set;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::protocol::ids::{RecordId, Span};
+
+/// Beyond this many bytes, not counting long arguments, the oldest tasks are forgotten.
+const MOST_LINEAGE_BYTES: usize = 256 << 20;
+/// Once the lineage has this many bytes of long arguments, those of new tasks go to the store. The tasks that are in the
+/// backlog by then still bring theirs, so the limit on all of them leaves room for a full backlog.
+const STORE_ARGUMENTS_FROM_BYTES: usize = 64 << 20;
+const MOST_ARGUMENT_BYTES: usize = 1 << 30;
+
+/// Whether keeping these objects alive is sure to keep alive neither an actor nor the task's own result.
+fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> bool {
+    let (mut inside, mut seen) = (Vec::new(), Set::default());
+    let mut is_harmless = |id: RecordId, inside: &mut Vec<RecordId>| {
+        let Some(record) = objects.get(id).filter(|_| id.task() != task) else { return false };
+        if record.has_refs_inside() && seen.insert(id) {
+            inside.extend(record.nested_refs().iter().flat_map(|(_, spans)| spans).map(|span| span.record));
+        }
+        if objects.owns(id) {
+            return !record.is_living_actor() && !record.is_pending();
+        }
+        // An actor's record has no heir, is never stored, and is no run of puts.
+        objects.standby().get(id).is_some() || record.locations().is_some() || id.is_run_of_puts()
+    };
+    if !spans.iter().all(|span| is_harmless(span.record, &mut inside)) {
+        return false;
+    }
+    while let Some(id) = inside.pop() {
+        if !is_harmless(id, &mut inside) {
+            return false;
+        }
+    }
+    true
+}
+
+impl Tasks {
+    /// Whether a long argument should be put, and not be kept in this process's memory with its task.
+    pub fn prefers_stored_arguments(&self) -> bool {
+        self.table.totals().long_argument_bytes >= STORE_ARGUMENTS_FROM_BYTES
+    }
+
+    /// Enters a task that is finishing in the lineage. Call this while the task still keeps its dependencies alive. If
+    /// its result is only in this process's memory, a rerun is so unlikely that the task keeps nothing alive.
+    pub(super) fn add_to_lineage(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId, is_stored: bool) {
+        let (task, mut needs) = (&self.table[id], Needs::default());
+        for span in self.inputs(task).map(|input| input.span()) {
+            let record = &objects[span.record];
+            // The driver keeps its small values for as long as any task names them. A worker may have to hand them over.
+            let can_be_had = if record.is_in_memory() { ctx.is_driver() } else { record.has_task() };
+            if span.record.owner == ctx.id() && can_be_had && !record.has_refs_inside() {
+                continue;
+            }
+            let is_held = is_stored && (!objects.owns(span.record) || may_hold(objects, id, &[span]));
+            if is_held { needs.held.push(span) } else { needs.unheld.push(span) }
+        }
+        let nested = task.nested_refs();
+        needs.holds_nested_refs = is_stored && !nested.is_empty() && may_hold(objects, id, nested);
+        objects.keep_alive(ctx, &needs.held);
+        if needs.holds_nested_refs {
+            objects.keep_alive(ctx, nested);
+        }
+        self.lineage.insert(id.serial, needs);
+    }
+
+    /// Releases what a task in the lineage keeps alive. The task is about to be run again or to be forgotten.
+    pub(super) fn remove_from_lineage(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
+        let Some(Needs { held, holds_nested_refs, .. }) = self.lineage.remove(id.serial) else { return };
+        objects.stop_keeping_alive(ctx, &held);
+        if holds_nested_refs {
+            objects.stop_keeping_alive(ctx, self.table[id].nested_refs());
+        }
+    }
+
+    /// The objects that a finished task needs, and that only something else keeps alive.
+    pub(super) fn unheld_needs<'a>(&'a self, id: RecordId, task: &'a Task) -> impl Iterator<Item = Span> {
+        let nested = |needs: &Needs| if needs.holds_nested_refs { &[][..] } else { task.nested_refs() };
+        self.lineage.get(id.serial).into_iter().flat_map(move |needs| needs.unheld.iter().chain(nested(needs))).copied()
+    }
+
+    pub(super) fn forget_oldest_beyond_limit(&mut self, ctx: &Context, objects: &mut Objects) {
+        while let Some(oldest) = self.lineage.oldest() {
+            let Totals { lineage_bytes, long_argument_bytes, .. } = *self.table.totals();
+            let other_bytes = lineage_bytes - long_argument_bytes + self.lineage.bytes() + self.input_lists.bytes();
+            if other_bytes < MOST_LINEAGE_BYTES && long_argument_bytes < MOST_ARGUMENT_BYTES {
+                return;
+            }
+            self.give_up_on(ctx, objects, ctx.own_record(oldest));
+        }
+    }
+
+    /// A node's disk is full. Forgets the older half of the tasks that keep objects alive, or all of them if `is_urgent`.
+    pub fn make_room_on_disks(&mut self, ctx: &Context, objects: &mut Objects, is_urgent: bool) {
+        let count = self.lineage.holding().len().div_ceil(if is_urgent { 1 } else { 2 });
+        let own = self.lineage.holding().take(count).map(|serial| ctx.own_record(serial));
+        for id in own.chain(self.inherited.wanted().filter(|_| is_urgent)).collect::<Vec<_>>() {
+            self.give_up_on(ctx, objects, id);
+        }
+    }
+
+    /// Forgets a task whose result may be waiting for a rerun.
+    fn give_up_on(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
+        self.forget(ctx, objects, id);
+        if objects.unavailable().contains(id) {
+            objects.examine_soon(id);
+        }
+    }
+}

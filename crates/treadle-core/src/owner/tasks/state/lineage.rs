@@ -1,0 +1,61 @@
+//! The finished tasks that are kept so that they can be run again, oldest first, and what each of them keeps alive.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::protocol::ids::Span;
+
+#[derive(Debug, Default)]
+pub struct Lineage {
+    by_serial: BTreeMap<u64, Needs>,
+    /// The tasks that keep some object alive.
+    holding: BTreeSet<u64>,
+    bytes: usize,
+}
+
+/// What a rerun needs, apart from the inputs that can be computed again.
+#[derive(Debug, Default)]
+pub struct Needs {
+    /// The inputs that the task keeps alive.
+    pub held: Vec<Span>,
+    /// The inputs that it does not keep alive. It can be run again only while something else does.
+    pub unheld: Vec<Span>,
+    /// Whether it keeps the refs inside its arguments alive. If not, the same goes for those.
+    pub holds_nested_refs: bool,
+}
+
+impl Needs {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.held[..]) + size_of_val(&self.unheld[..])
+    }
+}
+
+impl Lineage {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn get(&self, serial: u64) -> Option<&Needs> {
+        self.by_serial.get(&serial)
+    }
+
+    pub fn oldest(&self) -> Option<u64> {
+        self.by_serial.keys().next().copied()
+    }
+
+    pub fn holding(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.holding.iter().copied()
+    }
+
+    pub fn insert(&mut self, serial: u64, needs: Needs) {
+        self.holding.extend((needs.holds_nested_refs || !needs.held.is_empty()).then_some(serial));
+        self.bytes += needs.bytes();
+        self.by_serial.insert(serial, needs);
+    }
+
+    pub fn remove(&mut self, serial: u64) -> Option<Needs> {
+        let needs = self.by_serial.remove(&serial)?;
+        self.holding.remove(&serial);
+        self.bytes -= needs.bytes();
+        Some(needs)
+    }
+}
