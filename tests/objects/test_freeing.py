@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import random
 import signal
 
 import psutil
@@ -51,8 +52,10 @@ def test_a_long_list_of_refs_lives_as_long_as_the_task_that_was_given_it(gate):
         gate.hold()
         return treadle.get(refs), refs[:20]
 
-    values = [os.urandom(4 * KIB) for _ in range(2000)]
-    pieces = echo.options(num_returns=2000).remote(values)
+    def make_values():
+        return [random.Random(seed).randbytes(4 * KIB) for seed in range(2000)]
+
+    values, pieces = make_values(), treadle.remote(num_returns=2000)(make_values).remote()
     result = read_later.remote(pieces[::2])
     del pieces
     gate.wait_for()

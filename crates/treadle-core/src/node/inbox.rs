@@ -208,6 +208,7 @@ impl Node {
             OwnerToNode::DeleteOrphans { reported_up_to, attempt_ids } => {
                 store.remove_orphans(PartId(reported_up_to), &attempt_ids)
             }
+            OwnerToNode::KeepsLineage => store.add_lineage_keeper(ctx, owner),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),
             OwnerToNode::DependsOnAbsentNodes { id, answer } => replicator.on_owner_answered(ctx, owner, id, answer),

@@ -161,7 +161,7 @@ impl Owner {
             DamagedPieces { attempt_id, pieces } => recovery.on_damaged_pieces(objects, node, attempt_id, pieces),
             DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(ctx, node, stalled_for, copies),
             CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
-            DiskFull { is_urgent } => self.on_disk_full(is_urgent, true),
+            DiskFull { is_urgent } => tasks.make_room_on_disks(ctx, objects, is_urgent),
             DiskRecovered => recovery.on_disk_stall_ended(objects, node),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
@@ -202,16 +202,6 @@ impl Owner {
             Report(operation, report) => queries.on_report(ctx, operation, *report),
             Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),
             History(operation, page) => ctx.answer(operation, Answer::History(page)),
-        }
-    }
-
-    fn on_disk_full(&mut self, is_urgent: bool, tells_borrowers: bool) {
-        let Self { ctx, objects, tasks, .. } = self;
-        tasks.make_room_on_disks(ctx, objects, is_urgent);
-        for borrower in objects.borrowers().iter().filter(|_| tells_borrowers) {
-            if ctx.has_credit(borrower) {
-                ctx.send_to_owner(borrower, OwnerToOwner::DiskFull { is_urgent });
-            }
         }
     }
 
@@ -290,8 +280,6 @@ impl Owner {
 
             SubscribeToReads(task) => tasks.on_subscribe_to_reads(ctx, from, task),
             ItemsRead { task, count } => worker.on_items_read(ctx, task, count),
-            // The driver also counts borrows of records that workers own.
-            DiskFull { is_urgent } => self.on_disk_full(is_urgent, self.ctx.is_driver()),
             CollectGarbage => _ = objects.request_cycle_collection(ctx),
 
             Explain(operation, target) => {

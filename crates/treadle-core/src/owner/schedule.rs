@@ -209,7 +209,7 @@ impl Owner {
             }
             Worklist::RecordsToInherit => {
                 if let Some(id) = inheritance.inherit_one(ctx, objects) {
-                    tasks.on_record_inherited(objects, id);
+                    tasks.on_record_inherited(ctx, objects, id);
                 }
             }
             Worklist::CreatorScan => objects.scan_one_creator(ctx),

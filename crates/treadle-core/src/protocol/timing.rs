@@ -175,8 +175,8 @@ pub const RETRY_SPILL_AFTER: Duration = Duration::from_secs(1);
 pub const RETRY_COMPACTION_AFTER: Duration = Duration::from_secs(10);
 /// A piece that could not be read for this long is copied again from another holder. It is not deleted.
 pub const REPLACE_UNREADABLE_AFTER: Duration = GIVE_UP_AFTER;
-/// A store whose disk has just filled up refuses nothing for this long, while owners free what they keep only for reruns.
-/// They are asked twice in this time.
+/// If processes keep objects only for reruns, a store whose disk has just filled up refuses nothing for this long.
+/// They are asked twice in this time to free those objects.
 pub const OWNERS_MAKE_ROOM_WITHIN: Duration = RETRY_SPILL_AFTER.saturating_mul(2);
 /// How long a fetch stays with the last holder of a piece, if that holder answers probes while its link is failing.
 pub const LAST_HOLDER_WAIT: Duration = Duration::from_secs(7);

@@ -363,12 +363,16 @@ impl Cluster {
 
     /// Runs until a worker starts a task, which must be this one, and returns that worker.
     pub fn start_attempt(&mut self, task: RecordId) -> OwnerId {
-        let (worker, assignment) = self.run_until(|cluster| {
-            let mut workers = cluster.processes.iter_mut();
-            workers.find_map(|(&id, (owner, _))| Some((id, owner.next_task(cluster.now)?)))
-        });
+        let (worker, assignment) = self.start_next_attempt();
         assert_eq!(assignment.task, task);
         worker
+    }
+
+    pub fn start_next_attempt(&mut self) -> (OwnerId, owner::Assignment) {
+        self.run_until(|cluster| {
+            let mut workers = cluster.processes.iter_mut();
+            workers.find_map(|(&id, (owner, _))| Some((id, owner.next_task(cluster.now)?)))
+        })
     }
 
     /// Submits a task with one return to this machine's node, and returns it with the worker that has started it.

@@ -1,7 +1,7 @@
 //! A task that may be run again keeps what it needs, and is never run again with a ref whose object has been freed.
 
 use treadle_core::node::Event;
-use treadle_core::owner::Ending;
+use treadle_core::owner::{Assignment, Ending};
 use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::ids::{ObjectId, OwnerId};
 use treadle_core::protocol::task::{Returns, Template};
@@ -34,12 +34,11 @@ fn run_task(
     task.object(0)
 }
 
-fn free(cluster: &mut Cluster, borrower: OwnerId, object: ObjectId) {
+fn release(cluster: &mut Cluster, borrower: OwnerId, object: ObjectId) {
     for process in [borrower, cluster.driver] {
         cluster.owner(process).release(object.span());
     }
     cluster.run_for(seconds(3));
-    assert_eq!(cluster.replicas(object), []);
 }
 
 fn destroy(cluster: &mut Cluster, machine: usize) {
@@ -49,43 +48,38 @@ fn destroy(cluster: &mut Cluster, machine: usize) {
     cluster.run_for(seconds(1));
 }
 
-fn assert_is_lost_without_a_rerun(cluster: &mut Cluster, owner: OwnerId, object: ObjectId) {
-    assert_eq!(cluster.owner(owner).census().reruns, u64::from(!owner.is_driver()));
-    assert_eq!(cluster.get(owner, object), Err(Failure::Lost { object, cause: Loss::NoCopy }.into()));
+/// Runs the next task that starts, which must be one that makes this object again.
+fn run_again(cluster: &mut Cluster, object: ObjectId) {
+    let (worker, Assignment { task, template, .. }) = cluster.start_next_attempt();
+    assert_eq!(template.replaces.map_or(task, |replaced| replaced.record), object.record);
+    cluster.finish(worker, task, Ending::Returned(output(object.record, 1, LARGE, &[])));
 }
 
 #[test]
-fn an_owner_does_not_take_a_freed_object_for_alive_because_another_process_borrows_it_for_a_rerun() {
-    let (mut cluster, worker, object) = start_with_a_borrowed_object();
-    let driver = cluster.driver;
-    run_task(&mut cluster, worker, 2, &[object], &[]);
-    let result = run_task(&mut cluster, driver, 3, &[], &[object]);
-    free(&mut cluster, worker, object);
+fn a_borrowed_input_and_a_ref_inside_an_argument_are_kept_for_as_long_as_the_results() {
+    for is_nested_by_worker in [false, true] {
+        let (mut cluster, worker, object) = start_with_a_borrowed_object();
+        assert_eq!(cluster.get(worker, object), Ok(()));
+        let caller = if is_nested_by_worker { worker } else { cluster.driver };
+        let holders: Vec<usize> = cluster.replicas(object).iter().map(|&(machine, _)| machine).collect();
+        let first = run_task(&mut cluster, worker, 2, &[object], &[]);
+        let second = run_task(&mut cluster, caller, 3, &[], &[object]);
+        release(&mut cluster, worker, object);
+        assert_eq!(cluster.replicas(object).len(), holders.len());
 
-    // The pauses keep the worker from learning that the object is gone, and so from releasing it again.
-    cluster.paused.insert(driver.into());
-    destroy(&mut cluster, 2);
-    cluster.paused = [worker.into()].into();
-    cluster.run_for(seconds(1));
-    destroy(&mut cluster, 3);
-    assert_is_lost_without_a_rerun(&mut cluster, driver, result);
+        for (machine, owner, result) in [(2, worker, first), (3, caller, second)] {
+            destroy(&mut cluster, machine);
+            run_again(&mut cluster, result);
+            assert_eq!(cluster.get(owner, result), Ok(()));
+            cluster.owner(owner).release(result.span());
+        }
+        cluster.run_for(seconds(3));
+        assert_eq!(cluster.replicas(object), []);
+    }
 }
 
 #[test]
-fn a_borrower_does_not_take_a_freed_object_for_alive_because_it_borrows_it_for_a_rerun() {
-    let (mut cluster, worker, object) = start_with_a_borrowed_object();
-    run_task(&mut cluster, worker, 2, &[object], &[]);
-    let result = run_task(&mut cluster, worker, 3, &[], &[object]);
-    free(&mut cluster, worker, object);
-
-    cluster.paused.insert(cluster.driver.into());
-    destroy(&mut cluster, 2);
-    destroy(&mut cluster, 3);
-    assert_is_lost_without_a_rerun(&mut cluster, worker, result);
-}
-
-#[test]
-fn a_task_is_not_run_again_on_a_piece_that_was_freed_with_the_refs_inside_it() {
+fn a_piece_that_has_refs_inside_is_kept_with_their_objects_for_a_task_that_read_it() {
     let mut cluster = Cluster::start(3);
     let driver = cluster.driver;
     let producer = cluster.submit(driver, cluster.template(1, Returns::Fixed(2)));
@@ -95,8 +89,69 @@ fn a_task_is_not_run_again_on_a_piece_that_was_freed_with_the_refs_inside_it() {
     cluster.finish(worker, producer, Ending::Returned(output(producer, 2, SMALL, &[inside])));
     let result = run_task(&mut cluster, driver, 2, &[producer.object(0)], &[]);
     cluster.owner(driver).release(producer.object(0).span());
-    free(&mut cluster, worker, inside);
+    release(&mut cluster, worker, inside);
 
     destroy(&mut cluster, 2);
-    assert_is_lost_without_a_rerun(&mut cluster, driver, result);
+    run_again(&mut cluster, result);
+    assert_eq!([result, inside].map(|object| cluster.get(driver, object)), [Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_task_is_not_run_again_with_a_ref_that_it_could_not_keep_and_that_has_been_freed() {
+    // The worker has never learnt what the borrowed object is, so the ref could be an actor's handle.
+    let (mut cluster, worker, object) = start_with_a_borrowed_object();
+    let result = run_task(&mut cluster, worker, 3, &[], &[object]);
+    release(&mut cluster, worker, object);
+    assert_eq!(cluster.replicas(object), []);
+
+    destroy(&mut cluster, 3);
+    assert_eq!(cluster.owner(worker).census().reruns, 0);
+    assert_eq!(cluster.get(worker, result), Err(Failure::Lost { object: result, cause: Loss::NoCopy }.into()));
+}
+
+#[test]
+fn the_driver_runs_the_chain_of_tasks_of_a_worker_that_has_exited_again() {
+    let mut cluster = Cluster::start(5);
+    let driver = cluster.driver;
+    let (parent, creator) = cluster.start_task(driver, 1);
+    let put = cluster.put(creator, SMALL);
+    let first = run_task(&mut cluster, creator, 2, &[put], &[]);
+    let last = run_task(&mut cluster, creator, 3, &[first], &[]);
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[last])));
+    [put, first, last].iter().for_each(|object| cluster.owner(creator).release(object.span()));
+    cluster.tell(cluster.node_id(1), Event::DrainWithin(DEFAULT_DRAIN_TIMEOUT));
+    cluster.run_for(DEAD_BORROWER_GRACE * 2);
+    assert!(cluster.node(1).is_none() && cluster.replicas(first).is_empty());
+
+    destroy(&mut cluster, 3);
+    run_again(&mut cluster, first);
+    run_again(&mut cluster, last);
+    assert_eq!(cluster.get(driver, last), Ok(()));
+
+    cluster.owner(driver).release(parent.span(0..1));
+    cluster.run_for(seconds(3));
+    assert_eq!((cluster.owner(driver).census().owned_records, cluster.replicas(last)), (0, Vec::new()));
+}
+
+#[test]
+fn a_small_result_that_was_stored_for_an_heir_is_computed_again() {
+    let mut cluster = Cluster::start(4);
+    let (parent, creator) = cluster.start_task(cluster.driver, 1);
+    let child = cluster.submit(creator, cluster.template(1, Returns::Fixed(2)));
+    cluster.owner(creator).set_blocked(true);
+    let worker = cluster.start_attempt(child);
+    cluster.finish(worker, child, Ending::Returned(output(child, 2, SMALL, &[])));
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(1)])));
+    cluster.tell(cluster.node_id(1), Event::DrainWithin(DEFAULT_DRAIN_TIMEOUT));
+    cluster.run_for(seconds(10));
+
+    let holders: Vec<usize> = cluster.replicas(child.object(1)).iter().map(|&(machine, _)| machine).collect();
+    let spare = (0..4).find(|machine| *machine != 1 && !holders.contains(machine)).expect("one node has no replica");
+    cluster.move_driver(spare);
+    let nodes: Vec<_> = holders.iter().map(|&machine| cluster.node_id(machine)).collect();
+    nodes.iter().for_each(|&node| cluster.kill_node(node));
+    nodes.iter().for_each(|&node| cluster.prove_dead(node));
+    let (worker, Assignment { task, .. }) = cluster.start_next_attempt();
+    cluster.finish(worker, task, Ending::Returned(output(child, 2, SMALL, &[])));
+    assert_eq!(cluster.get(cluster.driver, child.object(1)), Ok(()));
 }

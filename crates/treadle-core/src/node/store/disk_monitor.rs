@@ -24,8 +24,8 @@ pub(super) struct DiskMonitor {
     /// When a write last made progress, or was started while no other write was running.
     write_progress_at: Time,
     write_failed_at: Option<Time>,
-    /// When the latest run of failed writes began.
-    full_since: Time,
+    /// When the latest run of failed writes began, unless a write has succeeded since.
+    full_since: Option<Time>,
 }
 
 impl DiskMonitor {
@@ -57,9 +57,8 @@ impl DiskMonitor {
             if has_failed { self.are_reads_failing = true } else { self.note_readable(now) }
         } else if self.writes.remove(&id) {
             self.write_progress_at = now;
-            if has_failed && self.write_failed_at.is_none_or(|at| now - at > 2 * RETRY_SPILL_AFTER) {
-                self.full_since = now;
-            }
+            let continues_run = self.write_failed_at.is_some_and(|at| now - at <= 2 * RETRY_SPILL_AFTER);
+            self.full_since = has_failed.then(|| self.full_since.filter(|_| continues_run).unwrap_or(now));
             self.write_failed_at = if has_failed { Some(now) } else { self.write_failed_at };
         }
     }
@@ -102,7 +101,7 @@ impl DiskMonitor {
 
     /// Returns for how long writes had been failing when the latest one failed, if that was just now.
     pub fn full_for(&self, now: Time) -> Option<Duration> {
-        self.write_failed_at.filter(|_| !self.may_write(now)).map(|at| at - self.full_since)
+        self.write_failed_at.filter(|_| !self.may_write(now)).map(|at| at - self.full_since.unwrap_or(at))
     }
 
     /// Returns whether it is futile to wait for spills to make room in memory.

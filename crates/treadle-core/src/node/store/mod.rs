@@ -177,6 +177,11 @@ impl Store {
         self.io.disk().are_writes_stalled(ctx.now())
     }
 
+    pub fn add_lineage_keeper(&mut self, ctx: &mut Context, process: OwnerId) {
+        ctx.request_death_notice(process);
+        self.spill_manager.set_keeps_lineage(process, !ctx.is_dead(process));
+    }
+
     pub fn needs_to_make_room(&self) -> bool {
         self.is_dirty
     }
@@ -187,9 +192,7 @@ impl Store {
         if spill_manager::is_nearly_full(ctx, self.parts.memory_bytes()) {
             self.reporter.request_garbage_collection(ctx, &self.parts, &self.worker_jobs);
         }
-        if let Some(full_for) = self.io.disk().full_for(ctx.now()) {
-            self.reporter.report_full_disk(ctx, &self.parts, &self.worker_jobs, full_for);
-        }
+        self.spill_manager.report_if_full(ctx, self.io.disk());
         while let Some((job, spill)) = self.spill_manager.next_spill(ctx, peers, &self.parts, self.io.disk()) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Spill(spill));
         }
@@ -280,6 +283,7 @@ impl Store {
     /// soon, and the driver deletes those that it has not inherited.
     pub fn on_process_died(&mut self, ctx: &Context, creator: OwnerId) {
         self.seekers_of_undelivered_replicas.remove(&creator);
+        self.spill_manager.set_keeps_lineage(creator, false);
         if self.worker_jobs.job_of(creator).is_some_and(|job| !ctx.is_dead(job.driver)) {
             self.parts.reset_ages_of(ctx.now(), creator);
         } else {

@@ -18,7 +18,6 @@ use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::message::{LIST_LIMIT, NodeToOwner};
 use crate::protocol::time::Time;
-use crate::protocol::timing::RETRY_SPILL_AFTER;
 use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_UNUSABLE_AFTER, TICK};
 use crate::{Map, Set};
 
@@ -34,7 +33,6 @@ pub(super) struct ReplicaReporter {
     told_of_stall: Set<OwnerId>,
     /// The owners are not asked to collect garbage before this time.
     next_collection_at: Time,
-    next_full_disk_report_at: Time,
 }
 
 impl ReplicaReporter {
@@ -70,13 +68,11 @@ impl ReplicaReporter {
             return;
         }
         self.next_collection_at = ctx.now() + COLLECT_GARBAGE_EVERY;
-        tell_all_owners(ctx, parts, jobs, &NodeToOwner::CollectGarbage);
-    }
-
-    pub fn report_full_disk(&mut self, ctx: &mut Context, parts: &PartTable, jobs: &WorkerJobs, full_for: Duration) {
-        if ctx.now() >= self.next_full_disk_report_at {
-            self.next_full_disk_report_at = ctx.now() + RETRY_SPILL_AFTER;
-            tell_all_owners(ctx, parts, jobs, &NodeToOwner::DiskFull { is_urgent: full_for >= RETRY_SPILL_AFTER });
+        let owners: Set<OwnerId> = parts.iter().map(|(attempt_id, _)| jobs.responsible_for(ctx, attempt_id)).collect();
+        for owner in owners {
+            if ctx.transport.has_credit(owner.into()) {
+                ctx.send_to_owner(owner, NodeToOwner::CollectGarbage);
+            }
         }
     }
 
@@ -98,15 +94,6 @@ impl ReplicaReporter {
                     ctx.send_to_owner(owner, NodeToOwner::DiskStalled { copies, stalled_for });
                 }
             }
-        }
-    }
-}
-
-fn tell_all_owners(ctx: &mut Context, parts: &PartTable, jobs: &WorkerJobs, message: &NodeToOwner) {
-    let owners: Set<OwnerId> = parts.iter().map(|(attempt_id, _)| jobs.responsible_for(ctx, attempt_id)).collect();
-    for owner in owners {
-        if ctx.transport.has_credit(owner.into()) {
-            ctx.send_to_owner(owner, message.clone());
         }
     }
 }

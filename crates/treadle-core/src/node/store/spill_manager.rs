@@ -15,14 +15,16 @@ use std::collections::VecDeque;
 use super::disk_monitor::DiskMonitor;
 use super::io_scheduler::IO_JOBS_AT_ONCE;
 use super::parts::{Part, PartId, PartTable, Place, Role, SpillRank};
+use crate::Set;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::event::{Caching, Effect, Extent, FileId, IoJob};
 use crate::node::incident::Incident;
-use crate::protocol::ids::{AttemptId, NodeId};
-use crate::protocol::message::RequestId;
+use crate::protocol::ids::{AttemptId, NodeId, OwnerId};
+use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::segment::Contents;
-use crate::protocol::timing::OWNERS_MAKE_ROOM_WITHIN;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
 
 /// This is few enough that the disk stays free for reads.
 const EARLY_SPILLS_AT_ONCE: usize = 3;
@@ -38,6 +40,9 @@ pub(super) struct SpillManager {
     spilled_up_to: SpillRank,
     /// The parts that have been neither admitted nor refused, oldest first.
     awaiting_room: VecDeque<(AttemptId, PartId, ReplyTo)>,
+    /// The processes that keep objects only for reruns, and free those when they are told that the disk is full.
+    lineage_keepers: Set<OwnerId>,
+    next_full_disk_report_at: Time,
 }
 
 /// Says who waits to hear whether a new part is admitted.
@@ -77,6 +82,22 @@ impl SpillManager {
         self.awaiting_room.push_back((attempt_id, part, reply_to));
     }
 
+    pub fn set_keeps_lineage(&mut self, process: OwnerId, keeps_lineage: bool) {
+        _ = if keeps_lineage { self.lineage_keepers.insert(process) } else { self.lineage_keepers.remove(&process) };
+    }
+
+    pub fn report_if_full(&mut self, ctx: &mut Context, disk: &DiskMonitor) {
+        let Some(full_for) = disk.full_for(ctx.now()).filter(|_| ctx.now() >= self.next_full_disk_report_at) else {
+            return;
+        };
+        self.next_full_disk_report_at = ctx.now() + RETRY_SPILL_AFTER;
+        for &keeper in &self.lineage_keepers {
+            if ctx.transport.has_credit(keeper.into()) {
+                ctx.send_to_owner(keeper, NodeToOwner::DiskFull { is_urgent: full_for >= RETRY_SPILL_AFTER });
+            }
+        }
+    }
+
     pub fn is_awaiting_room(&self, part: PartId) -> bool {
         self.awaiting_room.iter().any(|&(_, waiting, _)| waiting == part)
     }
@@ -93,7 +114,8 @@ impl SpillManager {
             let (attempt_id, part, reply_to) = self.awaiting_room.pop_front()?;
             return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));
         }
-        if disk.full_for(ctx.now()).is_some_and(|full_for| full_for < OWNERS_MAKE_ROOM_WITHIN) {
+        let has_just_filled = disk.full_for(ctx.now()).is_some_and(|full_for| full_for < OWNERS_MAKE_ROOM_WITHIN);
+        if has_just_filled && !self.lineage_keepers.is_empty() {
             return None;
         }
         let (attempt_id, part, reply_to) = self.awaiting_room.pop_back_if(|_| disk.is_unwritable(ctx.now()))?;

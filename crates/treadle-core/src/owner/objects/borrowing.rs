@@ -124,7 +124,7 @@ impl Objects {
             self.borrowed.send_once_registered(borrower, OwnerToOwner::BorrowsAdded(id));
         }
         for span in spans {
-            self.send_any_loss(ctx, span.record, borrower);
+            self.announce_any_loss(ctx, span.record, borrower);
             if self.block_concerns_borrowers(span.record)
                 && let loss @ Some(_) = self.blocked.add_borrower(span.record, borrower)
             {

@@ -4,6 +4,7 @@
 //! asks the owner. If the owner has not answered within `LOSS_DEADLINE` of the record's last being readable, the
 //! borrower tells its own waiters.
 
+use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,10 +16,11 @@ use super::{ObjectEvent, Objects};
 use crate::owner::outage::Outage;
 use crate::owner::session::Context;
 use crate::protocol::failure::{Failure, Loss, lost};
-use crate::protocol::ids::{ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{NodeId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::member::MemberStatus;
 use crate::protocol::message::OwnerToOwner;
 use crate::protocol::outcome::Outcome;
-use crate::protocol::replica_locations::Holders;
+use crate::protocol::replica_locations::{Holders, ReplicaLocations};
 use crate::protocol::time::Time;
 
 /// These methods record that a saved record cannot be read, or can be read again, and tell those who wait for it.
@@ -107,7 +109,7 @@ impl Objects {
 
     pub fn declare_lost(&mut self, ctx: &mut Context, id: RecordId, declared: DeclaredLoss) {
         if let Some(interested) = self.unavailable.declare(ctx.now(), id, declared, self.borrowers.of(id)) {
-            interested.into_iter().for_each(|borrower| self.send_any_loss(ctx, id, borrower));
+            interested.into_iter().for_each(|borrower| self.announce_any_loss(ctx, id, borrower));
             self.table.fire_watchers(id);
         }
     }
@@ -128,7 +130,33 @@ impl Objects {
         );
     }
 
-    pub(super) fn send_any_loss(&mut self, ctx: &mut Context, id: RecordId, borrower: OwnerId) {
+    /// Tells a borrower of a loss that it has not asked about. If this process's node is degraded and the rest of the
+    /// cluster still hears a holder of each stripe, the fault is most likely here, so the news is withheld for as long
+    /// as that lasts. A borrower whose own read misses still asks, and is answered.
+    pub(super) fn announce_any_loss(&mut self, ctx: &mut Context, id: RecordId, borrower: OwnerId) {
+        let has_status = |node, status| ctx.cluster().status(node) == Some(status);
+        let is_within_reach_of_others = |locations: &Arc<ReplicaLocations>| {
+            let is_alive = |&node: &NodeId| has_status(node, MemberStatus::Alive) && !ctx.is_dead(node);
+            (0..locations.stripes()).all(|stripe| locations.holders(stripe).iter().any(is_alive))
+        };
+        let is_in_doubt = self.unavailable.declared(id).is_some()
+            && has_status(ctx.node().id, MemberStatus::Degraded)
+            && borrower.home != ctx.node().id
+            && self.get(id).and_then(Record::locations).is_some_and(is_within_reach_of_others);
+        if is_in_doubt {
+            _ = self.withheld_losses.insert((id, borrower))
+        } else {
+            self.send_any_loss(ctx, id, borrower)
+        }
+    }
+
+    pub fn review_withheld_losses(&mut self, ctx: &mut Context) {
+        for (id, borrower) in mem::take(&mut self.withheld_losses) {
+            self.announce_any_loss(ctx, id, borrower);
+        }
+    }
+
+    fn send_any_loss(&mut self, ctx: &mut Context, id: RecordId, borrower: OwnerId) {
         let message = match self.unavailable.declared(id).cloned() {
             Some(DeclaredLoss::Whole(cause)) => OwnerToOwner::Lost { record: id, cause },
             Some(DeclaredLoss::Pieces(pieces)) => {

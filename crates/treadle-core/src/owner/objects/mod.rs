@@ -88,6 +88,8 @@ pub struct Objects {
     escaped: Set<ObjectId>,
     barrier: BorrowBarrier,
     unavailable: UnavailableRecords,
+    /// The declared losses that these borrowers have not been told of, because this process may be the one at fault.
+    withheld_losses: Set<(RecordId, OwnerId)>,
     blocked: BlockedRecords,
     standby: StandbyRecords,
     lookups: DriverLookups,
@@ -111,6 +113,7 @@ impl Objects {
             escaped: Default::default(),
             barrier: Default::default(),
             unavailable: Default::default(),
+            withheld_losses: Default::default(),
             blocked: Default::default(),
             standby: Default::default(),
             lookups: Default::default(),

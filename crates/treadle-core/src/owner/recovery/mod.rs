@@ -212,6 +212,7 @@ impl Recovery {
     /// by then tells its own waiters.
     pub fn tick_deadlines(&mut self, ctx: &mut Context, objects: &mut Objects) {
         let now = ctx.now();
+        objects.review_withheld_losses(ctx);
         for id in objects.take_newly_overdue(now).into_iter().chain(self.stalled_disks.tick(now)) {
             if objects.judges_replicas_of(ctx, id) {
                 objects.examine_soon(id);

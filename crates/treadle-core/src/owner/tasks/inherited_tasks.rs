@@ -84,8 +84,11 @@ impl Tasks {
     }
 
     /// The driver has become the owner of a dead worker's record.
-    pub fn on_record_inherited(&self, objects: &mut Objects, id: RecordId) {
+    pub fn on_record_inherited(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId) {
         objects.set_has_task(id, self.inherited.get(id).is_some());
+        if self.inherited.keeps_any() {
+            self.announce_lineage(ctx, objects);
+        }
     }
 
     pub(super) fn forget_inherited(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
@@ -114,7 +117,7 @@ impl Tasks {
         for input in inputs.iter().filter(|input| input.record.owner == record.owner) {
             if !objects.contains(input.record) {
                 objects.inherit_as_freed(ctx, input.record);
-                self.on_record_inherited(objects, input.record);
+                self.on_record_inherited(ctx, objects, input.record);
             }
         }
         objects.add_refs(ctx, &spans);

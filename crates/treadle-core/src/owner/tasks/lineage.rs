@@ -8,9 +8,10 @@ use super::Tasks;
 use super::state::lineage::Needs;
 use super::state::table::{Task, Totals};
 use crate::Set;
-use crate::owner::objects::Objects;
+use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
 use crate::protocol::ids::{RecordId, Span};
+use crate::protocol::message::OwnerToNode;
 
 /// Beyond this many bytes, not counting long arguments, the oldest tasks are forgotten.
 const MOST_LINEAGE_BYTES: usize = 256 << 20;
@@ -19,11 +20,13 @@ const MOST_LINEAGE_BYTES: usize = 256 << 20;
 const STORE_ARGUMENTS_FROM_BYTES: usize = 64 << 20;
 const MOST_ARGUMENT_BYTES: usize = 1 << 30;
 
-/// Whether keeping these objects alive is sure to keep alive neither an actor nor the task's own result.
+/// Whether keeping these objects alive is sure to keep no actor alive. Nor may it keep this task or a later one, which
+/// could close a cycle.
 fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> bool {
     let (mut inside, mut seen) = (Vec::new(), Set::default());
     let mut is_harmless = |id: RecordId, inside: &mut Vec<RecordId>| {
-        let Some(record) = objects.get(id).filter(|_| id.task() != task) else { return false };
+        let is_later = |record: &&Record| id.owner == task.owner && id.serial >= task.serial && record.has_task();
+        let Some(record) = objects.get(id).filter(|record| !is_later(record)) else { return false };
         if record.has_refs_inside() && seen.insert(id) {
             inside.extend(record.nested_refs().iter().flat_map(|(_, spans)| spans).map(|span| span.record));
         }
@@ -52,7 +55,7 @@ impl Tasks {
 
     /// Enters a task that is finishing in the lineage. Call this while the task still keeps its dependencies alive. If
     /// its result is only in this process's memory, a rerun is so unlikely that the task keeps nothing alive.
-    pub(super) fn add_to_lineage(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId, is_stored: bool) {
+    pub(super) fn add_to_lineage(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId, is_stored: bool) {
         let (task, mut needs) = (&self.table[id], Needs::default());
         for span in self.inputs(task).map(|input| input.span()) {
             let record = &objects[span.record];
@@ -70,7 +73,19 @@ impl Tasks {
         if needs.holds_nested_refs {
             objects.keep_alive(ctx, nested);
         }
+        if needs.holds_any() {
+            let held = needs.held.iter().chain(nested.iter().filter(|_| needs.holds_nested_refs));
+            held.filter(|span| span.record.owner != ctx.id()).for_each(|span| objects.watch_holders_of(span.record));
+            self.announce_lineage(ctx, objects);
+        }
         self.lineage.insert(id.serial, needs);
+    }
+
+    /// Has each node that may store what the lineage keeps alive say so when its disk is full.
+    pub(super) fn announce_lineage(&mut self, ctx: &mut Context, objects: &Objects) {
+        for node in objects.holders().filter(|&node| self.lineage.mark_announced_to(node)) {
+            ctx.send_to_node(node, OwnerToNode::KeepsLineage);
+        }
     }
 
     /// Releases what a task in the lineage keeps alive. The task is about to be run again or to be forgotten.

@@ -89,8 +89,6 @@ pub enum OwnerToOwner {
     /// From an owner that was sent `NodeToOwner::CollectGarbage` to each of its borrowers, whose refs may be the ones
     /// that keep the store full.
     CollectGarbage,
-    /// From an owner to its borrowers: passes on a node's `DiskFull`.
-    DiskFull { is_urgent: bool },
 
     /// From any process to a task's owner or worker: asks why the task has not finished. Answered by `Explained`.
     Explain(OperationId, ExplainTarget),

@@ -32,6 +32,10 @@ impl InheritedTasks {
         self.all.get(&id).filter(|it| !it.is_spent).map(|it| &it.task)
     }
 
+    pub fn keeps_any(&self) -> bool {
+        !self.all.is_empty()
+    }
+
     pub fn is_running(&self, id: RecordId) -> bool {
         self.all.get(&id).is_some_and(|it| it.is_running)
     }

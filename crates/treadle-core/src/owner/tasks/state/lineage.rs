@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::protocol::ids::Span;
+use crate::Set;
+use crate::protocol::ids::{NodeId, Span};
 
 #[derive(Debug, Default)]
 pub struct Lineage {
@@ -10,6 +11,7 @@ pub struct Lineage {
     /// The tasks that keep some object alive.
     holding: BTreeSet<u64>,
     bytes: usize,
+    announced_to: Set<NodeId>,
 }
 
 /// What a rerun needs, apart from the inputs that can be computed again.
@@ -24,6 +26,10 @@ pub struct Needs {
 }
 
 impl Needs {
+    pub fn holds_any(&self) -> bool {
+        self.holds_nested_refs || !self.held.is_empty()
+    }
+
     fn bytes(&self) -> usize {
         size_of_val(&self.held[..]) + size_of_val(&self.unheld[..])
     }
@@ -46,8 +52,13 @@ impl Lineage {
         self.holding.iter().copied()
     }
 
+    /// Returns whether the node had yet to be told that this process keeps objects for reruns.
+    pub fn mark_announced_to(&mut self, node: NodeId) -> bool {
+        self.announced_to.insert(node)
+    }
+
     pub fn insert(&mut self, serial: u64, needs: Needs) {
-        self.holding.extend((needs.holds_nested_refs || !needs.held.is_empty()).then_some(serial));
+        self.holding.extend(needs.holds_any().then_some(serial));
         self.bytes += needs.bytes();
         self.by_serial.insert(serial, needs);
     }

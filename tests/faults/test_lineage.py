@@ -1,0 +1,135 @@
+"""A deterministic task's result is computed again, whatever its arguments were and whichever process submitted it."""
+
+import os
+import random
+import time
+
+import pytest
+
+import treadle
+from support import KIB, MIB, ON_RAY, eventually
+from support.needs import need
+from support.processes import is_gone
+from support.tasks import Keeper
+from treadle.exceptions import ObjectLostError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from drills.waiters import pinned
+from faultkit import Fleet
+from support.fleets import connected_fleet
+
+
+def noise(seed):
+    return random.Random(seed).randbytes(300 * KIB)
+
+
+@treadle.remote(copies=1, num_cpus=0)
+def build(argument):
+    if isinstance(argument, list):
+        argument = treadle.get(argument[0])
+    return noise(argument)
+
+
+def preferring(node, task=build):
+    return task.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True))
+
+
+def get_after_killing(fleet, node, ref):
+    treadle.wait([ref], fetch_local=False)
+    fleet.kill(node)
+
+    def get():
+        try:
+            return treadle.get(ref)
+        except ObjectLostError as error:
+            assert not error.is_final
+
+    return eventually(get, within_s=60)
+
+
+LARGE = b"s" * 120 * KIB
+ARGUMENTS = {
+    "a large argument": lambda: LARGE,
+    "a put that was dropped": lambda: treadle.put(LARGE),
+    "a ref in a list": lambda: [treadle.remote(lambda: b"s" * 120 * KIB).remote()],
+    "an actor's result": lambda: Keeper.remote().call.remote(lambda _: b"s" * 120 * KIB),
+}
+
+
+@pytest.mark.parametrize("argument", ARGUMENTS)
+def test_a_result_is_computed_again_although_the_program_has_dropped_its_argument(argument):
+    with connected_fleet(3) as fleet:
+        result = preferring(fleet.members[2]).remote(ARGUMENTS[argument]())
+        treadle.wait([result], fetch_local=False)
+        time.sleep(1)  # The argument would be freed in this time.
+        assert get_after_killing(fleet, fleet.members[2], result) == noise(LARGE)
+
+
+def test_the_results_of_a_retired_workers_tasks_are_computed_again():
+    with connected_fleet(3) as fleet:
+        there = preferring(fleet.members[2])
+        parent = treadle.remote(max_calls=1)(lambda: (os.getpid(), there.remote(there.remote(treadle.put(7)))))
+        pid, result = treadle.get(pinned(parent, fleet.members[1]).remote())
+        eventually(lambda: is_gone(pid))
+        assert get_after_killing(fleet, fleet.members[2], result) == noise(noise(7))
+
+
+@pytest.mark.disruptive
+def test_old_and_new_results_are_computed_again_when_their_arguments_exceed_what_memory_may_keep():
+    with connected_fleet(3, object_store_memory="512MiB") as fleet:
+        doomed = fleet.members[2]
+        oldest = preferring(doomed).remote(b"o" * 95_000)
+        parse = pinned(treadle.remote(copies=1)(lambda document: document[:40_000]), fleet.members[0])
+        parsed = []
+        for batch in range(30):
+            parsed += [parse.remote(b"%d" % batch + bytes(95_000)) for _ in range(100)]
+            treadle.wait(parsed[-100:], num_returns=100, fetch_local=False)
+        newest = preferring(doomed).remote(b"n" * 95_000)
+        treadle.wait([oldest], fetch_local=False)
+        assert get_after_killing(fleet, doomed, newest) == noise(b"n" * 95_000)
+        assert treadle.get(oldest) == noise(b"o" * 95_000)
+
+
+def test_what_is_kept_only_for_reruns_gives_way_when_the_disk_is_full():
+    need(disk=True)
+    with Fleet(object_store_memory="16MiB") as fleet:
+        [node] = fleet.start(dir=fleet.add_disk(24 * MIB).path / "node")
+        with treadle.init(address=node.address):
+            shorten, results = treadle.remote(lambda data: data[: 50 * KIB]), []
+            for _ in range(25):
+                results.append(shorten.remote(os.urandom(4 * MIB)))
+                treadle.get(results[-1])
+
+
+@pytest.mark.parametrize("size", [1, 200 * KIB], ids=["in a small argument", "in a large argument"])
+def test_a_finished_task_keeps_no_actor_alive(size):
+    with connected_fleet(1):
+        keeper = Keeper.remote()
+        pid = treadle.get(keeper.pid.remote())
+        result = treadle.remote(lambda _: bytes(MIB)).remote([keeper, bytes(size)])
+        treadle.wait([result])
+        del keeper
+        eventually(lambda: is_gone(pid))
+
+
+def test_a_lossy_node_does_not_declare_lost_what_others_can_read():
+    with connected_fleet(5, networked=True) as fleet:
+        _, healthy, faulty, *_ = fleet.members
+        make = pinned(treadle.remote(noise), healthy)
+
+        def plan():
+            refs = [make.remote(seed) for seed in range(16)]
+            treadle.wait(refs, num_returns=len(refs))
+            return refs
+
+        refs = treadle.get(pinned(treadle.remote(plan), faulty).remote())
+        treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+        fleet.network.drop_large_packets(faulty.host)
+        deadline = time.monotonic() + 40
+        while time.monotonic() < deadline:
+            assert not treadle.wait(refs, num_returns=len(refs), timeout=0, fetch_local=False)[1]
+            time.sleep(1)
+        assert treadle.get(refs, timeout=30) == [noise(seed) for seed in range(16)]
