@@ -68,7 +68,7 @@ twice as long as the plain form: see [shuffle-of-puts.md](shuffle-of-puts.md).
 ### What is left
 
 - The copies of a worker whose machine vanished without proof are kept until the job ends, even if nobody holds them.
-- A record that the driver has inherited is not computed again, since its lineage was in the creator.
+- A record that the driver has inherited was not computed again. [It now is](bugs/inherited-result-not-recomputed.md).
 - A worker that is passed refs by another worker still registers its references with their creators.
 
 ## Wrong guesses

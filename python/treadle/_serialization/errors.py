@@ -30,8 +30,11 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
         "refs from the task or method that creates them, or create them in the driver",
     ),
     "owner_silent": (exceptions.OwnerDiedError, "the process that created it is not answering"),
-    "no_copy": (ObjectLostError, "every copy was destroyed, and it cannot be computed again. That is so if no deterministic task with retries "
-        "made it, or if that task was forgotten because a disk was full or very many later tasks were kept. Make it anew"),
+    "no_copy": (
+        ObjectLostError,
+        "every copy was destroyed, and it cannot be computed again. That is so if no deterministic task with retries "
+        "made it, or if that task was forgotten because a disk was full or very many later tasks were kept. Make it anew",
+    ),
     "rerun_too_slow": (
         exceptions.ObjectReconstructionFailedError,
         "no copy can be reached, and computing it again is taking long",

@@ -1,7 +1,7 @@
 //! Checks that an actor has one instance at a time, and that the instance runs each caller's calls in order. A call
 //! whose template says `may_be_passed` may be overtaken while it waits for its inputs.
 
-use treadle_core::protocol::ids::{Attempt, OwnerId, RecordId};
+use treadle_core::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
 use treadle_core::protocol::time::Time;
 use treadle_core::{Map, Set};
 
@@ -80,6 +80,14 @@ impl Oracle {
     pub(super) fn actor_was_frozen(&self, id: RecordId, time: Time) -> bool {
         let current = self.actors.get(&id).and_then(|actor| actor.current);
         current.is_some_and(|(_, worker)| self.was_paused(worker.into(), time))
+    }
+
+    /// Whether a living worker of this node created an actor that is running on another node.
+    pub fn stays_for_an_actor(&self, node: NodeId) -> bool {
+        self.actors.iter().any(|(id, actor)| {
+            let runs_elsewhere = actor.current.is_some_and(|(_, host)| host.home != node && self.is_alive(host.into()));
+            id.owner.home == node && !id.owner.is_driver() && self.is_alive(id.owner.into()) && runs_elsewhere
+        })
     }
 
     pub fn hosts_an_actor(&self, worker: OwnerId) -> bool {

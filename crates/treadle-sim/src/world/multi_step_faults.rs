@@ -96,7 +96,11 @@ impl World {
     }
 
     fn drain_next(&mut self, left: u32, awaited: Option<NodeId>) -> Option<(Duration, MultiStepFault)> {
-        if awaited.is_some_and(|node| self.daemons.contains_key(&node)) {
+        if let Some(node) = awaited.filter(|node| self.daemons.contains_key(node)) {
+            // An actor cannot be handed over, so such a drain fails, and the operator drains no other node.
+            if self.oracle.time_since_faults_ended() > STEP_LIMIT / 2 && self.oracle.stays_for_an_actor(node) {
+                return None;
+            }
             return Some((POLL_INTERVAL, MultiStepFault::Drain { left, awaited }));
         }
         // The busiest node is chosen because a long task has probably moved there from the last drained node.

@@ -48,6 +48,12 @@ fn destroy(cluster: &mut Cluster, machine: usize) {
     cluster.run_for(seconds(1));
 }
 
+/// Reads an object, and keeps no new ref to it.
+fn read(cluster: &mut Cluster, reader: OwnerId, object: ObjectId) {
+    assert_eq!(cluster.get(reader, object), Ok(()));
+    cluster.owner(reader).release(object.span());
+}
+
 /// Runs the next task that starts, which must be one that makes this object again.
 fn run_again(cluster: &mut Cluster, object: ObjectId) {
     let (worker, Assignment { task, template, .. }) = cluster.start_next_attempt();
@@ -59,7 +65,7 @@ fn run_again(cluster: &mut Cluster, object: ObjectId) {
 fn a_borrowed_input_and_a_ref_inside_an_argument_are_kept_for_as_long_as_the_results() {
     for is_nested_by_worker in [false, true] {
         let (mut cluster, worker, object) = start_with_a_borrowed_object();
-        assert_eq!(cluster.get(worker, object), Ok(()));
+        read(&mut cluster, worker, object);
         let caller = if is_nested_by_worker { worker } else { cluster.driver };
         let holders: Vec<usize> = cluster.replicas(object).iter().map(|&(machine, _)| machine).collect();
         let first = run_task(&mut cluster, worker, 2, &[object], &[]);
@@ -70,7 +76,7 @@ fn a_borrowed_input_and_a_ref_inside_an_argument_are_kept_for_as_long_as_the_res
         for (machine, owner, result) in [(2, worker, first), (3, caller, second)] {
             destroy(&mut cluster, machine);
             run_again(&mut cluster, result);
-            assert_eq!(cluster.get(owner, result), Ok(()));
+            read(&mut cluster, owner, result);
             cluster.owner(owner).release(result.span());
         }
         cluster.run_for(seconds(3));
@@ -126,7 +132,7 @@ fn the_driver_runs_the_chain_of_tasks_of_a_worker_that_has_exited_again() {
     destroy(&mut cluster, 3);
     run_again(&mut cluster, first);
     run_again(&mut cluster, last);
-    assert_eq!(cluster.get(driver, last), Ok(()));
+    read(&mut cluster, driver, last);
 
     cluster.owner(driver).release(parent.span(0..1));
     cluster.run_for(seconds(3));

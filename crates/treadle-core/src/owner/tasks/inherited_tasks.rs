@@ -109,7 +109,7 @@ impl Tasks {
         record: RecordId,
     ) {
         let Some(saved) = self.inherited.get(record).cloned() else {
-            objects.set_has_task(record, false);
+            self.forget_inherited(ctx, objects, record);
             return objects.examine_soon(record);
         };
         let SavedTask { template, function, arguments, inputs, nested, digest, .. } = saved;
