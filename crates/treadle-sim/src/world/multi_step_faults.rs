@@ -95,10 +95,20 @@ impl World {
         self.knows_everyone(daemon) && !daemon.node.report().is_catching_up
     }
 
+    /// An actor cannot be handed over. Nothing can be handed to a driver that has vanished, and that may yet come back
+    /// for all that the cluster knows.
+    fn has_worker_that_cannot_hand_over(&self, node: NodeId) -> bool {
+        let in_doubt = self.oracle.jobs_that_depend_on(&self.vanished_nodes());
+        let workers = self.processes.keys().filter(|id| id.home == node && !id.is_driver());
+        let mut drivers = workers.filter_map(|&worker| self.oracle.driver_of(worker));
+        self.oracle.stays_for_an_actor(node)
+            || drivers.any(|driver| !self.oracle.is_alive(driver.into()) && in_doubt.contains(&driver))
+    }
+
     fn drain_next(&mut self, left: u32, awaited: Option<NodeId>) -> Option<(Duration, MultiStepFault)> {
         if let Some(node) = awaited.filter(|node| self.daemons.contains_key(node)) {
-            // An actor cannot be handed over, so such a drain fails, and the operator drains no other node.
-            if self.oracle.time_since_faults_ended() > STEP_LIMIT / 2 && self.oracle.stays_for_an_actor(node) {
+            // Such a drain fails, and the operator then drains no other node.
+            if self.oracle.time_since_faults_ended() > STEP_LIMIT / 2 && self.has_worker_that_cannot_hand_over(node) {
                 return None;
             }
             return Some((POLL_INTERVAL, MultiStepFault::Drain { left, awaited }));
