@@ -5,7 +5,7 @@
 use treadle_core::Map;
 use treadle_core::node::Extent;
 use treadle_core::protocol::frame::{Frame, Packet};
-use treadle_core::protocol::ids::{Endpoint, RecordId};
+use treadle_core::protocol::ids::{AttemptId, Endpoint, RecordId};
 use treadle_core::protocol::message::{Inheritance, OwnerToOwner};
 use treadle_core::protocol::message::{Message, OwnerToNode};
 use treadle_core::protocol::outcome::Outcome;
