@@ -19,12 +19,16 @@ treadle key "$TREADLE_KEY_FILE" >/dev/null
 
 # This function runs on each machine. A node takes any free port and prints its address, so clusters can share machines.
 node() {
-    local options=(--listen 0.0.0.0 --cpus "$SLURM_CPUS_ON_NODE" --history-dir "$1/job-history")
+    # The history ends with the cluster. It stays out of the shared folder, which a whole team may be able to change.
+    history=$(mktemp --directory)
+    trap 'rm -r "$history"' EXIT
+    local options=(--listen 0.0.0.0 --cpus "$SLURM_CPUS_ON_NODE" --history-dir "$history")
     if ((SLURM_NODEID > 0)); then
         until [[ -s $1/address-0 ]]; do sleep 0.2; done
         options+=(--join "$(head -n 1 "$1/address-0")")
     fi
-    exec treadle node "${options[@]}" >"$1/address-$SLURM_NODEID"
+    trap : INT TERM # Slurm signals the node too, and this shell must outlast it.
+    treadle node "${options[@]}" >"$1/address-$SLURM_NODEID"
 }
 export -f node
 # No machine is special once it has joined, so the others carry on when one fails.

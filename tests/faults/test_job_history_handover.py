@@ -164,3 +164,19 @@ def test_a_drain_waits_until_its_node_has_read_the_history_on_its_stalled_disk()
         drain.communicate()
         assert (drain.returncode, len(history(new))) == (0, 1)
         run("down")
+
+
+def test_the_history_goes_round_a_partial_partition():
+    """Neither a node that joins nor one that drains may wait for the partition to heal."""
+    need(networked=True)
+    with Fleet(networked=True, object_store_memory="64MiB") as fleet:
+        relay, old = fleet.start(2)
+        run("submit", "--name=nightly", "--address", old.address, "--", "true")
+        host = fleet.network.add_host()
+        fleet.network.cut([host], [old.host])
+        new = fleet.start_on(host)
+        eventually(lambda: not new.metrics()["catching_up"], 90)
+        run("submit", "--name=later", "--address", old.address, "--", "true")
+        run("drain", old.address)
+        fleet.kill(relay)
+        assert [job["name"] for job in history(new.address)] == ["nightly", "later"]

@@ -15,6 +15,7 @@ import yaml
 import treadle
 from support import eventually
 from support.command import COMMAND, alive, ask, free_ports, run
+from support.strangers import STRANGER, public_folder
 from support.tools import DEPLOY, PATH, check, running, tool
 
 pytestmark = [pytest.mark.treadle_only("Treadle's own files"), pytest.mark.usefixtures("down")]
@@ -78,6 +79,15 @@ def test_one_sbatch_script_runs_a_program_on_a_whole_cluster_and_leaves_nothing(
     assert "ExitCode=7:0" in slurm(tmp_path, "python", "-c", SLURM_PROGRAM)
     assert "ran on m1 m2 m3 with 6.0" in (tmp_path / "job.log").read_text()
     assert [*tmp_path.glob("treadle-*"), *home.iterdir()] == []
+
+
+def test_the_sbatch_script_runs_in_a_folder_that_a_team_shares(monkeypatch):
+    with public_folder() as folder, public_folder() as temporary:
+        os.chown(folder, 0, STRANGER)
+        folder.chmod(0o2775)
+        monkeypatch.setenv("TMPDIR", str(temporary))
+        assert "ExitCode=7:0" in slurm(folder, "python", "-c", SLURM_PROGRAM), (folder / "job.log").read_text()
+        assert [*folder.glob("treadle-*"), *temporary.iterdir()] == []
 
 
 def test_with_no_program_the_cluster_stays_until_its_job_is_cancelled(tmp_path, home):

@@ -73,6 +73,8 @@ pub enum Event {
     SubmittedJobs(usize),
     /// This node's job records have changed, or another node has taken them.
     JobRecordCopies(JobRecordCopies),
+    /// The shell cannot dial that node, so this message about job records must take whatever route the router finds.
+    SendJobHistory { to: NodeId, message: Blob },
     /// The machine is shutting down. The node drains with the default timeout, and leaves at once if no other node is
     /// staying.
     Drain,
@@ -115,6 +117,8 @@ pub enum Effect {
     EndSubmittedJobs,
     /// The shell has the history's replicas confirm again that they have this node's job records.
     ConfirmJobRecords,
+    /// That node's shell has sent this message with `SendJobHistory`.
+    JobHistory { from: NodeId, message: Blob },
     /// The node has received the membership of the cluster that it joined.
     Joined,
     /// The node has said goodbye. The shell sends what is queued, and exits.

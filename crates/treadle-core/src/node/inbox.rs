@@ -50,6 +50,7 @@ impl Node {
             Event::StopJob(job) => cluster.stop_job(ctx, job),
             Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),
             Event::JobRecordCopies(copies) => replicator.on_job_record_copies(ctx, cluster.peers_mut(), copies),
+            Event::SendJobHistory { to, message } => ctx.send_to_node(to, NodeToNode::JobHistory(message)),
             Event::Drain => drain.begin_for_shutdown(ctx, cluster, replicator, executor),
             Event::DrainWithin(timeout) => drain.begin(ctx, cluster, replicator, executor, timeout),
             Event::Leave => drain.leave(ctx, cluster, executor),
@@ -294,6 +295,7 @@ impl Node {
             NodeToNode::RepairStatus { id, obstacle } => replicator.on_repair_status(node, id, obstacle),
             NodeToNode::Leaving(state) => drain.on_co_holder_leaving(ctx, cluster, node, state),
             NodeToNode::LeavingNoted(state) => drain.on_leaving_noted(ctx, cluster, node, state),
+            NodeToNode::JobHistory(message) => ctx.emit(Effect::JobHistory { from: node, message }),
 
             NodeToNode::Fetch { id, pieces, options } => {
                 reader.serve(ctx, cluster.peers(), store, (node, id), &pieces, options)

@@ -14,6 +14,7 @@ use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::report::{DrainReport, NodeReport};
 use treadle_net::{Hello, Link};
 
+use super::accept::with_handshake_timeout;
 pub use super::jobs::{JobReply, JobRequest, LiveOutput, Submission, SubmitError};
 use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};
@@ -111,7 +112,8 @@ pub(super) async fn ask_peer(
     let mut link = match kept_link.take() {
         Some(link) => link,
         None => {
-            let dialled = Box::pin(context.connector.dial(&peer.address(), &Hello::Admin)).await;
+            let dialled =
+                Box::pin(with_handshake_timeout(context.connector.dial(&peer.address(), &Hello::Admin))).await;
             dialled.ok().filter(|(_, welcome)| welcome.member.id == peer.id)?.0
         }
     };

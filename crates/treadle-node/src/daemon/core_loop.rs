@@ -215,6 +215,9 @@ impl CoreLoop {
             Effect::Job { job, event } => self.context.jobs.on_event(job, event),
             Effect::EndSubmittedJobs => self.context.jobs.end_commands(),
             Effect::ConfirmJobRecords => self.context.jobs.confirm_copies(),
+            Effect::JobHistory { from, message } => {
+                drop(tokio::spawn(jobs::receive(self.context.clone(), from, message)))
+            }
             Effect::Joined => drop(self.joined.take().map(|joined| joined.send(()))),
             Effect::Left => self.left = true,
         }

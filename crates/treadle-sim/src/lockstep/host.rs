@@ -121,7 +121,7 @@ impl Host {
             Effect::Io { id, job: IoJob::Verify(replicas) } => {
                 self.inbox.push(Event::IoDone { id, results: vec![Ok(Default::default()); replicas.len()] });
             }
-            Effect::Job { .. } | Effect::EndSubmittedJobs | Effect::ConfirmJobRecords => {}
+            Effect::Job { .. } | Effect::EndSubmittedJobs | Effect::ConfirmJobRecords | Effect::JobHistory { .. } => {}
             Effect::Joined => self.has_joined = true,
             Effect::Forget(node) => _ = self.linked.remove(&node),
             other => unreachable!("nothing exits, leaves or spills in a lockstep cluster: {other:?}"),

@@ -63,6 +63,7 @@ impl Message {
                 OwnerToNode::DefineFunction(_, payload) | OwnerToNode::DefineInputList { sources: payload, .. },
             ) => payload.0.len(),
             Self::OwnerToNode(OwnerToNode::DriverReport(report)) => report.output.text.len(),
+            Self::NodeToNode(NodeToNode::JobHistory(message)) => message.len(),
             Self::NodeToOwner(NodeToOwner::DefineFunction(function)) => function.code.len(),
             Self::OwnerToNode(OwnerToNode::RunTasks { specs, .. }) => {
                 specs.iter().map(|spec| ENTRY + spec.arguments.len()).sum()
@@ -104,8 +105,11 @@ impl Message {
     /// Whether two nodes may exchange this message through a relay. Any other message between two nodes makes them open
     /// a direct link.
     pub(crate) fn may_be_relayed(&self) -> bool {
-        use NodeToNode::{AwaitRepairs, Fetch, Fetched, RepairStatus};
-        matches!(self, Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs { .. } | RepairStatus { .. }))
+        use NodeToNode::{AwaitRepairs, Fetch, Fetched, JobHistory, RepairStatus};
+        matches!(
+            self,
+            Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs { .. } | RepairStatus { .. } | JobHistory(_))
+        )
     }
 
     /// Whether this message has pieces that a process is reading.

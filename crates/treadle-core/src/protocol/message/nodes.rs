@@ -12,7 +12,7 @@ use crate::protocol::replica_locations::Holders;
 use crate::protocol::report::Obstacle;
 use crate::protocol::segment::Segment;
 use crate::protocol::speed::Speed;
-use crate::protocol::wire::Blobs;
+use crate::protocol::wire::{Blob, Blobs};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeToNode {
@@ -85,6 +85,8 @@ pub enum NodeToNode {
     Leaving(MemberState),
     /// Answers `Leaving`. It carries the sender's own state, since the sender may be draining too.
     LeavingNoted(MemberState),
+    /// A request or a reply about job records, between two shells that cannot dial each other. The core never opens it.
+    JobHistory(Blob),
     /// From a node that needs these pieces, each given by its attempt and index, to a holder. Answered by `Fetched` or
     /// `Redirect`.
     Fetch { id: RequestId, pieces: Vec<(AttemptId, u32)>, options: FetchOptions },

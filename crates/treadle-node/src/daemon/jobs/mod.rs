@@ -7,6 +7,7 @@
 
 mod database;
 mod replication;
+mod routed;
 mod submitted;
 
 use std::future::poll_fn;
@@ -27,6 +28,8 @@ use treadle_core::protocol::timing::GIVE_UP_AFTER;
 use treadle_net::Link;
 
 pub(super) use self::replication::read_from_replicas;
+use self::routed::RoutedRequests;
+pub(super) use self::routed::receive;
 use self::submitted::SubmittedJobs;
 pub use self::submitted::{LiveOutput, Submission, SubmitError};
 use super::{Config, Context, admin};
@@ -81,6 +84,7 @@ pub(super) struct Jobs {
     review: Notify,
     /// Makes that task offer every record again.
     must_confirm: AtomicBool,
+    routed: RoutedRequests,
     submitted: SubmittedJobs,
 }
 
@@ -90,8 +94,17 @@ impl Jobs {
         let (recorder, has_read_disk) = (watch::Sender::new(Recorder::new(node)), config.history.is_none().into());
         let copies =
             watch::Sender::new(JobRecordCopies { is_reading_disk: config.history.is_some(), ..Default::default() });
-        let (review, must_confirm) = Default::default();
-        Self { recorder, saved, has_read_disk, copies, review, must_confirm, submitted: SubmittedJobs::new(config) }
+        let (review, must_confirm, routed) = Default::default();
+        Self {
+            recorder,
+            saved,
+            has_read_disk,
+            copies,
+            review,
+            must_confirm,
+            routed,
+            submitted: SubmittedJobs::new(config),
+        }
     }
 
     pub fn copies(&self) -> watch::Receiver<JobRecordCopies> {

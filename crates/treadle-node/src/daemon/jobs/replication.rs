@@ -17,7 +17,7 @@ use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::{Map, Set};
 use treadle_net::Link;
 
-use super::{Context, JobReply, JobRequest};
+use super::{Context, JobReply, JobRequest, routed};
 use crate::daemon::admin::{self, Reply, Request};
 
 const CHECK_MEMBERSHIP_EVERY: Duration = Duration::from_secs(1);
@@ -110,26 +110,30 @@ struct Peer {
     context: Arc<Context>,
     member: Arc<Member>,
     link: Option<Link>,
+    /// Whether requests go through the core's router and not over the link.
+    is_routed: bool,
     /// The version of each of this node's records that the peer has been offered, and has taken if it wanted to.
     offered: Map<JobId, Version>,
 }
 
 impl Peer {
     fn new(context: &Arc<Context>, member: Arc<Member>) -> Self {
-        Self { context: context.clone(), member, link: None, offered: Map::default() }
+        Self { context: context.clone(), member, link: None, is_routed: false, offered: Map::default() }
     }
 
+    /// After each failure it changes between the link and the router, since a partial partition stops only the link.
     async fn keep_up_to_date(mut self) -> Option<()> {
         let mut recorder = self.context.jobs.recorder.subscribe();
         loop {
             let began_at = treadle_net::now();
             if self.push(None).await.is_none() {
+                self.is_routed = !self.is_routed;
                 sleep(PAUSE_AFTER_FAILURE).await;
                 continue;
             }
             self.context.jobs.copies.send_modify(|copies| _ = copies.complete_at.insert(self.member.id, began_at));
             if timeout(CLOSE_IDLE_LINK_AFTER, recorder.changed()).await.is_err() {
-                self.link = None;
+                (self.link, self.is_routed) = (None, false);
                 recorder.changed().await.ok()?;
             }
         }
@@ -165,6 +169,9 @@ impl Peer {
     }
 
     async fn ask(&mut self, request: JobRequest) -> Option<JobReply> {
+        if self.is_routed {
+            return timeout(REQUEST_TIMEOUT, routed::ask(&self.context, self.member.id, request)).await.ok()?;
+        }
         let asked = admin::ask_peer(&self.context, &self.member, &mut self.link, Request::Jobs(request));
         if let Reply::Jobs(reply) = timeout(REQUEST_TIMEOUT, asked).await.ok()?? { Some(reply) } else { None }
     }
