@@ -105,6 +105,31 @@ def test_a_jobs_own_search_path_loses_what_a_stranger_controls(public, sprung):
     assert not sprung.exists()
 
 
+def test_a_job_is_told_what_its_search_path_has_lost(public):
+    plant(public / "bin/tool", "")
+    up(SMALL)
+    program = job(f"runtime_env={ {'env_vars': {'PATH': f'{public}/bin:$PATH'}} }")
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=True)
+    assert f"{public}/bin is not used" in done.stderr
+
+
+def test_the_place_of_the_nodes_own_python_stays_on_its_path(public, monkeypatch):
+    """A CI checkout is often open to everyone. A task must not find another Python than the one that is active."""
+    python = public / "checkout/bin/python"
+    python.parent.mkdir(parents=True)
+    python.parent.parent.chmod(0o777)
+    python.write_text(f'#!/bin/sh\nexec {sys.executable} "$@"\n')
+    python.chmod(0o755)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", f"{public}:{python.parent}:/usr/bin:/bin")
+        address = up(SMALL, "--python", python)
+    treadle.init(address)
+    path = treadle.remote(lambda: os.environ["PATH"])
+    extended = path.options(runtime_env={"env_vars": {"PATH": "$PATH:/sbin"}})
+    expected = f"{python.parent}:/usr/bin:/bin"
+    assert treadle.get([path.remote(), extended.remote()]) == [expected, f"{expected}:/sbin"]
+
+
 @pytest.mark.parametrize("ships", [True, False], ids=["with a working_dir", "without"])
 @pytest.mark.parametrize("folder", ["nightly", "."], ids=["a stranger's folder", "the public folder itself"])
 def test_workers_do_not_use_what_a_stranger_has_at_the_drivers_path(public, sprung, tmp_path, folder, ships):

@@ -136,6 +136,7 @@ class JobSetup(NamedTuple):
         working_dir = next((package for package in copies if package.is_working_dir), None)
         self._warn_of_unsafe_paths(working_dir)
         self._enter_folder(copies[working_dir] if working_dir else self.folder)
+        self._warn_of_unsafe_entries()
         if self.requirements is None:
             self.set_environment(copies)
         else:
@@ -151,9 +152,7 @@ class JobSetup(NamedTuple):
         variables = _expanded(self.env_vars)
         for name in variables.keys() & _SEARCH_PATHS:
             entries = variables[name].split(os.pathsep)
-            variables[name] = os.pathsep.join(
-                each for each in entries if not self.places.weak_spot_of_named(each or ".")
-            )
+            variables[name] = os.pathsep.join(each for each in entries if not self._weak_spot_in(name, each))
         os.environ.update(variables)
         time.tzset()
         own, installed = split_at_standard_library(self.module_path)
@@ -175,6 +174,10 @@ class JobSetup(NamedTuple):
         extra = map(os.path.abspath, _entries(variables.get("PYTHONPATH")))
         sys.path[:] = dict.fromkeys([*shipped, *extra, *self._safe(own), *later, *sys.path])
 
+    def _weak_spot_in(self, variable: str, entry: str) -> str | None:
+        """Judges an entry that `env_vars` puts in a search path. The node has judged those that it has itself."""
+        return None if entry in _entries(os.environ.get(variable)) else self.places.weak_spot_of_named(entry or ".")
+
     def _safe(self, paths: Iterable[str]) -> list[str]:
         return [path for path in paths if self.places.weak_spot(path) is None]
 
@@ -188,11 +191,14 @@ class JobSetup(NamedTuple):
         for path in dict.fromkeys([self.folder, *self.module_path]):
             is_shipped = working_dir is not None and f"{path}/".startswith(f"{working_dir.source}/")
             if not is_shipped and os.path.exists(path) and (spot := self.places.weak_spot(path)) is not None:
-                _native.print_at_driver(
-                    PATHS_LABEL,
-                    f"{path} is not used on the node at {_native.identity()['address']}, where another user can change "
-                    f"{spot}. If tasks need its files, send them as the working_dir of the runtime_env.",
-                )
+                _warn_of_unused(path, spot)
+
+    def _warn_of_unsafe_entries(self) -> None:
+        variables = _expanded(self.env_vars)
+        for name in _SEARCH_PATHS:
+            for entry in filter(os.path.exists, _entries(variables.get(name))):
+                if (spot := self._weak_spot_in(name, entry)) is not None:
+                    _warn_of_unused(entry, spot)
 
     def _receive(self, code_cache: CodeCache) -> dict[CodePackage, str]:
         """Fetches the job's packages, and returns their folders in the order in which they are searched."""
@@ -228,6 +234,14 @@ class JobSetup(NamedTuple):
                 f"The driver runs Python {self.python}, but the node at {address} runs {version}. "
                 f"Run the driver with Python {version}, or start the node with --python."
             )
+
+
+def _warn_of_unused(path: str, spot: str) -> None:
+    _native.print_at_driver(
+        PATHS_LABEL,
+        f"{path} is not used on the node at {_native.identity()['address']}, where another user can change "
+        f"{spot}. If tasks need its files, send them as the working_dir of the runtime_env.",
+    )
 
 
 def split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[str]]:

@@ -133,7 +133,7 @@ impl Node {
         };
         let source = options.key_file.clone().or(seed_key).or_else(discovery::key_file_from_env);
         install_key(source.as_deref(), &key_file)?;
-        let mut environment = search_paths::safe_variables();
+        let mut environment = search_paths::safe_variables(&options.python);
         let python = search_paths::find_program(&options.python, &environment);
         environment.push((folder::MARK.to_owned(), folder.to_owned()));
         environment.push(("TREADLE_HOME".to_owned(), home.path().to_owned()));

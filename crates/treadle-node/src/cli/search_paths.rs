@@ -14,10 +14,14 @@ const SEARCH_PATHS: [(&str, &str); 4] =
     [("PATH", "/usr/bin:/bin"), ("PYTHONPATH", ""), ("LD_LIBRARY_PATH", ""), ("PYTHONPYCACHEPREFIX", "")];
 
 /// Returns the variables to set for every process that the node starts.
-pub fn safe_variables() -> Vec<(String, PathBuf)> {
+pub fn safe_variables(python: &Path) -> Vec<(String, PathBuf)> {
+    // Whoever can replace the Python that the operator chose runs every task already. Leaving out the rest of that place,
+    // such as a virtual environment in a CI checkout, would only make tasks find other programs of the same names.
+    let accepted = python.is_absolute().then(|| weak_spot(python, Trust::ItsOwners, None)).flatten();
     let made_safe = |(name, nothing): (&str, &str)| {
         let value = env::var_os(name).filter(|value| !value.is_empty() || name == "PATH")?;
-        let entries = env::join_paths(env::split_paths(&value).filter_map(|entry| safe_entry(name, entry)));
+        let entries =
+            env::join_paths(env::split_paths(&value).filter_map(|entry| safe_entry(name, entry, accepted.as_deref())));
         let value = entries.ok().filter(|value| !value.is_empty()).unwrap_or_else(|| OsString::from(nothing));
         Some((name.to_owned(), value.into()))
     };
@@ -37,14 +41,16 @@ pub fn find_program(program: &Path, variables: &[(String, PathBuf)]) -> Option<P
     which::which_in(program, path, env::current_dir().unwrap_or_else(|_| "/".into())).ok()
 }
 
-fn safe_entry(variable: &str, entry: PathBuf) -> Option<PathBuf> {
+fn safe_entry(variable: &str, entry: PathBuf, accepted: Option<&Path>) -> Option<PathBuf> {
     // The dynamic linker replaces this word with the folder of the library that is searching.
     if entry.starts_with("$ORIGIN") || entry.starts_with("${ORIGIN}") {
         return Some(entry);
     }
     let trust = if entry.is_absolute() { Trust::ItsOwners } else { Trust::Ourselves };
     let entry = if entry.is_absolute() { entry } else { env::current_dir().ok()?.join(entry) };
-    let Some(spot) = weak_spot(&entry, trust, None) else { return Some(entry) };
+    let Some(spot) = weak_spot(&entry, trust, None).filter(|spot| Some(&**spot) != accepted) else {
+        return Some(entry);
+    };
     tracing::warn!("left {} out of {variable}, because other users can change {}", entry.display(), spot.display());
     None
 }
