@@ -94,6 +94,22 @@ def test_a_flood_of_second_copies_ends_no_actor():
         treadle.get([maker.make.remote() for maker in makers])
 
 
+def test_the_arguments_of_queued_calls_wait_in_their_caller(gate):
+    @treadle.remote
+    class Sink:
+        def take(self, data, gate=None):
+            return gate.hold() if gate else len(data)
+
+    with small_nodes():
+        sink = Sink.remote()
+        sink.take.remote(b"", gate)
+        gate.wait_for()
+        sizes = [sink.take.remote(b"x" * 90_000) for _ in range(7000)]
+        treadle.wait(sizes, timeout=2)
+        gate.open()
+        assert treadle.get(sizes, timeout=60) == [90_000] * 7000
+
+
 def test_a_result_that_is_too_large_for_the_other_nodes_is_not_sent_to_them():
     with small_nodes(with_large_node=True), pytest.raises(OutOfDiskError):
         treadle.get(make.options(resources={"large": 1}, max_retries=0).remote(1, 700 * MIB), timeout=60)

@@ -156,8 +156,7 @@ impl Tasks {
         }
         for _ in 0..BUDGET {
             let queue = self.calls.queue(actor);
-            let (Some(serial), has_room) = (queue.first_unsent(), queue.has_room_in_flight()) else { return };
-            let id = ctx.own_record(serial);
+            let Some(id) = queue.first_unsent().map(|serial| ctx.own_record(serial)) else { return };
             match *action {
                 _ if self.table.get(id).is_none() => queue.skip_first(),
                 NextAction::Fail(ref failure) => {
@@ -165,8 +164,10 @@ impl Tasks {
                     self.fail(ctx, objects, placement, id, failure.clone());
                 }
                 NextAction::Send(node, epoch) => {
-                    if has_room && self.prepare_to_launch(ctx, objects, id) {
-                        let round = self.calls.queue(actor).mark_first_sent(epoch);
+                    let (bytes, may_be_passed) =
+                        (self.table[id].argument_bytes(), self.table[id].template.may_be_passed);
+                    if queue.has_room_in_flight(may_be_passed) && self.prepare_to_launch(ctx, objects, id) {
+                        let round = self.calls.queue(actor).mark_first_sent(epoch, bytes);
                         self.send_attempt(
                             ctx,
                             objects,

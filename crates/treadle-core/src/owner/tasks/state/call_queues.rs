@@ -19,6 +19,8 @@ use crate::{BUDGET, Map, Set};
 
 /// An async actor's calls may wait for each other, so this limit is far more than a round trip needs.
 const MOST_CALLS_IN_FLIGHT: usize = 1 << 16;
+/// A node keeps the arguments of queued calls in memory, so an actor that runs its calls in order is sent only this much.
+const MOST_ARGUMENT_BYTES_IN_FLIGHT: usize = 16 << 20;
 
 pub fn actor_died(actor: RecordId, reason: &str) -> Arc<Failure> {
     Arc::new(Failure::ActorDied { actor, reason: reason.to_owned(), cause: None })
@@ -74,6 +76,7 @@ pub struct CallQueue {
     /// While any call is unfinished, this process keeps a ref to the actor.
     unfinished: usize,
     in_flight: usize,
+    argument_bytes_in_flight: usize,
     /// The concurrency group of the latest call, and the serial from which all calls have been in that group.
     latest_group: (u16, u64),
     unsent: VecDeque<u64>,
@@ -246,8 +249,10 @@ impl CallQueues {
         mem::take(&mut self.queue(actor).set_aside).into_iter().rev().for_each(|serial| self.requeue(actor, serial));
     }
 
-    pub fn on_attempt_removed(&mut self, actor: RecordId) {
-        self.dirty_queue(actor).in_flight -= 1;
+    pub fn on_attempt_removed(&mut self, actor: RecordId, argument_bytes: usize) {
+        let queue = self.dirty_queue(actor);
+        queue.in_flight -= 1;
+        queue.argument_bytes_in_flight -= argument_bytes;
     }
 
     /// The node says that the instance which this call was sent to has ended.
@@ -318,6 +323,7 @@ impl CallQueue {
             round,
             unfinished: 0,
             in_flight: 0,
+            argument_bytes_in_flight: 0,
             latest_group: (0, 0),
             unsent: VecDeque::new(),
             set_aside: BTreeSet::new(),
@@ -402,8 +408,10 @@ impl CallQueue {
     }
 
     /// The limit never holds back a call to one concurrency group behind the calls to another, which may wait for it.
-    pub fn has_room_in_flight(&self) -> bool {
-        self.in_flight < MOST_CALLS_IN_FLIGHT || self.first_unsent() <= Some(self.latest_group.1)
+    pub fn has_room_in_flight(&self, is_concurrent: bool) -> bool {
+        let has_room_for_bytes = is_concurrent || self.argument_bytes_in_flight < MOST_ARGUMENT_BYTES_IN_FLIGHT;
+        (self.in_flight < MOST_CALLS_IN_FLIGHT && has_room_for_bytes)
+            || self.first_unsent() <= Some(self.latest_group.1)
     }
 
     pub fn skip_first(&mut self) {
@@ -415,7 +423,8 @@ impl CallQueue {
     }
 
     /// Counts the first unsent call as sent to this instance, and returns the round that it belongs to.
-    pub fn mark_first_sent(&mut self, epoch: Attempt) -> u32 {
+    pub fn mark_first_sent(&mut self, epoch: Attempt, argument_bytes: usize) -> u32 {
+        self.argument_bytes_in_flight += argument_bytes;
         (self.sent_to, self.in_flight) = (Some(epoch), self.in_flight + 1);
         self.sent.extend(self.unsent.pop_front());
         self.round

@@ -154,6 +154,10 @@ impl Task {
         may_retry
     }
 
+    pub fn argument_bytes(&self) -> usize {
+        self.arguments.len()
+    }
+
     pub fn begin_attempt(&mut self, serial: u64, may_spill_back: bool) -> TaskSpec {
         let attempt = Attempt(self.attempts);
         self.attempts += 1;
