@@ -17,10 +17,14 @@ dependencies, and describes each by its contents. uv's own cache, which goes by 
 `-e` installs a copy. A task's own requirements carry the same kind of digest, so that an idle worker with the old
 packages is not used.
 
+No parser sees a dependency that only a `setup.py`, a workspace or a wheel's metadata names, so an edit to one was still
+missed. uv records where each package came from, and an environment now keeps the digests of those further sources. If
+they have changed, the worker goes on to an environment that is named after them as they are now.
+
 ## The cost
 
 Each new worker reads all of the local wheels and projects that its requirements name outside the `working_dir`.
 
 ## The test
 
-The first three tests in `tests/api/test_fresh_code.py`.
+The first four tests in `tests/api/test_fresh_code.py`.

@@ -80,6 +80,15 @@ def test_an_edit_to_a_local_project_or_a_nested_pin_is_installed(shared_cluster,
             assert version_with(shared_cluster, runtime_env) == version
 
 
+def test_an_edit_is_installed_although_only_a_packages_metadata_names_the_project(shared_cluster, tmp_path, home):
+    """A `setup.py` or a workspace names its local dependencies in the same way, which no requirement shows."""
+    app = wheels.wheel(tmp_path / "wheels", "app", "1.0", requires=f"weft @ file://{tmp_path}/project")
+    for version in ("1.0", "2.0", "2.0", "3.0", "1.0"):
+        wheels.source_project(tmp_path / "project", "weft", f"__version__ = '{version}'")
+        assert version_with(shared_cluster, {"pip": ["--no-index", app]}) == version
+    assert len(list(home.glob("environments/*/bin"))) == 3
+
+
 @pytest.mark.parametrize("line", ["-e .", "-r nested.txt"])
 def test_an_editable_requirement_outlives_the_node_that_built_it(tmp_path, line):
     project = wheels.source_project(tmp_path, "weft", "__version__ = '1.0'")

@@ -9,6 +9,8 @@ holds a slot during a build.
 from __future__ import annotations
 
 import contextlib
+import hashlib
+import json
 import math
 import os
 import shutil
@@ -17,11 +19,11 @@ import subprocess
 import sys
 import sysconfig
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from treadle import _native
-from treadle._runtime_env import package_versions
+from treadle._runtime_env import local_files, package_versions
 from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
@@ -30,6 +32,8 @@ from treadle.exceptions import RuntimeEnvSetupError
 
 _DEFAULT_CACHE_GIB = "10"
 _LONGEST_MESSAGE = 4000
+# This file describes the local files that an environment's packages came from although no requirement names them.
+_FURTHER_SOURCES = "further-sources.json"
 
 
 class Installer:
@@ -63,6 +67,11 @@ class Installer:
             inputs = UvInputs(requirements, working_dir_digest, self._places)
             folder = self._cache.acquire(inputs.digest(), build, deadline)
             os.utime(folder)
+            # An environment whose further sources have changed leads on to one that is named after them as they are.
+            while not built and (now := _changed_sources(folder)):
+                digest = hashlib.sha256(f"{folder} {now}".encode()).hexdigest()[:32]
+                folder = self._cache.acquire(digest, build, deadline)
+                os.utime(folder)
         except (TimeoutError, subprocess.TimeoutExpired):
             raise RuntimeEnvSetupError(
                 f"{failed} within {seconds} s. Allow more time with 'config': {{'setup_timeout_seconds': ...}}."
@@ -103,6 +112,8 @@ class Installer:
                     check=True,
                 )
         shutil.rmtree(scratch, ignore_errors=True)
+        sources = local_files.installed_from(Path(_site_folder(str(folder))))
+        (folder / _FURTHER_SOURCES).write_text(_describe(str(each.path) for each in sources if not inputs.covers(each)))
         # A Python program that a task starts must fall back on the node's packages, as the task itself does.
         fallbacks = "".join(f"import site; site.addsitedir({each!r})\n" for each in self._node_site_folders)
         Path(_site_folder(str(folder)), "zz-node-packages.pth").write_text(fallbacks)
@@ -126,6 +137,17 @@ def _process_group() -> Iterator[int]:
     leader = ["/bin/sh", "-c", "read _; kill -s KILL 0"]
     with subprocess.Popen(leader, stdin=subprocess.PIPE, process_group=0) as watchdog:
         yield watchdog.pid
+
+
+def _describe(sources: Iterable[str]) -> str:
+    return json.dumps({path: local_files.LocalFile(Path(path), "package").contents() for path in sources})
+
+
+def _changed_sources(environment: str) -> str | None:
+    """Describes the environment's further sources as they are now, if they have changed since it was built."""
+    then = Path(environment, _FURTHER_SOURCES).read_text()
+    now = _describe(json.loads(then))
+    return None if now == then else now
 
 
 def _bytes_under(folder: str) -> int:

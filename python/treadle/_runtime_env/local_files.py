@@ -7,13 +7,14 @@ other user of the machine could have prepared. Both rules need this list.
 from __future__ import annotations
 
 import hashlib
+import json
 import os
 import re
 import tomllib
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
-from urllib.parse import unquote
+from urllib.parse import unquote, urlsplit
 
 Kind = Literal["package", "links", "index", "requirements", "settings"]
 
@@ -100,6 +101,12 @@ def named_by(lines: Iterable[str], options: Iterable[str], variables: Mapping[st
     for file in found:
         found += [inner for inner in file._named_inside(variables, start) if inner not in found]
     return found
+
+
+def installed_from(site_folder: Path) -> list[LocalFile]:
+    """Lists the local projects and archives from which the packages in the folder were installed, by uv's own account."""
+    urls = (json.loads(file.read_bytes())["url"] for file in sorted(site_folder.glob("*.dist-info/direct_url.json")))
+    return [LocalFile(Path(unquote(urlsplit(url).path)), "package") for url in urls if url.startswith("file:")]
 
 
 def grouped(options: Iterable[str]) -> list[list[str]]:

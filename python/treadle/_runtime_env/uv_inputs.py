@@ -62,6 +62,10 @@ class UvInputs:
         described = [python, boot, settings, local, lines, self._requirements.options, self._requirements.check]
         return hashlib.sha256(json.dumps(described).encode()).hexdigest()[:32]
 
+    def covers(self, file: local_files.LocalFile) -> bool:
+        """Whether `digest` changes with the file."""
+        return file in self._files or self._is_shipped(file.path)
+
     def prepare(self, scratch: Path) -> dict[str, str]:
         """Makes ready to run uv, and returns its variables. The folder `scratch` is removed after the build."""
         if self._working_dir_digest is not None:
