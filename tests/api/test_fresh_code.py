@@ -187,7 +187,9 @@ def test_a_job_in_a_forked_child_sends_that_childs_globals(shared_cluster, start
 
         assert treadle.get([rate.remote(), Rates.remote().rate.remote()]) == [0, 0]
         with multiprocessing.get_context("fork").Pool(1) as pool:
-            say(pool.map(job, [5, 6]), treadle.get(rate.remote()))
+            seen = pool.map(job, [5, 6])
+        # The pool has ended by now. Its process could wait for ever if the parent were killed first.
+        say(seen, treadle.get(rate.remote()))
     """
     with driver(program, os.environ | {"TREADLE_ADDRESS": shared_cluster.address}) as parent:
         assert parent.hear() == "[[5, 5], [6, 6]] 0"
