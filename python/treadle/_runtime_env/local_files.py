@@ -104,7 +104,7 @@ def named_by(lines: Iterable[str], options: Iterable[str], variables: Mapping[st
 
 
 def installed_from(site_folder: Path) -> list[LocalFile]:
-    """Lists the local projects and archives from which the packages in the folder were installed, by uv's own account."""
+    """Lists the local projects and archives from which uv says that it installed the packages in the folder."""
     urls = (json.loads(file.read_bytes())["url"] for file in sorted(site_folder.glob("*.dist-info/direct_url.json")))
     return [LocalFile(Path(unquote(urlsplit(url).path)), "package") for url in urls if url.startswith("file:")]
 
