@@ -12,12 +12,13 @@ bulk lane's runtime started its threads on first use, which could panic too.
 
 ## The fix
 
-The daemon starts both runtimes at once, and keeps blocking threads alive. Tokio then queues the work when it is refused a
+The daemon starts both runtimes at once, and keeps one blocking thread alive. Tokio then queues the work when it is refused a
 thread.
 
 ## The cost
 
-An idle node has three more threads, and one of them wakes every 1.5 s.
+An idle node has two more threads, and one of them wakes every 2.5 s. While no thread can be started, each step of a
+spill or a load waits up to that long.
 
 ## The test
 

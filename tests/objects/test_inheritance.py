@@ -15,7 +15,7 @@ from support import KIB, MIB, ON_RAY, eventually
 from support.needs import need
 from support.signals import Gate
 from support.tasks import Keeper, after, echo
-from treadle.exceptions import OwnerDiedError, RayError
+from treadle.exceptions import OwnerDiedError, RayError, TaskTimeoutError
 
 if ON_RAY:
     pytest.skip("treadle_only: on Ray an object is lost with the worker that made it", allow_module_level=True)
@@ -73,6 +73,21 @@ def created_on(node, **options):
     return result, treadle.get(pid)
 
 
+def created_by_a_task_that_overruns(node, gate):
+    """Is like `created_on`. No other task's timeout can kill a creator, so this one yields its result and overruns."""
+
+    @treadle.remote(timeout=10, max_retries=0)
+    def create():
+        yield every_kind_of_ref()
+        gate.hold()
+
+    items = pinned(create, node).remote()
+    result, [pid] = next(items), gate.wait_for()
+    with pytest.raises(TaskTimeoutError):
+        treadle.get(next(items))
+    return result, pid
+
+
 def await_exit(pid):
     def is_gone():
         with contextlib.suppress(psutil.NoSuchProcess):
@@ -116,7 +131,7 @@ def stored_bytes(fleet):
 def test_returned_refs_outlive_their_creator(fault, tmp_path):
     with connected_fleet(3) as fleet:
         node, gate = fleet.members[2], Gate(tmp_path / "gate")
-        result, pid = created_on(node)
+        result, pid = created_by_a_task_that_overruns(node, gate) if fault == "timeout" else created_on(node)
         if fault == "kill the worker":
             kill(pid)
         elif fault == "kill the node":
@@ -127,14 +142,15 @@ def test_returned_refs_outlive_their_creator(fault, tmp_path):
             assert time.monotonic() - started < PROMISE_S / 2, "the drain waited for a worker that had heirs"
         elif fault == "stop the worker":
             node.freeze_worker(pid)
+        elif fault == "timeout":
+            await_exit(pid)
         else:
             # Other workers there may be idle too, so tasks are started until the creator has one.
-            options, unrelated = {"timeout": 3} if fault == "timeout" else {}, []
+            unrelated = []
             while pid not in gate.arrivals():
-                unrelated.append(pinned(after, node, max_retries=0, **options).remote(gate))
+                unrelated.append(pinned(after, node, max_retries=0).remote(gate))
                 gate.wait_for(len(unrelated))
-            if fault == "cancel":
-                treadle.cancel(unrelated[-1], force=True)
+            treadle.cancel(unrelated[-1], force=True)
             with pytest.raises(RayError):
                 treadle.get(unrelated[-1])
             await_exit(pid)

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
 use treadle_core::protocol::frame::Lane;
 
 const MOST_THREADS: u64 = 8;
@@ -25,8 +24,8 @@ pub struct Threads {
 }
 
 impl Threads {
-    /// Starts both runtimes, and returns the main one. A hand-off between threads costs more than a small node's whole turn, so only large
-    /// nodes get several threads.
+    /// Starts both runtimes, and returns the main one. A hand-off between threads costs more than a small node's whole
+    /// turn, so only large nodes get several threads.
     pub fn start(cpus: u64) -> io::Result<(Runtime, Self)> {
         let cores = treadle_net::cores() as u64;
         let count = cpus.min(cores).div_ceil(CPUS_A_THREAD).clamp(1, MOST_THREADS) as usize;
@@ -41,21 +40,18 @@ impl Threads {
         builder.on_thread_start(never_preempt).worker_threads(count).thread_name("treadle-bulk");
         let bulk = Box::leak(Box::new(builder.enable_all().build()?));
         let threads = Self { main: runtime.handle().clone(), bulk: bulk.handle().clone() };
-        threads.keep_blocking_threads();
+        threads.keep_a_blocking_thread();
         Ok((runtime, threads))
     }
 
     /// A task can use up the threads that this user may have. Tokio panics if it then has blocking work and no thread at
-    /// all, and otherwise queues the work. So one thread stays for ever, and empty jobs keep another from expiring, or
-    /// start one as soon as that is allowed again.
-    fn keep_blocking_threads(&self) {
-        let (keep_open, closed) = mpsc::channel::<()>();
-        self.main.spawn_blocking(move || closed.recv());
-        self.main.spawn(async move {
-            let _until_the_runtime_ends = keep_open;
+    /// all, and otherwise queues the work. So one thread is kept busy with empty jobs, between which it does what is
+    /// queued. Each of those jobs outlasts an idle thread, so that the other threads still expire.
+    fn keep_a_blocking_thread(&self) {
+        self.main.spawn(async {
             loop {
-                spawn_blocking(|| ());
-                sleep(IDLE_THREAD_LIFE * 3 / 4).await;
+                let (_until_the_runtime_ends, closed) = mpsc::channel::<()>();
+                let _ = spawn_blocking(move || closed.recv_timeout(IDLE_THREAD_LIFE * 5 / 4)).await;
             }
         });
     }
