@@ -1,3 +1,4 @@
+# shows: sometimes
 """A task takes the quantiles of a nullable column by group, and one group has only missing values. pandas leaves
 uninitialised memory under that group's mask. The two nodes that hold the result are killed.
 
