@@ -10,7 +10,7 @@ import time
 import pytest
 
 from support import ON_RAY, eventually
-from support.command import alive, foreground, run, up
+from support.command import alive, ask, foreground, run, up
 from support.needs import need
 from support.processes import driver
 
@@ -86,3 +86,22 @@ def test_a_loss_becomes_final_after_every_node_has_been_restarted():
                 fleet.restart(node)
             job.resume()
             assert job.hear() == "final"
+
+
+def test_init_raises_rather_than_return_with_a_node_that_has_just_left():
+    leaving, _ = (node["address"] for node in alive(up("--nodes=2")))
+    program = f"""
+        say("up")
+        while True:
+            try:
+                treadle.init({leaving!r})
+            except treadle.exceptions.ClusterUnreachableError:
+                raise SystemExit(0)
+            assert len(treadle.nodes()) == 2
+            treadle.shutdown()
+    """
+    with driver(program) as job:
+        job.hear()
+        eventually(lambda: ask("jobs", "--all")["jobs"])
+        run("drain", leaving)
+        assert job.process.wait() == 0

@@ -166,7 +166,12 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
 
     try:
         # This also fetches the membership. Until it has that, a driver whose node dies knows of no other node.
-        setup.check_nodes(nodes := _native.membership())
+        nodes = _native.membership()
+        if not any(node["is_running"] for node in nodes):
+            raise ClusterUnreachableError(
+                "The node stopped answering as this driver connected to it. Try another node."
+            )
+        setup.check_nodes(nodes)
         _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes)).encode())
         _driver.output_printer = OutputPrinter(setup.log_to_driver)
         if _driver.embedded is None:

@@ -98,6 +98,9 @@ impl Acceptor {
     async fn admit(&self, caller: AuthenticatedCaller, called_at: Instant) -> Result<(), Error> {
         let Context { member: us, inbox, .. } = &*self.context;
         let (hello, pid) = (caller.hello.clone(), caller.pid);
+        if matches!(hello, Hello::Driver { .. }) && inbox.is_closed() {
+            return Err(Error::Closed);
+        }
         let owner_identity = self.owner_identity(&hello);
         let welcome = Welcome { member: us.clone(), owner: owner_identity.map(|(owner, _)| owner) };
         let link = Box::new(caller.welcome(&welcome).await?);

@@ -72,6 +72,11 @@ pub fn channel() -> (Inbox, mpsc::Receiver<Input>) {
 }
 
 impl Inbox {
+    /// Whether the node has left, and takes no more input.
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+
     pub async fn send(&self, input: impl Into<Input>) {
         self.send_with(|| input.into()).await;
     }
