@@ -78,6 +78,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
         options = self._options
         inherited = {option: value for option, value in options.items() if option in _OPTIONS_OF_CALLS}
         inherited[_OUT_OF_ORDER] = options.get(_OUT_OF_ORDER, self._is_async or self._concurrency > 1)
+        inherited["max_concurrency"] = self._concurrency
         interface = Interface(self._name, self._definition.id, self._methods, inherited).encode()
         template = self._template(interface)
         name = options.get("name")

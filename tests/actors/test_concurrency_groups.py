@@ -101,3 +101,20 @@ def test_calls_with_large_inputs_may_wait_for_each_other():
 
     meeting, data = Meeting.remote(), treadle.put(bytes(16 << 20))
     assert treadle.get([meeting.join.remote(data) for _ in range(12)], timeout=30) == [16 << 20] * 12
+
+
+@pytest.mark.treadle_only("Ray refuses this option for an async actor")
+def test_concurrent_calls_with_large_arguments_may_wait_for_each_other():
+    @treadle.remote(allow_out_of_order_execution=False)
+    class Barrier:
+        def __init__(self):
+            self.arrived, self.is_open = 0, asyncio.Event()
+
+        async def meet(self, _data, count):
+            self.arrived += 1
+            if self.arrived == count:
+                self.is_open.set()
+            await self.is_open.wait()
+
+    barrier = Barrier.remote()
+    treadle.get([barrier.meet.remote(b"x" * 90_000, 250) for _ in range(250)], timeout=60)

@@ -122,6 +122,7 @@ pub fn template(name: &str) -> Template {
         timeout: None,
         second_copy: true,
         may_be_passed: false,
+        is_serial: false,
         replaces: None,
         concurrency_group: 0,
         details: Blob::default(),

@@ -81,6 +81,7 @@ impl Template {
     #[pyo3(signature = (
         kind, function_id, name, *, function = None, num_returns = 1, resources = None, spread = false, node_id = None,
         soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
+        is_serial = false,
         concurrency_group = 0, details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(),
         installs_packages = false, label_selector = Vec::new(), check = None, collects_items = false,
     ))]
@@ -100,6 +101,7 @@ impl Template {
         timeout: Option<f64>,
         second_copy: bool,
         may_be_passed: bool,
+        is_serial: bool,
         concurrency_group: u16,
         details: &[u8],
         preload: &[u8],
@@ -141,6 +143,7 @@ impl Template {
             timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
             second_copy,
             may_be_passed,
+            is_serial,
             replaces: None,
             concurrency_group,
             details: details.to_vec().into(),

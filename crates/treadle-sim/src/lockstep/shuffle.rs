@@ -82,6 +82,7 @@ pub fn template(returns: u32) -> Template {
         timeout: None,
         second_copy: true,
         may_be_passed: false,
+        is_serial: false,
         replaces: None,
         concurrency_group: 0,
         details: Default::default(),

@@ -329,6 +329,7 @@ impl Cluster {
             timeout: None,
             second_copy: true,
             may_be_passed: false,
+            is_serial: false,
             replaces: None,
             concurrency_group: 0,
             details: Default::default(),

@@ -164,9 +164,8 @@ impl Tasks {
                     self.fail(ctx, objects, placement, id, failure.clone());
                 }
                 NextAction::Send(node, epoch) => {
-                    let (bytes, may_be_passed) =
-                        (self.table[id].argument_bytes(), self.table[id].template.may_be_passed);
-                    if queue.has_room_in_flight(may_be_passed) && self.prepare_to_launch(ctx, objects, id) {
+                    let (bytes, is_serial) = (self.table[id].argument_bytes(), self.table[id].template.is_serial);
+                    if queue.has_room_in_flight(is_serial) && self.prepare_to_launch(ctx, objects, id) {
                         let round = self.calls.queue(actor).mark_first_sent(epoch, bytes);
                         self.send_attempt(
                             ctx,

@@ -19,7 +19,7 @@ use crate::{BUDGET, Map, Set};
 
 /// An async actor's calls may wait for each other, so this limit is far more than a round trip needs.
 const MOST_CALLS_IN_FLIGHT: usize = 1 << 16;
-/// A node keeps the arguments of queued calls in memory, so an actor that runs its calls in order is sent only this much.
+/// A node keeps the arguments of queued calls in memory, so an actor that runs one call at a time is sent only this much.
 const MOST_ARGUMENT_BYTES_IN_FLIGHT: usize = 16 << 20;
 
 pub fn actor_died(actor: RecordId, reason: &str) -> Arc<Failure> {
@@ -408,8 +408,8 @@ impl CallQueue {
     }
 
     /// The limit never holds back a call to one concurrency group behind the calls to another, which may wait for it.
-    pub fn has_room_in_flight(&self, is_concurrent: bool) -> bool {
-        let has_room_for_bytes = is_concurrent || self.argument_bytes_in_flight < MOST_ARGUMENT_BYTES_IN_FLIGHT;
+    pub fn has_room_in_flight(&self, is_serial: bool) -> bool {
+        let has_room_for_bytes = !is_serial || self.argument_bytes_in_flight < MOST_ARGUMENT_BYTES_IN_FLIGHT;
         (self.in_flight < MOST_CALLS_IN_FLIGHT && has_room_for_bytes)
             || self.first_unsent() <= Some(self.latest_group.1)
     }
