@@ -10,9 +10,10 @@ The driver inherited records, but not the tasks that had made them.
 
 ## The fix
 
-An exiting worker hands over the finished tasks behind its lent records, with the objects that those need. The driver makes a lost
+A worker sends the driver the finished tasks behind a stored result within a tick of that result's getting an heir, and those behind all of its
+lent records when it exits. The objects that the tasks need go with them. The driver makes a lost
 record again with a task of its own, whose result is bound to that record and stored as it. The first result's digest decides, as for any rerun.
-A worker that crashes hands nothing over, and neither streams nor results with refs inside are covered.
+Neither generators nor results with refs inside are covered, and the driver keeps at most 256 MiB of such tasks.
 
 ## The cost
 
@@ -20,4 +21,4 @@ A worker that crashes hands nothing over, and neither streams nor results with r
 
 ## The test
 
-`test_the_results_of_a_retired_workers_tasks_are_computed_again`, and `the_driver_runs_the_chain_of_tasks_of_a_worker_that_has_exited_again`.
+`test_the_results_of_the_tasks_of_a_worker_that_is_gone_are_computed_again`, and `the_driver_runs_the_chain_of_tasks_of_a_worker_that_has_exited_again`.

@@ -2,6 +2,7 @@
 
 import os
 import random
+import signal
 import time
 
 import pytest
@@ -68,11 +69,20 @@ def test_a_result_is_computed_again_although_the_program_has_dropped_its_argumen
         assert get_after_killing(fleet, fleet.members[2], result) == noise(LARGE)
 
 
-def test_the_results_of_a_retired_workers_tasks_are_computed_again():
+@pytest.mark.parametrize("end", ["retired", "killed"])
+def test_the_results_of_the_tasks_of_a_worker_that_is_gone_are_computed_again(end):
     with connected_fleet(3) as fleet:
         there = preferring(fleet.members[2])
-        parent = treadle.remote(max_calls=1)(lambda: (os.getpid(), there.remote(there.remote(treadle.put(7)))))
+
+        @treadle.remote(max_calls=int(end == "retired"))
+        def parent():
+            return os.getpid(), there.remote(there.remote(treadle.put(7)))
+
         pid, result = treadle.get(pinned(parent, fleet.members[1]).remote())
+        if end == "killed":
+            treadle.wait([result], fetch_local=False)
+            time.sleep(5)  # The driver is sent the tasks at the worker's next tick, which nothing shows.
+            os.kill(pid, signal.SIGKILL)
         eventually(lambda: is_gone(pid))
         assert get_after_killing(fleet, fleet.members[2], result) == noise(noise(7))
 

@@ -9,6 +9,8 @@
 
 use super::Owner;
 use super::inheritance::Estate;
+use super::objects::Objects;
+use super::tasks::Tasks;
 use super::types::Effect;
 use super::worker::OwnTasks;
 use crate::protocol::ids::{Endpoint, RecordId};
@@ -288,7 +290,10 @@ impl Owner {
             }
             Periodic::Progress => self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail()),
             Periodic::BorrowBarrier => objects.tick_barrier(ctx, inheritance.grace_period_starts()),
-            Periodic::Inheritance => inheritance.tick(ctx, objects),
+            Periodic::Inheritance => {
+                inheritance.tick(ctx, objects);
+                inheritance.send_lineage(ctx, objects, |objects, records| estate(objects, tasks, records));
+            }
             Periodic::CachedLookups => objects.expire_cached_lookups(ctx.now()),
             Periodic::Borrows => objects.tick_borrows(ctx),
             Periodic::InTransitPins => objects.expire_in_transit_pins(ctx),
@@ -380,9 +385,7 @@ impl Owner {
         );
         let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited, has_lineage };
         worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| {
-            let mut records = tasks.lent_records(objects);
-            let lineage = tasks.save_lineage(objects, &mut records);
-            Estate { records, lineage }
+            estate(objects, tasks, tasks.lent_records(objects))
         });
     }
 
@@ -427,4 +430,10 @@ impl Owner {
         watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));
         session.send_watch_request(ctx, watching, objects.borrowers().iter());
     }
+}
+
+/// Returns these records, with the tasks that could make them again and the other records that those tasks need.
+fn estate(objects: &Objects, tasks: &Tasks, mut records: Set<RecordId>) -> Estate {
+    let lineage = tasks.save_lineage(objects, &mut records);
+    Estate { records, lineage }
 }

@@ -211,13 +211,9 @@ impl Oracle {
             })
     }
 
-    /// The living process that can run the record's task again. A worker that exits in good order leaves that to its driver.
+    /// The living process that can run the record's task again. A worker leaves that to its driver.
     fn keeper_of_lineage(&self, record: RecordId) -> Option<OwnerId> {
-        match self.lives[&record.owner.into()].ended {
-            None => Some(record.owner),
-            Some((_, End::Requested)) => self.driver_of(record.owner).filter(|&driver| self.is_alive(driver.into())),
-            Some(_) => None,
-        }
+        [record.owner].into_iter().chain(self.driver_of(record.owner)).find(|&process| self.is_alive(process.into()))
     }
 
     /// Whether an object in a rerun's lineage explains a delay. It does if it was unreachable. It also does if it had

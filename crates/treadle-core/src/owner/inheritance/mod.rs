@@ -44,6 +44,10 @@ pub struct InheritanceProtocol {
     handover: Handover,
     /// The lineage that was handed over needs objects of other workers, which the driver may have yet to borrow.
     has_passed_refs_on: bool,
+    /// The stored results of this worker's tasks that have heirs.
+    results_with_heirs: Set<RecordId>,
+    /// Those of them whose tasks the driver has yet to be sent.
+    unsent_lineage: Set<RecordId>,
 }
 
 /// What a message means for the finished tasks that this process has inherited.
@@ -79,7 +83,14 @@ impl InheritanceProtocol {
                 objects.accept_standby_records(ctx, from, saved);
                 declined.into_iter().for_each(|id| objects.on_standby_declined(id));
             }
-            Inheritance::StandbyAccepted(records) => self.creator.on_accepted(ctx, objects, from, records.unfold()),
+            Inheritance::StandbyAccepted(records) => {
+                let records = records.unfold();
+                let has_lineage =
+                    |id: &RecordId| objects.get(*id).is_some_and(|it| it.has_task() && it.locations().is_some());
+                let results = records.iter().copied().filter(has_lineage);
+                self.unsent_lineage.extend(results.filter(|&id| self.results_with_heirs.insert(id)));
+                self.creator.on_accepted(ctx, objects, from, records);
+            }
             Inheritance::Freed(records) => {
                 let mut records = records.unfold();
                 records.retain(|&id| objects.remove_standby_record(ctx, id).is_some());
@@ -137,6 +148,9 @@ impl InheritanceProtocol {
     /// An owned record has been freed, so its heirs can drop their standby records.
     pub fn on_freed(&mut self, id: RecordId) {
         self.creator.on_freed(id);
+        if !self.results_with_heirs.is_empty() && self.results_with_heirs.remove(&id) {
+            self.unsent_lineage.remove(&id);
+        }
     }
 
     /// Whether this is a value that was only in this process's memory, and is on its way to the store for an heir.
@@ -217,13 +231,39 @@ impl InheritanceProtocol {
         let no_other_borrowers = !may_lend_more && objects.borrowers().iter().all(|borrower| borrower == driver);
         let is_redundant =
             escaped.is_empty() && saved.iter().all(|record| self.creator.driver_has_accepted(ctx, objects, record.id));
-        let needed =
-            |task: &SavedTask| Vec::from_iter(task.inputs.iter().map(|it| it.span()).chain(task.nested.clone()));
-        self.has_passed_refs_on =
-            lineage.iter().flat_map(needed).any(|it| ![driver, ctx.id()].contains(&it.record.owner));
+        self.note_refs_passed_on(ctx, &lineage);
         ctx.send_inheritance(driver, Inheritance::HandOver { id, saved, escaped, lineage, no_other_borrowers });
         self.handover = Handover::Sent { id, is_redundant };
         self.heir.check_creators(ctx, objects, &mut self.takeovers);
+    }
+
+    /// Sends the driver the tasks behind the results that have new heirs, so that those results can be computed again even
+    /// if this worker crashes. Values that the tasks need may have to be stored first, so call this at every tick.
+    pub fn send_lineage(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        estate: impl FnOnce(&Objects, Set<RecordId>) -> Estate,
+    ) {
+        if self.unsent_lineage.is_empty() || self.has_handover_begun() || self.creator.is_waiting_for_store(ctx.now()) {
+            return;
+        }
+        let Estate { records, lineage } = estate(objects, self.unsent_lineage.clone());
+        if !lineage.is_empty() {
+            let Some(saved) = self.creator.collect_for_handover(ctx, objects, Vec::from_iter(records)) else { return };
+            self.note_refs_passed_on(ctx, &lineage);
+            let (id, escaped) = (ctx.new_request(), Vec::new());
+            let message = Inheritance::HandOver { id, saved, escaped, lineage, no_other_borrowers: false };
+            ctx.send_inheritance(ctx.driver_id(), message);
+        }
+        self.unsent_lineage.clear();
+    }
+
+    fn note_refs_passed_on(&mut self, ctx: &Context, lineage: &[SavedTask]) {
+        let is_another_workers = |record: RecordId| !record.owner.is_driver() && record.owner != ctx.id();
+        self.has_passed_refs_on |= lineage.iter().any(|task| {
+            task.inputs.iter().map(|it| it.record).chain(task.nested.iter().map(|it| it.record)).any(is_another_workers)
+        });
     }
 
     pub fn has_passed_refs_on(&self) -> bool {

@@ -1,4 +1,4 @@
-//! How the driver takes over the lineage of a worker that exits, and runs those tasks again.
+//! How the driver takes over the lineage of a worker that exits or dies, and runs those tasks again.
 //!
 //! Only its owner can submit a task, so the driver runs a *replacement*: a task of its own, with the same function and
 //! arguments, whose template names the record that it makes again. The worker binds the result to that record, and the node
@@ -10,7 +10,6 @@ use bytes::Bytes;
 
 use super::Tasks;
 use super::state::table::Task;
-use crate::Set;
 use crate::owner::objects::{Objects, RecordState};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
@@ -18,8 +17,12 @@ use crate::owner::types::{Submission, Target};
 use crate::protocol::ids::{AttemptId, ObjectId, RecordId, Span};
 use crate::protocol::message::{AttemptResult, SavedTask, TaskOutput};
 use crate::protocol::task::Template;
+use crate::{Map, Set};
 
-/// These methods run in a worker that is about to exit.
+/// A worker sends no more than about this many bytes of tasks in one message, and leaves the later tasks out.
+const MOST_BYTES_IN_A_MESSAGE: usize = 64 << 20;
+
+/// These methods run in a worker.
 impl Tasks {
     /// Whether some finished task could be run again here, but not by the driver.
     pub fn has_lineage_to_stay_for(&self) -> bool {
@@ -41,7 +44,11 @@ impl Tasks {
         // A task is submitted after the tasks that make its inputs.
         candidates.sort_unstable_by_key(|(id, _)| id.serial);
         let (mut saved, mut saved_ids) = (Vec::new(), Set::default());
+        let (mut functions, mut bytes) = (Set::default(), 0);
         for (id, task) in candidates {
+            if bytes >= MOST_BYTES_IN_A_MESSAGE {
+                break;
+            }
             let Target::Function(function) = &task.target else { continue };
             let inputs: Vec<ObjectId> = self.inputs(task).collect();
             let leaves = inputs.iter().filter(|input| !saved_ids.contains(&input.record)).map(|input| input.span());
@@ -52,12 +59,13 @@ impl Tasks {
                 saved.push(SavedTask {
                     id,
                     template: task.template.clone(),
-                    function: function.clone(),
+                    function: functions.insert(task.template.function).then(|| function.clone()),
                     arguments: task.arguments().to_vec().into(),
                     inputs,
                     nested: task.nested_refs().to_vec(),
                     digest: task.digest,
                 });
+                bytes += saved.last().map_or(0, SavedTask::weight);
             }
         }
         saved
@@ -72,12 +80,19 @@ impl Tasks {
 /// These methods run in the driver.
 impl Tasks {
     /// Keeps a worker's finished tasks. Call this after the standby records that came with them have been accepted.
-    pub fn inherit_lineage(&mut self, ctx: &Context, objects: &mut Objects, tasks: Vec<SavedTask>) {
-        let ids: Vec<RecordId> = tasks.iter().map(|task| task.id).collect();
-        for task in tasks {
-            let is_wanted = objects.standby().get(task.id).is_some();
-            objects.add_refs(ctx, &self.inherited.insert(task, is_wanted));
+    pub fn inherit_lineage(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: Vec<SavedTask>) {
+        if tasks.is_empty() || !self.inherited.has_room() {
+            return;
         }
+        let (ids, mut functions) = (Vec::from_iter(tasks.iter().map(|task| task.id)), Map::default());
+        for task in tasks {
+            functions.extend(task.function.clone().map(|function| (task.template.function, function)));
+            let (function, is_wanted) = (&functions[&task.template.function], objects.standby().get(task.id).is_some());
+            let kept = self.inherited.insert(task, function, is_wanted);
+            objects.add_refs(ctx, &kept);
+            kept.iter().for_each(|span| objects.watch_holders_of(span.record));
+        }
+        self.announce_lineage(ctx, objects);
         for id in ids.into_iter().filter(|&id| objects.standby().get(id).is_none()).collect::<Vec<_>>() {
             self.forget(ctx, objects, id);
         }
@@ -108,11 +123,12 @@ impl Tasks {
         placement: &mut Placement,
         record: RecordId,
     ) {
-        let Some(saved) = self.inherited.get(record).cloned() else {
+        let Some((saved, function)) = self.inherited.get(record).map(|(task, code)| (task.clone(), code.clone()))
+        else {
             self.forget_inherited(ctx, objects, record);
             return objects.examine_soon(record);
         };
-        let SavedTask { template, function, arguments, inputs, nested, digest, .. } = saved;
+        let SavedTask { template, arguments, inputs, nested, digest, .. } = saved;
         let spans: Vec<Span> = inputs.iter().map(|input| input.span()).collect();
         for input in inputs.iter().filter(|input| input.record.owner == record.owner) {
             if !objects.contains(input.record) {

@@ -72,12 +72,21 @@ pub struct SavedRecord {
 pub struct SavedTask {
     pub id: RecordId,
     pub template: Arc<Template>,
-    pub function: Arc<Function>,
+    /// The function, unless an earlier task in the same message has it.
+    pub function: Option<Arc<Function>>,
     pub arguments: Blob,
     pub inputs: Vec<ObjectId>,
     /// The refs inside the arguments and inside the function.
     pub nested: Vec<Span>,
     pub digest: u64,
+}
+
+impl SavedTask {
+    /// Returns roughly the bytes that the task keeps in memory.
+    pub(crate) fn weight(&self) -> usize {
+        let code = self.function.as_ref().map_or(0, |function| function.code.len());
+        size_of::<Self>() + code + self.arguments.len() + size_of_val(&self.inputs[..]) + size_of_val(&self.nested[..])
+    }
 }
 
 impl SavedRecord {

@@ -88,10 +88,13 @@ impl Message {
             Self::OwnerToOwner(OwnerToOwner::AddBorrows { spans, .. } | OwnerToOwner::RemoveBorrows(spans)) => {
                 spans.count() * ENTRY
             }
+            Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::HandOver { saved, lineage, .. })) => {
+                SavedRecord::weight_of(saved) + lineage.iter().map(SavedTask::weight).sum::<usize>()
+            }
             Self::OwnerToNode(OwnerToNode::StandbyRecords { records: Ok(saved), .. })
-            | Self::OwnerToOwner(OwnerToOwner::Inheritance(
-                Inheritance::StandbyRecords { saved, .. } | Inheritance::HandOver { saved, .. },
-            )) => SavedRecord::weight_of(saved),
+            | Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::StandbyRecords { saved, .. })) => {
+                SavedRecord::weight_of(saved)
+            }
             Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::Found(outcomes))) => {
                 outcomes.0.len() * ENTRY + outcomes.carried_bytes()
             }

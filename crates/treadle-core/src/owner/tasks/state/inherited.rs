@@ -1,25 +1,38 @@
-//! The finished tasks that workers left to the driver as they exited.
+//! The finished tasks that workers have left to the driver, for when those workers are gone.
+
+use std::sync::Arc;
 
 use crate::Map;
-use crate::protocol::ids::{Attempt, RecordId, Span};
+use crate::protocol::ids::{Attempt, FunctionId, RecordId, Span};
 use crate::protocol::message::SavedTask;
+use crate::protocol::task::Function;
 
 /// The results of inherited tasks are stored under attempt numbers from this one on. No worker's attempt had such a number.
 const LOWEST_ATTEMPT: u32 = 1 << 30;
 const ATTEMPTS_OF_ONE_RERUN: u32 = 1 << 10;
+/// Beyond this many bytes no more tasks are kept, and their results rely on their replicas once their workers are gone.
+const MOST_BYTES: usize = 256 << 20;
 
 #[derive(Debug, Default)]
 pub struct InheritedTasks {
     all: Map<RecordId, Inherited>,
+    /// Each function, with the number of tasks that have it.
+    functions: Map<FunctionId, (Arc<Function>, usize)>,
+    bytes: usize,
     reruns_begun: u32,
 }
 
 #[derive(Debug)]
 struct Inherited {
+    /// The task, without its function.
     task: SavedTask,
+    /// For each input that another inherited task makes, that task.
+    producers: Vec<RecordId>,
+    /// The other inputs, and the refs inside the arguments. The driver keeps these objects alive.
+    kept: Vec<Span>,
     /// Whether the driver has the task's record for its own sake, and not only as an input of other tasks.
     is_wanted: bool,
-    /// How many inputs of other inherited tasks this task makes.
+    /// How often this task is listed in the `producers` of others.
     readers: usize,
     is_running: bool,
     /// A rerun has failed, or has given other bytes.
@@ -27,13 +40,18 @@ struct Inherited {
 }
 
 impl InheritedTasks {
-    /// The task that can make this record again.
-    pub fn get(&self, id: RecordId) -> Option<&SavedTask> {
-        self.all.get(&id).filter(|it| !it.is_spent).map(|it| &it.task)
+    /// The task that can make this record again, and its function.
+    pub fn get(&self, id: RecordId) -> Option<(&SavedTask, &Arc<Function>)> {
+        let task = &self.all.get(&id).filter(|it| !it.is_spent)?.task;
+        Some((task, &self.functions[&task.template.function].0))
     }
 
     pub fn keeps_any(&self) -> bool {
         !self.all.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.bytes < MOST_BYTES
     }
 
     pub fn is_running(&self, id: RecordId) -> bool {
@@ -41,19 +59,29 @@ impl InheritedTasks {
     }
 
     /// Keeps a task, which comes after those that make its inputs. Returns the objects that the caller must keep alive.
-    pub fn insert(&mut self, task: SavedTask, is_wanted: bool) -> Vec<Span> {
-        let kept = self.leaves_of(&task);
-        for record in task.inputs.iter().map(|input| input.record).filter(|it| it.owner == task.id.owner) {
-            self.all.entry(record).and_modify(|it| it.readers += 1);
+    pub fn insert(&mut self, task: SavedTask, function: &Arc<Function>, is_wanted: bool) -> Vec<Span> {
+        if let Some(known) = self.all.get_mut(&task.id) {
+            known.is_wanted |= is_wanted;
+            return Vec::new();
         }
-        self.all.insert(task.id, Inherited { task, is_wanted, readers: 0, is_running: false, is_spent: false });
+        let (task, mut producers, mut kept) = (SavedTask { function: None, ..task }, Vec::new(), Vec::new());
+        for input in &task.inputs {
+            match self.all.get_mut(&input.record).filter(|_| input.record.owner == task.id.owner) {
+                Some(producer) => {
+                    producer.readers += 1;
+                    producers.push(input.record);
+                }
+                None => kept.push(input.span()),
+            }
+        }
+        kept.extend(&task.nested);
+        let (_, users) = self.functions.entry(task.template.function).or_insert_with(|| (function.clone(), 0));
+        *users += 1;
+        self.bytes += task.weight() + if *users == 1 { function.code.len() } else { 0 };
+        let (id, readers, is_running, is_spent) = (task.id, 0, false, false);
+        self.all
+            .insert(id, Inherited { task, producers, kept: kept.clone(), is_wanted, readers, is_running, is_spent });
         kept
-    }
-
-    fn leaves_of(&self, task: &SavedTask) -> Vec<Span> {
-        let is_leaf = |record: RecordId| record.owner != task.id.owner || !self.all.contains_key(&record);
-        let inputs = task.inputs.iter().filter(|input| is_leaf(input.record));
-        inputs.map(|input| input.span()).chain(task.nested.iter().copied()).collect()
     }
 
     /// The record has been freed. Drops the tasks that no other task needs, and returns the objects to release.
@@ -62,16 +90,25 @@ impl InheritedTasks {
         let (mut to_visit, mut released) = (vec![id], Vec::new());
         while let Some(id) = to_visit.pop() {
             if self.all.get(&id).is_some_and(|it| !it.is_wanted && it.readers == 0)
-                && let Some(Inherited { task, .. }) = self.all.remove(&id)
+                && let Some(Inherited { task, producers, kept, .. }) = self.all.remove(&id)
             {
-                released.extend(self.leaves_of(&task));
-                for record in task.inputs.iter().map(|input| input.record).filter(|it| it.owner == id.owner) {
-                    self.all.entry(record).and_modify(|it| it.readers -= 1);
-                    to_visit.push(record);
-                }
+                self.bytes -= task.weight();
+                self.release_function(task.template.function);
+                producers.iter().for_each(|&producer| _ = self.all.entry(producer).and_modify(|it| it.readers -= 1));
+                to_visit.extend(producers);
+                released.extend(kept);
             }
         }
         released
+    }
+
+    fn release_function(&mut self, id: FunctionId) {
+        let (function, users) = self.functions.get_mut(&id).expect("a function is kept as long as its tasks");
+        *users -= 1;
+        if *users == 0 {
+            self.bytes -= function.code.len();
+            self.functions.remove(&id);
+        }
     }
 
     /// Returns the first of the attempt numbers under which this rerun's result may be stored.
