@@ -98,11 +98,10 @@ impl World {
     /// An actor cannot be handed over. Nothing can be handed to a driver that has vanished, and that may yet come back
     /// for all that the cluster knows.
     fn has_worker_that_cannot_hand_over(&self, node: NodeId) -> bool {
-        let in_doubt = self.oracle.jobs_that_depend_on(&self.vanished_nodes());
+        let vanished = Vec::from_iter(self.oracle.drivers_that_ended_unseen());
         let workers = self.processes.keys().filter(|id| id.home == node && !id.is_driver());
         let mut drivers = workers.filter_map(|&worker| self.oracle.driver_of(worker));
-        self.oracle.stays_for_an_actor(node)
-            || drivers.any(|driver| !self.oracle.is_alive(driver.into()) && in_doubt.contains(&driver))
+        self.oracle.stays_for_an_actor(node) || drivers.any(|driver| vanished.contains(&driver))
     }
 
     fn drain_next(&mut self, left: u32, awaited: Option<NodeId>) -> Option<(Duration, MultiStepFault)> {

@@ -216,7 +216,7 @@ impl World {
     }
 
     /// Returns the dead nodes whose deaths no node can prove.
-    pub(super) fn vanished_nodes(&self) -> Vec<NodeId> {
+    fn vanished_nodes(&self) -> Vec<NodeId> {
         let has_vanished = |&node: &NodeId| {
             let has_no_successor = self.topology.listener(self.site_of(node.into())) == Some(node);
             // A node that died as it joined may be known only to a driver, and then no node has an address to try.
