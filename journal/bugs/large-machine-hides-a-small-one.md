@@ -21,4 +21,5 @@ A node that stays isolated while it holds replicas dials eight more nodes every 
 
 ## The test
 
-`test_the_loss_of_a_large_machine_does_not_hide_a_small_one_from_the_repairs` in `tests/faults/test_two_machines.py`.
+`test_the_loss_of_a_large_machine_does_not_hide_a_small_one_from_the_repairs` in `tests/faults/test_two_machines.py`. It
+shows the old fault only now and then, so a unit test of the cluster component checks the sample itself.

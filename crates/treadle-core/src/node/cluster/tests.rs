@@ -116,3 +116,41 @@ fn a_driver_whose_job_was_stopped_is_told_so_when_it_attaches() {
     ));
     assert!(!cluster.peers().processes().is_attached(driver));
 }
+
+/// Returns a node that watches 30 of the 46 nodes of a machine, which have all been silent for long, and that has never
+/// talked to `node(2)`.
+fn beside_a_large_silent_machine() -> (Context, Cluster) {
+    let large: Vec<NodeId> = (0..46).map(|nth| NodeId::new(1, nth)).collect();
+    let (mut ctx, mut cluster) = cluster_with(large.iter().copied().chain([node(2)]));
+    large[..30].iter().for_each(|&node| cluster.peers_mut().watch(&ctx, node));
+    while ctx.now() < Time(0) + GIVE_UP_AFTER + 4 * TICK {
+        wait(&mut ctx, TICK);
+        cluster.run_failure_detector(&mut ctx, |_| false);
+    }
+    (ctx, cluster)
+}
+
+#[test]
+fn a_large_silent_machine_does_not_fill_the_sample_that_tests_for_isolation() {
+    let (mut ctx, mut cluster) = beside_a_large_silent_machine();
+    cluster.peers_mut().probe_for_isolation(&mut ctx);
+    assert!(cluster.peers().detector().watched_nodes().any(|watched| watched == node(2)));
+}
+
+#[test]
+fn a_machine_is_given_up_on_only_for_the_silence_of_its_own_nodes_and_a_node_that_starts_there_later_is_not() {
+    let (mut ctx, mut cluster) = beside_a_large_silent_machine();
+    assert!(cluster.peers().within_reach(&ctx).eq([node(2)]));
+    let new = NodeId::new(1, 99);
+    cluster.on_handshake_completed(&mut ctx, member(new));
+    assert_eq!(cluster.peers().within_reach(&ctx).collect::<Set<_>>(), Set::from_iter([node(2), new]));
+}
+
+#[test]
+fn a_node_that_has_only_been_met_is_not_listed_as_alive_once_replicas_exist() {
+    let (mut ctx, mut cluster) = cluster_with([node(1)]);
+    cluster.peers_mut().publish_that_replicas_exist(&ctx);
+    cluster.on_handshake_completed(&mut ctx, member(node(2)));
+    let is_alive = |id| cluster.peers().membership().member_state(id).is_some_and(MemberState::is_alive);
+    assert_eq!([node(1), node(2)].map(is_alive), [true, false]);
+}
