@@ -13,6 +13,7 @@ An I/O error is rightly no proof of damage, so it deleted nothing. But only a de
 
 A piece whose reads have failed for 15 s, or whose whole disk has, is marked as unreadable. That is a gap like damage, so the
 other holder counts the stripe as short and copies it. The piece is kept and tried again, and counts again once it can be read.
+A verification reads memory and disk in separate jobs, since reading memory once made a dead disk look readable.
 
 ## The cost
 

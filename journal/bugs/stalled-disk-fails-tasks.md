@@ -11,7 +11,8 @@ After 5 s without progress the store refused new replicas exactly as it does whe
 ## The fix
 
 The refusal says which it is. A replica that meets a stalled disk goes to another node if one can take it. Otherwise its
-commit waits, and tries again when the disk moves.
+commit waits, and tries again when the disk moves. A value that is saved already, and is stored only for an heir, does not
+wait, because its readers would wait with it.
 
 ## The cost
 

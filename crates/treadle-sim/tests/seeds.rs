@@ -39,6 +39,11 @@ fn the_first_seeds_with_slow_machines_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_uneven_machines_and_bad_disks_keep_every_promise() {
+    assert_all_pass(8_000_000_000..8_000_000_150_u64);
+}
+
+#[test]
 fn the_first_seeds_with_a_bridged_partition_give_no_error() {
     assert_all_pass(9_000_000_000..9_000_000_150_u64);
 }

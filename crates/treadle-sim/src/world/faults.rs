@@ -283,19 +283,19 @@ impl World {
         let disk = &mut daemon.disk;
         match fault {
             Fault::FillDisk => {
-                disk.full_until = now + lasts;
+                disk.full_until = disk.full_until.max(now + lasts);
                 self.oracle.outage(Outage::DiskFull(node), lasts);
             }
             Fault::StallDisk => {
-                disk.stalled_until = now + lasts;
+                disk.stalled_until = disk.stalled_until.max(now + lasts);
                 self.oracle.outage(Outage::DiskFailing(node), lasts);
             }
             Fault::LastingReadErrors => {
-                disk.reads_failing_until = now + lasts;
+                disk.reads_failing_until = disk.reads_failing_until.max(now + lasts);
                 self.oracle.outage(Outage::DiskFailing(node), lasts);
             }
             Fault::IoErrors => {
-                disk.failing_until = now + lasts;
+                disk.failing_until = disk.failing_until.max(now + lasts);
                 self.oracle.outage(Outage::DiskFailing(node), lasts);
             }
             _ => {

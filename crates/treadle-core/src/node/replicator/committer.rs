@@ -59,6 +59,7 @@ struct Commit {
     /// A second replica could not be placed because the nodes were full, so the commit will fail.
     lacks_room_for_second_replica: bool,
     second_copy: bool,
+    is_already_saved: bool,
 }
 
 impl Committer {
@@ -107,6 +108,7 @@ impl Committer {
             lacks_first_replica: false,
             lacks_room_for_second_replica: false,
             second_copy,
+            is_already_saved,
         };
         self.under_way.insert(attempt_id, commit);
         let whole = StripeId { attempt_id, indices: 0..pieces };
@@ -152,7 +154,7 @@ impl Committer {
                 // One replica is enough if the other nodes are gone, but not if they are full.
                 *lacks_room_for_second_replica |= holder.is_none() && ended.met_full_nodes && !is_optional;
             }
-            PushReason::FirstReplica { stripe } => {
+            PushReason::FirstReplica { stripe, .. } => {
                 let others = locations.holders(stripe).into_iter().filter(|&node| node != locations.home);
                 locations.set_holders(stripe, others.chain(holder).collect());
                 *lacks_first_replica |= holder.is_none();
@@ -196,12 +198,12 @@ impl Committer {
                     let replica = Replica::slice(attempt_id, segment, locations.indices_of(stripe));
                     let others = locations.holders(stripe).into_iter().filter(|&node| node != locations.home);
                     let set = ReplicaSet::new(others, commit.second_copy);
-                    pusher.push_first_replica(ctx, peers, store, replica, stripe, &set);
+                    pusher.push_first_replica(ctx, peers, store, replica, (stripe, commit.is_already_saved), &set);
                 }
                 return;
             }
         }
-        if commit.lacks_first_replica && commit.admission == Some(Admission::Stalled) {
+        if commit.lacks_first_replica && commit.admission == Some(Admission::Stalled) && !commit.is_already_saved {
             self.stalled.insert(attempt_id);
         } else {
             self.end(attempt_id);

@@ -340,8 +340,8 @@ impl Replicator {
 
 /// These methods find damaged replicas, by having this node and the other holders verify theirs.
 impl Replicator {
-    pub fn on_verify_replicas(&mut self, co_holder: NodeId) {
-        self.scrubber.on_request(&self.table, co_holder);
+    pub fn on_verify_replicas(&mut self, store: &Store, co_holder: NodeId) {
+        self.scrubber.on_request(store, &self.table, co_holder);
     }
 
     pub fn plan_background_scrub(&mut self, ctx: &Context, store: &Store) {

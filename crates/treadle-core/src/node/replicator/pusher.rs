@@ -59,6 +59,8 @@ pub(super) enum PushReason {
     /// The first replica of a stripe of a new result, for which this node had no room.
     FirstReplica {
         stripe: u32,
+        /// The value is saved already, so the commit had better fail than wait.
+        is_optional: bool,
     },
     Repair(Goal),
 }
@@ -147,11 +149,17 @@ impl Pusher {
         peers: &mut Peers,
         store: &Store,
         replica: Replica,
-        stripe: u32,
+        (stripe, is_optional): (u32, bool),
         set: &ReplicaSet,
     ) {
-        let push =
-            Push::joining(ctx, store, replica, PushReason::FirstReplica { stripe }, set.co_holders().into(), set);
+        let push = Push::joining(
+            ctx,
+            store,
+            replica,
+            PushReason::FirstReplica { stripe, is_optional },
+            set.co_holders().into(),
+            set,
+        );
         self.try_next_target(ctx, peers, store, push);
     }
 
@@ -389,7 +397,10 @@ impl Push {
 
     /// Returns whether a commit cannot do without this replica.
     fn is_required(&self) -> bool {
-        matches!(self.reason, PushReason::FirstReplica { .. } | PushReason::SecondReplica { is_optional: false, .. })
+        matches!(
+            self.reason,
+            PushReason::FirstReplica { is_optional: false, .. } | PushReason::SecondReplica { is_optional: false, .. }
+        )
     }
 
     /// Returns the machine of the other replica, unless there is no such replica or no other machine.

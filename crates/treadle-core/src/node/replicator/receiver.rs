@@ -11,6 +11,7 @@ use crate::node::context::Context;
 use crate::node::store::{Admission, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
+use crate::protocol::timing::DISK_UNUSABLE_AFTER;
 
 #[derive(Debug, Default)]
 pub(super) struct Receiver {
@@ -38,8 +39,8 @@ impl Receiver {
         let is_damaged = was_intact && !replica.segment.is_intact(replica.stripe.attempt_id.record);
         ctx.counters.corrupt_copies += u64::from(is_damaged);
         // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
-        let is_on_failing_disk = !store.disk_unreadable_for(ctx).is_zero()
-            && store.parts().parts_with(&replica.stripe).any(|part| part.file().is_some());
+        let is_on_failing_disk =
+            store.disk_unreadable_for(ctx) >= DISK_UNUSABLE_AFTER && store.parts().is_on_disk(&replica.stripe);
         if is_damaged || is_on_failing_disk || peers.is_leaving() || store.is_abandoned(ctx, replica.stripe.attempt_id)
         {
             let push_result = if is_damaged { PushResult::Damaged } else { PushResult::Declined };

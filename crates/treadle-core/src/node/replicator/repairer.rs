@@ -74,7 +74,7 @@ impl Repairer {
         table: &ReplicaTable,
         pusher: &mut Pusher,
     ) {
-        let is_on_disk = |stripe: &StripeId| store.parts().parts_with(stripe).any(|part| part.file().is_some());
+        let is_on_disk = |stripe: &StripeId| store.parts().is_on_disk(stripe);
         for (stripe, goal) in self.planner.start(ctx.now(), table, is_on_disk) {
             let sound = store.parts().sound_pieces(&stripe);
             let lengths = sound.iter().flat_map(|it| it.contents.iter()).map(|(index, at)| (index, at.end - at.start));

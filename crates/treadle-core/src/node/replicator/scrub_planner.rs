@@ -89,7 +89,14 @@ impl ScrubPlanner {
 
     /// Returns the replicas to read now, if there are any. The caller must then call `finish_batch`. `size_of` gives
     /// `None` for a replica that is no longer stored.
-    pub fn start_batch(&mut self, now: Time, size_of: impl Fn(&StripeId) -> Option<u64>) -> Vec<StripeId> {
+    ///
+    /// A batch is all in memory or all on disk. Otherwise reading the memory would count as progress of a failing disk.
+    pub fn start_batch(
+        &mut self,
+        now: Time,
+        size_of: impl Fn(&StripeId) -> Option<u64>,
+        is_on_disk: impl Fn(&StripeId) -> bool,
+    ) -> Vec<StripeId> {
         let (queue, batch) = match self.requests.front_mut() {
             _ if self.running.is_some() => return Vec::new(),
             Some(request) => (&mut request.unverified, Batch::OfOldestRequest),
@@ -98,7 +105,8 @@ impl ScrubPlanner {
         };
         let (mut replicas, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_BYTES
-            && let Some(stripe) = queue.pop()
+            && let Some(stripe) =
+                queue.pop_if(|next| replicas.first().is_none_or(|first| is_on_disk(first) == is_on_disk(next)))
         {
             if let Some(size) = size_of(&stripe) {
                 bytes += size.max(LEAST_CHARGE_BYTES);
@@ -159,10 +167,10 @@ mod tests {
 
     /// Runs one batch of replicas that are each as large as a batch may be, and returns how many it had.
     fn run_batch(planner: &mut ScrubPlanner, now: Time, verification: Verification) -> usize {
-        let batch = planner.start_batch(now, |_| Some(BATCH_BYTES));
+        let batch = planner.start_batch(now, |_| Some(BATCH_BYTES), |_| false);
         let count = batch.len();
         if count > 0 {
-            assert_eq!((planner.start_batch(now, |_| Some(1)), planner.take_answer()), (Vec::new(), None));
+            assert_eq!((planner.start_batch(now, |_| Some(1), |_| false), planner.take_answer()), (Vec::new(), None));
             planner.finish_batch(now, batch.into_iter().map(|stripe| (stripe, verification)));
         }
         count
@@ -188,6 +196,13 @@ mod tests {
             assert_eq!(run_batch(&mut planner, START, Verification::Intact), 1);
             assert_eq!(planner.take_answer(), Some((holder(), true)));
         }
+    }
+
+    #[test]
+    fn a_batch_does_not_mix_memory_with_disk() {
+        let mut planner = ScrubPlanner::default();
+        planner.request(holder(), stripes(5));
+        assert_eq!(planner.start_batch(START, |_| Some(1), |stripe| stripe.attempt_id.record.serial >= 2).len(), 3);
     }
 
     #[test]

@@ -21,8 +21,8 @@ pub(super) struct Scrubber {
 
 impl Scrubber {
     /// A co-holder wants the replicas that it shares with this node verified.
-    pub fn on_request(&mut self, table: &ReplicaTable, co_holder: NodeId) {
-        let shared = stripes_where(table, |set| set.co_holders().contains(&co_holder)).cloned().collect();
+    pub fn on_request(&mut self, store: &Store, table: &ReplicaTable, co_holder: NodeId) {
+        let shared = by_place(store, stripes_where(table, |set| set.co_holders().contains(&co_holder)));
         self.planner.request(co_holder, shared);
     }
 
@@ -32,7 +32,7 @@ impl Scrubber {
             let is_old = |part: &Part| ctx.now() - part.stored_at >= SCRUB_FROM_AGE;
             let replicated = stripes_where(table, |set| !set.co_holders().is_empty());
             let old = replicated.filter(|stripe| store.parts().parts_with(stripe).any(is_old));
-            self.planner.begin_background_pass(ctx.now(), old.cloned().collect(), |stripe| table.get(stripe).is_some());
+            self.planner.begin_background_pass(ctx.now(), by_place(store, old), |stripe| table.get(stripe).is_some());
         }
     }
 
@@ -49,7 +49,7 @@ impl Scrubber {
             Some(store.parts().sound_pieces(stripe).iter().map(|it| it.contents.bytes()).sum()).filter(|&it| it > 0)
         };
         let mut replicas = Vec::new();
-        for stripe in self.planner.start_batch(ctx.now(), size_of) {
+        for stripe in self.planner.start_batch(ctx.now(), size_of, |stripe| store.parts().is_on_disk(stripe)) {
             let sound = store.parts().sound_pieces(&stripe);
             self.reading.push((stripe, sound.len()));
             replicas.extend(sound);
@@ -79,6 +79,13 @@ impl Scrubber {
         let loads = store.loads().filter(|load| matches!(load, LoadFor::Scrub)).count();
         assert_eq!(usize::from(!self.reading.is_empty()), loads, "a scrub waits for a load that is not running");
     }
+}
+
+/// Lists the stripes in memory and then those on disk, so that each kind makes whole batches.
+fn by_place<'s>(store: &Store, stripes: impl Iterator<Item = &'s StripeId>) -> Vec<StripeId> {
+    let mut stripes: Vec<StripeId> = stripes.cloned().collect();
+    stripes.sort_by_cached_key(|stripe| store.parts().is_on_disk(stripe));
+    stripes
 }
 
 fn stripes_where(table: &ReplicaTable, is_wanted: impl Fn(&ReplicaSet) -> bool) -> impl Iterator<Item = &StripeId> {

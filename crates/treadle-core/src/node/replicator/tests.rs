@@ -176,3 +176,22 @@ fn a_replica_is_declined_if_the_node_began_to_drain_while_the_store_made_room() 
     );
     assert!(matches!(sent_to_nodes(&mut ctx)[..], [(_, NodeToNode::Pushed { push_result: PushResult::Declined, .. })]));
 }
+
+#[test]
+fn only_a_value_that_is_not_saved_yet_waits_for_a_stalled_disk() {
+    for (is_already_saved, outcome) in [(false, None), (true, Some(Err(NoRoom)))] {
+        let mut fixture = Fixture::with_other_nodes(0);
+        let Fixture { ctx, cluster, store, replicator } = &mut fixture;
+        let (attempt_id, segment) = (attempt(0), output(0, 1));
+        let request = CommitRequest { attempt_id, segment, second_copy: true, is_already_saved, job: None };
+        replicator.commit(ctx, cluster.peers_mut(), store, request);
+        replicator.on_admission_decided(
+            ctx,
+            cluster.peers_mut(),
+            store,
+            ReplyTo::Commit(attempt_id),
+            Admission::Stalled,
+        );
+        assert_eq!(fixture.outcome(), outcome);
+    }
+}

@@ -16,6 +16,7 @@ pub(super) struct DiskMonitor {
     /// The reads that are running, each with the time of its start or its latest progress.
     reads: Map<IoJobId, Time>,
     read_started_at: Time,
+    probed_at: Time,
     /// When the disk last returned any bytes. Probes keep this time recent while the disk is healthy.
     read_progress_at: Time,
     /// A read has failed with a transient error, and none has made progress since.
@@ -90,8 +91,14 @@ impl DiskMonitor {
         if self.are_reads_failing || self.are_reads_stalled(now) { now - self.read_progress_at } else { Duration::ZERO }
     }
 
+    /// Reads that fail do not put a probe off, because they may all be of one bad file.
     pub fn is_probe_due(&self, now: Time) -> bool {
-        now - self.read_started_at.max(self.read_progress_at) >= DISK_PROBE_EVERY
+        let tried_at = if self.are_reads_failing { self.probed_at } else { self.read_started_at };
+        now - tried_at.max(self.read_progress_at) >= DISK_PROBE_EVERY
+    }
+
+    pub fn note_probe(&mut self, now: Time) {
+        self.probed_at = now;
     }
 
     /// Returns false for a moment after a write has failed, so that a full disk is not tried in a loop.

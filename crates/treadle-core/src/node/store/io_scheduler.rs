@@ -73,7 +73,9 @@ impl<P> IoScheduler<P> {
         }
     }
 
-    pub fn start_without_credit(&mut self, ctx: &mut Context, job: IoJob, purpose: P) {
+    /// A probe needs no credit.
+    pub fn start_probe(&mut self, ctx: &mut Context, job: IoJob, purpose: P) {
+        self.disk.note_probe(ctx.now());
         self.hold_files_of(&job);
         self.run(ctx, job, purpose, None);
     }

@@ -225,9 +225,10 @@ impl Store {
         self.reporter.report_disk_state(ctx, &self.parts, &self.worker_jobs, unreadable_for);
     }
 
-    /// While reads are failing the disk is only probed, which tells one bad file from a bad disk.
+    /// A disk that has stalled, or that has failed as a whole, is only probed.
     fn inspect(&mut self, ctx: &mut Context) {
-        if self.disk_unreadable_for(ctx).is_zero()
+        if self.disk_unreadable_for(ctx) < REPLACE_UNREADABLE_AFTER
+            && !self.io.disk().are_reads_stalled(ctx.now())
             && let Some((job, inspection)) = self.inspector.start(ctx.now(), &self.parts)
         {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Inspection(inspection));
@@ -239,7 +240,7 @@ impl Store {
         let nth = ctx.rng.usize(..self.parts.spilled().count());
         let (attempt_id, part) = self.parts.spilled().nth(nth).expect("the index is below the count");
         let purpose = IoPurpose::DiskProbe(attempt_id, part.id);
-        self.io.start_without_credit(ctx, IoJob::Load(vec![part.extent(0..1)]), purpose);
+        self.io.start_probe(ctx, IoJob::Load(vec![part.extent(0..1)]), purpose);
     }
 
     pub fn check_invariants(&self) {

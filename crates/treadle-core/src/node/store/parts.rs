@@ -228,6 +228,10 @@ impl PartTable {
         self.of(stripe.attempt_id).iter().filter(|part| part.contents.bytes_within(stripe.indices.clone()) > 0)
     }
 
+    pub fn is_on_disk(&self, stripe: &StripeId) -> bool {
+        self.parts_with(stripe).any(|part| part.file().is_some())
+    }
+
     /// Returns the size of this stripe's replica, which is zero if none of its pieces is left undamaged.
     pub fn bytes_of(&self, stripe: &StripeId) -> u64 {
         let indices = || stripe.indices.clone();
