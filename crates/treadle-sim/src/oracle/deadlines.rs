@@ -52,8 +52,11 @@ impl Oracle {
         assert!(!overdue, "a reader of ready objects had no answer in 30 s: {reader:?} {waiter:?}");
 
         let has_stalled = self.last_activity.max(self.last_fault) < period.from;
+        let is_failing = |outage: &Outage| matches!(outage, Outage::DiskFailing(_));
         let has_lost_nothing = || self.awaited_tasks(waiter, period).iter().any(|&id| self.cannot_run_yet(id, period));
-        assert!(!has_stalled || has_lost_nothing(), "no progress: {reader:?} {waiter:?}");
+        // A result waits for a stalled disk if it cannot have its two replicas without it.
+        let awaits_a_disk = || self.moments(period).any(|time| self.lacks_a_disk(reader.into(), time, is_failing));
+        assert!(!has_stalled || has_lost_nothing() || awaits_a_disk(), "no progress: {reader:?} {waiter:?}");
     }
 
     /// Checks that a waiter which has just been told that `object` is lost was told within 30 s of the fault.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use treadle_core::Set;
 use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId, RecordId};
 use treadle_core::protocol::task::Kind;
+use treadle_core::protocol::time::Time;
 
 use super::reachability::{HEALING_TIME, Outage, Period};
 use super::tasks::Dispatch;
@@ -92,12 +93,15 @@ impl Oracle {
     /// Whether a disk was full or failing, and the reachable nodes with working disks could not have held two replicas:
     /// on two machines, if two were within reach.
     pub(super) fn had_too_little_room(&self, endpoint: Endpoint, period: Period) -> bool {
-        self.moments(period).any(|time| {
-            let machines = |nodes: Vec<NodeId>| nodes.into_iter().map(NodeId::machine).collect::<Set<_>>().len();
-            let with_room: Vec<NodeId> = self.nodes_with_room(endpoint, time).collect();
-            let wanted = machines(self.nodes_within_reach(endpoint, time).collect()).min(2);
-            self.outages_at(time).any(Outage::is_disk_fault) && (with_room.len() < 2 || machines(with_room) < wanted)
-        })
+        self.moments(period).any(|time| self.lacks_a_disk(endpoint, time, Outage::is_disk_fault))
+    }
+
+    /// This is the same at one moment, for one kind of fault.
+    pub(super) fn lacks_a_disk(&self, endpoint: Endpoint, time: Time, is_fault: fn(&Outage) -> bool) -> bool {
+        let machines = |nodes: Vec<NodeId>| nodes.into_iter().map(NodeId::machine).collect::<Set<_>>().len();
+        let with_room: Vec<NodeId> = self.nodes_with_room(endpoint, time).collect();
+        let wanted = machines(self.nodes_within_reach(endpoint, time).collect()).min(2);
+        self.outages_at(time).any(is_fault) && (with_room.len() < 2 || machines(with_room) < wanted)
     }
 
     /// Whether an instance of the actor died, or was unreachable by its caller or owner, while this call was
