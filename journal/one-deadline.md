@@ -48,6 +48,8 @@ are checked one by one before it is sent.
 ### What is left
 
 - Nobody looks for a partition that the owner cannot see on behalf of tasks whose nodes are all busy with other work.
+  Since nodes [route round partitions](routing-around-partitions.md) that is not needed: an owner that reaches both sides
+  has a node that can relay between them, so such a task has lost nothing. `staged_faults/partitions.rs` stages it.
 - An actor's call whose input fails its checksum, with no other copy in reach just then, failed for good, because later
   calls might have run by then. Since 9bc4697 it waits in its turn.
 

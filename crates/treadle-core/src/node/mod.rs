@@ -137,6 +137,11 @@ impl Node {
         self.store.parts().memory_bytes() + self.reader.cached_bytes()
     }
 
+    /// Returns the details with which to dial a node. It need not be a member any more.
+    pub fn member_to_dial(&self, node: NodeId) -> Option<&Arc<Member>> {
+        self.cluster.member_to_dial(node)
+    }
+
     pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> {
         self.cluster.peers().member(node)
     }

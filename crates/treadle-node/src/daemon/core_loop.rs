@@ -198,7 +198,7 @@ impl CoreLoop {
     fn carry_out(&mut self, effect: Effect) {
         match effect {
             Effect::Send { link: Endpoint::Node(node), frame } => {
-                self.peers.send(node, frame, || self.node.member(node))
+                self.peers.send(node, frame, || self.node.member_to_dial(node))
             }
             Effect::Send { link: Endpoint::Owner(owner), frame } => self.owners.send(owner, frame),
             Effect::Forget(node) | Effect::Disconnect(node) => self.peers.forget(node),

@@ -212,7 +212,7 @@ impl Membership {
 
     /// Removes the entries for dead or expired nodes, ended jobs and lapsed demands, once every node has had time to
     /// hear of them. Returns the expired nodes that it removed.
-    pub fn prune(&mut self, now: Time) -> Vec<NodeId> {
+    pub fn prune(&mut self, now: Time) -> Vec<Arc<Member>> {
         let is_prunable = |subject: &Subject, entry: &mut Entry| {
             let is_over = match &entry.update {
                 GossipUpdate::Node(member_state) => {
@@ -228,7 +228,7 @@ impl Membership {
         for (_, entry) in self.entries.extract_if(is_prunable) {
             self.changes.remove(&entry.change);
             expired.extend(
-                entry.update.member_state().filter(|it| it.status == MemberStatus::Expired).map(|it| it.member.id),
+                entry.update.member_state().filter(|it| it.status == MemberStatus::Expired).map(|it| it.member.clone()),
             );
         }
         expired

@@ -9,7 +9,8 @@
 //! It does not act on what it finds. Higher components read its conclusions through [`Peers`], and hear of changes
 //! through [`ClusterEvent`]s. It leaves to the router how a frame reaches another node.
 //!
-//! - `membership`, `gossip`, `cluster_merge` and `expiry` maintain the list of members, and `grid` lays the list out.
+//! - `membership`, `gossip`, `cluster_merge`, `expiry` and `lost_neighbours` maintain the list of members, and `grid`
+//!   lays the list out.
 //! - `failure_detector`, with `process_monitor` and `local_health`, judges silence.
 //! - `transfer_monitor` and `link_tester` judge links by the progress of their transfers.
 //! - `speed_monitor` and `outliers` find slow machines. Slowness steers work and never changes an endpoint's health.
@@ -27,6 +28,7 @@ mod health_report;
 mod link_tester;
 mod local_health;
 mod local_processes;
+mod lost_neighbours;
 mod membership;
 mod outliers;
 mod partition_notifier;
@@ -48,6 +50,7 @@ use self::gossip::Gossip;
 pub(super) use self::grid::{Grid, Relays};
 use self::link_tester::LinkTester;
 pub(super) use self::local_health::LocalHealth;
+use self::lost_neighbours::LostNeighbours;
 pub(super) use self::outliers::Transfer;
 use self::partition_notifier::PartitionNotifier;
 pub(super) use self::peers::Peers;
@@ -72,6 +75,7 @@ pub(crate) struct Cluster {
     gossip: Gossip,
     cluster_merge: ClusterMerge,
     expiry: Expiry,
+    lost_neighbours: LostNeighbours,
     link_tester: LinkTester,
     speed_monitor: SpeedMonitor,
     partition_notifier: PartitionNotifier,
@@ -125,6 +129,7 @@ impl Cluster {
             gossip,
             cluster_merge,
             expiry,
+            lost_neighbours: LostNeighbours::default(),
             link_tester,
             speed_monitor,
             partition_notifier,
@@ -140,6 +145,11 @@ impl Cluster {
 
     pub fn peers(&self) -> &Peers {
         &self.peers
+    }
+
+    /// Returns a node that the shell may be asked to dial.
+    pub fn member_to_dial(&self, node: NodeId) -> Option<&Arc<Member>> {
+        self.peers.member(node).or_else(|| self.lost_neighbours.get(node))
     }
 
     pub fn peers_mut(&mut self) -> &mut Peers {
@@ -335,6 +345,9 @@ impl Cluster {
     pub fn publish_death(&mut self, ctx: &mut Context, node: NodeId) {
         self.record_loss_of(ctx, node, Incident::NodeDied);
         self.publish_status_of(ctx, node, MemberStatus::Dead);
+        if self.lost_neighbours.get(node).is_some() {
+            self.mark_dead(ctx, node.into());
+        }
     }
 
     fn publish_silence(&mut self, ctx: &mut Context, node: NodeId) {
@@ -411,6 +424,21 @@ impl Cluster {
         self.events.push_back(ClusterEvent::SilentDriversReviewed { silent, has_changed });
         ended_drivers.into_iter().for_each(|driver| self.end_job(ctx, JobId { driver }));
         expired_nodes.into_iter().for_each(|node| self.publish_status_of(ctx, node, MemberStatus::Expired));
+        self.look_for_lost_neighbours(ctx);
+    }
+
+    /// Sends each lost neighbour a probe, so that the shell dials it. A handshake lists the neighbour again. It is then
+    /// sent the whole membership, because it may have forgotten nodes about which there has been no news.
+    fn look_for_lost_neighbours(&mut self, ctx: &mut Context) {
+        for node in self.lost_neighbours.nodes().collect::<Vec<_>>() {
+            if self.peers.member(node).is_none() {
+                let probe = Probe { from: ctx.me(), to: node, body: ProbeBody::Request(Vec::new()) };
+                ctx.emit(Effect::Send { link: node.into(), frame: Frame::Probes(vec![probe]) });
+            } else if self.peers.status(node).is_running() {
+                self.lost_neighbours.forget(node);
+                ctx.send_to_node(node, NodeToNode::Gossip(self.peers.membership.since(0, None).cloned().collect()));
+            }
+        }
     }
 
     /// Does the cleaning up that is needed only about once a minute.
@@ -424,14 +452,19 @@ impl Cluster {
         }
         let now = ctx.now();
         ctx.transport.forget_old_tombstones(now);
-        // An expired node is no longer watched or dialled. Its channels and replicas are kept, so that it can carry on
-        // if it returns after all.
-        for node in self.peers.membership.prune(now) {
+        // An expired node is no longer watched, and is dialled only by its neighbours. Its channels and replicas are
+        // kept, so that it can carry on if it returns after all.
+        for member in self.peers.membership.prune(now) {
+            let node = member.id;
             let processes = self.peers.detector.watched_processes().filter(|&owner| self.peers.node_of(owner) == node);
             for endpoint in processes.map(Endpoint::Owner).chain([node.into()]).collect::<Vec<_>>() {
                 self.peers.detector.forget(endpoint);
             }
             ctx.emit(Effect::Disconnect(node));
+            if self.gossip.neighbours().any(|neighbour| neighbour == node) {
+                let displaced = self.lost_neighbours.remember(member).filter(|&it| self.peers.member(it).is_none());
+                displaced.into_iter().for_each(|node| ctx.emit(Effect::Disconnect(node)));
+            }
         }
     }
 }
@@ -538,7 +571,9 @@ impl Cluster {
     }
 
     pub fn on_connection_refused(&mut self, ctx: &Context, node: NodeId) {
-        self.peers.detector.refused(ctx.now(), node);
+        if self.peers.member(node).is_some() {
+            self.peers.detector.refused(ctx.now(), node);
+        }
     }
 
     /// Takes a probe or a reply that is addressed to this node. Returns the reply to a probe.
@@ -639,6 +674,7 @@ impl Cluster {
             _ if endpoint == ctx.me().into() || ctx.is_dead(endpoint) => return,
             Endpoint::Owner(owner) => vec![owner],
             Endpoint::Node(node) => {
+                self.lost_neighbours.forget(node);
                 ctx.emit(Effect::Forget(node));
                 self.events.push_back(ClusterEvent::NodeDied(node));
                 let worker_there = |peer| match peer {
