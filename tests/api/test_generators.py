@@ -212,6 +212,14 @@ def test_a_generator_that_raises_fails_all_of_a_fixed_number_of_returns():
             treadle.get(ref)
 
 
+@pytest.mark.differs_from_ray("Ray keeps the values for which there are refs")
+@pytest.mark.parametrize("items", [(1,), (1, 2, 3)])
+def test_a_generator_that_yields_another_number_of_values_fails_all_of_its_returns(items):
+    for ref in stream.options(num_returns=2).remote(*items):
+        with pytest.raises(ValueError, match="num_returns=2"):
+            treadle.get(ref)
+
+
 @pytest.mark.differs_from_ray("Ray may lose items that were on their way")
 @pytest.mark.parametrize(("count", "size"), [(20, 1), (1500, 50_000)], ids=["few", "more than the link's credit"])
 def test_sys_exit_loses_no_item_that_was_yielded(count, size):
