@@ -231,6 +231,15 @@ def writable_view(array: object) -> Buffer | None:
     The memory is private to the decoded value, so a write changes nothing else.
     """
 
+def name_of_ref(ref: ObjectRef[Any]) -> bytes:
+    """Returns a name for the object. Unlike a pickle of the ref, it does not keep the object alive."""
+
+def ref_named(name: bytes) -> ObjectRef[Any]:
+    """Returns a ref to an object that something else is known to keep alive just now."""
+
+def own_ref_if_alive(name: bytes) -> ObjectRef[Any] | None:
+    """Returns a ref to an object that this process has put, if it is saved and some process still refers to it."""
+
 def put(value: _T, second_copy: bool = True) -> ObjectRef[_T]:
     """Returns once the value is saved, or raises if it cannot be. Raises `TypeError` if `value` is itself a ref."""
 
@@ -338,6 +347,7 @@ class Template:
         preload: bytes = ...,  # The request for the zygote from which the task's worker is forked.
         environment: bytes = ...,  # The worker gets this as `Task.environment`. A worker serves one environment.
         installs_packages: bool = False,  # Whether a node must have a worker install the environment's packages first.
+        archives: Sequence[ObjectRef[bytes]] = ...,  # Each task keeps these alive for its environment.
         # A node must meet every (key, values, is_negated) of one of these lists. The most preferred list comes first.
         label_selector: Sequence[Sequence[tuple[str, Sequence[str], bool]]] = ...,
         check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,

@@ -1,5 +1,6 @@
 """A task or an actor may have a `runtime_env` of its own, which its children inherit."""
 
+import itertools
 import os
 import shutil
 from pathlib import Path
@@ -7,6 +8,8 @@ from pathlib import Path
 import pytest
 
 import treadle
+from support import MIB, eventually
+from support.metrics import stored_bytes
 from support.tasks import Keeper, on
 
 
@@ -104,3 +107,44 @@ def test_shipped_code_replaces_the_jobs_and_outlives_its_source(shared_cluster, 
 def test_a_bad_runtime_env_is_refused_by_the_caller(runtime_env, error):
     with pytest.raises(error):
         look.options(runtime_env=runtime_env).remote()
+
+
+def versions_of_a_folder(folder):
+    """Yields a `runtime_env` that ships other contents each time."""
+    while True:
+        (folder / "data").write_bytes(os.urandom(MIB))
+        yield {"working_dir": folder}
+
+
+def size_of_data():
+    return len(Path("data").read_bytes())
+
+
+@pytest.mark.differs_from_ray("Ray takes only URIs for a task's working_dir and py_modules")
+def test_a_tasks_working_dir_is_freed_once_nothing_has_its_environment(cluster, tmp_path):
+    treadle.init(address=cluster.add_node().address)
+    in_a_new_worker = treadle.remote(max_calls=1)(size_of_data)
+    for runtime_env in itertools.islice(versions_of_a_folder(tmp_path), 5):
+        assert treadle.get(in_a_new_worker.options(runtime_env=runtime_env).remote()) == MIB
+    eventually(lambda: stored_bytes() < MIB)
+    assert treadle.get(in_a_new_worker.options(runtime_env=runtime_env).remote()) == MIB
+
+
+@pytest.mark.differs_from_ray("Ray takes only URIs for a task's working_dir and py_modules")
+def test_a_working_dir_lasts_for_a_task_that_inherited_it_from_a_finished_task(cluster, tmp_path):
+    treadle.init(address=cluster.add_node().address)
+    child = treadle.remote(resources={"later": 1})(size_of_data)
+    parent = treadle.remote(max_calls=1, max_retries=0)(lambda: [child.remote()])
+    [pending] = treadle.get(parent.options(runtime_env=next(versions_of_a_folder(tmp_path))).remote())
+    # This is freed after the archive would have been.
+    treadle.put(bytes(4 * MIB))
+    eventually(lambda: stored_bytes() < 4 * MIB)
+    cluster.add_node(resources={"later": 1})
+    assert treadle.get(pending) == MIB
+
+
+@pytest.mark.differs_from_ray("Ray takes only URIs for a task's working_dir and py_modules")
+def test_tasks_that_ship_the_same_files_one_after_another_share_a_worker(cluster, tmp_path):
+    treadle.init(address=cluster.add_node(num_cpus=1).address)
+    runtime_env, pid = next(versions_of_a_folder(tmp_path)), treadle.remote(lambda: os.getpid())
+    assert len({treadle.get(pid.options(runtime_env=runtime_env).remote()) for _ in range(5)}) == 1

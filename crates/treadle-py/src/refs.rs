@@ -229,9 +229,30 @@ fn keep_alive(reference: &Bound<'_, ObjectRef>) -> PyResult<ClusterId> {
 
 #[pyfunction(name = "_restore_ref")]
 pub fn restore_ref(state: &[u8]) -> PyResult<ObjectRef> {
-    let (cluster, object): (Option<ClusterId>, ObjectId) =
-        wire::from_bytes(state).map_err(|error| PyValueError::new_err(format!("Not a pickled ObjectRef: {error}.")))?;
+    let (cluster, object) = decode(state)?;
     restore(cluster, object)
+}
+
+/// Returns a name for the object, which does not keep the object alive.
+#[pyfunction]
+pub fn name_of_ref<'py>(py: Python<'py>, r#ref: &ObjectRef) -> PyResult<Bound<'py, PyBytes>> {
+    let (object, session) = r#ref.locate()?;
+    Ok(PyBytes::new(py, &wire::to_bytes(&(Some(session.cluster), object))))
+}
+
+#[pyfunction]
+pub fn ref_named(name: &[u8]) -> PyResult<ObjectRef> {
+    restore_ref(name)
+}
+
+#[pyfunction]
+pub fn own_ref_if_alive(py: Python<'_>, name: &[u8]) -> PyResult<Option<ObjectRef>> {
+    let ((_, object), session) = (decode(name)?, session::connect::current(py)?);
+    Ok(session.with(|owner| owner.acquire_if_alive(object))?.then(|| ObjectRef::adopt(&session, object)))
+}
+
+fn decode(state: &[u8]) -> PyResult<(Option<ClusterId>, ObjectId)> {
+    wire::from_bytes(state).map_err(|error| PyValueError::new_err(format!("Not a pickled ObjectRef: {error}.")))
 }
 
 fn restore(cluster: Option<ClusterId>, object: ObjectId) -> PyResult<ObjectRef> {

@@ -2,6 +2,8 @@
 
 The process that names them packs each as an archive, and stores it as an ordinary object. The first worker that needs
 the archive on each node fetches it, and unpacks it into the node's code cache.
+
+A job's archives last as long as the job. Any other is freed once no template, task or worker has its environment.
 """
 
 from __future__ import annotations
@@ -9,7 +11,6 @@ from __future__ import annotations
 import functools
 import hashlib
 import os
-import pickle
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from types import ModuleType
@@ -31,20 +32,34 @@ class PackedArchive(NamedTuple):
     is_working_dir: bool
     archive: bytes
 
-    def ship(self, inherited: Iterable[CodePackage]) -> CodePackage:
-        """Stores the archive as an object, unless this session has done so already or has inherited an equal one."""
+    def ship(self, inherited: Iterable[CodePackage], refs: dict[str, _native.ObjectRef[bytes]]) -> CodePackage:
+        """Stores the archive as an object, unless an equal one is inherited or is still stored.
+
+        A package only names its object. So unless that is inherited, its ref is added to `refs` under the name.
+        """
         digest = hashlib.sha256(self.archive).hexdigest()[:32]
-        refs = _refs_by_digest(_native.identity()["owner_id"])
-        refs |= {package.digest: package.ref for package in inherited}
-        if digest not in refs:
-            # A ref that is pickled with plain `pickle` keeps its object until the job ends.
-            refs[digest] = pickle.dumps(_native.put(self.archive)).hex()
-        return CodePackage(str(self.source), self.is_working_dir, digest, refs[digest])
+        name = next((package.ref for package in inherited if package.digest == digest), None)
+        if name is None:
+            ref = self._stored(digest)
+            name = _native.name_of_ref(ref).hex()
+            refs[name] = ref
+        return CodePackage(str(self.source), self.is_working_dir, digest, name)
+
+    def _stored(self, digest: str) -> _native.ObjectRef[bytes]:
+        names = _names_by_digest(_native.identity()["owner_id"])
+        if (name := names.get(digest)) and (alive := _native.own_ref_if_alive(name)) is not None:
+            return alive
+        for other, name in list(names.items()):
+            if _native.own_ref_if_alive(name) is None:
+                names.pop(other, None)
+        ref = _native.put(self.archive)
+        names[digest] = _native.name_of_ref(ref)
+        return ref
 
 
 @functools.lru_cache(maxsize=1)
-def _refs_by_digest(_owner_id: str) -> dict[str, str]:
-    """Returns the archives that the current session can use. Each session has a new owner, and starts with none."""
+def _names_by_digest(_owner_id: str) -> dict[str, bytes]:
+    """Returns the archives that the current session has stored. Each session has a new owner, and starts with none."""
     return {}
 
 
@@ -64,7 +79,7 @@ def receive(package: CodePackage, code_cache: CodeCache) -> str:
     """Returns the folder that holds the package's files on this node, and fetches the package first if necessary."""
 
     def unpack(folder: str) -> None:
-        archives.unpack(_native.get(pickle.loads(bytes.fromhex(package.ref))), folder)
+        archives.unpack(_native.get(_native.ref_named(bytes.fromhex(package.ref))), folder)
 
     try:
         return code_cache.acquire(package.digest, unpack)

@@ -11,6 +11,7 @@ import os
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from treadle import _native
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.requirements import Requirements
 
@@ -19,6 +20,8 @@ if TYPE_CHECKING:
 
 # The environment of the tasks that this worker runs. It is empty in a driver.
 _inherited = b""
+# The archives of that environment that are not the job's, by name. The tasks that this worker submits will need them.
+_inherited_archives: dict[str, _native.ObjectRef[bytes]] = {}
 
 
 class PackedRuntimeEnv(NamedTuple):
@@ -40,20 +43,29 @@ class PackedRuntimeEnv(NamedTuple):
             archives = packages.pack(runtime_env)
         return PackedRuntimeEnv(dict(runtime_env.get("env_vars") or {}), archives, Requirements.of(runtime_env))
 
-    def laid_over(self, setup: JobSetup) -> JobSetup:
-        """Ships the archives, and returns `setup` with this `runtime_env` on top."""
+    def laid_over(self, setup: JobSetup, refs: dict[str, _native.ObjectRef[bytes]]) -> JobSetup:
+        """Ships the archives, adds their refs to `refs`, and returns `setup` with this `runtime_env` on top."""
         replaced = {archive.is_working_dir for archive in self.archives}
         kept = [package for package in setup.code_packages if package.is_working_dir not in replaced]
         return setup._replace(
             env_vars=setup.env_vars | self.env_vars,
-            code_packages=[*kept, *(archive.ship(setup.code_packages) for archive in self.archives)],
+            code_packages=[*kept, *(archive.ship(setup.code_packages, refs) for archive in self.archives)],
             requirements=self.requirements or setup.requirements,
         )
 
 
 def adopt(environment: bytes) -> None:
-    global _inherited
-    _inherited = environment
+    """Call this while a task that has the environment is waiting for this worker, and so keeps its archives alive."""
+    global _inherited, _inherited_archives
+    _inherited, names = environment, set()
+    if environment:
+        job = JobSetup.of_this_job()
+        names = _archive_names(job.with_environment(environment)) - _archive_names(job)
+    _inherited_archives = {name: _native.ref_named(bytes.fromhex(name)) for name in names}
+
+
+def _archive_names(setup: JobSetup) -> set[str]:
+    return {package.ref for package in setup.code_packages}
 
 
 def setup_of_this_process() -> JobSetup:
@@ -63,16 +75,17 @@ def setup_of_this_process() -> JobSetup:
 def template_keywords(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) -> dict[str, Any]:
     """Returns the keywords of a `Template` that say which environment its worker needs."""
     job = JobSetup.of_this_job()
-    setup = job.with_environment(_inherited)
+    setup, refs = job.with_environment(_inherited), dict(_inherited_archives)
     if runtime_env:
         packed = PackedRuntimeEnv.of(runtime_env)
-        setup = packed.laid_over(setup)
+        setup = packed.laid_over(setup, refs)
         if packed.requirements is not None:
             has_working_dir = any(package.is_working_dir for package in setup.code_packages)
             setup = setup._replace(requirements=packed.requirements.with_local_digest(has_working_dir))
     return {
         "environment": b"" if setup == job else setup.encode_environment(),
         "installs_packages": setup.requirements is not None,
+        "archives": [refs[name] for name in _archive_names(setup) & refs.keys()],
     }
 
 

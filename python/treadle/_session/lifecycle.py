@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import atexit
 import os
+import pickle
 import threading
 import weakref
 from collections.abc import Mapping
@@ -172,7 +173,9 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
                 "The node stopped answering as this driver connected to it. Try another node."
             )
         setup.check_nodes(nodes)
-        _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes)).encode())
+        archives: dict[str, _native.ObjectRef[bytes]] = {}
+        _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes), archives).encode())
+        pickle.dumps(archives)  # A ref that is pickled with plain `pickle` keeps its object until the job ends.
         _driver.output_printer = OutputPrinter(setup.log_to_driver)
         if _driver.embedded is None:
             job_ending.call_before_immediate_exit(_report_exit_status)

@@ -33,6 +33,16 @@ impl Owner {
         self.objects.acquire(&self.ctx, spans, hints);
     }
 
+    /// Counts one more ref to an object that this process owns, if it is saved and something still refers to it.
+    pub fn acquire_if_alive(&mut self, object: ObjectId) -> bool {
+        let is_alive = self.objects.get(object.record).is_some_and(|record| record.refs().contains(object.index))
+            && self.status_of(object) == Status::Saved;
+        if is_alive {
+            self.acquire(&[object.span()], Hints::default());
+        }
+        is_alive
+    }
+
     pub fn release(&mut self, span: Span) {
         self.objects.release(&self.ctx, span);
         self.route_component_events();

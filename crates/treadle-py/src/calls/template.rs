@@ -62,6 +62,8 @@ impl Function {
 struct Prepared {
     template: Arc<task::Template>,
     function: Option<Py<Function>>,
+    /// The archives that the environment names. Each task keeps them alive, as it does what its function has captured.
+    archives: Vec<Py<ObjectRef>>,
     returns_nothing: bool,
     check: Option<Py<PyAny>>,
     /// The number of positional arguments that `check` last accepted.
@@ -83,7 +85,8 @@ impl Template {
         soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
         is_serial = false,
         concurrency_group = 0, details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(),
-        installs_packages = false, label_selector = Vec::new(), check = None, collects_items = false,
+        installs_packages = false, archives = Vec::new(),
+        label_selector = Vec::new(), check = None, collects_items = false,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -107,6 +110,7 @@ impl Template {
         preload: &[u8],
         environment: &[u8],
         installs_packages: bool,
+        archives: Vec<Py<ObjectRef>>,
         label_selector: Vec<Vec<(String, Vec<String>, bool)>>,
         check: Option<Py<PyAny>>,
         collects_items: bool,
@@ -151,7 +155,10 @@ impl Template {
             environment: task::Environment { settings: environment.to_vec().into(), installs_packages },
         });
         let (returns_nothing, accepted) = (num_returns == Some(0), AtomicUsize::new(usize::MAX));
-        Ok(Self { prepared: Arc::new(Prepared { template, function, returns_nothing, check, accepted }), actor: None })
+        Ok(Self {
+            prepared: Arc::new(Prepared { template, function, archives, returns_nothing, check, accepted }),
+            actor: None,
+        })
     }
 
     fn bind(&self, actor: Py<ObjectRef>) -> Self {
@@ -220,7 +227,7 @@ impl Template {
         let target = match (&self.prepared.function, &self.actor) {
             (Some(function), _) => {
                 let Function { code, captured, shared } = function.get();
-                for reference in captured {
+                for reference in captured.iter().chain(&self.prepared.archives) {
                     nested.push(reference.get().id()?.span());
                 }
                 let share = || Arc::new(task::Function { id: template.function, code: code.clone().into() });
