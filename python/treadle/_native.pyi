@@ -458,7 +458,7 @@ class Task:
         Drop the arguments first, so that the refs among them need not be registered with their owners.
         """
 
-    def fail_on_this_node(self, encoded_error: bytes) -> None:
+    def fail_on_this_node(self, error: bytes) -> None:
         """Ends a task that this machine could not prepare for. The error counts only if no other node can run it."""
 
     def fail(self, error: BaseException) -> None:
