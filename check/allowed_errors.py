@@ -71,13 +71,14 @@ def ways_to_fail(history: History, name: str, request: Request) -> dict[str, str
 def _lost_its_only_run(history: History, request: Request, name: str) -> bool:
     """Whether the item belongs to a nondeterministic stream whose run died after its first item, and before this one.
 
-    No other run can continue such a stream, so it has no retry left. That allows the stream to fail, or to be late. It
-    allows no final loss, and no error for an item that was saved.
+    No other run can continue such a stream, so it has no retry left. That allows the stream to be late, or to end with
+    GeneratorDivergedError once another run has been tried. It allows no other failure, no final loss, and no error for an
+    item that was saved.
     """
     declared, until = history.objects[name], request.end
     is_late = request.tells_of_loss and not request.answer.get("is_final")
-    has_failed = not {"GeneratorDivergedError", "NodeDiedError", "WorkerCrashedError"}.isdisjoint(request.error)
-    if not declared.get("varies") or not (is_late or has_failed) or history.saved_at(name) < request.start:
+    has_diverged = "GeneratorDivergedError" in request.error and len(history.attempts(name)) > 1
+    if not declared.get("varies") or not (is_late or has_diverged) or history.saved_at(name) < request.start:
         return False
     began = history.made_at(declared["names"][0])
     faults = (each for each in history.harmful_faults if each.overlaps(began, until))

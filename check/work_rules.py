@@ -1,7 +1,7 @@
 """The rules of PROMISES.md for how tasks run and end, and for the values that readers keep."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from check.actors import may_have_died
 from check.allowed_errors import justify_error
@@ -66,27 +66,34 @@ def tasks_run_once(history: History) -> Findings:
 
 
 def cpus_are_a_limit(history: History) -> Findings:
-    """A job's tasks stay within a node's CPUs. Tasks that block, or whose worker is frozen, give up their CPUs."""
+    """A job's tasks stay within a node's CPUs. Tasks lend their CPUs while they block or are frozen."""
     cpus = {host: count for hello in history.events["hello"] for host, count in hello.get("cpus", {}).items()}
-    steps: dict[tuple[str, str, str], list[tuple[float, float]]] = defaultdict(list)
+    steps: dict[tuple[str, str, str], list[tuple[float, float, bool]]] = defaultdict(list)
     for run in history.events["ran"]:
         place = run["name"].partition("/")[0], run["host"], run["node"]
-        steps[place] += [(run["start"], run["cpus"]), (_holds_cpus_until(history, run), -run["cpus"])]
+        for start, end in _holds_cpus(history, run):
+            steps[place] += [(start, run["cpus"], start == run["start"]), (end, -run["cpus"], False)]
     for (job, host, _), changes in steps.items():
         used = 0.0
-        for time, change in sorted(changes):
+        for time, change, is_start in sorted(changes):
             used += change
-            if change > 0 and used > cpus.get(host, used):
+            if is_start and change > 0 and used > cpus.get(host, used):
                 yield f"{job} used {used:g} CPUs of the {cpus[host]:g} on {host} at {time:.2f}"
 
 
-def _holds_cpus_until(history: History, run: Event) -> float:
-    """Returns the run's end, or the earliest time at which its node can have noticed that its worker was frozen."""
+def _holds_cpus(history: History, run: Event) -> Iterator[tuple[float, float]]:
+    """Yields the periods of the run, apart from those in which its node may have taken its worker to be frozen."""
     noticed = (each for each in history.faults if each.kind == "freeze" and each.end - each.start > _SUSPECT_S)
     freezes = (
         each for each in noticed if process_of(run) in each.processes and each.overlaps(run["start"], run["time"])
     )
-    return min([float(run["time"]), *(max(each.start + _SUSPECT_S - _PING_EVERY_S, run["start"]) for each in freezes)])
+    since = run["start"]
+    for freeze in sorted(freezes, key=lambda each: each.start):
+        if since < (until := min(freeze.start + _SUSPECT_S - _PING_EVERY_S, run["time"])):
+            yield since, until
+        since = max(since, freeze.end + SLOW_TO_WAKE_S)
+    if since < run["time"]:
+        yield since, run["time"]
 
 
 def submissions_return(history: History) -> Findings:

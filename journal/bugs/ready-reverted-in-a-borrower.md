@@ -14,6 +14,10 @@ in for, or with a ref inside a result.
 A process remembers which borrowed records were ready, in a bitmap, and `wait` counts them as ready. Hints also name the
 ready records whose outcomes they leave out.
 
+One case is still open: a ref that comes with no hint, after the bitmap has dropped it. A borrower is not told when a
+record is freed, so it could remember them all only by growing without bound. To ask the owner, `wait(timeout=0)` would
+have to block. `ready_reverts_after_many_scattered_refs.py` among the known issues shows it.
+
 ## The cost
 
 The bitmap takes up to 12 MiB in a process. It covers at least the last 65,536 records, and millions if their ids are

@@ -18,6 +18,10 @@ stream only if the sums are equal, and otherwise the stream ends with `Generator
 is no longer refused, which had made `NodeDiedError` its outcome. The oracle checks that a stream's items and its end
 come from one run.
 
+The error is a new exception to the promises, and no design could avoid it. The reader has acted on the first run's items,
+that run is gone, and another run yields different ones. To go on would be a wrong answer, and to hold the items back until
+the generator ends would not be a stream.
+
 ## The cost
 
 A generator that has yielded gets no speculative attempt, so the silence of its node costs 15 s instead of 2 s. A

@@ -13,7 +13,7 @@ children of such an attempt. A thawed worker also ran without a slot.
 ## The fix
 
 An unwanted attempt is dropped only if it has not started. The owner lists it until its node reports on it, so that
-`cancel` still reaches it, and an idle worker does not retire meanwhile. A thawed worker's CPUs count again. Only a task
+`cancel` still reaches it, and an idle worker does not retire meanwhile. A thawed worker's slot counts again. Only a task
 whose owner has died is still interrupted unasked, and the simulator's oracle checks that.
 
 ## The cost

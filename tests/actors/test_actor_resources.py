@@ -146,6 +146,46 @@ def test_the_actor_of_a_silent_owner_lends_its_gpu_and_keeps_its_state():
     assert stays_pending(echo.options(num_gpus=1).remote(1))
 
 
+def test_a_gpu_on_loan_is_not_given_out_while_another_is_free():
+    treadle.init(num_cpus=2, num_gpus=2, object_store_memory=100 * MIB)
+    owner, model = Keeper.remote(), Keeper.options(num_gpus=1)
+    treadle.get(owner.call.remote(lambda items: items.append(model.remote())))
+    gpu_ids = lambda _: treadle.get_gpu_ids()  # noqa: E731
+    held = treadle.get(owner.call.remote(lambda items: treadle.get(items[0].call.remote(gpu_ids))))
+    pid = treadle.get(owner.pid.remote())
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        eventually(lambda: treadle.available_resources().get("GPU") == 2, 45)
+        assert treadle.get(model.remote().call.remote(gpu_ids), timeout=30) != held
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_the_generator_of_a_silent_reader_lends_its_gpu_and_later_gives_all_its_items(gate):
+    @treadle.remote(num_gpus=1, _generator_backpressure_num_objects=2)
+    def batches():
+        yield from range(100)
+
+    def read(_):
+        generator = batches.remote()
+        first = next(generator)
+        gate.hold()
+        return treadle.get([first, *generator])
+
+    treadle.init(num_cpus=2, num_gpus=1, object_store_memory=100 * MIB)
+    reader = Keeper.remote()
+    items = reader.call.remote(read)
+    [pid] = gate.wait_for()
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        assert treadle.get(echo.options(num_gpus=1).remote(1), timeout=40) == 1
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    eventually(lambda: not treadle.available_resources().get("GPU"))
+    gate.open()
+    assert get_patiently(items) == list(range(100))
+
+
 @pytest.mark.parametrize("is_borrower_dead", [False, True])
 def test_an_actor_that_only_dead_or_silent_processes_refer_to_lends_its_cpu(cluster, is_borrower_dead):
     *_, unused = [cluster.add_node(num_cpus=cpus, object_store_memory=100 * MIB) for cpus in (1, 0, 0)]

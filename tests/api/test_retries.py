@@ -47,6 +47,22 @@ def test_a_crash_is_retried_max_retries_times(log, options, runs):
     assert len(log.lines()) == runs
 
 
+@pytest.mark.treadle_only("Ray does not batch tasks")
+def test_the_retries_of_a_brief_task_are_all_counted(log):
+    @treadle.remote(max_retries=3, resources={"a": 100})
+    def work(path=None):
+        if path:
+            with open(path, "a") as file:
+                file.write("crash\n")
+            os._exit(1)
+
+    treadle.get([work.remote() for _ in range(3000)])
+    refs = [work.remote(str(log.path) if index == 500 else None) for index in range(50_000)]
+    treadle.wait(refs, num_returns=len(refs))
+    # The first crash may come amid a batch, where its cause is not known.
+    assert len(log.lines()) in (4, 5)
+
+
 def test_retries_may_be_unlimited(log):
     assert treadle.get(flaky.options(max_retries=-1).remote(log, 6, crash)) == 7
 

@@ -575,6 +575,7 @@ def put_while_moving(moved: float, paused: float = 2, saved: float = 9) -> list[
 
 
 VARYING = [declare(X, streamed=True, varies=True), started(X, 1), made(X, "n1")]
+RETRIED, DIVERGED = [kill(10, "n1"), started(X, 12, "n2")], ["GeneratorDivergedError", "RayError"]
 FURTHER_LOSSES: Cases = {
     "a driver moved before its put was saved": (
         lost_after(kill(30, "n2"), of=put_while_moving(6)),
@@ -585,8 +586,24 @@ FURTHER_LOSSES: Cases = {
         lost_after(kill(30, "n2"), of=put_while_moving(20, paused=16, saved=25)),
     ),
     "a stream's item is lost for good with its run": (
-        [*VARYING, kill(10, "n1"), *get(20, 21, error=["GeneratorDivergedError", "RayError"])],
+        [*VARYING, *RETRIED, *get(20, 21, error=DIVERGED)],
         [*VARYING, kill(10, "n1"), *get(20, 21, error=LOST, is_final=True)],
+    ),
+    "a stream diverges with no second run": (
+        [*VARYING, *RETRIED, *get(20, 21, error=DIVERGED)],
+        [*VARYING, kill(10, "n1"), *get(20, 21, error=DIVERGED)],
+    ),
+    "a stream diverges in a short pause": (
+        [*VARYING, *RETRIED, *get(20, 21, error=DIVERGED)],
+        [*VARYING, fault("freeze", 10, 19, "n1"), started(X, 12, "n2"), *get(20, 21, error=DIVERGED)],
+    ),
+    "a deterministic stream diverges": (
+        [*VARYING, *RETRIED, *get(20, 21, error=DIVERGED)],
+        [declare(X, streamed=True, pure=True), *VARYING[1:], *RETRIED, *get(20, 21, error=DIVERGED)],
+    ),
+    "a stream with retries left fails with its node": (
+        [*VARYING, *RETRIED, *get(20, 21, error=DIVERGED)],
+        [*VARYING, *RETRIED, *get(20, 21, error=["NodeDiedError", "RayError"])],
     ),
     "a stream's saved item fails with its run": (
         [*VARYING, kill(10, "n1"), *get(20, 21, error=LOST)],

@@ -132,6 +132,11 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [ran(9, 20, 2) | {"pid": 7}, fault("freeze", 10, 19, processes=[("n0", 7)]), ran(13, 14, 2)],
         [ran(10.2, 10.4, 1)],
     ),
+    "a job takes the CPUs of a worker that has thawed": (
+        work_rules.cpus_are_a_limit,
+        [ran(9, 30, 2) | {"pid": 7}, fault("freeze", 10, 19, processes=[("n0", 7)]), ran(13, 24, 2)],
+        [ran(25, 26, 1)],
+    ),
     "a submission blocks for too long": (
         work_rules.submissions_return,
         [FREEZE, event("blocked", 20, start=1)],

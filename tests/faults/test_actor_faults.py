@@ -12,6 +12,7 @@ import pytest
 
 import treadle
 from support import MIB, ON_RAY, eventually
+from support.signals import Gate
 from support.tasks import Keeper, after, echo
 
 if ON_RAY:
@@ -50,6 +51,40 @@ def test_a_call_that_a_transient_loss_interrupts_is_not_overtaken(gate):
     gate.open()
     get_patiently(first)
     assert get_patiently(register.all.remote()) == ["old", "sent before", "sent after"]
+
+
+def test_an_interrupted_call_is_not_overtaken_although_calls_in_another_group_have_run(gate, log, tmp_path):
+    @treadle.remote(num_cpus=0, max_task_retries=1, concurrency_groups={"side": 1})
+    class Register:
+        def __init__(self):
+            self.items = []
+
+        def call(self, function):
+            return function(self.items)
+
+    treadle.init(num_cpus=2, object_store_memory=100 * MIB)
+    source, register = Keeper.remote(), Register.remote()
+    aside, side_gate = register.call.options(concurrency_group="side"), Gate(tmp_path / "side")
+    box, owner = treadle.get(source.call.remote(lambda _: ([after.remote(gate, "old")], os.getpid())))
+    gate.wait_for()
+    os.kill(owner, signal.SIGSTOP)
+    try:
+        # One of the other group's calls is running, one is queued before the interrupted call, and one after it.
+        sides = [aside.remote(lambda _: (log.add("running"), side_gate.hold())), aside.remote(lambda _: log.add("a"))]
+        first = register.call.remote(lambda items: items.append(treadle.get(box[0])))
+        register.call.remote(lambda items: items.append("sent before"))
+        sides.append(aside.remote(lambda _: log.add("b")))
+        with pytest.raises(ObjectLostError):
+            treadle.get(first, timeout=30)
+        register.call.remote(lambda items: items.append("sent after"))
+    finally:
+        os.kill(owner, signal.SIGCONT)
+    gate.open()
+    get_patiently(first)
+    assert get_patiently(register.call.remote(list)) == ["old", "sent before", "sent after"]
+    side_gate.open()
+    get_patiently(sides)
+    assert log.lines() == ["running", "a", "b"]
 
 
 def near(node):

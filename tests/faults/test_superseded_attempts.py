@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -9,7 +10,7 @@ import treadle
 from support import MIB, eventually
 from support.processes import is_gone
 from support.signals import Gate
-from support.tasks import echo, stays_pending
+from support.tasks import Keeper, echo, stays_pending
 
 pytestmark = pytest.mark.treadle_only("Ray starts no second attempt beside a frozen one")
 
@@ -29,7 +30,7 @@ def write(log, gate, box):
 
 def supersede(log, gate, **options):
     """Returns the ref of a task that has finished, and the process in which its first attempt is still running."""
-    treadle.init(num_cpus=1, object_store_memory=100 * MIB)
+    treadle.init(num_cpus=1, num_gpus=1, resources={"licence": 1}, object_store_memory=100 * MIB)
     ref = write.options(**options).remote(log, gate, [treadle.put(bytes(MIB))])
     [first] = gate.wait_for()
     os.kill(first, signal.SIGSTOP)
@@ -49,6 +50,50 @@ def test_it_is_not_interrupted_and_keeps_its_inputs_and_its_cpu(log, gate):
     gate.open()
     assert log.wait_for(4) == ["began", "began", f"wrote {MIB}", f"wrote {MIB}"]
     assert treadle.get(queued, timeout=30) == 1
+
+
+@pytest.mark.parametrize(("name", "needs"), [("GPU", {"num_gpus": 1}), ("licence", {"resources": {"licence": 1}})])
+def test_it_keeps_its_other_resources_too(log, gate, name, needs):
+    supersede(log, gate, **needs)
+    eventually(lambda: not any(map(treadle.available_resources().get, ["CPU", name])))
+    queued = echo.options(num_cpus=0, **needs).remote(1)
+    assert stays_pending(queued)
+    gate.open()
+    assert treadle.get(queued, timeout=30) == 1
+
+
+@pytest.mark.parametrize("ending", ["exit", "drain"])
+def test_the_orderly_end_of_its_owner_does_not_interrupt_it(cluster, log, gate, ending):
+    cluster.add_node(num_cpus=1, object_store_memory=100 * MIB)
+    home = cluster.add_node(num_cpus=0, resources={"home": 1}, object_store_memory=100 * MIB)
+    cluster.wait_for_nodes()
+    cluster.connect()
+
+    def submit(_=None):
+        treadle.get(write.remote(log, gate, [mine]))
+        return os.getpid()
+
+    mine, at_home = treadle.put("x"), {"num_cpus": 0, "resources": {"home": 1}}
+    if ending == "exit":
+        actor = Keeper.options(**at_home).remote()
+        ref = actor.call.remote(submit)
+    else:
+        ref = treadle.remote(submit).options(**at_home).remote()
+    [first] = gate.wait_for()
+    os.kill(first, signal.SIGSTOP)
+    try:
+        owner = treadle.get(ref, timeout=30)
+    finally:
+        os.kill(first, signal.SIGCONT)
+    if ending == "exit":
+        actor.__ray_terminate__.remote()
+    else:
+        os.kill(home.pid, signal.SIGTERM)
+    # Nothing tells that the owner has decided to stay, so it is given ample time to leave.
+    time.sleep(5)
+    gate.open()
+    assert log.wait_for(4) == ["began", "began", "wrote 1", "wrote 1"]
+    eventually(lambda: is_gone(owner))
 
 
 @pytest.mark.parametrize("force", [False, True])

@@ -180,6 +180,7 @@ impl Node {
                 executor.on_standby_records(ctx, attempt_id, records)
             }
             OwnerToNode::WorkerBlocked(is_blocked) => executor.on_worker_blocked(ctx, owner, is_blocked),
+            OwnerToNode::ReaderSilent(is_silent) => executor.on_reader_silent(ctx, owner, is_silent),
             OwnerToNode::PackagesInstalled(result) => executor.on_packages_installed(ctx, owner, result),
             OwnerToNode::Reread { id, attempt_id } => {
                 executor.reread_inputs(ctx, cluster.peers(), owner, id, attempt_id)

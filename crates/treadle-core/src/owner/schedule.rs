@@ -14,6 +14,7 @@ use super::tasks::Tasks;
 use super::types::Effect;
 use super::worker::OwnTasks;
 use crate::protocol::ids::{Endpoint, RecordId};
+use crate::protocol::member::MemberState;
 use crate::protocol::message::{ChildPolicy, RetirePolicy};
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
@@ -377,8 +378,13 @@ impl Owner {
             _ => self.tasks.unfinished_count() > 0,
         };
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
-        // The exit of their owner would have the superseded attempts interrupted.
-        let awaits_superseded = !tasks.superseded().is_empty() && policy <= RetirePolicy::WhenItsTasksEnd;
+        // The exit of their owner would have the superseded attempts interrupted. A drain may do that at its timeout, and
+        // does not wait for a node that has been given up on, which may be gone for good.
+        let is_draining = ctx.cluster().member_state(ctx.node().id).is_some_and(MemberState::has_begun_to_drain)
+            || policy == RetirePolicy::BeforeItsNodeLeaves;
+        let awaits_superseded = policy != RetirePolicy::OutOfTime
+            && tasks.superseded().nodes().any(|node| !(is_draining && ctx.is_given_up(node)));
+        let are_any_awaited = are_any_awaited || awaits_superseded;
         let (are_any_unfinished, has_lineage) = (
             tasks.unfinished_count() > 0 || awaits_superseded,
             policy == RetirePolicy::WhenUnneeded && tasks.has_lineage_to_stay_for(),

@@ -49,7 +49,7 @@ impl Oracle {
         let actor = self.actors.entry(id).or_default();
         let latest = actor.current.map(|(_, worker)| worker);
         assert!(latest == Some(worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
-        // The order is not checked for a call that its user has asked to be retried, because it raised or was in doubt.
+        // A call that has raised, and that its user has asked to be retried, has had its turn.
         if actor.taken.insert(call) && task.raises == 0 {
             let earlier = actor.latest_calls.get(&call.owner).copied();
             let has_waited = !task.inputs.is_empty() || !task.interrupted_by.is_empty();

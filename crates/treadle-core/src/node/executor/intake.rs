@@ -241,17 +241,29 @@ impl Executor {
     pub fn review_actors(&mut self, ctx: &mut Context) {
         let silent = self.actors.take_lapsed_leases(ctx.now());
         if !silent.is_empty() {
-            // A silent owner's own tasks must not take what its actors lend.
-            let queued = self.scheduler.queued_tasks().filter(|it| silent.contains(&it.record.owner));
-            for attempt_id in queued.collect::<Vec<_>>() {
-                self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
-            }
+            self.hand_back_tasks_of(ctx, &silent);
         }
         self.actors.workers().for_each(|(worker, is_out_of_reach)| self.scheduler.set_on_loan(worker, is_out_of_reach));
         if self.has_actors()
             && self.scheduler.has_task_that_waits_for(self.actors.workers().map(|(it, _)| it), &self.tasks)
         {
             self.actors.request_garbage_collection(ctx);
+        }
+    }
+
+    pub fn on_reader_silent(&mut self, ctx: &mut Context, id: OwnerId, is_silent: bool) {
+        let Some(worker) = self.workers.get(id) else { return };
+        if is_silent {
+            self.hand_back_tasks_of(ctx, &worker.sent.iter().map(|generator| generator.record.owner).collect());
+        }
+        self.scheduler.set_on_loan(id, is_silent);
+    }
+
+    /// A silent owner's queued tasks must not take what is lent because of its silence.
+    fn hand_back_tasks_of(&mut self, ctx: &mut Context, silent: &Set<OwnerId>) {
+        let queued = self.scheduler.queued_tasks().filter(|it| silent.contains(&it.record.owner));
+        for attempt_id in queued.collect::<Vec<_>>() {
+            self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
         }
     }
 

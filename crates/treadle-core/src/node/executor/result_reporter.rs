@@ -134,6 +134,10 @@ impl ResultReporter {
         Some(worker)
     }
 
+    pub fn tasks_with_held_reports(&self) -> impl Iterator<Item = AttemptId> {
+        self.queues.keys().copied()
+    }
+
     pub fn tasks_awaiting_records_from(&self, worker: OwnerId) -> impl Iterator<Item = AttemptId> {
         self.awaiting_records
             .iter()

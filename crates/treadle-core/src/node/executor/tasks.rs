@@ -117,7 +117,7 @@ impl Task {
             inputs: Inputs::NotRequested,
             streamed_to: None,
             arguments: spec.arguments,
-            must_run_alone: false,
+            must_run_alone: spec.must_run_alone,
             sent_order: 0,
             prefetch_bytes: 0,
         }

@@ -99,6 +99,7 @@ impl Fixture {
                 attempt: Attempt(0),
                 depth: 0,
                 may_spill_back: false,
+                must_run_alone: false,
                 arguments: Blob::default(),
                 inputs,
             }

@@ -84,8 +84,8 @@ impl Executor {
             self.tasks.note_yielded(attempt_id);
             return self.report_output(ctx, report, storage);
         }
-        if report.has_dropped_later_calls {
-            self.drop_calls_after(ctx, worker, attempt_id);
+        if let Some(running) = &report.calls_kept {
+            report.calls_kept = Some(self.drop_unstarted_calls(ctx, worker, attempt_id, running));
         }
         match (&report.result, kind) {
             (AttemptResult::NotStarted | AttemptResult::NoWorker, _) => return self.requeue(ctx, worker, attempt_id),
@@ -141,16 +141,26 @@ impl Executor {
         }
     }
 
-    /// The worker has dropped the calls that the same caller made after this one. This node drops them too, along with
-    /// those that are queued or on their way, and the caller sends them all again in a new round.
-    fn drop_calls_after(&mut self, ctx: &mut Context, worker: OwnerId, interrupted: AttemptId) {
+    /// The worker has dropped all the calls of this call's caller but those that are `running`. This node drops them too,
+    /// along with those that are queued or on their way, and the caller sends them all again in a new round. Returns the
+    /// attempts on which this node will still report.
+    fn drop_unstarted_calls(
+        &mut self,
+        ctx: &mut Context,
+        worker: OwnerId,
+        interrupted: AttemptId,
+        running: &[AttemptId],
+    ) -> Box<[AttemptId]> {
         let caller = interrupted.record.owner;
-        let call = self.tasks[interrupted].batch.call.expect("only a call has later calls");
+        let call = self.tasks[interrupted].batch.call.expect("only a call keeps its place");
         ctx.send_to_owner(worker, NodeToOwner::ResumeCalls(caller));
-        let queued = self.actors.void_round(call, caller);
-        for later in self.calls_sent_from(worker, interrupted).into_iter().skip(1).chain(queued) {
-            self.remove_task(ctx, later);
+        let sent = self.workers.get(worker).into_iter().flat_map(|worker| worker.sent.iter().copied());
+        let unstarted = sent.filter(|it| it.record.owner == caller && *it != interrupted && !running.contains(it));
+        for dropped in Vec::from_iter(unstarted).into_iter().chain(self.actors.void_round(call, caller)) {
+            self.remove_task(ctx, dropped);
         }
+        let held = self.results.tasks_with_held_reports().filter(|it| it.record.owner == caller);
+        running.iter().copied().chain(held).collect()
     }
 
     /// Lists a call that the worker has been sent, and the calls of the same caller that it was sent afterwards.
@@ -274,8 +284,8 @@ impl Executor {
         let is_active = self.workers.set_frozen(ctx.now(), id, is_frozen).is_active();
         if is_frozen {
             self.move_tasks_off_frozen_worker(ctx, id, health == Health::GivenUp);
-        } else if let Some(&running) = self.workers.get(id).and_then(|worker| worker.sent.iter().next()) {
-            self.scheduler.restore_cpus(ctx.now(), id, &self.tasks[running]);
+        } else {
+            self.scheduler.set_on_loan(id, false);
         }
         self.scheduler.set_cpus_lent(id, !is_active);
         self.scheduler.mark_dirty();
@@ -291,7 +301,7 @@ impl Executor {
         // though.
         let may_run_twice = sent.iter().all(|&attempt_id| self.tasks[attempt_id].batch.template.retries > 0);
         if self.scheduler.gpus_of(id).is_some_and(|gpus| is_given_up || (may_run_twice && gpus.is_empty())) {
-            self.scheduler.release_slot(id);
+            self.scheduler.set_on_loan(id, true);
         }
         // A finished task is held up too if its result waits for this worker to supply the records of the refs inside.
         for attempt_id in sent.into_iter().chain(self.results.tasks_awaiting_records_from(id)).collect::<Set<_>>() {

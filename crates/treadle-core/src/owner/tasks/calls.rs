@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use super::Tasks;
 use super::launching::Destination;
-use super::state::call_queues::{Blocker, NextAction};
+use super::state::call_queues::{Blocker, DroppedCalls, NextAction};
 use super::state::table::TaskState;
 use crate::BUDGET;
 use crate::owner::objects::Objects;
@@ -201,17 +201,17 @@ impl Tasks {
         has_had_its_turn || (task.template.may_be_passed && lacks_input())
     }
 
-    /// The node has dropped every call that was sent after this one, without running any, so those are queued again.
-    pub(super) fn take_back_calls_after(
+    /// The node has dropped these calls without running any, so they are queued again.
+    pub(super) fn take_back_calls(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         actor: RecordId,
-        serial: u64,
+        dropped: DroppedCalls,
     ) {
-        for later in self.calls.void_round_after(actor, serial).into_iter().rev() {
-            if let Some(attempt_id) = self.in_flight.oldest_of(ctx.own_record(later)) {
+        for serial in self.calls.void_round(actor, dropped, &self.in_flight).into_iter().rev() {
+            if let Some(attempt_id) = self.in_flight.oldest_of(ctx.own_record(serial)) {
                 self.remove_attempt(ctx, placement, attempt_id, None);
                 self.try_again(ctx, objects, placement, attempt_id.record);
             }

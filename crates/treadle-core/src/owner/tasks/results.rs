@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::retries::release_source;
+use super::state::call_queues::DroppedCalls;
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
@@ -24,7 +25,7 @@ impl Tasks {
         node: NodeId,
         report: AttemptReport,
     ) {
-        let AttemptReport { attempt_id, result, took, borrower, has_dropped_later_calls, .. } = report;
+        let AttemptReport { attempt_id, result, took, borrower, calls_kept, .. } = report;
         let id = attempt_id.record;
         if self.is_speculative_attempt_better(ctx, attempt_id, &result) {
             objects.discard_result(ctx, attempt_id, result);
@@ -36,12 +37,16 @@ impl Tasks {
             return self.on_item(ctx, objects, placement, attempt_id, result);
         }
         let result = self.refuse_if_unreplicated(ctx, objects, attempt_id, result);
-        let has_dropped_later_calls = has_dropped_later_calls || matches!(result, AttemptResult::InputMissing(_));
+        let dropped = match (&calls_kept, &result) {
+            (Some(kept), _) => Some(DroppedCalls::AllBut(kept)),
+            (None, AttemptResult::InputMissing(_)) => Some(DroppedCalls::After(id.serial)),
+            (None, _) => None,
+        };
         let yielded = self.in_flight.get(attempt_id).map(|attempt| attempt.yielded).unwrap_or_default();
         if self.remove_attempt(ctx, placement, attempt_id, took).is_none() {
             self.superseded.remove(attempt_id);
-            if let Some(actor) = self.calls.take_withdrawn(attempt_id).filter(|_| has_dropped_later_calls) {
-                self.take_back_calls_after(ctx, objects, placement, actor, id.serial);
+            if let Some((actor, dropped)) = self.calls.take_withdrawn(attempt_id).zip(dropped) {
+                self.take_back_calls(ctx, objects, placement, actor, dropped);
             }
             return objects.discard_result(ctx, attempt_id, result);
         }
@@ -51,8 +56,8 @@ impl Tasks {
         if let Some(took) = took {
             placement.note_run_time(self.table[id].template.function, took);
         }
-        if let Some(actor) = self.table[id].target.actor().filter(|_| has_dropped_later_calls) {
-            self.take_back_calls_after(ctx, objects, placement, actor, id.serial);
+        if let Some((actor, dropped)) = self.table[id].target.actor().zip(dropped) {
+            self.take_back_calls(ctx, objects, placement, actor, dropped);
         }
         if let Some(result) = self.on_end_of_run(ctx, objects, placement, attempt_id, yielded, result) {
             self.act_on_result(ctx, objects, placement, node, attempt_id, result);

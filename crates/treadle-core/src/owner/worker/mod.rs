@@ -31,6 +31,7 @@ use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimit
 use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
+use crate::protocol::member::Health;
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NestedRefs, OutputBody, OwnerToNode, ReadMiss,
     RetirePolicy, TaskOutput,
@@ -83,6 +84,8 @@ struct RunningTask {
     position: u64,
     /// How many of the process's threads are waiting on a function's behalf.
     waits: usize,
+    /// The node was last told that the function is a generator that waits for a silent reader.
+    has_silent_reader: bool,
 }
 
 /// What has become of the tasks that an exiting worker submitted, and of the actors that it created.
@@ -250,6 +253,7 @@ impl Worker {
             unreadable_input: None,
             position: self.tasks_started,
             waits: 0,
+            has_silent_reader: false,
         };
         self.running.insert(task, running);
         let (arguments, inputs) = (arguments.0, inputs.into_list());
@@ -326,6 +330,7 @@ impl Worker {
         self.unread_items.on_task_ended(ctx, task, running.yielded_items);
         let attempt_id = AttemptId { record: task, attempt: running.attempt };
         let has_exited = matches!(ending, Ending::ActorExited);
+        let is_unreadable = matches!(ending, Ending::Unreadable);
         let result = match ending {
             Ending::Returned(output) => succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes),
             Ending::Blocked { error, retryable, by } if running.may_be_retried => {
@@ -344,13 +349,12 @@ impl Worker {
         // If another attempt follows, it submits its own children.
         let was_interrupted = matches!(result, AttemptResult::Interrupted { .. });
         let is_superseded = running.is_abandoned || was_interrupted;
-        let has_dropped_later_calls = was_interrupted
-            && running.kind == Kind::Method
-            && !running.may_be_passed
-            && self.drop_calls_after(task, &running);
+        let could_be_overtaken =
+            was_interrupted || (is_unreadable && !matches!(result, AttemptResult::InputMissing(_)));
+        let calls_kept = (could_be_overtaken && running.kind == Kind::Method && !running.may_be_passed)
+            .then(|| self.drop_unstarted_calls(task.owner));
         let borrower = objects.start_registering_new_refs().then_some(ctx.id());
-        let report =
-            AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, has_dropped_later_calls };
+        let report = AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept };
         self.announce_first_record(ctx);
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
         if has_exited {
@@ -388,6 +392,12 @@ impl Worker {
         is_in_order
     }
 
+    /// Drops the caller's queued calls, and returns those that are running, as in another concurrency group.
+    fn drop_unstarted_calls(&mut self, caller: OwnerId) -> Box<[AttemptId]> {
+        self.queue.suspend_calls(caller);
+        self.running.keys().filter(|call| call.owner == caller).map(|&call| self.running_attempt(call)).collect()
+    }
+
     /// Returns a number that identifies the present run of a function, if one is running.
     pub fn running_function(&self) -> Option<u64> {
         self.running.values().next().filter(|running| running.kind == Kind::Function).map(|running| running.position)
@@ -423,9 +433,14 @@ impl Worker {
         task: RecordId,
         limits: UnreadLimits,
     ) -> Result<(), Backpressure> {
-        let Some(running) = self.running.get(&task) else { return Ok(()) };
-        self.unread_items
-            .reserve(ctx, task, running.yielded_items, limits, || self.queue.has_tasks_of_others(task.owner))
+        let Some(running) = self.running.get_mut(&task) else { return Ok(()) };
+        let delays_others = || self.queue.has_tasks_of_others(task.owner);
+        let room = self.unread_items.reserve(ctx, task, running.yielded_items, limits, delays_others);
+        let is_silent = room.is_err() && running.kind == Kind::Function && ctx.health(task.owner) >= Health::GivenUp;
+        if std::mem::replace(&mut running.has_silent_reader, is_silent) != is_silent {
+            ctx.send_to_own_node(OwnerToNode::ReaderSilent(is_silent));
+        }
+        room
     }
 
     pub fn on_items_read(&mut self, ctx: &mut Context, task: RecordId, count: u32) {
@@ -437,6 +452,9 @@ impl Worker {
     }
 
     pub fn on_health_report(&mut self, ctx: &mut Context) {
+        if self.running.values().any(|running| running.has_silent_reader) {
+            self.unread_items.wake_generators(ctx);
+        }
         self.unread_items.wake_generators_if_a_caller_is_silent(ctx);
     }
 

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::Map;
 use crate::owner::session::Context;
 use crate::owner::types::{Effect, Target};
 use crate::protocol::ids::{AttemptId, FunctionId, OwnerId, RecordId};
 use crate::protocol::message::{AttemptReport, AttemptResult, Batch, Execution, OwnerToNode};
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
-use crate::{Map, Set};
 
 /// Queued functions are handed back when the running one has taken this much longer than twice the expected time.
 const HAND_BACK_AFTER: Duration = Duration::from_millis(3);
@@ -23,8 +23,9 @@ pub(super) struct TaskQueue {
     tasks: VecDeque<(Arc<Batch>, Target, Execution)>,
     /// No call to this worker's actor may start after this time, which is on the machine's clock.
     lease_until: Time,
-    /// The callers whose calls are dropped, because an earlier call must be sent again and the node has yet to hear of that.
-    suspended_callers: Set<OwnerId>,
+    /// The callers whose calls are dropped, each with how many of its calls must be sent again that the node has yet to
+    /// hear of.
+    suspended_callers: Map<OwnerId, u32>,
     /// Whether any call has ever started before an earlier one, because the earlier call's concurrency group was full.
     has_reordered: bool,
 }
@@ -40,7 +41,7 @@ impl TaskQueue {
 
     pub fn push(&mut self, ctx: &mut Context, batch: Arc<Batch>, mut executions: Vec<Execution>) {
         if !self.suspended_callers.is_empty() {
-            executions.retain(|execution| !self.suspended_callers.contains(&execution.attempt_id.record.owner));
+            executions.retain(|execution| !self.suspended_callers.contains_key(&execution.attempt_id.record.owner));
         }
         let target = match batch.call {
             Some(call) => Target::Actor(call.actor),
@@ -126,17 +127,19 @@ impl TaskQueue {
     }
 
     pub fn suspend_calls(&mut self, caller: OwnerId) {
-        self.suspended_callers.insert(caller);
+        *self.suspended_callers.entry(caller).or_default() += 1;
         self.tasks.retain(|(.., queued)| queued.attempt_id.record.owner != caller);
     }
 
     pub fn resume_calls(&mut self, caller: OwnerId) {
-        self.suspended_callers.remove(&caller);
+        if let Some(count @ 2..) = self.suspended_callers.remove(&caller) {
+            self.suspended_callers.insert(caller, count - 1);
+        }
     }
 
     pub fn check_invariants(&self) {
         let is_suspended =
-            |(.., queued): &(_, _, Execution)| self.suspended_callers.contains(&queued.attempt_id.record.owner);
+            |(.., queued): &(_, _, Execution)| self.suspended_callers.contains_key(&queued.attempt_id.record.owner);
         assert!(!self.tasks.iter().any(is_suspended), "a call could overtake an earlier call whose input was missing");
     }
 }

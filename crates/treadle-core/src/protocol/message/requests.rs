@@ -129,6 +129,9 @@ pub enum OwnerToNode {
     /// From a worker: says that its task has begun (`true`) or ceased (`false`) to wait for other work. The node
     /// lends the task's CPUs to other tasks meanwhile.
     WorkerBlocked(bool),
+    /// From a worker: says that its function has begun (`true`) or ceased (`false`) to be a generator that waits for a
+    /// reader who has been given up on. The node lends all the task's resources meanwhile.
+    ReaderSilent(bool),
     /// From a worker: says that it has started a call that ends a window, and so has room for the inputs of more calls.
     CallStarted(AttemptId),
     /// From a worker: answers `CancelChildren`, so that the worker can now be killed.

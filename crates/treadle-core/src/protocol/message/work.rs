@@ -58,6 +58,8 @@ pub struct TaskSpec {
     pub depth: u16,
     /// Lets the node hand the task back rather than start it beside another job's task, since another node may be idle.
     pub may_spill_back: bool,
+    /// The task has spent a retry, so it may well crash its worker, and must then be known as the cause.
+    pub must_run_alone: bool,
     pub arguments: Blob,
     /// The objects that are passed to the task as arguments, given as one piece of each record of an input list.
     pub inputs: Option<(InputListId, InputIndices)>,
@@ -102,15 +104,15 @@ pub struct AttemptReport {
     pub at: Option<Time>,
     /// The worker, if it ran the task and may have kept refs that their owners do not know of yet.
     pub borrower: Option<OwnerId>,
-    /// Whether the attempt is a call that may be sent again, and its caller's later calls have been dropped so that
-    /// they cannot overtake it.
-    pub has_dropped_later_calls: bool,
+    /// This is set if the attempt is a call that may be sent again and must not be overtaken. It lists the caller's other
+    /// calls that have started and have yet to be reported on. All the rest have been dropped.
+    pub calls_kept: Option<Box<[AttemptId]>>,
 }
 
 impl AttemptReport {
     /// Returns a report for an attempt that no worker reported on.
     pub fn new(attempt_id: AttemptId, result: AttemptResult) -> Self {
-        Self { attempt_id, result, took: None, at: None, borrower: None, has_dropped_later_calls: false }
+        Self { attempt_id, result, took: None, at: None, borrower: None, calls_kept: None }
     }
 
     pub(crate) fn inline_bytes(&self) -> usize {

@@ -346,7 +346,10 @@ impl Scheduler {
         job: JobId,
         worker: OwnerId,
     ) -> Option<AttemptId> {
-        let (_, grant) = self.grants.get(&worker).filter(|(its_job, grant)| *its_job == job && !grant.is_lent())?;
+        let (_, grant) = self
+            .grants
+            .get(&worker)
+            .filter(|(its_job, grant)| *its_job == job && !grant.is_lent() && !grant.has_been_on_loan())?;
         let (worker, job) = (workers.get(worker)?, &self.jobs[&job]);
         if worker.is_retiring || job.queue_count() != 1 || has_too_much_uncommitted(ctx, job) {
             return None;
@@ -420,17 +423,6 @@ impl Scheduler {
         }
     }
 
-    /// A worker that lost its slot while it was frozen has thawed. Its task's CPUs count again, even if that overcommits
-    /// them, so that no other task starts in its place.
-    pub fn restore_cpus(&mut self, now: Time, worker: OwnerId, task: &Task) {
-        if !self.grants.contains_key(&worker) {
-            let mut cpus = Resources::default();
-            cpus.cpu = task.resources().cpu;
-            self.grants.insert(worker, (task.job, self.slots.take(now, &cpus, false)));
-            self.count_cpus(task.job, cpus.cpu as i64);
-        }
-    }
-
     /// Lets other tasks use the worker's CPUs while the worker is blocked or frozen, or takes those CPUs back.
     pub fn set_cpus_lent(&mut self, worker: OwnerId, is_lent: bool) {
         let Some((job, grant)) = self.grants.get_mut(&worker) else { return };
@@ -455,7 +447,7 @@ impl Scheduler {
         }
     }
 
-    /// Lets other tasks use all of an actor's resources, or takes them back even if that overcommits them.
+    /// Lets other tasks use all of a worker's resources, or takes them back even if that overcommits them.
     pub fn set_on_loan(&mut self, worker: OwnerId, is_on_loan: bool) {
         if let Some((job, grant)) = self.grants.get_mut(&worker).filter(|(_, it)| it.is_on_loan() != is_on_loan) {
             let (job, change) = (*job, self.slots.set_on_loan(grant, is_on_loan));

@@ -13,6 +13,8 @@ pub(super) struct Slots {
     used: Resources,
     /// The fraction of each GPU that is in use.
     gpus: Vec<u64>,
+    /// How many grants on loan have a share of each GPU. Their processes still fill its memory, and may use it again.
+    gpu_lenders: Vec<u64>,
 }
 
 /// The resources that one worker holds.
@@ -24,9 +26,9 @@ pub(super) struct SlotGrant {
     is_lent: bool,
     /// The job's driver has fallen silent, so other jobs may use these CPUs until the driver is back.
     is_surrendered: bool,
-    /// The worker's actor is out of its users' reach, so other tasks may use all its resources meanwhile.
+    /// The worker is frozen or out of its users' reach, so other tasks may use all its resources meanwhile.
     is_on_loan: bool,
-    /// Only such a grant can overcommit anything but CPUs, because an actor does not wait to have its resources back.
+    /// Only such a grant can overcommit anything but CPUs, because a worker does not wait to have its resources back.
     has_been_on_loan: bool,
     /// The grant is for one of the extra slots, which are counted apart from the node's CPUs.
     is_extra: bool,
@@ -48,6 +50,10 @@ impl SlotGrant {
 
     pub fn is_on_loan(&self) -> bool {
         self.is_on_loan
+    }
+
+    pub fn has_been_on_loan(&self) -> bool {
+        self.has_been_on_loan
     }
 
     pub fn is_extra(&self) -> bool {
@@ -73,7 +79,8 @@ impl SlotGrant {
 
 impl Slots {
     pub fn new(total: Resources) -> Self {
-        Self { gpus: vec![0; total.get(GPU).div_ceil(UNIT) as usize], total, used: Resources::default() }
+        let gpus = vec![0; total.get(GPU).div_ceil(UNIT) as usize];
+        Self { gpu_lenders: gpus.clone(), gpus, total, used: Resources::default() }
     }
 
     pub fn total(&self) -> &Resources {
@@ -109,7 +116,8 @@ impl Slots {
             && self.choose_gpus(resources).is_some()
     }
 
-    /// A fraction of a GPU comes from a single GPU, which is the fullest one that has room for it.
+    /// A fraction of a GPU comes from a single GPU, which is the fullest one that has room for it. A GPU that is
+    /// on loan is the last resort.
     pub fn choose_gpus(&self, resources: &Resources) -> Option<Vec<u32>> {
         let wanted = resources.get(GPU);
         if wanted == 0 {
@@ -117,7 +125,7 @@ impl Slots {
         }
         let mut with_room: Vec<u32> = (0..self.gpus.len() as u32).collect();
         with_room.retain(|&gpu| self.gpus[gpu as usize] + wanted.min(UNIT) <= UNIT);
-        with_room.sort_by_key(|&gpu| Reverse(self.gpus[gpu as usize]));
+        with_room.sort_by_key(|&gpu| (self.gpu_lenders[gpu as usize] > 0, Reverse(self.gpus[gpu as usize])));
         with_room.get(..wanted.div_ceil(UNIT) as usize).map(<[u32]>::to_vec)
     }
 
@@ -167,7 +175,9 @@ impl Slots {
 
     /// Frees the grant's resources, and returns the change in the CPUs that the grant is using.
     pub fn give_back(&mut self, mut grant: SlotGrant) -> i64 {
-        if grant.is_on_loan { 0 } else { self.set_on_loan(&mut grant, true) }
+        let change = if grant.is_on_loan { 0 } else { self.set_on_loan(&mut grant, true) };
+        grant.gpus.iter().for_each(|&gpu| self.gpu_lenders[gpu as usize] -= 1);
+        change
     }
 
     /// Begins or ends the loan of all the grant's resources, and returns the change in the CPUs that the grant is using.
@@ -177,8 +187,9 @@ impl Slots {
         (grant.is_on_loan, grant.has_been_on_loan) = (is_on_loan, true);
         self.used.add(&grant.in_use());
         for &gpu in &grant.gpus {
-            let used = &mut self.gpus[gpu as usize];
+            let (used, lenders) = (&mut self.gpus[gpu as usize], &mut self.gpu_lenders[gpu as usize]);
             *used = used.strict_add_signed(if is_on_loan { -share } else { share });
+            *lenders = if is_on_loan { *lenders + 1 } else { *lenders - 1 };
         }
         grant.cpu_in_use() as i64 - cpu_before as i64
     }

@@ -59,6 +59,15 @@ pub enum NextAction {
     Fail(Arc<Failure>),
 }
 
+/// The calls that a node has dropped, so that they cannot overtake a call which must be sent again.
+#[derive(Clone, Copy, Debug)]
+pub enum DroppedCalls<'r> {
+    /// Every call that was sent after the call with this serial.
+    After(u64),
+    /// Every call in flight but these, which have started.
+    AllBut(&'r [AttemptId]),
+}
+
 /// Calls are listed by their serials. A call that has finished may still be listed, and is skipped when its turn comes.
 #[derive(Debug)]
 pub struct CallQueue {
@@ -285,15 +294,28 @@ impl CallQueues {
         queue.round = round;
     }
 
-    /// The node has dropped every call that was sent after this one, without running any. Returns those calls.
-    pub fn void_round_after(&mut self, actor: RecordId, serial: u64) -> VecDeque<u64> {
+    /// Begins a new round, and returns the calls that the node has dropped.
+    pub fn void_round(&mut self, actor: RecordId, dropped: DroppedCalls, in_flight: &InFlight) -> VecDeque<u64> {
         self.fresh_round += 1;
         let queue = self.dirty_queue(actor);
         queue.round += 1;
-        let position = queue.sent.iter().rposition(|&sent| sent == serial).expect("the call was in flight until now");
-        let later = queue.sent.split_off(position + 1);
-        later.iter().for_each(|serial| _ = queue.withdrawn.remove(serial));
-        later
+        let dropped = match dropped {
+            DroppedCalls::After(serial) => {
+                let position = queue.sent.iter().rposition(|&sent| sent == serial);
+                queue.sent.split_off(position.expect("the call was in flight until now") + 1)
+            }
+            DroppedCalls::AllBut(kept) => {
+                let is_unanswered = |call: &&AttemptId| {
+                    in_flight.contains(**call) || queue.withdrawn.get(&call.record.serial) == Some(&call.attempt)
+                };
+                let kept: Set<u64> = kept.iter().filter(is_unanswered).map(|call| call.record.serial).collect();
+                let dropped;
+                (queue.sent, dropped) = queue.sent.iter().partition(|serial| kept.contains(serial));
+                dropped
+            }
+        };
+        dropped.iter().for_each(|serial| _ = queue.withdrawn.remove(serial));
+        dropped
     }
 
     pub fn check_invariants(&self, ctx: &Context, table: &TaskTable, in_flight: &InFlight) {

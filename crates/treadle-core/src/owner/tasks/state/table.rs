@@ -164,7 +164,15 @@ impl Task {
         self.set_state(TaskState::Placed);
         let inputs = self.dependencies.as_ref().and_then(|dependencies| dependencies.inputs.clone());
         let arguments = self.arguments.clone().into();
-        TaskSpec { serial, attempt, depth: self.depth, may_spill_back, arguments, inputs }
+        TaskSpec {
+            serial,
+            attempt,
+            depth: self.depth,
+            may_spill_back,
+            must_run_alone: self.has_spent_a_retry(),
+            arguments,
+            inputs,
+        }
     }
 
     /// The bytes that the task counts for in the backlog, or in the lineage.
