@@ -13,15 +13,15 @@ groups together.
 ## The fix
 
 Each concurrency group is sent its calls in windows of 32 MiB, and the next window opens when the worker starts the last
-call of the one before. A call that is held back still hears of a lost input. Neither limit holds back the calls that a
-caller made before its latest change of group.
+call of the one before. A call that is held back still hears of a lost input. The node queues each group's calls apart, and
+the caller's limit does not hold back the calls that it made before its latest change of group.
 
 ## The cost
 
-A caller that keeps changing between groups escapes both limits. `Execution` has a new field, and `CallStarted` is a new
+A caller that keeps changing between groups escapes its own limit, though not the node's. `Execution` has a new field, and `CallStarted` is a new
 message.
 
 ## The test
 
-The first two tests of `tests/actors/test_actor_resources.py`, and the last two of
+The first three tests of `tests/actors/test_actor_resources.py`, and the last two of
 `tests/actors/test_concurrency_groups.py`.

@@ -9,6 +9,7 @@ import pytest
 
 import treadle
 from support import MIB, eventually
+from support.signals import Gate
 from support.tasks import Keeper, echo, stays_pending
 from treadle.exceptions import ObjectLostError
 
@@ -26,7 +27,8 @@ def get_patiently(ref):
 
 
 @pytest.mark.disruptive
-def test_the_inputs_of_queued_calls_do_not_fill_their_actor(cluster, gate):
+@pytest.mark.parametrize("pings", [False, True])
+def test_the_inputs_of_queued_calls_do_not_fill_their_actor(cluster, gate, pings):
     @treadle.remote(resources={"source": 1}, copies=1)
     def make(index):
         return bytes([index % 256]) * 500_000
@@ -35,7 +37,7 @@ def test_the_inputs_of_queued_calls_do_not_fill_their_actor(cluster, gate):
     cluster.add_node(object_store_memory=64 * MIB, resources={"actor": 1}, memory=300 * MIB)
     cluster.connect()
 
-    @treadle.remote(resources={"actor": 1}, num_cpus=0)
+    @treadle.remote(resources={"actor": 1}, num_cpus=0, concurrency_groups={"health": 1} if pings else None)
     class Total:
         total = 0
 
@@ -45,9 +47,16 @@ def test_the_inputs_of_queued_calls_do_not_fill_their_actor(cluster, gate):
             self.total += len(data)
             return self.total
 
+        def ping(self):
+            pass
+
     actor, inputs = Total.remote(), [make.remote(index) for index in range(1200)]
     treadle.wait(inputs, num_returns=len(inputs))
-    calls = [actor.add.remote(ref) for ref in inputs]
+    calls = []
+    for ref in inputs:
+        calls.append(actor.add.remote(ref))
+        if pings:
+            actor.ping.options(concurrency_group="health").remote()
     assert not treadle.wait(calls[:1], timeout=10)[0]
     gate.open()
     assert treadle.get(calls) == list(range(500_000, 1201 * 500_000, 500_000))
@@ -67,6 +76,39 @@ def test_a_call_that_is_held_back_hears_that_its_input_is_lost(cluster, gate):
         treadle.get(call, timeout=30)
     gate.open()
     assert get_patiently(last) == 2
+
+
+def test_the_calls_that_have_passed_a_call_whose_input_is_lost_run_once_and_in_order(cluster, gate, log, tmp_path):
+    @treadle.remote(resources={"actor": 1}, concurrency_groups={"side": 1})
+    class Recorder:
+        def note(self, line, _data=None, gate=None):
+            log.add(line)
+            if gate:
+                gate.hold()
+
+    cluster.add_node(object_store_memory=100 * MIB, resources={"actor": 1})
+    source = cluster.add_node(object_store_memory=100 * MIB, resources={"source": 1})
+    cluster.connect()
+    actor, filler, side_gate = Recorder.remote(), treadle.put(bytes(40 * MIB)), Gate(tmp_path / "side")
+    lost = treadle.remote(lambda: bytes(30 * MIB)).options(resources={"source": 1}, copies=1, max_retries=0).remote()
+    treadle.wait([lost, filler], num_returns=2)
+    main, side = actor.note, actor.note.options(concurrency_group="side")
+    _, _, call, last = (
+        main.remote("m1", gate=gate),
+        main.remote("m2", filler),
+        main.remote("-", lost),
+        main.remote("m3"),
+    )
+    # The first of these is running, the second is queued in the worker, and the third is queued on the node.
+    sides = [side.remote("s1", gate=side_gate), side.remote("s2", filler), side.remote("s3")]
+    side_gate.wait_for()
+    os.kill(source.pid, signal.SIGKILL)
+    with pytest.raises(ObjectLostError):
+        treadle.get(call, timeout=30)
+    gate.open()
+    side_gate.open()
+    get_patiently([last, *sides, side.remote("s4")])
+    assert sorted(log.lines(), key=lambda line: line[0]) == ["m1", "m2", "m3", "s1", "s2", "s3", "s4"]
 
 
 @pytest.mark.disruptive

@@ -1,5 +1,5 @@
-//! The actors that live on this node. Each caller's calls go to an actor's worker in order, and the worker runs them
-//! only while it holds a lease from the actor's owner.
+//! The actors that live on this node. Each caller's calls in one concurrency group go to an actor's worker in order, and
+//! the worker runs them only while it holds a lease from the actor's owner.
 //!
 //! The lease ensures that an instance has stopped before its owner starts another instance elsewhere.
 //!
@@ -52,15 +52,11 @@ struct Window {
 
 #[derive(Debug, Default)]
 struct CallQueue {
-    /// The calls that have not been sent to the worker, in order. Some of them may have ended since they were queued.
-    calls: VecDeque<AttemptId>,
+    /// Each concurrency group's calls that have not been sent to the worker, in order. Some of them may have ended since
+    /// they were queued. No group holds up another, whose calls it may be waiting for.
+    groups: Map<u16, VecDeque<AttemptId>>,
     /// A call from an earlier round was sent before its caller heard of a missing input, and is dropped.
     first_valid_round: u32,
-    /// The concurrency group of the latest call.
-    latest_group: u16,
-    /// The first call in that group, while it is queued. No window holds it back, since the calls before it may be
-    /// waiting for it.
-    first_in_latest_group: Option<AttemptId>,
     /// Whether some queued call may have missed an input.
     may_have_miss: bool,
 }
@@ -89,20 +85,19 @@ pub(super) enum CallRefused {
 pub(super) struct ReadyCalls {
     pub worker: OwnerId,
     pub calls: Vec<AttemptId>,
-    /// What holds up the caller's next call, if the caller has more calls queued.
-    pub obstacle: Option<CallBlockedBy>,
+    /// The calls that are next in their groups, and lack only their inputs.
+    pub awaiting_inputs: Vec<AttemptId>,
+    pub missed: Option<MissedCall>,
 }
 
+/// An input of `call` is missing. The later calls in its group must not overtake it, so they have been `dropped` from the
+/// queue, and their caller sends them again in a new round.
 #[derive(Debug)]
-pub(super) enum CallBlockedBy {
-    AwaitsInputs(AttemptId),
-    /// An input of `call` is missing. Later calls must not overtake that call, so they have been `dropped` from the
-    /// queue, and their caller sends them again in a new round.
-    InputMissing {
-        call: AttemptId,
-        miss: ReadMiss,
-        dropped: VecDeque<AttemptId>,
-    },
+pub(super) struct MissedCall {
+    pub call: AttemptId,
+    pub miss: ReadMiss,
+    pub dropped: VecDeque<AttemptId>,
+    pub queued_in_other_groups: Vec<AttemptId>,
 }
 
 /// These methods track the actors on this node, and queue each caller's calls in order.
@@ -139,7 +134,7 @@ impl ActorHost {
         self.in_worker(actor, worker)?;
         let Actor { epoch, callers, .. } = self.actors.remove(&actor)?;
         callers.keys().for_each(|&caller| ctx.send_to_owner(caller, NodeToOwner::CallsWillBeAnswered { actor, epoch }));
-        Some((epoch, callers.into_values().flat_map(|queue| queue.calls).collect()))
+        Some((epoch, callers.into_values().flat_map(|queue| queue.groups.into_values().flatten()).collect()))
     }
 
     /// Tells the actor's owner when the actor's worker is given up on, and when the worker answers again.
@@ -160,27 +155,35 @@ impl ActorHost {
         if call.round < queue.first_valid_round {
             return Err(CallRefused::StaleRound);
         }
-        if mem::replace(&mut queue.latest_group, group) != group {
-            queue.first_in_latest_group = Some(attempt_id);
-        }
-        queue.calls.push_back(attempt_id);
+        queue.groups.entry(group).or_default().push_back(attempt_id);
         self.mark_dirty(call.actor, attempt_id.record.owner);
         Ok(())
     }
 
     /// Returns false, and does nothing, if `worker` no longer hosts the actor.
-    pub fn enqueue_at_front(&mut self, actor: RecordId, worker: OwnerId, attempt_id: AttemptId) -> bool {
+    pub fn enqueue_at_front(&mut self, actor: RecordId, worker: OwnerId, attempt_id: AttemptId, group: u16) -> bool {
         let Some(hosted) = self.in_worker(actor, worker) else { return false };
-        hosted.callers.entry(attempt_id.record.owner).or_default().calls.push_front(attempt_id);
+        hosted
+            .callers
+            .entry(attempt_id.record.owner)
+            .or_default()
+            .groups
+            .entry(group)
+            .or_default()
+            .push_front(attempt_id);
         self.on_call_left_queue_of_worker(actor, attempt_id);
         self.on_input_missing(actor, attempt_id.record.owner);
         true
     }
 
     /// Refuses the rest of the call's round, and returns the caller's queued calls, which must be dropped.
-    pub fn void_round(&mut self, call: ActorCall, caller: OwnerId) -> VecDeque<AttemptId> {
-        let actor = self.actors.get_mut(&call.actor).filter(|actor| actor.epoch == call.epoch);
-        actor.map(|actor| actor.callers.entry(caller).or_default().void_round_from(0, call.round)).unwrap_or_default()
+    pub fn void_round(&mut self, call: ActorCall, caller: OwnerId) -> Vec<AttemptId> {
+        let Some(actor) = self.actors.get_mut(&call.actor).filter(|actor| actor.epoch == call.epoch) else {
+            return Vec::new();
+        };
+        let queue = actor.callers.entry(caller).or_default();
+        queue.void_round(call.round);
+        mem::take(&mut queue.groups).into_values().flatten().collect()
     }
 
     /// The worker has started this call, or will never do so. If the call ended a window, the next window opens.
@@ -218,12 +221,15 @@ impl ActorHost {
 
     /// Takes the ready calls from the front of some caller's queue. The caller of this method must send them.
     pub fn next_ready(&mut self, tasks: &mut TaskTable) -> Option<ReadyCalls> {
-        while let Some((actor, caller)) = self.dirty.pop() {
-            if let Some(actor) = self.actors.get_mut(&actor)
+        while let Some((id, caller)) = self.dirty.pop() {
+            if let Some(actor) = self.actors.get_mut(&id)
                 && let Some(queue) = actor.callers.get_mut(&caller)
             {
-                let (calls, obstacle) = queue.take_ready(tasks, &mut actor.windows);
-                return Some(ReadyCalls { worker: actor.worker, calls, obstacle });
+                let (calls, awaiting_inputs) = queue.take_ready(tasks, &mut actor.windows);
+                let (worker, missed) = (actor.worker, queue.take_first_miss(tasks));
+                // Another call may have missed an input too.
+                self.dirty.extend(missed.as_ref().map(|_| (id, caller)));
+                return Some(ReadyCalls { worker, calls, awaiting_inputs, missed });
             }
         }
         None
@@ -235,8 +241,9 @@ impl ActorHost {
             assert_eq!(workers.get(actor.worker).and_then(|worker| worker.actor), Some(id), "an actor has no worker");
             let mut last_calls = actor.windows.values().filter_map(|window| window.last_call);
             assert!(last_calls.all(|call| tasks.get(call).is_some()), "a window would never open: of {id:?}");
-            for (&caller, queue) in &actor.callers {
-                let mut calls = queue.calls.iter().filter_map(|&call| tasks.get(call)).peekable();
+            let groups = actor.callers.iter().flat_map(|(&caller, it)| it.groups.values().map(move |it| (caller, it)));
+            for (caller, queue) in groups {
+                let mut calls = queue.iter().filter_map(|&call| tasks.get(call)).peekable();
                 let is_stuck = calls.peek().is_some_and(|next| {
                     let window = actor.windows.get(&next.batch.template.concurrency_group);
                     !matches!(next.inputs, Inputs::Coming) && window.is_none_or(|it| it.last_call.is_none())
@@ -252,54 +259,58 @@ impl ActorHost {
 }
 
 impl CallQueue {
-    /// Refuses the rest of a round, and returns the calls from this position on.
-    fn void_round_from(&mut self, position: usize, round: u32) -> VecDeque<AttemptId> {
+    /// Refuses the rest of a round.
+    fn void_round(&mut self, round: u32) {
         self.first_valid_round = self.first_valid_round.max(round) + 1;
-        let dropped = self.calls.split_off(position);
-        self.first_in_latest_group.take_if(|first| dropped.contains(first));
-        dropped
     }
 
+    /// Returns the calls that can be sent now, and those that could be if they had their inputs.
     fn take_ready(
         &mut self,
         tasks: &mut TaskTable,
         windows: &mut Map<u16, Window>,
-    ) -> (Vec<AttemptId>, Option<CallBlockedBy>) {
-        let mut ready = Vec::new();
-        while let Some(&call) = self.calls.front() {
-            if let Some(task) = tasks.get(call) {
-                let window = windows.entry(task.batch.template.concurrency_group).or_default();
-                let is_held_back = window.last_call.is_some() && self.first_in_latest_group.is_none_or(|it| it == call);
-                if is_held_back || !task.has_inputs() {
-                    let awaited = (!is_held_back).then_some(CallBlockedBy::AwaitsInputs(call));
-                    return (ready, self.take_first_miss(tasks).or(awaited));
+    ) -> (Vec<AttemptId>, Vec<AttemptId>) {
+        let (mut ready, mut awaiting_inputs) = (Vec::new(), Vec::new());
+        for (&group, calls) in &mut self.groups {
+            let window = windows.entry(group).or_default();
+            while let Some(&call) = calls.front().filter(|_| window.last_call.is_none()) {
+                if let Some(task) = tasks.get(call) {
+                    if !task.has_inputs() {
+                        awaiting_inputs.push(call);
+                        break;
+                    }
+                    window.bytes += task.queued_bytes();
+                    if window.bytes >= WINDOW_BYTES {
+                        window.last_call = Some(call);
+                        tasks.end_window_with(call);
+                    }
+                    ready.push(call);
                 }
-                window.bytes += task.queued_bytes();
-                if window.bytes >= WINDOW_BYTES && window.last_call.is_none() {
-                    window.last_call = Some(call);
-                    tasks.end_window_with(call);
-                }
-                ready.push(call);
+                calls.pop_front();
             }
-            self.first_in_latest_group.take_if(|first| *first == call);
-            self.calls.pop_front();
         }
-        (ready, None)
+        (ready, awaiting_inputs)
     }
 
-    /// Takes the first call that has missed an input out of the queue, together with all the calls behind it. The calls
-    /// before it may wait for a long time, and its caller must not.
-    fn take_first_miss(&mut self, tasks: &TaskTable) -> Option<CallBlockedBy> {
+    /// Takes the first call of some group that has missed an input out of the queue, together with all the calls behind
+    /// it. The calls before it may wait for a long time, and its caller must not.
+    fn take_first_miss(&mut self, tasks: &TaskTable) -> Option<MissedCall> {
         let miss_of = |(position, &call): (usize, &AttemptId)| match tasks.get(call)? {
-            Task { inputs: Inputs::Missing(miss), batch, .. } => Some((position, call, *miss, batch.call?.round)),
+            Task { inputs: Inputs::Missing(miss), batch, .. } => {
+                Some((batch.template.concurrency_group, position, call, *miss, batch.call?.round))
+            }
             _ => None,
         };
-        let (position, call, miss, round) =
-            mem::take(&mut self.may_have_miss).then(|| self.calls.iter().enumerate().find_map(miss_of))??;
-        let dropped = self.void_round_from(position + 1, round);
-        self.calls.pop_back();
-        self.first_in_latest_group.take_if(|first| *first == call);
-        Some(CallBlockedBy::InputMissing { call, miss, dropped })
+        let first_miss = || self.groups.values().find_map(|calls| calls.iter().enumerate().find_map(miss_of));
+        let found = self.may_have_miss.then(first_miss).flatten();
+        self.may_have_miss = found.is_some();
+        let (group, position, call, miss, round) = found?;
+        self.void_round(round);
+        let mut dropped = self.groups.get_mut(&group)?.split_off(position);
+        dropped.pop_front();
+        let other_groups = self.groups.iter().filter(|(other, _)| **other != group);
+        let queued_in_other_groups = other_groups.flat_map(|(_, calls)| calls).copied().collect();
+        Some(MissedCall { call, miss, dropped, queued_in_other_groups })
     }
 }
 
@@ -343,7 +354,9 @@ impl ActorHost {
         let owners: Set<OwnerId> = self.actors.keys().map(|actor| actor.owner).collect();
         self.leases.retain(|owner, _| owners.contains(owner));
         for actor in self.actors.values_mut() {
-            actor.callers.retain(|&caller, queue| !queue.calls.is_empty() || !ctx.is_dead(caller));
+            actor
+                .callers
+                .retain(|&caller, queue| queue.groups.values().any(|calls| !calls.is_empty()) || !ctx.is_dead(caller));
         }
         self.renew_leases(ctx);
     }

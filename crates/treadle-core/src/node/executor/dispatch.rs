@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use super::actor_host::{CallBlockedBy, ReadyCalls};
+use super::actor_host::{MissedCall, ReadyCalls};
 use super::clients::Client;
 use super::tasks::Task;
 use super::{Executor, ExecutorEvent};
 use crate::BUDGET;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, OwnerId};
-use crate::protocol::message::{AttemptResult, NodeToOwner};
+use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner};
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{EXTRA_SLOT_DELAY, TICK};
@@ -154,17 +154,23 @@ impl Executor {
 
     /// Sends each actor the calls that have their inputs and are next in their caller's order.
     pub fn feed_actors(&mut self, ctx: &mut Context) {
-        while let Some(ReadyCalls { worker, calls, obstacle }) = self.actors.next_ready(&mut self.tasks) {
-            match obstacle {
-                Some(CallBlockedBy::AwaitsInputs(call)) => self.fetch_inputs(call),
-                Some(CallBlockedBy::InputMissing { call, miss, dropped }) => {
-                    self.end_task(ctx, call, AttemptResult::InputMissing(miss));
-                    dropped.into_iter().for_each(|call| _ = self.remove_task(ctx, call));
-                }
-                None => {}
-            }
+        while let Some(ReadyCalls { worker, calls, awaiting_inputs, missed }) = self.actors.next_ready(&mut self.tasks)
+        {
+            awaiting_inputs.into_iter().for_each(|call| self.fetch_inputs(call));
             self.execute(ctx, worker, &calls);
+            missed.into_iter().for_each(|missed| self.report_missed_call(ctx, worker, missed));
         }
+    }
+
+    fn report_missed_call(&mut self, ctx: &mut Context, worker: OwnerId, missed: MissedCall) {
+        let MissedCall { call, miss, dropped, queued_in_other_groups } = missed;
+        let group_of = |call| self.tasks[call].batch.template.concurrency_group;
+        let sent = self.workers.get(worker).into_iter().flat_map(|worker| worker.sent.iter().copied());
+        let started = sent.filter(|&it| group_of(it) != group_of(call)).chain(self.results.tasks_with_held_reports());
+        let kept = started.filter(|it| it.record.owner == call.record.owner).chain(queued_in_other_groups).collect();
+        let report = AttemptReport::new(call, AttemptResult::InputMissing(miss));
+        self.end_task_with(ctx, AttemptReport { calls_kept: Some(kept), ..report });
+        dropped.into_iter().for_each(|call| _ = self.remove_task(ctx, call));
     }
 
     /// Sends these attempts to a worker, with their inputs, in `Execute` messages.

@@ -129,7 +129,7 @@ impl Executor {
             let actor = task.batch.call.expect("an actor's worker is sent only calls").actor;
             if task.is_cancelled {
                 self.end_task(ctx, attempt_id, AttemptResult::failed(Failure::Cancelled { task: attempt_id.record }));
-            } else if self.actors.enqueue_at_front(actor, worker, attempt_id) {
+            } else if self.actors.enqueue_at_front(actor, worker, attempt_id, task.batch.template.concurrency_group) {
                 self.release_from_worker(ctx, worker, attempt_id, Release::HandedBack);
                 self.tasks.return_to_queue(attempt_id);
                 if attempt_id == unread {

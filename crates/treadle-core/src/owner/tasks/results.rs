@@ -37,11 +37,8 @@ impl Tasks {
             return self.on_item(ctx, objects, placement, attempt_id, result);
         }
         let result = self.refuse_if_unreplicated(ctx, objects, attempt_id, result);
-        let dropped = match (&calls_kept, &result) {
-            (Some(kept), _) => Some(DroppedCalls::AllBut(kept)),
-            (None, AttemptResult::InputMissing(_)) => Some(DroppedCalls::After(id.serial)),
-            (None, _) => None,
-        };
+        let after = matches!(result, AttemptResult::InputMissing(_)).then_some(id.serial);
+        let dropped = calls_kept.as_deref().map(|kept| DroppedCalls { after, kept });
         let yielded = self.in_flight.get(attempt_id).map(|attempt| attempt.yielded).unwrap_or_default();
         if self.remove_attempt(ctx, placement, attempt_id, took).is_none() {
             self.superseded.remove(attempt_id);

@@ -104,8 +104,9 @@ pub struct AttemptReport {
     pub at: Option<Time>,
     /// The worker, if it ran the task and may have kept refs that their owners do not know of yet.
     pub borrower: Option<OwnerId>,
-    /// This is set if the attempt is a call that may be sent again and must not be overtaken. It lists the caller's other
-    /// calls that have started and have yet to be reported on. All the rest have been dropped.
+    /// This is set if the attempt is a call that may be sent again and must not be overtaken. The caller's other calls
+    /// have been dropped, apart from these, on which the node will still report. If the result is `InputMissing`, the
+    /// calls that were sent before this one are kept too.
     pub calls_kept: Option<Box<[AttemptId]>>,
 }
 

@@ -61,11 +61,11 @@ pub enum NextAction {
 
 /// The calls that a node has dropped, so that they cannot overtake a call which must be sent again.
 #[derive(Clone, Copy, Debug)]
-pub enum DroppedCalls<'r> {
-    /// Every call that was sent after the call with this serial.
-    After(u64),
-    /// Every call in flight but these, which have started.
-    AllBut(&'r [AttemptId]),
+pub struct DroppedCalls<'r> {
+    /// The serial of the call after which they were sent, unless earlier calls have been dropped too.
+    pub after: Option<u64>,
+    /// The exceptions, which have started or are in another concurrency group.
+    pub kept: &'r [AttemptId],
 }
 
 /// Calls are listed by their serials. A call that has finished may still be listed, and is skipped when its turn comes.
@@ -299,21 +299,15 @@ impl CallQueues {
         self.fresh_round += 1;
         let queue = self.dirty_queue(actor);
         queue.round += 1;
-        let dropped = match dropped {
-            DroppedCalls::After(serial) => {
-                let position = queue.sent.iter().rposition(|&sent| sent == serial);
-                queue.sent.split_off(position.expect("the call was in flight until now") + 1)
-            }
-            DroppedCalls::AllBut(kept) => {
-                let is_unanswered = |call: &&AttemptId| {
-                    in_flight.contains(**call) || queue.withdrawn.get(&call.record.serial) == Some(&call.attempt)
-                };
-                let kept: Set<u64> = kept.iter().filter(is_unanswered).map(|call| call.record.serial).collect();
-                let dropped;
-                (queue.sent, dropped) = queue.sent.iter().partition(|serial| kept.contains(serial));
-                dropped
-            }
+        let position_of = |serial| queue.sent.iter().rposition(|&sent| sent == serial);
+        let first =
+            dropped.after.map_or(0, |serial| position_of(serial).expect("the call was in flight until now") + 1);
+        let is_unanswered = |call: &&AttemptId| {
+            in_flight.contains(**call) || queue.withdrawn.get(&call.record.serial) == Some(&call.attempt)
         };
+        let kept: Set<u64> = dropped.kept.iter().filter(is_unanswered).map(|call| call.record.serial).collect();
+        let (kept, dropped): (VecDeque<_>, _) = queue.sent.drain(first..).partition(|serial| kept.contains(serial));
+        queue.sent.extend(kept);
         dropped.iter().for_each(|serial| _ = queue.withdrawn.remove(serial));
         dropped
     }
