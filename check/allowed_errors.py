@@ -72,8 +72,8 @@ def _lost_its_only_run(history: History, request: Request, name: str) -> bool:
     """Whether the item belongs to a nondeterministic stream whose run died after its first item, and before this one.
 
     No other run can continue such a stream, so it has no retry left. That allows the stream to be late, or to end with
-    GeneratorDivergedError once another run has been tried. It allows no other failure, no final loss, and no error for an
-    item that was saved.
+    GeneratorDivergedError once another run has been tried. It allows no other failure, no final loss, and no error for
+    an item that was saved.
     """
     declared, until = history.objects[name], request.end
     is_late = request.tells_of_loss and not request.answer.get("is_final")
