@@ -21,7 +21,7 @@ margin was a few MiB. The kernel then chose the process with the most pages, whi
   `OutOfMemoryError`, and a result that no other node can take has `OutOfDiskError`.
 - The store spills and the cache is emptied while memory is short. A large repair waits for room, and a large compaction
   goes to the disk.
-- A caller has at most 16 MiB of arguments in flight to an actor that runs one call at a time.
+- Beyond 16 MiB of arguments, a caller sends an actor only the calls that it could run at once.
 - A function of over 100 MiB is not sent to a node whose whole store is smaller. Its task has `OutOfMemoryError`.
 - The choice of a victim counts shared memory and the workers that are receiving inputs, and the margin is up to 64 MiB on a
   small node.
@@ -35,7 +35,7 @@ receives replicas now samples its memory once a second, as a node with tasks doe
 `InvitePush`, `WithdrawPush`, `OfferPut`, `InvitePut`, `FetchStatus::Large`, `FetchOptions::takes_large` and
 `ReadMiss::lacks_memory`.
 
-`Template` gains `is_serial`.
+`Template` gains `concurrency`.
 
 ## The test
 

@@ -18,8 +18,7 @@ constructor's inputs no longer count in admission, since an actor never says tha
 
 ## The cost
 
-A task that computes while one of its futures is pending, or while another of its threads waits, lends out its CPUs all the
-same. Its node can then run more tasks than it has CPUs.
+A wait on another thread needs to know [whether the function is computing](computing-task-lent-its-cpu.md).
 
 ## The test
 

@@ -341,7 +341,7 @@ class Template:
         timeout: float | None = None,
         second_copy: bool = True,
         may_be_passed: bool = False,  # Whether later calls may overtake a call whose input has yet to be made.
-        is_serial: bool = False,  # Whether the actor runs one call at a time.
+        concurrency: int = 1,  # For a method, how many calls of its group the actor runs at once.
         concurrency_group: int = 0,  # For a method, the position of its group in the list of `set_concurrency`.
         details: bytes = ...,  # The worker gets these bytes as `Task.details`.
         preload: bytes = ...,  # The request for the zygote from which the task's worker is forked.

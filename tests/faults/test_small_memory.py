@@ -94,20 +94,49 @@ def test_a_flood_of_second_copies_ends_no_actor():
         treadle.get([maker.make.remote() for maker in makers])
 
 
-def test_the_arguments_of_queued_calls_wait_in_their_caller(gate):
-    @treadle.remote
+@pytest.mark.parametrize(("threads", "options"), [(1, {}), (4, {}), (1, {"concurrency_groups": {"other": 2}})])
+def test_the_arguments_of_queued_calls_wait_in_their_caller(gate, threads, options):
+    @treadle.remote(max_concurrency=threads, **options)
     class Sink:
         def take(self, data, gate=None):
             return gate.hold() if gate else len(data)
 
     with small_nodes():
         sink = Sink.remote()
-        sink.take.remote(b"", gate)
-        gate.wait_for()
+        for _ in range(threads):
+            sink.take.remote(b"", gate)
+        gate.wait_for(threads)
         sizes = [sink.take.remote(b"x" * 90_000) for _ in range(7000)]
         treadle.wait(sizes, timeout=2)
         gate.open()
         assert treadle.get(sizes, timeout=60) == [90_000] * 7000
+
+
+@pytest.mark.parametrize("where", ["message", "attribute"])
+def test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk(where):
+    @treadle.remote(resources={"large": 1})
+    def fail():
+        error = ValueError("x" * LIMIT if where == "message" else "bad row")
+        error.row, error.table = 7, bytes(LIMIT if where == "attribute" else 0)
+        raise error
+
+    with small_nodes(with_large_node=True, attach_to=0):
+        with pytest.raises(ValueError, match="left out") as raised:
+            treadle.get(fail.remote(), timeout=60)
+        assert raised.value.row == 7
+
+
+@pytest.mark.parametrize("need", ["memory", "inputs"])
+def test_a_task_that_is_too_large_for_its_node_moves_to_a_larger_one(need):
+    @treadle.remote(scheduling_strategy="SPREAD")
+    def work(*parts):
+        table = np.ones(1 if parts else 600 * MIB, np.uint8)
+        return sum(int(part[-1]) for part in (table, *parts))
+
+    with small_nodes(with_large_node=True):
+        parts = [make.options(resources={"large": 0.1}, copies=1).remote(0, 150 * MIB) for _ in range(4)]
+        refs = [work.remote(*parts if need == "inputs" else ()) for _ in range(4)]
+        assert treadle.get(refs, timeout=100) == [1] * 4
 
 
 def test_a_result_that_is_too_large_for_the_other_nodes_is_not_sent_to_them():

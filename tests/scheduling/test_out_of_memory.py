@@ -12,6 +12,7 @@ import pytest
 import treadle
 from support import command, eventually, metrics
 from support.signals import Gate, Log
+from support.tasks import Keeper
 from treadle.exceptions import ActorDiedError, OutOfMemoryError
 
 MIB = 1 << 20
@@ -171,3 +172,20 @@ def test_a_process_that_another_thread_started_counts_too(cluster, prefix):
     cluster.connect()
     with pytest.raises(ActorDiedError, match="memory ran out"):
         treadle.get(Converter.remote().convert.remote())
+
+
+@enforced
+@pytest.mark.parametrize("size", [50_000, 2 * MIB])
+def test_a_memory_kill_does_not_lose_what_an_earlier_task_put(cluster, size):
+    @treadle.remote
+    def publish(keeper):
+        treadle.get(keeper.add.remote([treadle.put(bytes(size))]))
+
+    cluster.add_node(num_cpus=1, memory=LIMIT, object_store_memory=100 * MIB)
+    cluster.connect()
+    keeper = Keeper.options(num_cpus=0).remote()
+    treadle.get(keeper.pid.remote())
+    treadle.get(publish.remote(keeper))
+    with pytest.raises(OutOfMemoryError):
+        treadle.get(treadle.remote(leak).remote(), timeout=60)
+    assert treadle.get(keeper.call.remote(lambda items: treadle.get(items[-1])), timeout=40) == [bytes(size)]

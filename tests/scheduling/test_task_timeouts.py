@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 import treadle
-from support import MIB, eventually
+from support import MIB, eventually, metrics
 from treadle.exceptions import TaskTimeoutError
 
 pytestmark = pytest.mark.treadle_only("Ray's tasks have no timeout")
@@ -76,3 +76,13 @@ def test_another_tasks_timeout_does_not_lose_what_a_thread_put_after_its_task_ha
     overrun()
     assert psutil.pid_exists(*gate.arrivals())
     assert treadle.get(keeper.read.remote()) == [VALUE]
+
+
+@pytest.mark.disruptive
+def test_timed_tasks_that_each_use_up_a_worker_leave_few_behind():
+    store = treadle.remote(timeout=60)(lambda number: treadle.put(number))
+    refs, most = [store.remote(number) for number in range(300)], 0
+    while treadle.wait(refs, num_returns=len(refs), timeout=0.2)[1]:
+        most = max(most, metrics.workers())
+    assert treadle.get(treadle.get(refs)) == [*range(300)]
+    assert most < 40

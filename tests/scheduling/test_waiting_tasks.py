@@ -2,7 +2,10 @@
 
 import asyncio
 import concurrent.futures
+import itertools
+import os
 import sys
+import threading
 import time
 
 import joblib
@@ -11,6 +14,7 @@ import pytest
 
 import treadle
 from support import MIB, metrics
+from support.signals import Log
 from treadle.util.joblib import register_treadle
 
 pytestmark = pytest.mark.treadle_only("Ray releases a task's CPUs only for a wait on its main thread")
@@ -85,6 +89,75 @@ def test_a_task_whose_futures_are_done_holds_its_cpu_again(cluster, gate):
     assert not treadle.wait([later], timeout=1)[0]
     gate.open()
     assert treadle.get([ref, later]) == [None, 4]
+
+
+@pytest.mark.parametrize("how", ["future", "thread"])
+def test_a_task_that_computes_beside_a_wait_keeps_its_cpu(cluster, how):
+    @treadle.remote
+    def compute(pending):
+        if how == "future":
+            pending[0].future()
+        else:
+            threading.Thread(target=treadle.wait, args=[pending], daemon=True).start()
+        began = time.monotonic()
+        while time.monotonic() < began + 0.7:
+            pass
+        return began, began + 0.7
+
+    start(cluster, num_cpus=1)
+    never = size.options(resources={"absent": 1}).remote("")
+    runs = sorted(treadle.get([compute.remote([never]) for _ in range(3)], timeout=30))
+    assert all(earlier[1] <= later[0] for earlier, later in itertools.pairwise(runs))
+
+
+def test_a_task_that_polls_a_future_releases_its_cpu(cluster):
+    @treadle.remote
+    def parent(pause):
+        future = size.remote("weft").future()
+        while not future.done():
+            time.sleep(pause)
+        return future.result()
+
+    start(cluster, num_cpus=1)
+    assert treadle.get([parent.remote(pause) for pause in (0.01, 0.0001)], timeout=30) == [4, 4]
+
+
+@pytest.mark.disruptive
+def test_busy_children_do_not_hold_back_a_task_that_their_parents_need(cluster, gate):
+    @treadle.remote
+    class Flag:
+        is_set = False
+
+        def read(self):
+            time.sleep(0.01)
+            return self.is_set
+
+        def set(self):
+            self.is_set = True
+
+    check = treadle.remote(lambda flag: treadle.get(flag.read.remote()))
+
+    @treadle.remote
+    def poll(flag):
+        gate.hold()
+        while not treadle.get(check.remote(flag)):
+            pass
+
+    @treadle.remote
+    def wait(flag, pollers):
+        Log(gate.path).add(os.getpid())
+        treadle.get(pollers)
+
+    start(cluster, num_cpus=2)
+    flag = Flag.remote()
+    pollers = [poll.remote(flag)]
+    waiters = [wait.remote(flag, pollers) for _ in range(39)]
+    gate.wait_for(40)
+    gate.open()
+    treadle.wait(pollers, timeout=1)
+    # No worker that the others have used can run a task that has a timeout.
+    finish = treadle.remote(timeout=60)(lambda flag: treadle.get(flag.set.remote()))
+    treadle.get([finish.remote(flag), *waiters], timeout=40)
 
 
 def test_a_child_that_was_killed_for_memory_does_not_wait_for_a_parent_that_awaits_it(cluster):

@@ -6,6 +6,7 @@ import contextlib
 import os
 import pickle
 import traceback
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native, exceptions
@@ -19,6 +20,12 @@ if TYPE_CHECKING:
 _PACKAGE_FOLDER = os.path.dirname(exceptions.__file__) + os.sep
 _REFS_NAMED = 10
 _ITEM_DIGITS = 8
+# An exception travels in one message, which no node can refuse or spill. So it may be only this large, or this share of
+# the smallest node's store. A larger one loses each of its parts that is bulky.
+_BYTES_ALWAYS_SENT = 8 << 20
+_STORE_DIVISOR = 16
+_BULKY_BYTES = 1 << 20
+_LEFT_OUT = "<left out, because the exception is too large for the cluster's smallest node>"
 _NOT_FINAL = (
     "This error is not final: tasks and calls that are waiting stay queued, and go on when the fault has passed. "
     "Call get() or wait() again with the same ref, or cancel() the task."
@@ -60,7 +67,14 @@ def encode(task_name: str, error: BaseException) -> bytes:
     cause = error.cause if isinstance(error, RayTaskError) else error
     host = _native.identity()["address"].rpartition(":")[0]
     text = f"{repr(task_name)[1:-1]}() failed (pid={os.getpid()}, ip={host})\n{_format(error)}".replace("\0", "\\0")
-    fields = (task_name, _pickle_cause(cause), os.getpid(), host, interruption_behind(error))
+    pickles = _pickle_cause(cause)
+    if _is_too_large(max(len(text), *map(len, pickles))):
+        kept = _BULKY_BYTES // 2
+        if len(text) > 2 * kept:
+            text = text[:kept] + _LEFT_OUT + text[-kept:]
+        text += f"Each bulky part of this exception is replaced by {_LEFT_OUT}.\n"
+        pickles = [_pickle_without_bulk(cause)]
+    fields = (task_name, pickles, os.getpid(), host, interruption_behind(error))
     return text.encode(errors="surrogatepass") + b"\0" + pickle.dumps(fields)
 
 
@@ -108,6 +122,25 @@ def _pickle_cause(cause: BaseException) -> list[bytes]:
     ]
 
 
+def _is_too_large(size: int) -> bool:
+    if size <= _BYTES_ALWAYS_SENT:
+        return False
+    return any(node["is_running"] and size > node["store_bytes"] // _STORE_DIVISOR for node in _native.membership())
+
+
+def _pickle_without_bulk(cause: BaseException) -> bytes:
+    def reduced(value: object) -> object:
+        if len(dumps(value)) <= _BULKY_BYTES:
+            return value
+        return _LEFT_OUT.encode() if isinstance(value, bytes) else _LEFT_OUT
+
+    with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
+        pickled = dumps(_WithoutInit(cause, reduced))
+        if len(pickled) <= _BYTES_ALWAYS_SENT:
+            return pickled
+    return pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which is too large to be sent."))
+
+
 def _pickles_itself(kind: type[BaseException]) -> bool:
     """Whether the class has a `__reduce__` that was written to match its `__init__`."""
     author = next(base for base in kind.__mro__ if vars(base).keys() & {"__init__", "__reduce__"})
@@ -120,15 +153,18 @@ class _WithoutInit:
     Plain pickling calls `__init__` with the exception's `args`, which fails for a class that takes other arguments.
     """
 
-    def __init__(self, error: BaseException) -> None:
+    def __init__(self, error: BaseException, convert: Callable[[object], object] = lambda part: part) -> None:
         self._error = error
+        self._convert = convert
 
     def __reduce__(self) -> tuple[Any, ...]:
         error = self._error
         slots = {name: getattr(error, name, None) for name in exceptions._slots_of(type(error))}
         if isinstance(error, AttributeError):
             del slots["obj"]  # This is the object that lacked the attribute, which is often a whole actor.
-        return _rebuild, (type(error), exceptions._ARGS.__get__(error), vars(error), slots)
+        args = tuple(map(self._convert, exceptions._ARGS.__get__(error)))
+        fields, slots = ({name: self._convert(part) for name, part in named.items()} for named in (vars(error), slots))
+        return _rebuild, (type(error), args, fields, slots)
 
 
 def _rebuild(

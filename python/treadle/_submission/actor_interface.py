@@ -119,13 +119,15 @@ class Interface:
         method = self.methods[name]
         options = _options.merged(self._defaults | method.options, overrides)
         templates.check_returns(name, options, method.yields)
+        group = group_number(options, self._defaults)
+        limits = [options["max_concurrency"], *(self._defaults.get("concurrency_groups") or {}).values()]
         template = _native.Template(
             "method",
             self._class_id[:12] + method.number.to_bytes(4),
             options.get("name") or f"{self.class_name}.{name}",
             may_be_passed=options["allow_out_of_order_execution"],
-            is_serial=options["max_concurrency"] == 1 and not options.get("concurrency_groups"),
-            concurrency_group=group_number(options, self._defaults),
+            concurrency=limits[group],
+            concurrency_group=group,
             check=method.signature.check,
             **templates.call_keywords(options, method.yields, options.get("max_task_retries", 0), name),
         )

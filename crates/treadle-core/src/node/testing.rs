@@ -122,7 +122,7 @@ pub fn template(name: &str) -> Template {
         timeout: None,
         second_copy: true,
         may_be_passed: false,
-        is_serial: false,
+        concurrency: 1,
         replaces: None,
         concurrency_group: 0,
         details: Blob::default(),

@@ -68,7 +68,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         timeout: None,
         second_copy: true,
         may_be_passed: false,
-        is_serial: false,
+        concurrency: 1,
         replaces: None,
         concurrency_group: 0,
         details: Default::default(),

@@ -35,8 +35,8 @@ pub struct Template {
     pub second_copy: bool,
     /// For a method, whether later calls may run ahead of a call whose input has not been made yet.
     pub may_be_passed: bool,
-    /// For a method, whether its actor runs one call at a time, so that no call can be waiting for a later one.
-    pub is_serial: bool,
+    /// For a method, how many calls of its concurrency group its actor runs at once.
+    pub concurrency: u64,
     /// For a method, the number of its concurrency group. Each group has its own limit on the calls that run at once.
     /// The default group is zero.
     pub concurrency_group: u16,

@@ -15,6 +15,7 @@ pub mod connect;
 pub mod drop_queue;
 mod exchange;
 mod failover;
+mod function_thread;
 mod job_origin;
 mod last_report;
 mod link;

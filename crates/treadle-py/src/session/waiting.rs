@@ -16,6 +16,7 @@ use treadle_core::protocol::time::Time;
 
 use super::Session;
 use super::blocked_threads::{BlockedThread, WakeKey};
+use super::function_thread;
 use super::state::State;
 use crate::clock::{self, NEVER};
 use crate::threads;
@@ -63,6 +64,8 @@ pub struct WaitGuard<'s> {
     operation: Option<OperationId>,
     /// The run of a function whose slot the call has released.
     released_slot_of: Option<u64>,
+    /// The run of a function that the call waits on behalf of, if the call is not on the function's own thread.
+    beside_function: Option<u64>,
     /// When the call will release its slot, if it is still waiting then.
     release_slot_at: Time,
 }
@@ -83,11 +86,17 @@ impl WaitGuard<'_> {
         Poll::Pending(WakeKey::Operation(operation))
     }
 
-    /// Tells the node that the running task is blocked, so that another task may use its slot. Any thread of the
-    /// process may be what the task is waiting for, so this works on all of them. It does nothing unless the process is
-    /// running a function.
+    /// Tells the node that the running task is blocked, so that another task may use its slot. On any thread but the
+    /// function's own, this holds only for the times at which the function is idle. It does nothing unless the process
+    /// is running a function.
     pub fn release_slot(&mut self, owner: &mut Owner) {
         let function = owner.running_function();
+        if function.is_some_and(|function| !threads::on_main_thread() && !function_thread::is_idle(function)) {
+            self.take_slot_back(owner);
+            self.beside_function = function;
+            return;
+        }
+        self.beside_function = function.filter(|_| !threads::on_main_thread());
         if function.is_none() || function == self.released_slot_of {
             return;
         }
@@ -104,6 +113,7 @@ impl WaitGuard<'_> {
     }
 
     pub fn take_slot_back(&mut self, owner: &mut Owner) {
+        self.beside_function = None;
         if self.released_slot_of.take().is_some_and(|function| Some(function) == owner.running_function()) {
             owner.set_blocked(false);
         }
@@ -134,8 +144,14 @@ impl Session {
         deadline: Time,
         mut poll: impl FnMut(&mut State, &mut WaitGuard<'_>) -> Poll<T>,
     ) -> PyResult<Option<T>> {
-        let mut guard =
-            WaitGuard { session: self, deadline, operation: None, released_slot_of: None, release_slot_at: NEVER };
+        let mut guard = WaitGuard {
+            session: self,
+            deadline,
+            operation: None,
+            released_slot_of: None,
+            beside_function: None,
+            release_slot_at: NEVER,
+        };
         let mut woke_at = None;
         loop {
             let mut state = self.state()?;
@@ -148,9 +164,19 @@ impl Session {
                 guard.release_slot_at = NEVER;
                 guard.release_slot(&mut state.owner);
             }
+            if guard.beside_function.take().is_some_and(|function| Some(function) == state.owner.running_function()) {
+                guard.release_slot(&mut state.owner);
+            }
             let blocked = state.blocked_threads.add_this_thread(key);
             drop(state);
-            let slept = self.sleep(py, &blocked, key, guard.deadline.min(guard.release_slot_at));
+            let sample_at = guard.beside_function.map_or(NEVER, |_| function_thread::next_sample_at());
+            let slept = self.sleep(
+                py,
+                &blocked,
+                key,
+                guard.deadline.min(guard.release_slot_at).min(sample_at),
+                guard.beside_function.is_some(),
+            );
             if !blocked.is_woken() {
                 self.state()?.blocked_threads.remove(key, &blocked);
             }
@@ -189,12 +215,24 @@ impl Session {
     }
 
     /// Sleeps until the thread is woken, the deadline passes, the session ends or a signal handler raises.
-    fn sleep(&self, py: Python<'_>, blocked: &Arc<BlockedThread>, key: WakeKey, deadline: Time) -> PyResult<()> {
+    fn sleep(
+        &self,
+        py: Python<'_>,
+        blocked: &Arc<BlockedThread>,
+        key: WakeKey,
+        deadline: Time,
+        samples_function: bool,
+    ) -> PyResult<()> {
         // Only the main thread runs signal handlers. An idle worker does not check for signals, so that it uses no CPU.
         let checks_signals = key != WakeKey::WorkerLoop && threads::on_main_thread();
         loop {
             let until = if checks_signals { deadline.min(clock::now() + CHECK_SIGNALS_EVERY) } else { deadline };
-            py.detach(|| self.sleep_without_gil(blocked, until));
+            py.detach(|| {
+                self.sleep_without_gil(blocked, until);
+                if samples_function {
+                    function_thread::sample_if_due();
+                }
+            });
             py.check_signals()?;
             self.check_open()?;
             if blocked.is_woken() || clock::now() >= deadline {

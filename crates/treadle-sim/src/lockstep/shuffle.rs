@@ -82,7 +82,7 @@ pub fn template(returns: u32) -> Template {
         timeout: None,
         second_copy: true,
         may_be_passed: false,
-        is_serial: false,
+        concurrency: 1,
         replaces: None,
         concurrency_group: 0,
         details: Default::default(),

@@ -189,7 +189,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         timeout: None,
         second_copy: !(ctx.features.options && ctx.rng.one_in(4)),
         may_be_passed: kind == Kind::Method && function == 0,
-        is_serial: false,
+        concurrency: 1,
         replaces: None,
         concurrency_group: 0,
         details: Default::default(),

@@ -84,6 +84,10 @@ impl Executor {
         if idle.is_none() && batch.template.kind == Kind::Function {
             self.scheduler.on_worker_started(ctx.now(), &self.tasks[first]);
         }
+        // Each such task may leave behind a worker that the next one cannot use.
+        if idle.is_none() && batch.template.is_stopped_by_a_kill() {
+            self.workers.retire_surplus(ctx);
+        }
         let worker = idle.unwrap_or_else(|| self.start_worker_for(ctx, first));
         let assigned = self.scheduler.grant_slot(ctx, &self.tasks, first, worker);
         assigned.iter().for_each(|&attempt_id| self.tasks.assign(attempt_id, worker));

@@ -71,6 +71,10 @@ impl Executor {
         let Some(task) = self.tasks.get(attempt_id).filter(|task| task.state == TaskState::Sent(worker)) else {
             return;
         };
+        // A halt cancels the task's children, so the way in which the task ends afterwards means nothing.
+        if self.workers.get(worker).is_some_and(|worker| worker.is_halted_before_kill) {
+            return;
+        }
         let (job, kind, second_copy) = (task.job, task.batch.template.kind, task.batch.template.second_copy);
         let storage = Storage {
             inline_bytes: task.batch.inline_bytes,
@@ -182,8 +186,8 @@ impl Executor {
 
     /// Kills a worker whose killing was delayed, unless another task's result still waits for its records.
     pub fn kill_if_nothing_is_awaited(&mut self, ctx: &mut Context, id: OwnerId) {
-        let stopped_task =
-            self.workers.get(id).and_then(|worker| worker.killed_to_stop.as_ref()).map(|(task, _)| *task);
+        let worker = self.workers.get(id).filter(|worker| !worker.is_halted_before_kill);
+        let stopped_task = worker.and_then(|worker| worker.killed_to_stop.as_ref()).map(|(task, _)| *task);
         if stopped_task.is_some_and(|task| self.results.tasks_awaiting_records_from(id).all(|other| other == task)) {
             self.workers.kill(ctx, id);
         }
@@ -238,7 +242,8 @@ impl Executor {
     /// A worker will run no more user code, but stays to hand over what it owns. Its tasks and its actor end as they would
     /// with this node, and its slot comes free.
     pub fn on_program_stopped(&mut self, ctx: &mut Context, id: OwnerId) {
-        let Some(worker) = self.workers.get(id) else { return };
+        // The tasks of a worker that is about to be killed end when it has exited, since its memory is not free until then.
+        let Some(worker) = self.workers.get(id).filter(|worker| !worker.is_halted_before_kill) else { return };
         let actor = worker.actor;
         for attempt_id in self.tasks.in_order_sent(&worker.sent) {
             let template = &self.tasks[attempt_id].batch.template;
@@ -363,6 +368,10 @@ impl Executor {
             ctx.memory.want(now, kill.bytes);
         }
         match kill.task {
+            Some(task) if self.workers.get(id).is_some_and(Worker::may_own_earlier_tasks_records) => {
+                self.workers.mark_killed_to_stop(id, task, self.failure_of(ctx, task, &kill));
+                self.workers.halt_before_killing(ctx, id);
+            }
             Some(task) => self.kill_worker_to_stop(ctx, id, task, self.failure_of(ctx, task, &kill)),
             None => self.workers.kill(ctx, id),
         }

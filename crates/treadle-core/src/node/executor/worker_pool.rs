@@ -18,7 +18,7 @@ use crate::protocol::message::{NodeToOwner, RetirePolicy};
 use crate::protocol::resources::GPU;
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{DISK_UNUSABLE_AFTER, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER};
+use crate::protocol::timing::{DISK_UNUSABLE_AFTER, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER};
 use crate::protocol::wire::Blob;
 use crate::{Map, Set};
 
@@ -72,6 +72,8 @@ pub(super) struct Worker {
     pub has_ended_a_task: bool,
     /// The kernel has killed the worker for lack of memory.
     pub is_killed_by_kernel: bool,
+    /// The worker has a moment in which to hand over its records, and is then killed for its memory.
+    pub is_halted_before_kill: bool,
     /// The worker has created a record, which would be lost if the worker were killed to stop some later task.
     owns_records: bool,
     /// The worker's task is waiting in `get` or `wait`.
@@ -111,6 +113,7 @@ impl Worker {
             idle_since: now,
             has_ended_a_task: false,
             is_killed_by_kernel: false,
+            is_halted_before_kill: false,
             owns_records: false,
             is_blocked: false,
             is_frozen: false,
@@ -124,6 +127,10 @@ impl Worker {
 
     pub fn has_work(&self) -> bool {
         self.actor.is_some() || !self.sent.is_empty() || !self.unsent.is_empty() || self.is_installing
+    }
+
+    pub fn may_own_earlier_tasks_records(&self) -> bool {
+        self.owns_records && self.has_ended_a_task && !self.is_frozen
     }
 
     fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
@@ -377,6 +384,11 @@ impl WorkerPool {
         self.retire_if_idle_for(ctx, self.idle.surplus(ctx.cpus()), KEEP_SURPLUS_WORKER);
     }
 
+    /// Retires at once the idle workers for which the node has no room.
+    pub fn retire_surplus(&mut self, ctx: &mut Context) {
+        self.retire_if_idle_for(ctx, self.idle.surplus(ctx.cpus()), Duration::ZERO);
+    }
+
     fn retire_if_idle_for(&mut self, ctx: &mut Context, idle: Vec<(OwnerId, Time)>, least: Duration) {
         for (id, idle_since) in idle {
             if self.workers[&id].is_attached && ctx.now() - idle_since >= least {
@@ -397,6 +409,15 @@ impl WorkerPool {
     pub fn kill(&mut self, ctx: &mut Context, id: OwnerId) {
         self.stop_using(id);
         ctx.emit(Effect::KillWorker(id));
+    }
+
+    /// Stops a worker's code at once, so that it grows no further. It exits when it has handed over its records, and is
+    /// killed if that takes long.
+    pub fn halt_before_killing(&mut self, ctx: &mut Context, id: OwnerId) {
+        self.known(id).is_halted_before_kill = true;
+        ctx.send_to_owner(id, NodeToOwner::Halt);
+        self.retire(ctx, id, RetirePolicy::OutOfTime);
+        self.set_deadline(id, Some(ctx.now() + SUSPECT_AFTER));
     }
 
     /// Records why a worker is about to be killed, and returns whether this is the first such reason.

@@ -164,9 +164,10 @@ impl Tasks {
                     self.fail(ctx, objects, placement, id, failure.clone());
                 }
                 NextAction::Send(node, epoch) => {
-                    let (bytes, is_serial) = (self.table[id].argument_bytes(), self.table[id].template.is_serial);
-                    if queue.has_room_in_flight(is_serial) && self.prepare_to_launch(ctx, objects, id) {
-                        let round = self.calls.queue(actor).mark_first_sent(epoch, bytes);
+                    let (bytes, concurrency) = (self.table[id].argument_bytes(), self.table[id].template.concurrency);
+                    let group = self.table[id].template.concurrency_group;
+                    if queue.has_room_in_flight(group, concurrency) && self.prepare_to_launch(ctx, objects, id) {
+                        let round = self.calls.queue(actor).mark_first_sent(epoch, group, bytes);
                         self.send_attempt(
                             ctx,
                             objects,

@@ -139,7 +139,7 @@ impl Tasks {
             placement.vacate(ctx, &task.template, node, room, took);
         }
         if let Some(actor) = task.target.actor() {
-            self.calls.on_attempt_removed(actor, task.argument_bytes());
+            self.calls.on_attempt_removed(actor, task.template.concurrency_group, task.argument_bytes());
         }
         Some(node)
     }

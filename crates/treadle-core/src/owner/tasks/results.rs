@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::retries::release_source;
+use super::retries::{move_to_larger_node, release_source};
 use super::state::call_queues::DroppedCalls;
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::Objects;
@@ -103,6 +103,13 @@ impl Tasks {
                 if kind == Kind::Function && (is_rerun || task.template.replaces.is_some()) =>
             {
                 Arc::make_mut(&mut task.template).timeout = Some(limit.saturating_mul(2));
+                self.try_again(ctx, objects, placement, id);
+            }
+            (AttemptResult::Failed { failure: Failure::OutOfMemory { .. }, .. }, _)
+                if kind == Kind::Function
+                    && task.retries_left > 0
+                    && move_to_larger_node(ctx, task, id.serial, node) =>
+            {
                 self.try_again(ctx, objects, placement, id);
             }
             (AttemptResult::Failed { failure, retryable }, _) => {

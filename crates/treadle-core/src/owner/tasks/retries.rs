@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use super::Tasks;
 use super::state::parked::Parking;
-use super::state::table::TaskState;
+use super::state::table::{Task, TaskState};
 use crate::owner::objects::{Objects, Readability, is_own_silence};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::types::Target;
 use crate::protocol::failure::{Failure, Interruption, Loss, lost};
 use crate::protocol::ids::{NodeId, ObjectId, RecordId};
-use crate::protocol::member::Health;
-use crate::protocol::task::Kind;
+use crate::protocol::member::{Health, Member};
+use crate::protocol::resources::MEMORY;
+use crate::protocol::task::{Kind, Strategy};
 use crate::protocol::timing::AVOID_UNFIT_NODE_FOR;
 
 /// Releases the ref that this process kept while a task was parked.
@@ -20,6 +21,32 @@ pub(super) fn release_source(ctx: &Context, objects: &mut Objects, parking: Opti
     if let Some((object, _)) = parking.and_then(|parking| parking.source) {
         objects.release(ctx, object.span());
     }
+}
+
+/// Ties a task that was too large for `node` to one of the largest nodes that could run it, for as long as that node is
+/// usable. Returns false if none has clearly more memory.
+pub(super) fn move_to_larger_node(ctx: &Context, task: &mut Task, serial: u64, node: NodeId) -> bool {
+    let template = &task.template;
+    let memory_of = |member: &Member| member.resources.get(MEMORY);
+    let Some(too_little) = ctx.cluster().members().find(|member| member.id == node).map(|it| memory_of(it)) else {
+        return false;
+    };
+    let larger = ctx.cluster().members().filter(|member| {
+        memory_of(member) > too_little + too_little / 8
+            && ctx.is_usable(member.id)
+            && member.resources.fits(&template.resources) > 0
+            && template.label_selector.rank(|| member.all_labels()).is_some()
+    });
+    let mut larger: Vec<_> = larger.map(|member| (member.id, memory_of(member))).collect();
+    let most = larger.iter().map(|&(_, memory)| memory).max().unwrap_or(0);
+    larger.retain(|&(_, memory)| memory >= most - most / 16);
+    let is_pinned = matches!(template.strategy, Strategy::OnNode { soft: false, .. });
+    if larger.is_empty() || is_pinned || task.is_cancelled {
+        return false;
+    }
+    let (node, _) = larger[serial as usize % larger.len()];
+    Arc::make_mut(&mut task.template).strategy = Strategy::OnNode { node, soft: true };
+    true
 }
 
 impl Tasks {

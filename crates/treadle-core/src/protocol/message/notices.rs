@@ -139,8 +139,8 @@ pub enum NodeToOwner {
     ResumeCalls(OwnerId),
     /// To a worker: tells it when to exit.
     Retire(RetirePolicy),
-    /// To a worker whose node's drain has run out of time: tells it to stop its tasks or its actor where they are.
-    /// Answered by `ProgramStopped`.
+    /// To a worker whose node's drain has run out of time, or that uses too much memory: tells it to stop its tasks or
+    /// its actor where they are. Answered by `ProgramStopped`.
     Halt,
 }
 

@@ -3,7 +3,8 @@
 //! A task that waits lends out its CPUs but keeps its process, so tasks that all wait for one busy actor would each get a
 //! process. A plain limit would deadlock, because the waiting tasks may need the task that is held back. So there are two
 //! ways past the limit. Only waiting tasks that are nested at least as deeply count against a task, so a child never waits
-//! for its ancestors. And the limit rises whenever none of the waiting tasks has ended for a while.
+//! for its ancestors. And the limit rises whenever none of the waiting tasks has ended for a while. The ends of more
+//! deeply nested tasks put that off only for a limited time, because their waiting parents may replace them for ever.
 
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub(super) struct WaitingTasks {
     longest_recent_gap: Duration,
     /// When a waiting task last ended, or the first began to wait.
     progressed_at: Time,
+    /// For each depth, when a waiting task of that depth last ended.
+    ended_at: Map<u16, Time>,
     raised_at: Time,
     is_memory_short: bool,
 }
@@ -34,14 +37,20 @@ pub(super) struct WaitingTasks {
 impl WaitingTasks {
     pub fn add(&mut self, now: Time, cpus: usize, attempt_id: AttemptId, depth: u16) {
         if self.depths.is_empty() {
-            *self = Self { limit: LEAST_LIMIT.max(LIMIT_PER_CPU * cpus), progressed_at: now, ..Self::default() };
+            *self = Self {
+                limit: LEAST_LIMIT.max(LIMIT_PER_CPU * cpus),
+                progressed_at: now,
+                raised_at: now,
+                ..Self::default()
+            };
         }
         self.depths.insert(attempt_id, depth);
     }
 
     /// Call this when a task leaves its worker, whether or not it has waited.
     pub fn remove(&mut self, now: Time, attempt_id: AttemptId) {
-        if self.depths.remove(&attempt_id).is_some() {
+        if let Some(depth) = self.depths.remove(&attempt_id) {
+            self.ended_at.insert(depth, now);
             self.longest_recent_gap = (now - self.progressed_at).max(self.longest_recent_gap * 7 / 8);
             self.progressed_at = now;
         }
@@ -61,13 +70,19 @@ impl WaitingTasks {
         if self.depths.len() < self.limit.max(1) || counted() < self.limit {
             return None;
         }
+        let ends = self.ended_at.iter().filter(|&(&other, _)| other <= depth).map(|(_, &at)| at);
+        Some(self.stalled_at().min(ends.fold(self.raised_at, Time::max) + MOST_PATIENCE))
+    }
+
+    /// Returns when the waiting tasks will count as stalled, unless one of them ends before then.
+    fn stalled_at(&self) -> Time {
         let least = if self.is_memory_short { LEAST_PATIENCE_WHEN_MEMORY_IS_SHORT } else { LEAST_PATIENCE };
-        Some(self.progressed_at.max(self.raised_at) + (2 * self.longest_recent_gap).clamp(least, MOST_PATIENCE))
+        self.progressed_at.max(self.raised_at) + (2 * self.longest_recent_gap).clamp(least, MOST_PATIENCE)
     }
 
     pub fn on_worker_started(&mut self, now: Time, depth: u16) {
         if self.holds_back_until(depth).is_some() {
-            let step = if self.is_memory_short { 1 } else { self.limit.div_ceil(4) };
+            let step = if self.is_memory_short || now < self.stalled_at() { 1 } else { self.limit.div_ceil(4) };
             (self.limit, self.raised_at) = (self.limit + step, now);
         }
     }

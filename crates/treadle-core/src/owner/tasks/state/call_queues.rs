@@ -19,7 +19,7 @@ use crate::{BUDGET, Map, Set};
 
 /// An async actor's calls may wait for each other, so this limit is far more than a round trip needs.
 const MOST_CALLS_IN_FLIGHT: usize = 1 << 16;
-/// A node keeps the arguments of queued calls in memory, so an actor that runs one call at a time is sent only this much.
+/// A node keeps the arguments of queued calls in memory, so beyond this much an actor is sent only calls that could run.
 const MOST_ARGUMENT_BYTES_IN_FLIGHT: usize = 16 << 20;
 
 pub fn actor_died(actor: RecordId, reason: &str) -> Arc<Failure> {
@@ -85,6 +85,7 @@ pub struct CallQueue {
     /// While any call is unfinished, this process keeps a ref to the actor.
     unfinished: usize,
     in_flight: usize,
+    in_flight_by_group: Map<u16, u64>,
     argument_bytes_in_flight: usize,
     /// The concurrency group of the latest call, and the serial from which all calls have been in that group.
     latest_group: (u16, u64),
@@ -258,9 +259,10 @@ impl CallQueues {
         mem::take(&mut self.queue(actor).set_aside).into_iter().rev().for_each(|serial| self.requeue(actor, serial));
     }
 
-    pub fn on_attempt_removed(&mut self, actor: RecordId, argument_bytes: usize) {
+    pub fn on_attempt_removed(&mut self, actor: RecordId, group: u16, argument_bytes: usize) {
         let queue = self.dirty_queue(actor);
         queue.in_flight -= 1;
+        queue.in_flight_by_group.entry(group).and_modify(|count| *count -= 1);
         queue.argument_bytes_in_flight -= argument_bytes;
     }
 
@@ -339,6 +341,7 @@ impl CallQueue {
             round,
             unfinished: 0,
             in_flight: 0,
+            in_flight_by_group: Map::default(),
             argument_bytes_in_flight: 0,
             latest_group: (0, 0),
             unsent: VecDeque::new(),
@@ -424,8 +427,9 @@ impl CallQueue {
     }
 
     /// The limit never holds back a call to one concurrency group behind the calls to another, which may wait for it.
-    pub fn has_room_in_flight(&self, is_serial: bool) -> bool {
-        let has_room_for_bytes = !is_serial || self.argument_bytes_in_flight < MOST_ARGUMENT_BYTES_IN_FLIGHT;
+    pub fn has_room_in_flight(&self, group: u16, concurrency: u64) -> bool {
+        let could_run = self.in_flight_by_group.get(&group).is_none_or(|&count| count < concurrency);
+        let has_room_for_bytes = could_run || self.argument_bytes_in_flight < MOST_ARGUMENT_BYTES_IN_FLIGHT;
         (self.in_flight < MOST_CALLS_IN_FLIGHT && has_room_for_bytes)
             || self.first_unsent() <= Some(self.latest_group.1)
     }
@@ -439,7 +443,8 @@ impl CallQueue {
     }
 
     /// Counts the first unsent call as sent to this instance, and returns the round that it belongs to.
-    pub fn mark_first_sent(&mut self, epoch: Attempt, argument_bytes: usize) -> u32 {
+    pub fn mark_first_sent(&mut self, epoch: Attempt, group: u16, argument_bytes: usize) -> u32 {
+        *self.in_flight_by_group.entry(group).or_default() += 1;
         self.argument_bytes_in_flight += argument_bytes;
         (self.sent_to, self.in_flight) = (Some(epoch), self.in_flight + 1);
         self.sent.extend(self.unsent.pop_front());

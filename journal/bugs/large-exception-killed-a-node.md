@@ -1,0 +1,24 @@
+# A large exception got a node killed
+
+## How it showed
+
+A task on a large node raised an exception with an attribute of 512 MiB. The kernel killed the driver's small node, which
+only passed it on.
+
+## The cause
+
+An exception travels in one message, which no node can refuse or spill.
+
+## The fix
+
+An exception that is larger than both 8 MiB and a sixteenth of the smallest node's store has each part of over 1 MiB
+replaced by a note, and its traceback says so. It keeps its class and its other parts.
+
+## The cost
+
+The reader of such an exception does not get its bulky parts. Storing it as a value would keep them, but would let an
+outcome be lost.
+
+## The test
+
+`test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk` in `tests/faults/test_small_memory.py`.
