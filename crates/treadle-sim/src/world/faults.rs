@@ -59,7 +59,7 @@ impl World {
     pub(super) fn fault_ends_after(&mut self, lasts: Duration) {
         self.oracle.fault_injected(self.now() + lasts);
         let gap = match self.plan.fault_profile {
-            FaultProfile::Overlapping => Duration::ZERO,
+            FaultProfile::Overlapping | FaultProfile::Storm => Duration::ZERO,
             FaultProfile::SpacedFailures => lasts + REPAIR_TIME + SETTLING_GAP,
             _ => lasts + SETTLING_GAP,
         };
@@ -229,7 +229,7 @@ impl World {
         };
         // One short pause must cause no error, so the oracle is not told of it. Overlapping short pauses may add up,
         // however.
-        if lasts > HARMLESS_PAUSE || self.plan.fault_profile == FaultProfile::Overlapping {
+        if lasts > HARMLESS_PAUSE || self.plan.fault_profile.has_overlaps() {
             self.oracle.outage(Outage::Pause(endpoints.clone()), lasts);
         }
         self.pause(endpoints, self.now() + lasts);
@@ -253,7 +253,7 @@ impl World {
 
     fn pause_everyone(&mut self) -> Duration {
         let (everywhere, lasts) = (!Sites::default(), self.rng.millis(500..20_000).min(HARMLESS_PAUSE));
-        if self.plan.fault_profile == FaultProfile::Overlapping {
+        if self.plan.fault_profile.has_overlaps() {
             self.oracle.outage(Outage::Pause(self.endpoints_at(everywhere)), lasts);
         }
         self.pause(self.endpoints_at(everywhere), self.now() + lasts);
