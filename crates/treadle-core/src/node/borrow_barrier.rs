@@ -7,10 +7,12 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use crate::protocol::member::MemberStatus;
+use crate::protocol::timing::FORGET_AFTER;
 
 /// Lists the job's workers on this node. The first node that an owner asks also lists the other nodes and the driver.
 ///
-/// Returns `None` while any member is unreachable, because a ref may be on its way to or from that member.
+/// Returns `None` while any member is unreachable, because a ref may be on its way to or from that member. A member
+/// that has been silent for an hour does not count, even if too few nodes are left for it to expire.
 pub(super) fn participants(
     ctx: &Context,
     peers: &Peers,
@@ -18,8 +20,8 @@ pub(super) fn participants(
     workers: impl Iterator<Item = OwnerId>,
     is_first: bool,
 ) -> Option<Vec<Endpoint>> {
-    let is_another_member =
-        |&node: &NodeId| node != ctx.me() && !ctx.is_dead(node) && peers.status(node) != MemberStatus::Expired;
+    let is_forgotten = |node| peers.status(node) == MemberStatus::Expired || peers.silence(ctx, node) >= FORGET_AFTER;
+    let is_another_member = |&node: &NodeId| node != ctx.me() && !ctx.is_dead(node) && !is_forgotten(node);
     let others: Vec<NodeId> =
         peers.membership().member_states().map(|state| state.member.id).filter(is_another_member).collect();
     if others.iter().any(|&node| peers.status(node) == MemberStatus::Silent || !peers.is_healthy(ctx, node)) {

@@ -12,7 +12,7 @@ use super::router::Arrival;
 use super::store::{LivePieces, PartId, StripeId};
 use crate::protocol::frame::{Frame, Packet};
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
-use crate::protocol::message::{FetchStatus, GossipUpdate, Message, NodeToNode, NodeToOwner, OwnerToNode};
+use crate::protocol::message::{FetchStatus, GossipUpdate, Message, NodeToNode, NodeToOwner, OwnerToNode, PushResult};
 use crate::protocol::timing::TICK;
 
 impl Node {
@@ -268,6 +268,10 @@ impl Node {
             NodeToNode::Push { id, attempt_id, job, indices, segment, origin } => {
                 if !self.invitations.admits(ctx, Offer::Push(node, id), segment.contents.bytes()) {
                     return;
+                }
+                // Nothing would ever delete a replica that arrived after the end of its job.
+                if job.is_some_and(|job| ctx.is_dead(job.driver)) {
+                    return ctx.send_to_node(node, NodeToNode::Pushed { id, push_result: PushResult::Declined });
                 }
                 let replica = Replica { stripe: StripeId { attempt_id, indices }, segment };
                 store.note_job_of(ctx, attempt_id, job);

@@ -106,7 +106,7 @@ impl Owner {
             // An actor whose constructor has just failed must end before the state of any actor is published.
             self.route_component_events();
         }
-        let Self { ctx, objects, reads, inheritance, placement, tasks, recovery, actors, queries, .. } = self;
+        let Self { ctx, objects, reads, inheritance, placement, tasks, worker, recovery, actors, queries, .. } = self;
         if changes.nodes {
             actors.check_all(ctx, objects, placement, tasks);
         }
@@ -122,7 +122,7 @@ impl Owner {
         queries.advance(ctx);
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         if ctx.has_no_node() {
-            reads.fail_reads(ctx);
+            reads.fail_reads(ctx).into_iter().for_each(|reread| worker.on_reread_result(reread));
             objects.keep_unstored_puts(ctx);
         }
     }

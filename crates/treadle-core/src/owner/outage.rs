@@ -59,6 +59,11 @@ impl Outage {
         self.has_just_missed(now) && now - self.last_good >= LOSS_DEADLINE
     }
 
+    /// How long the source has not been good, if a read that began at `since` is part of this outage.
+    pub(super) fn age_for_read(&self, now: Time, since: Time) -> Option<Duration> {
+        self.is_current(since).then(|| now - self.last_good)
+    }
+
     pub(super) fn has_just_missed(&self, now: Time) -> bool {
         self.has_missed_within(now, PARTITION_BELIEVED_FOR)
     }

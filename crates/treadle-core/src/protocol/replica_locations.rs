@@ -80,6 +80,11 @@ impl ReplicaLocations {
         on_another_machine.or_else(|| candidates().find(|&node| node != self.home))
     }
 
+    /// Whether no stripe is known to have fewer than two holders.
+    pub fn has_second_replicas(&self) -> bool {
+        (0..self.stripes()).all(|stripe| self.holders(stripe).len() > 1)
+    }
+
     pub fn set_holders(&mut self, stripe: u32, holders: Holders) {
         self.moved.retain(|(moved, _)| *moved != stripe);
         self.moved.push((stripe, holders));

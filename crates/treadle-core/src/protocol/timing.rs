@@ -210,6 +210,8 @@ pub const PARTITION_BELIEVED_FOR: Duration = Duration::from_secs(2);
 // A waiter that is not reading is told by the owner's timers: one tick finds that `LOSS_DEADLINE` has passed, and the
 // next wakes every waiter.
 const _: () = assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, TICK], Duration::from_secs(25)));
+/// How long after its source was last good a small read that has met a fault fails, though it may still be moving.
+pub const SMALL_READ_DEADLINE: Duration = LOSS_DEADLINE.saturating_add(LONGEST_STALLED_READ);
 // A waiter whose read began just before `LOSS_DEADLINE` is told when that read misses.
 const _: () = assert!(fit_within(&[LOSS_DEADLINE, LONGEST_STALLED_READ, TICK, TICK], Duration::from_secs(29)));
 const _: () = assert!(fit_within(&[Duration::from_secs(29)], PROMISED_LIMIT));

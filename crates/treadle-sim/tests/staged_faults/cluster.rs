@@ -158,6 +158,11 @@ impl Cluster {
         });
     }
 
+    /// Flips a byte in each of the files that the disks have now.
+    pub fn damage_files(&mut self) {
+        self.files.values_mut().for_each(|file| *file = damaged(file));
+    }
+
     pub fn heal(&mut self) {
         self.loses = Box::new(|_, _, _| false);
         self.links.clear();
@@ -191,6 +196,17 @@ impl Cluster {
             }
             assert!(self.now - started_at < PROMISED_LIMIT, "nothing was found in {PROMISED_LIMIT:?}");
             self.run_for(TICK);
+        }
+    }
+
+    /// Ends a process's pause. It is polled after each of the frames that have waited for it, as if they trickled in.
+    pub fn wake_frame_by_frame(&mut self, process: OwnerId) {
+        self.paused.remove(&process.into());
+        let (waiting, others) = self.frames.drain(..).partition(|&(_, to, _)| to == process.into());
+        self.frames = others;
+        for (from, to, frame) in waiting {
+            self.deliver(from, to, frame);
+            self.poll_process(process);
         }
     }
 

@@ -73,8 +73,9 @@ fn stalled_endpoints(peers: &Peers) -> Vec<Endpoint> {
 /// A driver can reach the cluster only through its node, so the node says when the driver should move to another.
 pub(super) fn warn_drivers_if_isolated(ctx: &mut Context, peers: &Peers) {
     // A node that is degraded only for being slow still relays, so its drivers would gain nothing by moving.
-    let has_failing_links =
-        peers.membership.own().status == MemberStatus::Degraded && peers.transfer_monitor.is_degraded();
+    // A node that is draining is never listed as degraded, whatever its links do.
+    let has_failing_links = matches!(peers.membership.own().status, MemberStatus::Degraded | MemberStatus::Draining)
+        && peers.transfer_monitor.is_degraded();
     if peers.processes.attached_drivers() > 0 && (has_failing_links || is_in_minority_partition(ctx, peers)) {
         // Failing links can make this node seem partitioned a moment before it lists itself as degraded.
         let is_degraded = peers.transfer_monitor.unhealthy().next().is_some();

@@ -100,12 +100,23 @@ impl Objects {
         }
         // `copies=1` applies to large values. A small value was never exposed to the loss of another node, and stays so.
         record.set_wants_one_replica(false);
-        self.table.set_state(ctx, id, RecordState::Stored(locations));
+        self.table.store_value(ctx, id, locations);
         self.unavailable.examine_soon(id);
         // The borrowers would otherwise go on asking this process for the bytes, and miss.
         for borrower in self.borrowers.of(id) {
             ctx.send_to_owner(borrower, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
         }
+    }
+
+    /// The only replica of a record has been lost. If the record's value was stored for an heir and is still in this
+    /// process's memory, it is served from there and stored again, and this returns true.
+    pub fn restore_value(&mut self, ctx: &mut Context, id: RecordId) -> bool {
+        let is_restored = self.table.restore_value(ctx, id);
+        if is_restored {
+            self.mark_available(ctx, id);
+            self.on_saved_record_changed(id);
+        }
+        is_restored
     }
 
     pub(super) fn on_saved_record_changed(&mut self, id: RecordId) {

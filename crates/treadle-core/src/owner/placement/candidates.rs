@@ -53,6 +53,11 @@ fn is_last_resort(ctx: &Context, node: NodeId) -> bool {
     ctx.cluster().status(node) == Some(MemberStatus::Degraded) && ctx.health(node) == Health::Healthy
 }
 
+/// Whether such a task can run only on a node that has been silent for so long that it has left the membership.
+pub fn is_tied_to_expired_node(ctx: &Context, strategy: &Strategy) -> bool {
+    matches!(*strategy, Strategy::OnNode { node, soft: false } if ctx.cluster().status(node) == Some(MemberStatus::Expired))
+}
+
 /// What to do about queued tasks that no node can take just now.
 enum InfeasibleAction {
     Wait,
@@ -179,6 +184,12 @@ impl Placement {
                 InfeasibleAction::Wait | InfeasibleAction::Warn(_) => {}
             }
         }
+    }
+
+    /// The serials of the queued tasks for which [`is_tied_to_expired_node`] is true.
+    pub fn tasks_tied_to_expired_nodes(&self, ctx: &Context) -> impl Iterator<Item = u64> {
+        let tied = self.classes.iter().filter(|(key, _)| is_tied_to_expired_node(ctx, &key.strategy));
+        tied.flat_map(|(_, class)| class.tasks_for_anywhere())
     }
 
     /// Has the task of the latest offer failed, once the round is over.

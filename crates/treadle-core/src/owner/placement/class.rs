@@ -121,6 +121,10 @@ impl SchedulingClass {
         !self.anywhere.is_empty()
     }
 
+    pub fn tasks_for_anywhere(&self) -> impl Iterator<Item = u64> {
+        self.anywhere.iter().copied()
+    }
+
     pub fn has_tasks_with_preference(&self) -> bool {
         self.preferred > 0
     }

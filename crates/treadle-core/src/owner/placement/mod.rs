@@ -45,6 +45,7 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
+pub use self::candidates::is_tied_to_expired_node;
 use self::capacity::NodeCapacity;
 use self::class::{ClassKey, SchedulingClass};
 use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};

@@ -16,7 +16,12 @@ use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
 use crate::protocol::time::Time;
+use crate::protocol::timing::SMALL_READ_DEADLINE;
 use crate::protocol::wire::Blobs;
+
+/// A read within both of these limits takes a few seconds at most on any link that works.
+const SMALL_READ_BYTES: u64 = 1 << 20;
+const SMALL_READ_OBJECTS: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Gets {
@@ -97,6 +102,22 @@ impl Get {
         if let Some(id) = held_up_by {
             objects.count_miss(ctx.now(), &mut self.outage, id, Duration::ZERO);
         }
+    }
+
+    /// Returns the object to report as lost, if the get's read has met a fault and is now overdue. Under heavy packet loss
+    /// a link goes on delivering a few bytes now and then, so no node would ever report that read as missed. Only a large
+    /// read has an excuse for taking so long.
+    fn check_read(&mut self, ctx: &Context, objects: &Objects) -> Option<ObjectId> {
+        let GetState::Reading { since, .. } = self.state else { return None };
+        let is_link_failing = ctx.health(ctx.node().id) != Health::Healthy;
+        if is_link_failing && self.outage.age_for_read(ctx.now(), since).is_none() {
+            self.outage.add_miss(ctx.now(), self.first_being_read()?.0.record, ctx.now() - since);
+        }
+        self.outage.age_for_read(ctx.now(), since).filter(|&age| age >= SMALL_READ_DEADLINE)?;
+        let stored = self.spans.iter().filter_map(|span| objects.get(span.record)?.locations());
+        let is_small = stored.map(|locations| locations.bytes).sum::<u64>() <= SMALL_READ_BYTES
+            && self.spans.iter().map(|span| span.indices().len()).sum::<usize>() <= SMALL_READ_OBJECTS;
+        Some(self.first_being_read().filter(|_| is_small)?.0)
     }
 
     /// The first object that the node has been asked for, and when it was asked.
@@ -285,6 +306,13 @@ impl Gets {
         waiting.for_each(|get| get.count_wait(ctx, objects));
     }
 
+    pub fn fail_overdue_reads(&mut self, ctx: &mut Context, objects: &Objects) {
+        let check = |(&operation, get): (&OperationId, &mut Get)| Some((operation, get.check_read(ctx, objects)?));
+        for (operation, object) in self.unanswered.iter_mut().filter_map(check).collect::<Vec<_>>() {
+            self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
+        }
+    }
+
     pub fn retry_missed(&mut self, ctx: &mut Context, objects: &mut Objects) {
         let missed = self.unanswered.iter().filter(|(_, get)| matches!(get.state, GetState::RetryAtNextTick));
         for operation in missed.map(|(operation, _)| *operation).collect::<Vec<_>>() {
@@ -315,12 +343,20 @@ impl Gets {
         }
     }
 
-    pub fn fail_reads(&mut self, ctx: &mut Context) {
+    pub fn fail_reads(&mut self, ctx: &mut Context) -> Vec<RereadResult> {
         for Read { operation, .. } in self.reads.values().copied().collect::<Vec<_>>() {
             if let Some((object, _)) = self.unanswered.get(&operation).and_then(Get::first_being_read) {
                 self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
             }
         }
+        let rereads: Vec<_> = self.reads.iter().filter_map(|(&id, read)| Some((id, read.inputs_of?))).collect();
+        let fail = |(id, task): (RequestId, RecordId)| {
+            let Read { operation, .. } = self.reads.remove(&id)?;
+            // Only the node knows the ids of a task's inputs, so the task's own result stands for them.
+            ctx.answer(operation, lost_answer(task.object(0), Loss::Unreachable));
+            ctx.is_open(operation).then_some(RereadResult { task, unreadable: Some(task.object(0)) })
+        };
+        rereads.into_iter().filter_map(fail).collect()
     }
 
     pub fn check_invariants(&self, ctx: &Context) {

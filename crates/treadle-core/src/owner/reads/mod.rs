@@ -162,9 +162,10 @@ impl Reads {
         self.gets.read_again(ctx, objects);
     }
 
-    /// This process has given up on its node, so every read that is under way fails with a transient loss.
-    pub fn fail_reads(&mut self, ctx: &mut Context) {
-        self.gets.fail_reads(ctx);
+    /// This process has given up on its node, so every read that is under way fails with a transient loss. The
+    /// worker must be told the returned results.
+    pub fn fail_reads(&mut self, ctx: &mut Context) -> Vec<RereadResult> {
+        self.gets.fail_reads(ctx)
     }
 
     /// Has every `wait` and `get` look at its objects again. See [`Recheck`].
@@ -178,6 +179,7 @@ impl Reads {
 impl Reads {
     pub fn retry_missed_reads(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.gets.count_waits(ctx, objects);
+        self.gets.fail_overdue_reads(ctx, objects);
         self.gets.retry_missed(ctx, objects);
     }
 

@@ -286,6 +286,9 @@ impl Recovery {
         let may_rerun = record.has_task() && !tasks.is_being_computed(id);
         let last_good = self.stripes(ctx, objects, id).last_good();
         objects.mark_unavailable(now, id, last_good);
+        if health == Health::Dead && search.is_some() && objects.restore_value(ctx, id) {
+            return;
+        }
         if may_rerun && search.is_some() {
             self.reruns += 1;
             tasks.rerun(ctx, objects, placement, id);

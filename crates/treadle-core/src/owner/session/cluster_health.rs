@@ -6,15 +6,18 @@
 
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::blackouts::HealthReportGaps;
 use crate::protocol::frame::HealthReport;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::time::Time;
-use crate::protocol::timing::LOSS_DEADLINE;
-use crate::protocol::timing::SUSPECT_AFTER;
+use crate::protocol::timing::{LATE_AFTER, LOSS_DEADLINE, SUSPECT_AFTER};
 use crate::{Map, Set};
+
+/// How long a driver's new node needs to find out afresh whether the driver's old node answers.
+const JUDGED_AFTER_A_MOVE: Duration = SUSPECT_AFTER.saturating_add(LATE_AFTER);
 
 /// Which kinds of endpoint have changed in health or status since the components last acted on that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,6 +48,8 @@ pub struct ClusterHealth {
     /// The node that a driver has just left, and the other nodes of that machine if the driver has left the machine.
     /// Each stays suspect until it is heard from, or until the new node has had time to judge it.
     just_left: Map<NodeId, Time>,
+    /// The node that a driver has last left, and when, if that node was still answering the driver.
+    left_answering: Option<(NodeId, Time)>,
     /// The nodes that gossip has just called silent, and that may yet refute that. When a partition heals, each side
     /// brings stale news of the other.
     newly_accused: Map<NodeId, Time>,
@@ -69,6 +74,7 @@ impl ClusterHealth {
             has_moved: false,
             unhealthy: Map::default(),
             just_left: Map::default(),
+            left_answering: None,
             newly_accused: Map::default(),
             partitioned: Set::default(),
             blackouts: HealthReportGaps::default(),
@@ -220,10 +226,24 @@ impl ClusterHealth {
 
     /// Returns the endpoints whose reported health has changed. Dead endpoints in the report are ignored.
     pub(super) fn set_unhealthy(&mut self, now: Time, report: HealthReport) -> Vec<Endpoint> {
+        // A report that lists this process was written while this process was not listening, and may be very old. It gives
+        // nobody up, since that cannot be undone. The node sends another as soon as it hears this process again.
+        let is_stale = report.iter().any(|peer| peer.endpoint == self.me.into());
+        // A driver may move just as a partition heals, and its new node has then yet to hear from the one that it left.
+        let left = self.left_answering.filter(|&(_, at)| now - at <= JUDGED_AFTER_A_MOVE).map(|(node, _)| node);
+        let has_just_answered = |endpoint| match endpoint {
+            Endpoint::Node(node) => Some(node) == left,
+            Endpoint::Owner(process) => Some(process.home) == left && !process.is_driver(),
+        };
+        let worst = |endpoint| match is_stale || has_just_answered(endpoint) {
+            true => self.reported_health(endpoint).max(Health::Suspect),
+            false => Health::GivenUp,
+        };
         let living = report.into_iter().filter(|peer| peer.health != Health::Dead);
         let unhealthy = living
             .map(|peer| {
-                (peer.endpoint, (peer.health, self.blackouts.last_good(peer.endpoint, now.earlier_by(peer.silent_for))))
+                let last_good = self.blackouts.last_good(peer.endpoint, now.earlier_by(peer.silent_for));
+                (peer.endpoint, (peer.health.min(worst(peer.endpoint)), last_good))
             })
             .collect();
         let before = mem::replace(&mut self.unhealthy, unhealthy);
@@ -236,6 +256,7 @@ impl ClusterHealth {
     pub(super) fn on_moved(&mut self, now: Time, node: Arc<Member>) {
         self.end_blackout(now);
         self.has_moved = true;
+        self.left_answering = (self.own_node_health == Health::Healthy).then_some((self.own_node.id, now));
         let (to, from) = (node.id, mem::replace(&mut self.own_node, node).id);
         (self.own_node_health, self.own_node_silent_since) = (Health::Healthy, None);
         let has_left_the_machine = from.machine() != to.machine();
@@ -265,7 +286,7 @@ impl ClusterHealth {
         };
         self.changes.owners |= self.unhealthy.iter().any(has_just_become_overdue);
         self.newly_accused.retain(|_, at| now - *at < SUSPECT_AFTER);
-        self.changes.nodes |= self.just_left.extract_if(|_, at| now - *at > SUSPECT_AFTER * 3 / 2).count() > 0;
+        self.changes.nodes |= self.just_left.extract_if(|_, at| now - *at > JUDGED_AFTER_A_MOVE).count() > 0;
     }
 
     pub(super) fn needs_ticks(&self) -> bool {

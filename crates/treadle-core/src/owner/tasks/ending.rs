@@ -6,7 +6,7 @@ use super::retries::release_source;
 use super::state::table::TaskState;
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::{Objects, RecordState};
-use crate::owner::placement::Placement;
+use crate::owner::placement::{Placement, is_tied_to_expired_node};
 use crate::owner::session::Context;
 use crate::owner::types::CannotForce;
 use crate::protocol::failure::Failure;
@@ -191,7 +191,10 @@ impl Tasks {
             if !self.has_repeatable_items(id) {
                 self.finish(ctx, objects, placement, id, true);
             }
-        } else if objects.has_been_blocked_too_long(ctx.now(), id) || self.parked.has_expired(ctx.now(), id.serial) {
+        } else if objects.has_been_blocked_too_long(ctx.now(), id)
+            || self.parked.has_expired(ctx.now(), id.serial)
+            || self.table.get(id).is_some_and(|task| is_tied_to_expired_node(ctx, &task.template.strategy))
+        {
             self.fail_as_cancelled(ctx, objects, placement, id);
         }
     }

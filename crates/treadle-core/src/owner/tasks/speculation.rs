@@ -35,6 +35,7 @@ fn stored_locations(result: &AttemptResult) -> Option<&ReplicaLocations> {
 
 impl Tasks {
     pub fn on_node_health_changed(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+        placement.tasks_tied_to_expired_nodes(ctx).for_each(|serial| objects.mark_for_gc(ctx.own_record(serial)));
         if ctx.has_no_node() || !self.in_flight.nodes().any(|node| is_unreliable(ctx, node)) {
             return;
         }

@@ -159,6 +159,7 @@ impl ObjectTable {
 
     /// The one place where an owned record takes on or gives up a value or a set of replicas.
     pub fn set_state(&mut self, ctx: &mut Context, id: RecordId, state: RecordState) {
+        self.take_original(id);
         self.value_bytes += state.bytes();
         if let RecordState::Stored(locations) = &state {
             self.replicas.add(locations);
@@ -170,6 +171,34 @@ impl ObjectTable {
             self.replicas.remove(&locations);
             self.replicas.delete(ctx, id, locations);
         }
+    }
+
+    /// Gives a record whose value is in memory its replicas. The value stays too, for as long as a stripe has one holder.
+    pub fn store_value(&mut self, ctx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
+        let original = (!locations.has_second_replicas()).then(|| self[id].state.clone());
+        self.set_state(ctx, id, RecordState::Stored(locations));
+        if let Some(original) = original {
+            self.value_bytes += original.bytes();
+            self[id].rare().original = Some(original);
+        }
+    }
+
+    /// Goes back to the value that [`Self::store_value`] has kept. Returns `false` if there is none.
+    pub fn restore_value(&mut self, ctx: &mut Context, id: RecordId) -> bool {
+        let Some(mut original) = self.take_original(id) else { return false };
+        if let RecordState::Pieces(pieces) = &mut original {
+            let trimmed = (0..).zip(pieces).filter(|&(index, _)| self[id].has_freed_piece(index));
+            trimmed.for_each(|(_, piece)| piece.clear());
+        }
+        self.set_state(ctx, id, original);
+        self[id].clear_trimmed();
+        true
+    }
+
+    fn take_original(&mut self, id: RecordId) -> Option<RecordState> {
+        let original = self[id].rare.as_mut()?.original.take()?;
+        self.value_bytes -= original.bytes();
+        Some(original)
     }
 
     /// Adds a small value to a run of puts, with one ref to it.
@@ -186,6 +215,9 @@ impl ObjectTable {
         self.replicas.watch(holders.iter().copied());
         if let RecordState::Stored(locations) = &mut self[id].state {
             Arc::make_mut(locations).set_holders(stripe, holders);
+            if locations.has_second_replicas() {
+                self.take_original(id);
+            }
         }
     }
 
@@ -441,7 +473,7 @@ impl ObjectTable {
 
     pub fn check_invariants(&self) {
         let owned = || self.iter().filter(|&(id, _)| self.owns(id)).map(|(_, record)| record);
-        let value_bytes: usize = owned().map(|record| record.state.bytes()).sum();
+        let value_bytes: usize = owned().map(Record::bytes).sum();
         assert_eq!(self.value_bytes, value_bytes, "the bytes of the owned values are miscounted");
         self.replicas.check_invariants(owned().filter_map(|record| record.locations().map(Arc::as_ref)));
         for (id, record) in self.iter() {

@@ -55,9 +55,11 @@ pub(super) struct RareFields {
     pub is_removal_reported: bool,
     /// The result of the last search for replicas, if no listed holder has been within reach since that search.
     pub search_result: Option<SearchResult>,
+    /// What the record was before it was stored for an heir. It is kept until every stripe has two holders.
+    pub original: Option<RecordState>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub enum RecordState {
     #[default]
     Pending,
@@ -195,6 +197,11 @@ impl Record {
 
     pub fn is_in_memory(&self) -> bool {
         matches!(self.state, RecordState::Value(_) | RecordState::Pieces(_))
+    }
+
+    /// The bytes of the values that the record keeps in this process's memory.
+    pub(super) fn bytes(&self) -> usize {
+        self.state.bytes() + self.rare.as_ref().and_then(|rare| rare.original.as_ref()).map_or(0, RecordState::bytes)
     }
 
     pub fn locations(&self) -> Option<&Arc<ReplicaLocations>> {
