@@ -6,7 +6,7 @@ use treadle_core::protocol::resources::{CPU, Resources};
 use treadle_core::protocol::task::{Returns, Template};
 use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, GIVE_UP_AFTER, KEEP_SURPLUS_WORKER, TICK};
 
-use crate::cluster::{Cluster, SMALL, output, seconds};
+use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
 #[test]
 fn a_record_that_is_saved_after_the_result_that_names_it_outlives_its_worker_on_a_node_that_is_cut_off() {
@@ -105,5 +105,32 @@ fn a_surplus_worker_that_is_retired_just_as_a_drain_begins_does_not_stay_for_its
         cluster.run_for(seconds(5));
         assert!(cluster.node(1).is_none(), "a drain that began after {ticks} ticks is waiting for an idle worker");
         assert_eq!(objects.map(|object| cluster.get(cluster.driver, object)), [(); 4].map(Ok));
+    }
+}
+
+#[test]
+fn a_returned_ref_can_be_read_whenever_the_read_begins_after_its_creators_machine_has_lost_power() {
+    for (bytes, ticks, is_restarted) in
+        [SMALL, LARGE].into_iter().flat_map(|bytes| (0..120).map(move |ticks| (bytes, ticks, ticks % 3 == 0)))
+    {
+        let mut cluster = Cluster::start(4);
+        let (_, early_reader) = cluster.start_task(cluster.driver, 1);
+        let (_, late_reader) = cluster.start_task(cluster.driver, 2);
+        let (task, creator) = cluster.start_task(cluster.driver, 3);
+        let object = cluster.put(creator, bytes);
+        cluster.run_for(seconds(1));
+        cluster.finish(creator, task, Ending::Returned(output(task, 1, SMALL, &[object])));
+        assert_eq!(cluster.get(early_reader, object), Ok(()));
+        cluster.run_for(seconds(3));
+
+        cluster.kill_node(creator.home);
+        cluster.run_for(TICK * ticks);
+        if is_restarted {
+            cluster.start_node(3);
+            cluster.prove_dead(creator.home);
+        }
+        for reader in [late_reader, early_reader, cluster.driver] {
+            assert_eq!(cluster.get(reader, object), Ok(()), "a read of {bytes} bytes began after {ticks} ticks");
+        }
     }
 }
