@@ -1,6 +1,7 @@
 """A slow machine does not set a job's time, and a task that is merely long does not run twice."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -87,3 +88,17 @@ def test_reads_turn_from_a_slow_link_to_the_other_copy():
         assert treadle.get(refs) == [seeded_bytes(size, size)] * len(refs)
         assert reader.metrics()["transfers_hedged_total"] > 0
         assert fleet.total("links_stalled_total") == 0
+
+
+def test_a_read_is_at_full_speed_again_soon_after_its_slow_link_has_recovered():
+    """Several senders overflow the slow link's queue, and BBR then keeps each of them to the rate that it had."""
+    with connected_fleet(5, networked=True) as fleet, ThreadPoolExecutor() as threads:
+        (reader, *makers), size = fleet.members, 6 * MIB
+        refs = [pinned(make, node).options(copies=1).remote(size) for node in makers]
+        treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+        fleet.network.throttle(reader.host, mbit_s=4)
+        reads = [threads.submit(treadle.get, ref, timeout=60) for ref in refs]
+        time.sleep(12)
+        fleet.network.unthrottle(reader.host)
+        assert not wait(reads, timeout=5).not_done
+        assert [read.result() for read in reads] == [seeded_bytes(size, size)] * len(refs)

@@ -1,10 +1,17 @@
 //! Measures a TCP link's progress from the kernel's own counters (`TCP_INFO`), which costs the data path nothing.
+//!
+//! It also makes the kernel measure a path again, when the kernel holds back data for a path that it remembers as slow.
 
 use std::mem::{self, offset_of};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
+use rustix::net::sockopt;
 use treadle_core::protocol::link_quality::LinkSample;
+
+/// A path is measured again once it has had data waiting for this long, and has lost none. A link that has recovered
+/// must be back at full speed well within the five seconds that are promised.
+const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// The counters of one socket as they were at its last sample.
 #[derive(Debug, Default)]
@@ -13,6 +20,8 @@ pub struct ProgressMeter {
     sent_segments: u32,
     retransmitted_segments: u32,
     busy_micros: u64,
+    /// For how long every sample has found data unsent, although the path lost nothing and the receiver had room.
+    held_back_for: Duration,
 }
 
 impl ProgressMeter {
@@ -26,12 +35,22 @@ impl ProgressMeter {
             sent_segments: info.tcpi_data_segs_out,
             retransmitted_segments: info.tcpi_total_retrans,
             busy_micros: info.tcpi_busy_time.saturating_sub(info.tcpi_rwnd_limited),
+            held_back_for: Duration::ZERO,
         };
         let before = mem::replace(self, now);
         // A receiver that is paused or behind closes its window, and the kernel's timers then say nothing of the path.
         let reports_window = length > offset_of!(libc::tcp_info, tcpi_snd_wnd);
         let is_window_open =
             if reports_window { info.tcpi_snd_wnd >= info.tcpi_snd_mss } else { info.tcpi_unacked > 0 };
+        if info.tcpi_notsent_bytes > 0 && is_window_open && self.retransmitted_segments == before.retransmitted_segments
+        {
+            self.held_back_for = before.held_back_for + period;
+        }
+        // With nothing in flight, it is only the kernel's idea of the path that keeps the data waiting.
+        if self.held_back_for >= MEASURE_AGAIN_AFTER && info.tcpi_unacked == 0 {
+            self.held_back_for = Duration::ZERO;
+            restart_bbr(socket);
+        }
         let busy = Duration::from_micros(self.busy_micros.saturating_sub(before.busy_micros));
         Some(LinkSample {
             period,
@@ -46,6 +65,18 @@ impl ProgressMeter {
             is_timing_out: info.tcpi_retransmits > 0 || info.tcpi_probes > 0,
             has_backlog: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
         })
+    }
+}
+
+/// BBR takes a path that has dropped many packets for a policed one, and then keeps to that rate for 48 round trips
+/// without probing. At a low rate those take over ten seconds. A change of algorithm, and back, makes it start afresh.
+fn restart_bbr(socket: BorrowedFd<'_>) {
+    if let Ok(algorithm) = sockopt::tcp_congestion(socket)
+        && algorithm.starts_with("bbr")
+    {
+        // Any user may choose Reno, and the machine's default.
+        let _ =
+            sockopt::set_tcp_congestion(socket, "reno").and_then(|()| sockopt::set_tcp_congestion(socket, &algorithm));
     }
 }
 

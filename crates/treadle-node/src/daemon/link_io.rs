@@ -63,8 +63,8 @@ pub struct LinkIo {
     /// core was last told so.
     mid_frame: Option<OwnerId>,
     mid_frame_at: Instant,
-    /// Only a link that sends frames to another node has a sampler. `sample` is a sample that the core has not yet been
-    /// given.
+    /// Only a link that sends frames to another node or to a driver has a sampler. `sample` is a sample that the core
+    /// has not yet been given.
     sampler: Option<LinkSampler>,
     sample: Option<Event>,
     /// The error that stopped sending. The frames that the other side had already sent are still read.

@@ -12,6 +12,7 @@ use treadle_net::Link;
 use super::inbox::Inbox;
 use super::link_io::{self, LinkIo, Outbox};
 use super::process_link::ProcessLink;
+use super::sampler::LinkSampler;
 
 pub struct Owners {
     inbox: Inbox,
@@ -63,6 +64,7 @@ impl Owners {
         link.interleave_lanes();
         let (outbox, outgoing) = link_io::outbox();
         let link_io = LinkIo::new(link, owner.into(), self.inbox.clone());
+        let link_io = if owner.is_driver() { link_io.with_sampler(LinkSampler::new(None)) } else { link_io };
         let process_link = ProcessLink { owner, moves, link_io, outgoing, inbox: self.inbox.clone() };
         let (ended, task) = if owner.is_driver() {
             (None, tokio::spawn(process_link.serve_driver(pid)))

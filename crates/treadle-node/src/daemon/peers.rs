@@ -183,7 +183,8 @@ impl Peer {
 
     fn link_io(&self, link: Link) -> LinkIo {
         let Dialler { context, member, lane, .. } = &self.dialler;
-        LinkIo::new(link, member.id.into(), context.inbox.clone()).with_sampler(LinkSampler::new(member.id, *lane))
+        LinkIo::new(link, member.id.into(), context.inbox.clone())
+            .with_sampler(LinkSampler::new(Some((member.id, *lane))))
     }
 }
 

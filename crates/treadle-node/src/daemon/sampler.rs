@@ -1,7 +1,8 @@
-//! Decides when the progress of a link to another node is sampled, and which samples the core is given.
+//! Decides when the progress of a link is sampled, and which samples the core is given.
 //!
 //! A link is sampled only while it has data to deliver. The core is given bad samples, and all samples while a test
-//! transfer is under way, so a healthy link never wakes the core loop.
+//! transfer is under way, so a healthy link never wakes the core loop. A driver's link is sampled only so that its
+//! meter can make the kernel measure the path again.
 
 use std::os::fd::AsFd;
 use std::pin::Pin;
@@ -16,8 +17,8 @@ use treadle_net::{Link, ProgressMeter};
 
 #[derive(Debug)]
 pub struct LinkSampler {
-    node: NodeId,
-    lane: Lane,
+    /// The node that the link leads to, and the link's lane. It is `None` for a driver's link.
+    peer: Option<(NodeId, Lane)>,
     meter: ProgressMeter,
     timer: Pin<Box<Sleep>>,
     is_running: bool,
@@ -25,9 +26,9 @@ pub struct LinkSampler {
 }
 
 impl LinkSampler {
-    pub fn new(node: NodeId, lane: Lane) -> Self {
+    pub fn new(peer: Option<(NodeId, Lane)>) -> Self {
         let (meter, timer) = (ProgressMeter::default(), Box::pin(sleep(LINK_SAMPLE_PERIOD)));
-        Self { node, lane, meter, timer, is_running: false, is_under_test: false }
+        Self { peer, meter, timer, is_running: false, is_under_test: false }
     }
 
     /// Call this for each frame that is queued on the link.
@@ -54,8 +55,8 @@ impl LinkSampler {
             if sample.has_backlog {
                 self.start_period();
             }
-            if is_wanted {
-                return Poll::Ready(Event::LinkSample { node: self.node, lane: self.lane, sample });
+            if is_wanted && let Some((node, lane)) = self.peer {
+                return Poll::Ready(Event::LinkSample { node, lane, sample });
             }
         }
         Poll::Pending

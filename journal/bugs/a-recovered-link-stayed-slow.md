@@ -1,0 +1,27 @@
+# A link that had recovered stayed slow
+
+## How it showed
+
+A read ended 8.3 s after a link of 4 Mbit/s had recovered, where 5 s are allowed. With eight readers behind such a link,
+reads ended up to 11.7 s after it.
+
+## The cause
+
+The machine's congestion control was BBR. When several senders overflow a queue, BBR takes the path for a policed one,
+and keeps to the rate that it had for 48 round trips. `ss` showed megabytes unsent, nothing in flight, and a rate of
+290 kbit/s that did not change for 12 s.
+
+## The fix
+
+When a link has had data unsent for a second, has lost nothing and has nothing in flight, the node makes BBR start afresh
+(`treadle-net/src/link/progress.rs`). It does so for its links to nodes and to drivers. Other algorithms are left alone.
+
+## The cost
+
+On a link that really is slow, BBR overshoots again every few seconds, as other algorithms do. What a remote driver sends
+is not covered, so its `put` may still be slow for some seconds after its link has recovered.
+
+## The test
+
+`test_a_read_is_at_full_speed_again_soon_after_its_slow_link_has_recovered` in `tests/faults/test_slow_machines.py`.
+Without the fix it failed two runs of three, and it can fail only where the machine uses BBR.
