@@ -25,6 +25,7 @@ margin was a few MiB. The kernel then chose the process with the most pages, whi
 - A function of over 100 MiB is not sent to a node whose whole store is smaller. Its task has `OutOfMemoryError`.
 - The choice of a victim counts shared memory and the workers that are receiving inputs, and the margin is up to 64 MiB on a
   small node.
+- A victim that used less than half of a full machine is retried, since whatever holds the rest may soon free it.
 - Workers have the highest `oom_score_adj`, and zygotes the next. A worker that the kernel kills is treated like one that the
   node killed for its memory.
 

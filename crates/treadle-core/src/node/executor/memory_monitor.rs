@@ -153,10 +153,9 @@ impl MemoryMonitor {
                 .filter(|it| it.id != victim.id && !it.worker.is_active() && depth(it) >= depth(victim));
             kill.may_fit_alone |=
                 kill.bytes < limit && peers.map(|it| it.bytes).sum::<u64>() > kill.bytes / NEGLIGIBLE_RATIO;
-            // Every store on the machine spills when memory is short, so a task that is well within the machine's size may
-            // fit next time.
-            let fitting_share = if sample.stored >= kill.bytes / NEGLIGIBLE_RATIO { 2 } else { 4 };
-            kill.may_fit_alone |= is_machine_full && kill.bytes < sample.limit / fitting_share;
+            // Every store on the machine spills when memory is short, and a process that has just died may still hold
+            // its pages. So a task that is well within the machine's size may fit next time.
+            kill.may_fit_alone |= is_machine_full && kill.bytes < sample.limit / 2;
             self.leaving.insert(victim.id, Leaving { bytes: kill.bytes, expected_by: None, kill: Some(kill.clone()) });
             (victim.id, kill)
         });

@@ -69,6 +69,14 @@ fn a_task_that_does_not_fit_alone_fails_at_once_and_is_named() {
 }
 
 #[test]
+fn a_task_is_retried_if_most_of_the_machines_memory_is_held_by_something_else() {
+    let mut fixture = Fixture::with_tasks(1);
+    let sample = MemorySample { limit: 512 * MIB, available: 0, allowance: None, ..fixture.sample_of(&[(0, 195)]) };
+    assert_eq!(fixture.take(&sample), [0]);
+    assert_eq!((fixture.poll(), fixture.out_of_memory()), (vec![0], vec![]));
+}
+
+#[test]
 fn a_task_that_may_fit_alone_waits_for_its_competitors_and_holds_back_only_its_own_job() {
     let mut fixture = Fixture::with_tasks(3);
     assert_eq!(fixture.measure(&[(0, 600), (1, 500), (2, 10)]), [0]);
