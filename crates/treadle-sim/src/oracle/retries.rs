@@ -63,7 +63,8 @@ impl Oracle {
 
     /// Whether one of the task's attempts may have outlasted the timeout of a drain.
     pub(super) fn met_a_drain(&self, id: RecordId) -> bool {
-        self.tasks[&id].attempts.iter().any(|attempt| self.had_stopped_work(attempt.node.into(), self.now))
+        let until = self.life_of(id).until;
+        self.tasks[&id].attempts.iter().any(|attempt| self.had_stopped_work(attempt.node.into(), until))
     }
 
     /// Whether a fault ended this node before the period was over, or one of its workers during it.
