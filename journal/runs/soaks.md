@@ -105,3 +105,20 @@ is an inference, because it left no core file.
 This soak was not run independently. It used the seed that had failed at 26b37a5. The three nodes' mappings and
 descriptors moved by at most one. Their private memory rose by 0.3 to 1.4 MiB between the second quarter and the last,
 which is within the allowance, and unexplained.
+
+## Twenty minutes on a crowded machine
+
+Two soaks on busy cores had failed because a node's private memory grew from 17 to 21 MiB. This one ran 3,768 jobs at
+161fc4f, with seed 1, and did not show that. Every answer was right.
+
+| Private memory (MiB) | Second quarter | Third | Last |
+|---|---|---|---|
+| The long-lived driver's node | 43.7 | 36.0 | 33.4 |
+| The other two nodes that stay | 35.1, 22.8 | 29.3, 20.8 | 27.6, 20.7 |
+
+**It failed on the jobs' times,** which about doubled while other programs took the machine's load from 30 to over 130.
+No job's CPU time grew beyond its allowance.
+
+The nodes were larger than in earlier soaks, and reached that size in six minutes. The difference was in mimalloc's heap,
+where the commonest text was from the job history's records. It was not measured how much of that heap was live. Memory
+fell as the jobs slowed, and such a fall could hide a leak of 4 MiB, so this run does not show that there is none.
