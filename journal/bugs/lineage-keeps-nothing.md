@@ -13,7 +13,8 @@ A finished task released everything, and only its own inputs could be computed a
 ## The fix
 
 A finished task whose result is stored keeps its puts, its borrowed inputs, its inputs that have refs inside, and the refs inside its
-arguments. It keeps nothing that may be an actor's handle, and is run again only while such things are alive anyway. Once the lineage has 64 MiB of
+arguments. It keeps nothing that may be an actor's handle, and is run again only while such things are alive anyway. Each ref is judged
+by itself, so a handle does not keep the refs beside it from being kept. Once the lineage has 64 MiB of
 arguments, longer ones than 1 KiB are put. Beyond the limit the oldest tasks go. A node whose disk fills up asks the processes that keep
 objects for reruns to free half of them, and then all, and refuses nothing for 2 s. A worker keeps the tasks of small results that it may
 have to store. The oracle now expects a rerun of tasks that have puts, borrowed inputs or refs among their arguments.

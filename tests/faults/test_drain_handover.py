@@ -189,3 +189,63 @@ def test_a_drain_ends_beside_a_steady_source_of_results(source):
                 assert treadle.get(recent[-1]) == frame
         assert not leaving.is_running()
         command.join()
+
+
+@pytest.mark.parametrize("holder", ["each other", "a put"])
+def test_a_drain_does_not_wait_for_actors_that_nothing_outside_its_ended_task_can_reach(holder, gate):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper_class = pinned(Keeper, staying)
+
+        def work():
+            left, right = keeper_class.remote(), keeper_class.remote()
+            if holder == "each other":
+                treadle.get([left.add.remote(right), right.add.remote(left)])
+            else:
+                settings = treadle.put({"server": right})
+                treadle.get(left.add.remote(settings))
+            gate.hold()
+
+        task = pinned(run, leaving).remote(work)
+        gate.wait_for()
+        assert drain(leaving, "--timeout=0").returncode == 0
+        with pytest.raises(NodeDiedError):
+            treadle.get(task)
+
+
+def test_a_drain_waits_for_an_actor_whose_handle_is_in_a_needed_actor(gate):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper_class = pinned(Keeper, staying)
+        registry = keeper_class.remote()
+
+        def work():
+            front = keeper_class.remote(keeper_class.remote(42))
+            treadle.get([front.pid.remote(), registry.add.remote(front)])
+            gate.hold()
+
+        pinned(run, leaving).remote(work)
+        gate.wait_for()
+        with draining_past_its_timeout(fleet, leaving):
+            [front] = treadle.get(registry.all.remote())
+            assert treadle.get(front.call.remote(lambda items: treadle.get(items[0].all.remote()))) == [42]
+            del front
+            registry.clear.remote()
+
+
+@pytest.mark.parametrize("end", ["exits", "is killed"])
+def test_an_actor_that_ends_with_its_owner_hands_over_its_puts(end, gate):
+    with connected_fleet(2):
+        keeper, parent = Keeper.remote(), Keeper.remote()
+        child = treadle.get(parent.call.remote(lambda _: Keeper.remote()))
+        treadle.get(child.call.remote(lambda _: publish(keeper, VALUES)))
+        pid, call = treadle.get(child.pid.remote()), child.hold.remote(gate)
+        gate.wait_for()
+        if end == "exits":
+            del parent
+        else:
+            treadle.kill(parent)
+        with pytest.raises(RayActorError):
+            treadle.get(call)
+        eventually(lambda: is_gone(pid))
+        assert published(keeper) == VALUES

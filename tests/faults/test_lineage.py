@@ -69,6 +69,15 @@ def test_a_result_is_computed_again_although_the_program_has_dropped_its_argumen
         assert get_after_killing(fleet, fleet.members[2], result) == noise(LARGE)
 
 
+def test_an_actors_handle_among_the_arguments_does_not_keep_the_others_from_being_kept():
+    with connected_fleet(3) as fleet:
+        progress = pinned(Keeper, fleet.members[0]).remote()
+        result = preferring(fleet.members[2]).remote([treadle.put(LARGE), progress])
+        treadle.wait([result], fetch_local=False)
+        time.sleep(1)  # The put would be freed in this time.
+        assert get_after_killing(fleet, fleet.members[2], result) == noise(LARGE)
+
+
 @pytest.mark.parametrize("end", ["retired", "killed"])
 def test_the_results_of_the_tasks_of_a_worker_that_is_gone_are_computed_again(end):
     with connected_fleet(3) as fleet:

@@ -53,6 +53,7 @@ impl Owner {
             TaskEvent::ActorConstructed(node, attempt_id) => {
                 actors.on_constructed(ctx, objects, placement, tasks, node, attempt_id)
             }
+            TaskEvent::ConstructorRanIn(id, worker) => actors.set_process(id, worker),
             TaskEvent::ConstructorFailed(id, failure) => {
                 actors.on_constructor_failed(ctx, objects, placement, tasks, id, &failure)
             }

@@ -406,7 +406,8 @@ impl Owner {
         let accepted =
             tasks.unfinished().map(|(id, _)| id).filter(|&id| !children.contains(&id) && !actors.is_alive(id));
         let mut wanted = tasks.lent_records(objects);
-        wanted.retain(|&id| policy == RetirePolicy::OutOfTime || !actors.is_alive(id));
+        let reachable = tasks.reachable_records(objects, &actors.processes(), &children);
+        wanted.retain(|&id| !actors.is_alive(id) || (policy == RetirePolicy::OutOfTime && reachable.contains(&id)));
         let needed = tasks.with_dependencies(accepted.chain(wanted).collect());
         let unfinished = tasks.unfinished().map(|(id, task)| (id, task.template.kind, task.is_cancelled));
         let (awaited, unneeded): (Vec<_>, Vec<_>) = unfinished.partition(|(id, ..)| needed.contains(id));

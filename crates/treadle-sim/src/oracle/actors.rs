@@ -1,7 +1,7 @@
 //! Checks that an actor has one instance at a time, and that the instance runs each caller's calls in order. A call
 //! whose template says `may_be_passed` may be overtaken while it waits for its inputs.
 
-use treadle_core::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
+use treadle_core::protocol::ids::{Attempt, OwnerId, RecordId};
 use treadle_core::protocol::time::Time;
 use treadle_core::{Map, Set};
 
@@ -82,11 +82,13 @@ impl Oracle {
         current.is_some_and(|(_, worker)| self.was_paused(worker.into(), time))
     }
 
-    /// Whether a living worker of this node created an actor that is running on another node.
-    pub fn stays_for_an_actor(&self, node: NodeId) -> bool {
-        self.actors.iter().any(|(id, actor)| {
-            let runs_elsewhere = actor.current.is_some_and(|(_, host)| host.home != node && self.is_alive(host.into()));
-            id.owner.home == node && !id.owner.is_driver() && self.is_alive(id.owner.into()) && runs_elsewhere
+    /// Whether this worker created an actor that is running on another node, and a living process has been given a handle
+    /// to that actor.
+    pub fn has_lent_an_actor(&self, worker: OwnerId) -> bool {
+        let is_alive = |process: OwnerId| self.is_alive(process.into());
+        self.actors.iter().filter(|(id, _)| id.owner == worker).any(|(id, actor)| {
+            actor.current.is_some_and(|(_, host)| host.home != worker.home && is_alive(host))
+                && self.borrowers.get(id).is_some_and(|borrowers| borrowers.iter().copied().any(is_alive))
         })
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::time::Time;
 
 use super::daemon::Daemon;
@@ -95,19 +95,24 @@ impl World {
         self.knows_everyone(daemon) && !daemon.node.report().is_catching_up
     }
 
-    /// An actor cannot be handed over. Nothing can be handed to a driver that has vanished, and that may yet come back
-    /// for all that the cluster knows.
-    fn has_worker_that_cannot_hand_over(&self, node: NodeId) -> bool {
+    /// Whether the node has moved its replicas, and has only workers left that cannot hand over. An actor cannot be
+    /// handed over. Nothing can be handed to a driver that has vanished, and that may yet come back for all that the
+    /// cluster knows.
+    fn must_stay(&self, node: NodeId) -> bool {
         let vanished = Vec::from_iter(self.oracle.drivers_that_ended_unseen());
-        let workers = self.processes.keys().filter(|id| id.home == node && !id.is_driver());
-        let mut drivers = workers.filter_map(|&worker| self.oracle.driver_of(worker));
-        self.oracle.stays_for_an_actor(node) || drivers.any(|driver| vanished.contains(&driver))
+        let mut workers = self.processes.keys().filter(|id| id.home == node && !id.is_driver());
+        let cannot_hand_over = |&worker: &OwnerId| {
+            self.oracle.has_lent_an_actor(worker)
+                || self.oracle.driver_of(worker).is_some_and(|driver| vanished.contains(&driver))
+        };
+        let report = self.daemons[&node].node.report().drain;
+        report.is_some_and(|it| it.needed_workers > 0 && it.bytes_to_move == 0) && workers.all(cannot_hand_over)
     }
 
     fn drain_next(&mut self, left: u32, awaited: Option<NodeId>) -> Option<(Duration, MultiStepFault)> {
         if let Some(node) = awaited.filter(|node| self.daemons.contains_key(node)) {
             // Such a drain fails, and the operator then drains no other node.
-            if self.oracle.time_since_faults_ended() > STEP_LIMIT / 2 && self.has_worker_that_cannot_hand_over(node) {
+            if self.oracle.time_since_faults_ended() > STEP_LIMIT / 2 && self.must_stay(node) {
                 return None;
             }
             return Some((POLL_INTERVAL, MultiStepFault::Drain { left, awaited }));

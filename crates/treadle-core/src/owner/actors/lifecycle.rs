@@ -30,10 +30,21 @@ impl Actors {
         objects.create(id, 1);
         objects.set_living_actor(id, true);
         let (state, subscribers) = (ActorState::Starting, Set::default());
-        let (instance, frozen, killed, early_end, unreferenced_since, on_loan) = Default::default();
+        let (instance, process, frozen, killed, early_end, unreferenced_since, on_loan) = Default::default();
         self.all.insert(
             id,
-            Actor { state, instance, frozen, killed, early_end, unreferenced_since, on_loan, subscribers, is_named },
+            Actor {
+                state,
+                instance,
+                process,
+                frozen,
+                killed,
+                early_end,
+                unreferenced_since,
+                on_loan,
+                subscribers,
+                is_named,
+            },
         );
     }
 

@@ -51,6 +51,8 @@ struct Actor {
     state: ActorState,
     /// The node and the epoch of the instance that is running.
     instance: Option<(NodeId, Attempt)>,
+    /// The worker that ran the constructor last.
+    process: Option<OwnerId>,
     /// The latest instance that its node has called frozen, until that instance answers again. The instance may still be in
     /// its constructor.
     frozen: Option<Attempt>,
@@ -87,6 +89,15 @@ impl Actors {
 
     pub fn living_count(&self) -> usize {
         self.all.values().filter(|actor| actor.is_alive()).count()
+    }
+
+    pub fn set_process(&mut self, id: RecordId, worker: OwnerId) {
+        self.all.entry(id).and_modify(|actor| actor.process = Some(worker));
+    }
+
+    /// The worker of each living actor that has been constructed.
+    pub fn processes(&self) -> Map<RecordId, OwnerId> {
+        self.all.iter().filter(|(_, it)| it.is_alive()).filter_map(|(&id, it)| Some((id, it.process?))).collect()
     }
 
     /// The nodes that run this process's actors.

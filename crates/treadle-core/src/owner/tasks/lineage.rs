@@ -69,6 +69,9 @@ impl Tasks {
         }
         let nested = task.nested_refs();
         needs.holds_nested_refs = is_stored && !nested.is_empty() && may_hold(objects, id, nested);
+        if is_stored && !needs.holds_nested_refs {
+            needs.held.extend(nested.iter().filter(|&&span| may_hold(objects, id, &[span])));
+        }
         objects.keep_alive(ctx, &needs.held);
         if needs.holds_nested_refs {
             objects.keep_alive(ctx, nested);

@@ -73,6 +73,8 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 pub enum TaskEvent {
     /// An attempt at a constructor has succeeded on this node, so the actor is running there.
     ActorConstructed(NodeId, AttemptId),
+    /// An attempt at an actor's constructor has ended in this worker.
+    ConstructorRanIn(RecordId, OwnerId),
     /// A constructor has failed for good. It stays unfinished until [`Tasks::end_constructor`] is called.
     ConstructorFailed(RecordId, Arc<Failure>),
     /// A constructor has asked its actor to exit. It stays unfinished until [`Tasks::end_constructor`] is called.

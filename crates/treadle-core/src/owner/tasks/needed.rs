@@ -2,9 +2,9 @@
 
 use super::Tasks;
 use super::state::table::Task;
-use crate::Set;
 use crate::owner::objects::Objects;
-use crate::protocol::ids::RecordId;
+use crate::protocol::ids::{OwnerId, RecordId, Span};
+use crate::{Map, Set};
 
 impl Tasks {
     pub fn unfinished(&self) -> impl Iterator<Item = (RecordId, &Task)> {
@@ -15,6 +15,50 @@ impl Tasks {
     pub fn lent_records(&self, objects: &Objects) -> Set<RecordId> {
         let in_arguments = self.unfinished().flat_map(|(_, task)| task.nested_refs());
         objects.lent_records(in_arguments.copied())
+    }
+
+    /// The records that can be reached from outside this worker and its actors, whose `processes` are given. Actors that
+    /// have only each other's handles are left out, and so are those whose handles are only inside values that nobody
+    /// wants. The calls among `abandoned` matter only if their actors do.
+    pub fn reachable_records(
+        &self,
+        objects: &Objects,
+        processes: &Map<RecordId, OwnerId>,
+        abandoned: &Set<RecordId>,
+    ) -> Set<RecordId> {
+        // Nothing lists the refs inside the inputs that are in transit.
+        if !objects.in_transit().is_empty() {
+            return self.lent_records(objects);
+        }
+        let (own, borrowers) = (Set::from_iter(processes.values().copied()), objects.borrowers());
+        let outsiders = borrowers.iter().filter(|borrower| !own.contains(borrower));
+        let mut to_visit = Vec::from_iter(outsiders.flat_map(|it| borrowers.spans_of(it)).chain(objects.escaped()));
+        let mut calls: Map<RecordId, Vec<Span>> = Map::default();
+        for (id, task) in self.unfinished().filter(|(id, _)| !processes.contains_key(id)) {
+            match task.target.actor().filter(|actor| abandoned.contains(&id) && processes.contains_key(actor)) {
+                Some(actor) => calls.entry(actor).or_default().extend(self.arguments_of(task)),
+                None => to_visit.extend(self.arguments_of(task).chain(task.target.actor().map(|it| it.span(0..1)))),
+            }
+        }
+        let mut found = Set::default();
+        while let Some(span) = to_visit.pop() {
+            let id = span.record;
+            let is_weak_handle = processes.contains_key(&id) && span.first().index > 0;
+            if is_weak_handle || !found.insert(id) {
+                continue;
+            }
+            to_visit.extend(objects.get(id).iter().flat_map(|it| it.nested_refs()).flat_map(|(_, spans)| spans));
+            to_visit.extend(processes.get(&id).into_iter().flat_map(|&process| borrowers.spans_of(process)));
+            to_visit.extend(calls.remove(&id).into_iter().flatten());
+            if let Some(task) = self.get(id.task()).filter(|task| task.is_unfinished()) {
+                to_visit.extend(self.arguments_of(task).chain(task.target.actor().map(|it| it.span(0..1))));
+            }
+        }
+        found
+    }
+
+    fn arguments_of<'a>(&'a self, task: &'a Task) -> impl Iterator<Item = Span> {
+        self.inputs(task).map(|input| input.span()).chain(task.nested_refs().iter().copied())
     }
 
     /// Returns these records, and every record without which an unfinished task among them could not finish.

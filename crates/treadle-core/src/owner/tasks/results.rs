@@ -49,6 +49,9 @@ impl Tasks {
         }
         if let Some(worker) = borrower {
             self.pin_arguments(ctx, objects, attempt_id, worker.into());
+            if self.table[id].template.kind == Kind::Actor {
+                self.events.push_back(TaskEvent::ConstructorRanIn(id, worker));
+            }
         }
         if let Some(took) = took {
             placement.note_run_time(self.table[id].template.function, took);

@@ -353,7 +353,7 @@ impl Worker {
             was_interrupted || (is_unreadable && !matches!(result, AttemptResult::InputMissing(_)));
         let calls_kept = (could_be_overtaken && running.kind == Kind::Method && !running.may_be_passed)
             .then(|| self.drop_unstarted_calls(task.owner));
-        let borrower = objects.start_registering_new_refs().then_some(ctx.id());
+        let borrower = (objects.start_registering_new_refs() || running.kind == Kind::Actor).then_some(ctx.id());
         let report = AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept };
         self.announce_first_record(ctx);
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));

@@ -40,7 +40,12 @@ impl Borrowers {
 
     /// Every object that anyone borrows. An object may be listed more than once.
     pub fn spans(&self) -> impl Iterator<Item = Span> {
-        let borrows = self.all.values().flat_map(|borrower| &borrower.borrows);
+        self.iter().flat_map(|borrower| self.spans_of(borrower))
+    }
+
+    /// Every object that this process borrows.
+    pub fn spans_of(&self, borrower: OwnerId) -> impl Iterator<Item = Span> {
+        let borrows = self.all.get(&borrower).into_iter().flat_map(|borrower| &borrower.borrows);
         borrows.flat_map(|(id, counts)| counts.runs().map(|(indices, _)| id.span(indices)))
     }
 

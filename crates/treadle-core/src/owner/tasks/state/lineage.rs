@@ -17,11 +17,11 @@ pub struct Lineage {
 /// What a rerun needs, apart from the inputs that can be computed again.
 #[derive(Debug, Default)]
 pub struct Needs {
-    /// The inputs that the task keeps alive.
+    /// The inputs that the task keeps alive, and the refs inside its arguments if it keeps only some of those.
     pub held: Vec<Span>,
     /// The inputs that it does not keep alive. It can be run again only while something else does.
     pub unheld: Vec<Span>,
-    /// Whether it keeps the refs inside its arguments alive. If not, the same goes for those.
+    /// Whether it keeps all the refs inside its arguments alive. If not, the same goes for those.
     pub holds_nested_refs: bool,
 }
 
