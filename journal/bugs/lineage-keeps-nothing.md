@@ -14,14 +14,16 @@ A finished task released everything, and only its own inputs could be computed a
 
 A finished task whose result is stored keeps its puts, its borrowed inputs, its inputs that have refs inside, and the refs inside its
 arguments. It keeps nothing that may be an actor's handle, and is run again only while such things are alive anyway. Each ref is judged
-by itself, so a handle does not keep the refs beside it from being kept. Once the lineage has 64 MiB of
+by itself, so a handle does not keep the refs beside it from being kept. A handle is marked as it is pickled, so a worker also keeps
+the small results of others that it only passed on. Once the lineage has 64 MiB of
 arguments, longer ones than 1 KiB are put. Beyond the limit the oldest tasks go. A node whose disk fills up asks the processes that keep
 objects for reruns to free half of them, and then all, and refuses nothing for 2 s. A worker keeps the tasks of small results that it may
 have to store. The oracle now expects a rerun of tasks that have puts, borrowed inputs or refs among their arguments.
 
 ## The cost
 
-Arguments take up the store and the disk for as long as their results are wanted. A refusal for lack of room can come 2 s later. The
+Arguments take up the store and the disk for as long as their results are wanted. A refusal for lack of room can come 2 s later. A
+worker cannot see a handle inside another process's object, so an actor can live as long as a result that was made from such an object. The
 protocol has the new messages `KeepsLineage` and `DiskFull`.
 
 ## The test

@@ -387,6 +387,7 @@ def actor_names() -> list[str]:
 def unfinished_calls(actor: ObjectRef[Any]) -> int:
     """Returns how many of this process's calls to the actor have not ended."""
 
+def mark_actor(actor: ObjectRef[Any]) -> None: ...
 def kill_actor(actor: ObjectRef[Any], restart: bool) -> None: ...
 
 # ---- Running tasks

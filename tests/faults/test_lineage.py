@@ -11,7 +11,7 @@ import treadle
 from support import KIB, MIB, ON_RAY, eventually
 from support.needs import need
 from support.processes import is_gone
-from support.tasks import Keeper
+from support.tasks import Keeper, after
 from treadle.exceptions import ObjectLostError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -78,6 +78,17 @@ def test_an_actors_handle_among_the_arguments_does_not_keep_the_others_from_bein
         assert get_after_killing(fleet, fleet.members[2], result) == noise(LARGE)
 
 
+def test_a_small_result_that_a_worker_passed_on_in_a_list_is_kept_for_a_rerun(gate):
+    with connected_fleet(3) as fleet:
+        there = preferring(fleet.members[2])
+        parent = pinned(treadle.remote(lambda refs: there.remote(refs)), fleet.members[1])
+        result = treadle.get(parent.remote([pinned(after, fleet.members[0]).remote(gate, 7)]))
+        gate.open()
+        treadle.wait([result], fetch_local=False)
+        time.sleep(1)  # The small result would be freed in this time.
+        assert get_after_killing(fleet, fleet.members[2], result) == noise(7)
+
+
 @pytest.mark.parametrize("end", ["retired", "killed"])
 def test_the_results_of_the_tasks_of_a_worker_that_is_gone_are_computed_again(end):
     with connected_fleet(3) as fleet:
@@ -129,6 +140,17 @@ def test_a_finished_task_keeps_no_actor_alive(size):
         keeper = Keeper.remote()
         pid = treadle.get(keeper.pid.remote())
         result = treadle.remote(lambda _: bytes(MIB)).remote([keeper, bytes(size)])
+        treadle.wait([result])
+        del keeper
+        eventually(lambda: is_gone(pid))
+
+
+@pytest.mark.parametrize("part", [lambda keeper: keeper, lambda keeper: keeper.pid], ids=["a handle", "a method"])
+def test_a_workers_finished_task_keeps_no_borrowed_actor_alive(part):
+    with connected_fleet(1):
+        keeper, child = Keeper.remote(), treadle.remote(lambda _: bytes(MIB))
+        pid = treadle.get(keeper.pid.remote())
+        result = treadle.get(treadle.remote(lambda it: child.remote(part(it))).remote(keeper))
         treadle.wait([result])
         del keeper
         eventually(lambda: is_gone(pid))

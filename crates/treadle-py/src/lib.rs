@@ -37,7 +37,7 @@ use pyo3::prelude::*;
 mod _native {
     #[pymodule_export]
     use crate::calls::{
-        actors::{actor_names, find_actor, kill_actor, unfinished_calls},
+        actors::{actor_names, find_actor, kill_actor, mark_actor, unfinished_calls},
         cluster::{census, check_label, membership, reports},
         completion_queue::CompletionQueue,
         failure::Failure,

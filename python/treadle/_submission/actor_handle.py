@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, Generic, Literal, TypeVar, Unpack
 
 from treadle import _options
-from treadle._native import ObjectRef
+from treadle._native import ObjectRef, mark_actor
 from treadle._options import MethodOptions, Options
 from treadle._submission import templates
 from treadle._submission.actor_interface import Interface
@@ -32,6 +32,10 @@ class ActorMethod(Submitter[Callable[..., Any], Any]):
         if num_returns is not None:
             templates.check_returns(self._name, given, Interface.decode(self._interface).methods[self._name].yields)
         return ActorMethod(self._actor, self._interface, self._name, _options.merged(self._options, given))
+
+    def __getstate__(self) -> dict[str, Any]:
+        mark_actor(self._actor)
+        return super().__getstate__()
 
     def _prepare(self) -> Callable[..., Any]:
         return Interface.decode(self._interface).submitter(self._actor, self._name, self._options)
@@ -66,6 +70,7 @@ class ActorHandle(Generic[T_co]):
         return self._treadle_ref.task_id()
 
     def __reduce__(self) -> tuple[Any, ...]:
+        mark_actor(self._treadle_ref)
         return ActorHandle, (self._treadle_ref, self._treadle_interface)
 
     def __eq__(self, other: object) -> bool:

@@ -255,6 +255,12 @@ impl Owner {
         }
     }
 
+    /// Call this for each actor's handle among a task's arguments, before the task is submitted. Nothing else tells a
+    /// borrowed handle from a ref to a small value, which a finished task would keep alive.
+    pub fn mark_actor(&mut self, actor: RecordId) {
+        self.objects.mark_actor(actor);
+    }
+
     /// The number of this process's calls to the actor that have not ended.
     pub fn unfinished_calls(&self, actor: RecordId) -> usize {
         self.tasks.calls().unfinished_count(actor)

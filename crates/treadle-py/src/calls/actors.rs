@@ -66,6 +66,14 @@ pub fn actor_names(py: Python<'_>) -> PyResult<Vec<String>> {
     }
 }
 
+/// Does nothing once the ref's session has ended.
+#[pyfunction]
+pub fn mark_actor(actor: &ObjectRef) {
+    if let Ok((object, session)) = actor.locate() {
+        _ = session.with(|owner| owner.mark_actor(object.record));
+    }
+}
+
 #[pyfunction]
 pub fn unfinished_calls(actor: &ObjectRef) -> PyResult<usize> {
     let (object, session) = actor.locate()?;

@@ -98,6 +98,11 @@ impl Script {
     ) -> Submission {
         let features = ctx.features;
         let nested = spans_of(&refs);
+        for held in &refs {
+            if !matches!(held, Ref::Object(_)) {
+                ctx.owner.mark_actor(held.object().record);
+            }
+        }
         let brief = template.function == BRIEF && !ctx.rng.one_in(20);
         let busy = !brief && (features.nested_tasks || features.nested_refs);
         let longest_micros = match ctx.rng.one_in(4) {

@@ -209,6 +209,12 @@ impl Objects {
         self.table[id].set_living_actor(is_alive);
     }
 
+    pub fn mark_actor(&mut self, id: RecordId) {
+        if self.contains(id) && !self.owns(id) {
+            self.table[id].mark_borrowed_actor();
+        }
+    }
+
     /// Asks for [`ObjectEvent::ActorHandleRemoved`] when this actor's record is removed.
     pub fn report_removal_of_handle(&mut self, actor: RecordId) {
         if let Some(record) = self.table.get_mut(actor) {

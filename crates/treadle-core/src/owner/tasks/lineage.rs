@@ -20,11 +20,11 @@ const MOST_LINEAGE_BYTES: usize = 256 << 20;
 const STORE_ARGUMENTS_FROM_BYTES: usize = 64 << 20;
 const MOST_ARGUMENT_BYTES: usize = 1 << 30;
 
-/// Whether keeping these objects alive is sure to keep no actor alive. Nor may it keep this task or a later one, which
-/// could close a cycle.
+/// Whether keeping these objects alive keeps no actor alive. Nor may it keep this task or a later one, which could close a
+/// cycle. What is inside another process's object cannot be seen from here, and is taken to be harmless.
 fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> bool {
     let (mut inside, mut seen) = (Vec::new(), Set::default());
-    let mut is_harmless = |id: RecordId, inside: &mut Vec<RecordId>| {
+    let mut is_harmless = |id: RecordId, is_argument: bool, inside: &mut Vec<RecordId>| {
         let is_later = |record: &&Record| id.owner == task.owner && id.serial >= task.serial && record.has_task();
         let Some(record) = objects.get(id).filter(|record| !is_later(record)) else { return false };
         if record.has_refs_inside() && seen.insert(id) {
@@ -33,14 +33,17 @@ fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> bool {
         if objects.owns(id) {
             return !record.is_living_actor() && !record.is_pending();
         }
+        if is_argument {
+            return !record.is_borrowed_actor();
+        }
         // An actor's record has no heir, is never stored, and is no run of puts.
         objects.standby().get(id).is_some() || record.locations().is_some() || id.is_run_of_puts()
     };
-    if !spans.iter().all(|span| is_harmless(span.record, &mut inside)) {
+    if !spans.iter().all(|span| is_harmless(span.record, true, &mut inside)) {
         return false;
     }
     while let Some(id) = inside.pop() {
-        if !is_harmless(id, &mut inside) {
+        if !is_harmless(id, false, &mut inside) {
             return false;
         }
     }

@@ -52,6 +52,8 @@ pub(super) struct RareFields {
     /// The record has been recomputed, or has released some of the refs inside it, so an heir's copy may be out of date.
     pub has_changed_since_saved: bool,
     pub is_living_actor: bool,
+    /// The record is borrowed, and is known to stand for an actor.
+    pub is_borrowed_actor: bool,
     pub is_removal_reported: bool,
     /// The result of the last search for replicas, if no listed holder has been within reach since that search.
     pub search_result: Option<SearchResult>,
@@ -228,6 +230,10 @@ impl Record {
         self.rare_is(|rare| rare.is_living_actor)
     }
 
+    pub fn is_borrowed_actor(&self) -> bool {
+        self.rare_is(|rare| rare.is_borrowed_actor)
+    }
+
     pub fn wants_one_replica(&self) -> bool {
         self.rare_is(|rare| rare.wants_one_replica)
     }
@@ -369,6 +375,10 @@ impl Record {
 
     pub fn set_living_actor(&mut self, is_alive: bool) {
         self.rare().is_living_actor = is_alive;
+    }
+
+    pub fn mark_borrowed_actor(&mut self) {
+        self.rare().is_borrowed_actor = true;
     }
 
     pub fn report_removal(&mut self) {
