@@ -11,7 +11,8 @@ A node killed the process of every actor whose owner had died, also if that owne
 
 ## The fix
 
-The node halts such an actor instead. The actor still ends at once, but its process hands over before it exits.
+The node halts such an actor instead. The actor still ends at once, but its process hands over before it exits. If that process
+has been given up on as frozen, its resources come free at once.
 
 ## The cost
 

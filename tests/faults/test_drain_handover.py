@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import os
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,7 @@ from support import KIB, MIB, ON_RAY, eventually
 from support.needs import need
 from support.processes import is_gone
 from support.tasks import Keeper, after, stays_pending
-from treadle.exceptions import NodeDiedError, ObjectStoreFullError, RayActorError
+from treadle.exceptions import NodeDiedError, ObjectStoreFullError, RayActorError, RayError
 
 if ON_RAY:
     pytest.skip("treadle_only: the drains are those of Treadle's own nodes", allow_module_level=True)
@@ -249,3 +250,20 @@ def test_an_actor_that_ends_with_its_owner_hands_over_its_puts(end, gate):
             treadle.get(call)
         eventually(lambda: is_gone(pid))
         assert published(keeper) == VALUES
+
+
+def test_an_actor_that_has_been_given_up_on_as_frozen_frees_its_resources_when_its_owner_dies():
+    with connected_fleet(1, cpus=1):
+        parent, busy_class = Keeper.options(num_cpus=0).remote(), Keeper.options(num_cpus=1)
+        child = treadle.get(parent.call.remote(lambda _: busy_class.remote()))
+        pid = treadle.get(child.pid.remote())
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            with pytest.raises(RayError):
+                treadle.get(child.pid.remote())
+            treadle.kill(parent)
+            assert treadle.get(busy_class.remote().pid.remote(), timeout=30) != pid
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+        eventually(lambda: is_gone(pid))

@@ -114,6 +114,10 @@ impl ActorHost {
         self.actors.get(&actor).is_some_and(|actor| actor.worker == worker)
     }
 
+    pub fn is_frozen(&self, actor: RecordId) -> bool {
+        self.actors.get(&actor).is_some_and(|actor| actor.is_frozen)
+    }
+
     pub fn count(&self) -> usize {
         self.actors.len()
     }

@@ -11,6 +11,7 @@ use crate::Set;
 use crate::node::context::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, JobId, OwnerId, RecordId};
+use crate::protocol::member::Health;
 use crate::protocol::message::{
     ActorCall, AttemptReport, AttemptResult, Batch, ChildPolicy, NodeToOwner, OutputBody, RetirePolicy, TaskOutput,
     TaskSpec,
@@ -218,11 +219,15 @@ impl Executor {
 
     /// Lets the actor in this worker exit in good order. If there is a `reason`, the actor's owner is told it.
     pub(super) fn retire_actor(&mut self, ctx: &mut Context, worker: OwnerId, reason: Option<&str>) {
+        let is_frozen = self.workers.get(worker).and_then(|it| it.actor).is_some_and(|it| self.actors.is_frozen(it));
         let Some((actor, epoch)) = self.remove_actor(ctx, worker) else { return };
         if let Some(reason) = reason.map(str::to_owned) {
             ctx.send_to_owner(actor.owner, NodeToOwner::ActorEnded { actor, epoch, reason, may_restart: false });
         }
         self.workers.retire(ctx, worker, RetirePolicy::WhenIdle);
+        if is_frozen {
+            self.on_worker_health(ctx, worker, Health::GivenUp);
+        }
     }
 
     /// Stops hosting the actor in this worker, and returns that actor and its epoch, if the worker still hosts one.
