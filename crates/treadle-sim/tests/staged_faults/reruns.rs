@@ -104,8 +104,9 @@ fn a_piece_that_has_refs_inside_is_kept_with_their_objects_for_a_task_that_read_
 
 #[test]
 fn a_task_is_not_run_again_with_a_ref_that_it_could_not_keep_and_that_has_been_freed() {
-    // The worker has never learnt what the borrowed object is, so the ref could be an actor's handle.
+    // The worker takes the ref for an actor's handle.
     let (mut cluster, worker, object) = start_with_a_borrowed_object();
+    cluster.owner(worker).mark_actor(object.record);
     let result = run_task(&mut cluster, worker, 3, &[], &[object]);
     release(&mut cluster, worker, object);
     assert_eq!(cluster.replicas(object), []);
