@@ -10,7 +10,8 @@ Only arrays of the class `memmap` were sent read-only. joblib's own backends als
 
 ## The fix
 
-A batch is pickled by a pickler that sends any view of a memmap read-only, wherever it is in the call.
+A batch is pickled by a pickler that sends any view of a memmap read-only, wherever it is in the call. The search for
+the memmap follows every `base`, since that of a view from `as_strided` is not an array.
 
 ## The cost
 

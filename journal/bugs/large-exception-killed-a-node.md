@@ -14,6 +14,9 @@ An exception travels in one message, which no node can refuse or spill.
 An exception that is larger than both 8 MiB and a sixteenth of the smallest node's store has each part of over 1 MiB
 replaced by a note, and its traceback says so. It keeps its class and its other parts.
 
+The first version lost the class of an `ExceptionGroup`, and of an exception with many parts of under 1 MiB. A group's
+members are now reduced one by one, and an exception that is still too large loses each part of over 1 KiB.
+
 ## The cost
 
 The reader of such an exception does not get its bulky parts. Storing it as a value would keep them, but would let an
@@ -21,4 +24,5 @@ outcome be lost.
 
 ## The test
 
-`test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk` in `tests/faults/test_small_memory.py`.
+`test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk` in `tests/faults/test_small_memory.py`, and
+`test_an_exception_that_loses_its_bulk_keeps_its_class` in `tests/api/test_task_errors.py`.

@@ -261,3 +261,23 @@ def test_the_error_for_an_unreachable_actor_names_the_ref():
     assert isinstance(error, exceptions.ActorUnreachableError)
     assert error.object_ref_hex == "0b1ec7"
     assert "0b1ec7" in str(error)
+
+
+@pytest.mark.parametrize("shape", ["a group", "many parts"])
+def test_an_exception_that_loses_its_bulk_keeps_its_class(shape):
+    store = max(node["store_bytes"] for node in treadle._native.membership())
+    parts = max(store // 16, 8 << 20) // 500_000 + 2
+
+    @treadle.remote
+    def fail():
+        if shape == "a group":
+            raise ExceptionGroup("several", [ValueError(7, bytes(parts * 500_000)), KeyError(8)])
+        raise ValueError(7, *(bytes(500_000) for _ in range(parts)))
+
+    with pytest.raises(ExceptionGroup if shape == "a group" else ValueError) as caught:
+        treadle.get(fail.remote())
+    error = caught.value.cause
+    if shape == "a group":
+        error, other = error.exceptions
+        assert type(other) is KeyError and other.args == (8,)
+    assert type(error) is ValueError and error.args[0] == 7 and b"left out" in error.args[1]

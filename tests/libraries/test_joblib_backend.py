@@ -1,5 +1,6 @@
 """joblib's calls do on the cluster what they do with its own backends, or else raise."""
 
+import concurrent.futures
 import gc
 import weakref
 from functools import partial
@@ -8,7 +9,7 @@ import joblib
 import numpy as np
 import pytest
 
-from treadle.util.joblib import register_treadle
+from treadle.util.joblib import TreadleBackend, register_treadle
 
 pytestmark = pytest.mark.treadle_only("tests Treadle's own backend for joblib")
 
@@ -28,7 +29,8 @@ def write(output, index):
 def test_a_memmap_can_be_read_and_a_write_to_it_raises(parallel, tmp_path, items):
     output = np.memmap(tmp_path / "file", dtype=int, shape=items, mode="w+")
     output[:] = 7
-    views = output[1:], np.asarray(output), np.asarray(output)[::2]
+    strided = np.lib.stride_tricks.as_strided(output, (items // 2,), (2 * output.itemsize,))
+    views = output[1:], np.asarray(output), np.asarray(output)[::2], strided
     for call in (partial(write, output), *(partial(write, {"array": view}) for view in views)):
         with pytest.raises(ValueError, match="read-only"):
             parallel(joblib.delayed(call)(index) for index in range(2))
@@ -51,3 +53,19 @@ def test_the_arrays_of_a_stream_are_freed_while_it_goes_on(parallel):
 
     assert parallel(stream()) == list(range(200))
     assert alive_at_end[0] <= 50
+
+
+def test_a_call_gets_no_results_of_an_earlier_call_that_failed(parallel, monkeypatch):
+    """joblib prepares two batches at a time. Here the first has failed before the second is sent."""
+    submit = TreadleBackend.submit
+
+    def submit_and_wait(backend, batch, callback):
+        future = submit(backend, batch)
+        concurrent.futures.wait([future])
+        callback(future)
+        return future
+
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(TreadleBackend, "submit", submit_and_wait)
+        parallel(joblib.delayed(divmod)(1, number) for number in range(4))
+    assert parallel(joblib.delayed(abs)(number) for number in range(2)) == [0, 1]

@@ -7,6 +7,7 @@ import os
 import pickle
 import traceback
 from collections.abc import Callable
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native, exceptions
@@ -21,10 +22,11 @@ _PACKAGE_FOLDER = os.path.dirname(exceptions.__file__) + os.sep
 _REFS_NAMED = 10
 _ITEM_DIGITS = 8
 # An exception travels in one message, which no node can refuse or spill. So it may be only this large, or this share of
-# the smallest node's store. A larger one loses each of its parts that is bulky.
+# the smallest node's store. A larger one loses each of its parts that is bulky or, if that is not enough, not tiny.
 _BYTES_ALWAYS_SENT = 8 << 20
 _STORE_DIVISOR = 16
 _BULKY_BYTES = 1 << 20
+_TINY_BYTES = 1 << 10
 _LEFT_OUT = "<left out, because the exception is too large for the cluster's smallest node>"
 _NOT_FINAL = (
     "This error is not final: tasks and calls that are waiting stay queued, and go on when the fault has passed. "
@@ -129,15 +131,20 @@ def _is_too_large(size: int) -> bool:
 
 
 def _pickle_without_bulk(cause: BaseException) -> bytes:
-    def reduced(value: object) -> object:
-        if len(dumps(value)) <= _BULKY_BYTES:
+    def reduced(limit: int, value: Any) -> object:
+        if len(dumps(value)) <= limit:
             return value
+        if isinstance(value, BaseException):
+            return _WithoutInit(value, partial(reduced, limit))
+        if type(value) in (list, tuple) and all(isinstance(member, BaseException) for member in value):
+            return type(value)(reduced(limit, member) for member in value)
         return _LEFT_OUT.encode() if isinstance(value, bytes) else _LEFT_OUT
 
-    with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
-        pickled = dumps(_WithoutInit(cause, reduced))
-        if len(pickled) <= _BYTES_ALWAYS_SENT:
-            return pickled
+    for limit in (_BULKY_BYTES, _TINY_BYTES):
+        with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
+            pickled = dumps(_WithoutInit(cause, partial(reduced, limit)))
+            if len(pickled) <= _BYTES_ALWAYS_SENT:
+                return pickled
     return pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which is too large to be sent."))
 
 
@@ -170,7 +177,11 @@ class _WithoutInit:
 def _rebuild(
     kind: type[BaseException], args: tuple[Any, ...], fields: dict[str, Any], slots: dict[str, Any]
 ) -> BaseException:
-    error = kind.__new__(kind)
+    error: BaseException
+    if issubclass(kind, BaseExceptionGroup):
+        error = BaseExceptionGroup.__new__(kind, slots["message"], slots["exceptions"])
+    else:
+        error = kind.__new__(kind)
     exceptions._ARGS.__set__(error, args)
     vars(error).update(fields)
     for name, value in slots.items():

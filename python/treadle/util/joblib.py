@@ -5,6 +5,7 @@ Call `register_treadle()`, and then use `joblib.parallel_config("treadle")`.
 
 from __future__ import annotations
 
+import contextlib
 import sys
 import weakref
 from collections.abc import Callable
@@ -102,6 +103,12 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
     def abort_everything(self, ensure_ready: bool = True) -> None:
         aborted, self._executor = self._executor, treadle.Executor(**self._options)
         aborted.shutdown(wait=False, cancel_futures=True)
+        # joblib keeps the batches that it has not sent, and would give their results to the next call. Several
+        # `Parallel`s may share this backend, so the latest is left alone unless it is the one that is aborting.
+        parallel: Any = getattr(self, "parallel", None)
+        with contextlib.suppress(AttributeError), parallel._lock:
+            while parallel._aborting and not parallel._ready_batches.empty():
+                parallel._ready_batches.get()
 
     def _share(self, value: object) -> object:
         size = getattr(value, "nbytes", 0)
@@ -134,8 +141,9 @@ def _memmap_copy(array: Any, is_private: bool) -> Any:
 def _is_view_of_a_file(value: Any) -> bool:
     if (numpy := sys.modules.get("numpy")) is None or type(value) is not numpy.ndarray:
         return False
-    while type(value) is numpy.ndarray:
-        value = value.base
+    # The base of a view from `as_strided` is not an array, but has the array as its own base.
+    while value is not None and not isinstance(value, numpy.memmap):
+        value = getattr(value, "base", None)
     return isinstance(value, numpy.memmap) and value.mode not in ("c", None)
 
 
