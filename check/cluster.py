@@ -171,10 +171,10 @@ class Cluster(contextlib.ExitStack):
 
     def lists_all_as_alive(self, machine: Machine) -> bool:
         """Whether `treadle status`, asked through this machine, shows every node as alive and none as catching up."""
-        return self._listed_as_alive(machine) >= {node.address for node in self.every_node()}
+        return self._lists_as_alive(machine, self.every_node())
 
     def lists_itself_as_alive(self, machine: Machine) -> bool:
-        return self._listed_as_alive(machine) >= {node.address for node in (machine, *machine.others)}
+        return self._lists_as_alive(machine, [machine, *machine.others])
 
     def check_job_history(self, machine: Machine, new_jobs: int) -> None:
         """Runs short jobs beside this machine's node, and then records the job history as that node lists it."""
@@ -190,9 +190,11 @@ class Cluster(contextlib.ExitStack):
             message = f"`treadle jobs` failed on {machine.name} at {time.time():.2f}"
             recorder.append(self.history, "nemesis", "surprise", message=message)
 
-    def _listed_as_alive(self, machine: Machine) -> set[str]:
-        nodes = self._ask(machine, "status").get("nodes", [])
-        return {node["address"] for node in nodes if node["alive"] and node.get("state", "alive") == "alive"}
+    def _lists_as_alive(self, machine: Machine, nodes: Iterable[Machine]) -> bool:
+        """A node that was just killed may still be listed at its successor's address, so the pid must match too."""
+        rows = self._ask(machine, "status").get("nodes", [])
+        alive = {(row["address"], row["pid"]) for row in rows if row["alive"] and row["state"] == "alive"}
+        return all(each.node and (each.address, each.node.pid) in alive for each in nodes)
 
     def _ask(self, machine: Machine, *arguments: str) -> dict[str, Any]:
         """Returns what a command printed on this machine, or nothing if it failed."""
