@@ -169,6 +169,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [black-box-check](runs/black-box-check.md) | Every run of the fault-injection check up to 2f282e7, and every finding. |
 | [promises](runs/promises.md) | The fixed list of everything that was promised at a92818d, and which promises were broken. |
 | [stricter-check](runs/stricter-check.md) | What the fault-injection check finds with fewer excuses and a wider load. |
+| [check-after-the-fixes](runs/check-after-the-fixes.md) | 1.4 million requests and 241 faults after the fixes, and the five bugs that they found. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
 | [simulator-searches](runs/simulator-searches.md) | The early searches of the simulator, and the bugs that they found. |
 | [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |
