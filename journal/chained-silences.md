@@ -48,9 +48,8 @@ full-size transfer, and TCP may wait a second before it tries. With an allowance
 cargo test --profile checked -p treadle-sim --test staged_faults deadlines
 ```
 
-For the storms, have `Plan::draw` replace each planned fault with one of `DropLargePackets`, `DropRandomPackets`,
-`IsolateSite`, `LongPause`, `KillNode`, `StallDisk`, `Drain`, `FlipByte` and `DropTcp`, drawn at random. Then run:
+The seeds from 5,000,000,000 are storms:
 
 ```sh
-cargo run --profile checked -p treadle-sim -- search 15000 --from 3000400004 --fault-profile overlapping
+cargo run --profile checked -p treadle-sim -- search 3000 --from 5000000000
 ```

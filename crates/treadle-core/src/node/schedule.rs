@@ -240,7 +240,12 @@ impl Node {
             Periodic::Credit => store.review_credit(ctx, cluster.peers_mut()),
             Periodic::Caches => reader.expire_caches(now),
             Periodic::Store => store.tick(ctx, cluster.peers()),
-            Periodic::Workers => executor.review_workers(ctx, reader),
+            Periodic::Workers => {
+                executor.review_workers(ctx, reader);
+                if store.are_writes_stalled(ctx) {
+                    executor.hand_back_tasks_behind_commits(ctx);
+                }
+            }
             Periodic::Demands => sharing.tick(ctx, cluster),
             Periodic::Leases => executor.renew_leases(ctx),
             Periodic::Actors => executor.review_actors(ctx),

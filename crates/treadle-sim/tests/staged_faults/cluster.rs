@@ -41,6 +41,8 @@ pub struct Cluster {
     /// After this many more replicas have been pushed to any node, the next has a byte flipped on its way.
     pub damages_push_after: Option<usize>,
     pub node_with_full_disk: Option<NodeId>,
+    /// This node's writes never end.
+    pub node_with_stalled_disk: Option<NodeId>,
     /// Every disk gives back its files with a byte flipped.
     pub damages_files: bool,
     pub replicas_verified: usize,
@@ -71,6 +73,7 @@ impl Cluster {
             loses: Box::new(|_, _, _| false),
             damages_push_after: None,
             node_with_full_disk: None,
+            node_with_stalled_disk: None,
             damages_files: false,
             replicas_verified: 0,
             interrupts: Vec::new(),
@@ -251,6 +254,7 @@ impl Cluster {
                     self.attach(Owner::worker(worker, self.members[id.machine() as usize].clone(), 0, self.now));
                 }
                 node::Effect::KillWorker(worker) => self.kill_worker(worker),
+                node::Effect::Io { job: IoJob::Spill { .. }, .. } if self.node_with_stalled_disk == Some(id) => {}
                 node::Effect::Io { id: job_id, job } => {
                     let results = self.perform(id, job);
                     self.tell(id, Event::IoDone { id: job_id, results });

@@ -1,5 +1,8 @@
 //! A second fault that begins while the first is still at work.
 
+use std::cell::Cell;
+
+use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Ending, Status, Step};
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::Endpoint;
@@ -152,4 +155,85 @@ fn a_small_read_on_a_link_that_delivers_little_but_health_reports_fails_in_time(
     cluster.loses = Box::new(move |_, to, frame| to == driver.into() && matches!(frame, Frame::Packet(_)));
     assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
     assert!(cluster.now - started_at < PROMISED_LIMIT);
+}
+
+#[test]
+fn a_task_does_not_wait_behind_results_that_wait_for_a_stalled_disk() {
+    let mut cluster = Cluster::with_stores_of(2, LARGE as u64 / 2);
+    let stalled = cluster.node_id(1);
+    cluster.node_with_stalled_disk = Some(stalled);
+    let (first, worker) = cluster.start_task(cluster.driver, 1);
+    cluster.finish(worker, first, Ending::Returned(output(first, 1, LARGE, &[])));
+    let (_, worker) = cluster.start_task(cluster.driver, 1);
+    assert_ne!(worker.home, stalled);
+}
+
+#[test]
+fn a_node_that_receives_a_replica_damaged_and_then_falls_silent_is_not_taken_to_be_full() {
+    let mut cluster = Cluster::start(2);
+    let (_, worker) = cluster.start_task(cluster.driver, 0);
+    cluster.tell(cluster.node_id(0), Event::DrainWithin(FORGET_AFTER));
+    cluster.run_for(seconds(1));
+    cluster.damages_push_after = Some(0);
+    let (other, pushes) = (Endpoint::from(cluster.node_id(1)), Cell::new(0));
+    cluster.loses = Box::new(move |_, to, frame| {
+        pushes.set(pushes.get() + u32::from(to == other && frame.lane() == Lane::Bulk));
+        to == other && pushes.get() > 1
+    });
+    let object = cluster.put(worker, LARGE);
+    assert_eq!(cluster.get(worker, object), Ok(()));
+}
+
+#[test]
+fn a_driver_that_has_moved_looks_for_unlisted_replicas_without_waiting_to_give_up_on_the_listed_ones() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let probe = cluster.put(driver, LARGE);
+    cluster.run_for(seconds(1));
+    let [_, (first_choice, _)] = cluster.replicas(probe)[..] else { panic!("a put has two replicas") };
+    let unheard = Endpoint::from(cluster.node_id(first_choice));
+    cluster.loses = Box::new(move |from, _, _| from == unheard);
+    let object = cluster.put(driver, LARGE);
+    cluster.run_until(|cluster| (cluster.owner(driver).status(object.record) != Status::Pending).then_some(()));
+    assert_eq!(cluster.replicas(object).len(), 3);
+
+    cluster.cut_off(first_choice);
+    cluster.move_driver(first_choice);
+    cluster.run_for(seconds(4));
+    let asked_at = cluster.now;
+    assert_eq!(cluster.get(driver, object), Ok(()));
+    assert!(cluster.now - asked_at < seconds(1));
+}
+
+/// This is a known issue. A driver's link is judged by its health reports alone, which under heavy packet loss can keep
+/// arriving while a message waits for much longer than the promised limit.
+#[test]
+#[should_panic(expected = "nothing was found")]
+fn a_request_to_a_driver_whose_link_delivers_nothing_but_health_reports_fails_in_time() {
+    let mut cluster = Cluster::start(2);
+    let driver = cluster.driver;
+    let (_, worker) = cluster.start_task(driver, 1);
+    cluster.loses = Box::new(move |_, to, frame| to == driver.into() && matches!(frame, Frame::Packet(_)));
+    let Step::Pending(lookup) = cluster.owner(worker).resolve_name("name".to_owned(), None) else { return };
+    cluster.answer(Get::Waiting(worker, lookup));
+}
+
+/// This is a known issue. In a grid, a node that is partitioned from all others but one may not try that one until some
+/// node has given up on it.
+#[test]
+#[should_panic(expected = "was given up on")]
+fn a_node_of_a_large_cluster_that_reaches_only_one_other_is_not_given_up_on() {
+    const NODES: usize = 100;
+    for bridge in (2..NODES).step_by(13) {
+        let mut cluster = Cluster::start(NODES);
+        cluster.start_task(cluster.driver, 1);
+        let [far, bridge] = [1, bridge].map(|machine| Endpoint::from(cluster.node_id(machine)));
+        cluster.loses = Box::new(move |from, to, _| {
+            let ends = [from, to];
+            ends.iter().all(|end| matches!(end, Endpoint::Node(_))) && ends.contains(&far) && !ends.contains(&bridge)
+        });
+        cluster.run_for(GIVE_UP_AFTER + seconds(5));
+        let given_up = |machine| cluster.node(machine).map_or(0, |node| node.report().counters.peers_given_up);
+        assert_eq!((0..NODES).map(given_up).sum::<u64>(), 0, "a healthy node was given up on");
+    }
 }

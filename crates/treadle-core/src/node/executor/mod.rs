@@ -71,7 +71,8 @@ use crate::protocol::message::{
 };
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resources::Resources;
-use crate::protocol::task::Template;
+use crate::protocol::task::{Strategy, Template};
+use crate::protocol::timing::DISK_UNUSABLE_AFTER;
 use crate::{Map, Set};
 
 #[derive(Debug)]
@@ -297,6 +298,18 @@ impl Executor {
         let awaiting_packages = self.installations.workers().flat_map(|it| self.installations.waiting_for(it));
         for attempt_id in self.scheduler.queued_tasks().chain(awaiting_packages).collect::<Vec<_>>() {
             self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
+        }
+    }
+
+    /// Hands back the tasks that cannot start until their job's results are committed. Call this while the disk is stalled.
+    pub fn hand_back_tasks_behind_commits(&mut self, ctx: &mut Context) {
+        let may_move = |&attempt_id: &AttemptId| {
+            let task = &self.tasks[attempt_id];
+            !matches!(task.batch.template.strategy, Strategy::OnNode { soft: false, .. })
+                && ctx.now() - task.arrived_at >= DISK_UNUSABLE_AFTER
+        };
+        for attempt_id in self.scheduler.tasks_behind_commits(ctx).filter(may_move).collect::<Vec<_>>() {
+            self.end_task(ctx, attempt_id, AttemptResult::NoWorker);
         }
     }
 

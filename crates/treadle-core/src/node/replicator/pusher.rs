@@ -200,7 +200,9 @@ impl Pusher {
         }
     }
 
-    fn try_next_target(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, push: Push) {
+    fn try_next_target(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, mut push: Push) {
+        // A node that has only received the replica damaged is not full, so it counts for nothing once it is given up on.
+        push.refused_by.retain(|node| push.except.contains(node) || peers.health(ctx, *node) < Health::GivenUp);
         match self.next_step(ctx, peers, store, &push) {
             NextStep::SendTo(node) => self.send(ctx, peers, store, push, Some(node)),
             NextStep::Wait => self.send(ctx, peers, store, push, None),

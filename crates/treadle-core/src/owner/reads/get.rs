@@ -105,19 +105,22 @@ impl Get {
     }
 
     /// Returns the object to report as lost, if the get's read has met a fault and is now overdue. Under heavy packet loss
-    /// a link goes on delivering a few bytes now and then, so no node would ever report that read as missed. Only a large
-    /// read has an excuse for taking so long.
-    fn check_read(&mut self, ctx: &Context, objects: &Objects) -> Option<ObjectId> {
+    /// a link goes on delivering a few bytes now and then, so no node would ever report that read as missed.
+    fn check_read(&mut self, ctx: &Context) -> Option<ObjectId> {
         let GetState::Reading { since, .. } = self.state else { return None };
         let is_link_failing = ctx.health(ctx.node().id) != Health::Healthy;
         if is_link_failing && self.outage.age_for_read(ctx.now(), since).is_none() {
             self.outage.add_miss(ctx.now(), self.first_being_read()?.0.record, ctx.now() - since);
         }
         self.outage.age_for_read(ctx.now(), since).filter(|&age| age >= SMALL_READ_DEADLINE)?;
+        Some(self.first_being_read()?.0)
+    }
+
+    fn is_reading_much(&self, objects: &Objects) -> bool {
         let stored = self.spans.iter().filter_map(|span| objects.get(span.record)?.locations());
-        let is_small = stored.map(|locations| locations.bytes).sum::<u64>() <= SMALL_READ_BYTES
-            && self.spans.iter().map(|span| span.indices().len()).sum::<usize>() <= SMALL_READ_OBJECTS;
-        Some(self.first_being_read().filter(|_| is_small)?.0)
+        matches!(self.state, GetState::Reading { .. })
+            && (self.spans.iter().map(|span| span.indices().len()).sum::<usize>() > SMALL_READ_OBJECTS
+                || stored.map(|locations| locations.bytes).sum::<u64>() > SMALL_READ_BYTES)
     }
 
     /// The first object that the node has been asked for, and when it was asked.
@@ -306,9 +309,14 @@ impl Gets {
         waiting.for_each(|get| get.count_wait(ctx, objects));
     }
 
+    /// A large read may take any time on a slow link, and so may the reads that are queued behind it.
     pub fn fail_overdue_reads(&mut self, ctx: &mut Context, objects: &Objects) {
-        let check = |(&operation, get): (&OperationId, &mut Get)| Some((operation, get.check_read(ctx, objects)?));
-        for (operation, object) in self.unanswered.iter_mut().filter_map(check).collect::<Vec<_>>() {
+        let check = |(&operation, get): (&OperationId, &mut Get)| Some((operation, get.check_read(ctx)?));
+        let overdue: Vec<_> = self.unanswered.iter_mut().filter_map(check).collect();
+        if overdue.is_empty() || self.unanswered.values().any(|get| get.is_reading_much(objects)) {
+            return;
+        }
+        for (operation, object) in overdue {
             self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
         }
     }

@@ -285,6 +285,10 @@ impl Recovery {
         }
         let may_rerun = record.has_task() && !tasks.is_being_computed(id);
         let last_good = self.stripes(ctx, objects, id).last_good();
+        // After a move, the deadline may pass before the new node has given up on the holders, which is too late to search.
+        if health == Health::Suspect && ctx.cluster().has_moved() && !objects.unavailable().contains(id) {
+            self.search.request(id);
+        }
         objects.mark_unavailable(now, id, last_good);
         if health == Health::Dead && search.is_some() && objects.restore_value(ctx, id) {
             return;

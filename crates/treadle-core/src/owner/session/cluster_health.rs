@@ -168,6 +168,10 @@ impl ClusterHealth {
         if let Endpoint::Node(node) = endpoint { self.just_left.get(&node).copied() } else { None }
     }
 
+    pub fn has_moved(&self) -> bool {
+        self.has_moved
+    }
+
     pub(super) fn nodes_just_left(&self) -> impl Iterator<Item = NodeId> {
         self.just_left.keys().copied()
     }

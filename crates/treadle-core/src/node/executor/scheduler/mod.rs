@@ -130,6 +130,11 @@ impl Scheduler {
         self.jobs.values().flat_map(JobQueues::tasks)
     }
 
+    /// The queued tasks of the jobs that get no slot until more of their results have been committed.
+    pub fn tasks_behind_commits(&self, ctx: &Context) -> impl Iterator<Item = AttemptId> {
+        self.jobs.values().filter(|job| has_too_much_uncommitted(ctx, job)).flat_map(JobQueues::tasks)
+    }
+
     pub fn queued_count(&self, job: JobId) -> usize {
         self.jobs.get(&job).map_or(0, JobQueues::count)
     }
