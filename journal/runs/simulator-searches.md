@@ -75,3 +75,22 @@ Each of these began as a failing seed, and was taken for a limit of the design. 
 - Corruption is found only when a copy is read, so corruption and any later failure count as two failures at once.
 - A call that is retried on the same instance has had its turn, and may run after later ones. A constructor that was
   abandoned may still run; its instance never takes a call.
+
+## Searches with the strict oracle and with storms
+
+A search of "every range" takes 1,500 seeds from the offset, 1,000 from 3,000,000,000 above it, 500 with uneven machines,
+400 each with dying borrowers, relays, slow machines and a bridged partition, and 300 with environments.
+
+| Code | Ordinary seeds | Failed | Storms | Failed |
+|---|---|---|---|---|
+| bc1098d | 4,900 in every range, at offset 10,000,000 | 5 | 600 from 5010000000 | 3 |
+| e62df1a, with the first four fixes of 246c6ef | 4,900 at offset 11,100,000 | 6 | 4,000 from 5011000000, and 600 from 5011100000 | 14 |
+| 4f01503, with all the fixes of 246c6ef | 4,900 at offset 12,100,000 | 0 | 4,000 from 5012000000, and 600 from 5012100000 | 13 |
+| 246c6ef, with the fixes for stalled disks and damaged pushes | 1,500 from 9013000000 | 2 | 1,500 from 5013000000 | 1 |
+
+Eight of the ordinary failures were drains that never ended, where the simulated operator now stops. No run gave a wrong
+answer or a panic. One storm failed a put for good, and that is fixed. The rest were late answers, and errors that are not
+final. [The known bugs](../../docs/known-bugs.md) say which causes remain.
+
+Storm seed 3005052394 at a92818d seems to have been the oracle's mistake. The piece that it took to be damaged passed its
+verification, and that oracle counted damage by part.

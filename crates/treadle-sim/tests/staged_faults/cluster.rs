@@ -47,6 +47,8 @@ pub struct Cluster {
     pub damages_files: bool,
     pub replicas_verified: usize,
     pub interrupts: Vec<(OwnerId, RecordId)>,
+    /// How often the driver has asked to be moved to another node.
+    pub requests_to_move: usize,
     store_bytes: u64,
     /// The latest node of each machine, which may have died.
     members: Vec<Arc<Member>>,
@@ -77,6 +79,7 @@ impl Cluster {
             damages_files: false,
             replicas_verified: 0,
             interrupts: Vec::new(),
+            requests_to_move: 0,
             store_bytes,
             members: Vec::new(),
             nodes: BTreeMap::new(),
@@ -237,6 +240,7 @@ impl Cluster {
             match effect {
                 owner::Effect::Send(frame) => self.frames.push_back((id.into(), node.into(), frame)),
                 owner::Effect::Interrupt(task) => self.interrupts.push((id, task)),
+                owner::Effect::Reattach(_) => self.requests_to_move += 1,
                 owner::Effect::WindDown => self.owner(id).wound_down(),
                 owner::Effect::Exit => self.kill_worker(id),
                 _ => {}

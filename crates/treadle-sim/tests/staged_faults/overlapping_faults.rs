@@ -205,6 +205,21 @@ fn a_driver_that_has_moved_looks_for_unlisted_replicas_without_waiting_to_give_u
     assert!(cluster.now - asked_at < seconds(1));
 }
 
+#[test]
+fn a_driver_does_not_cross_a_partition_because_its_link_is_silent_for_a_few_seconds() {
+    let mut cluster = Cluster::start(2);
+    let (driver, far) = (Endpoint::from(cluster.driver), Endpoint::from(cluster.node_id(1)));
+    cluster.put(cluster.driver, LARGE);
+    cluster.run_for(seconds(1));
+    cluster.cut_off(1);
+    cluster.run_for(GIVE_UP_AFTER * 2);
+    cluster.loses = Box::new(move |from, to, _| from == far || to == far || to == driver);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.requests_to_move, 0);
+    cluster.run_for(seconds(5));
+    assert!(cluster.requests_to_move > 0);
+}
+
 /// This is a known issue. A driver's link is judged by its health reports alone, which under heavy packet loss can keep
 /// arriving while a message waits for much longer than the promised limit.
 #[test]

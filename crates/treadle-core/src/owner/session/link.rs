@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::protocol::member::{Health, health_after};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{HEARTBEAT_INTERVAL, SUSPECT_AFTER};
+use crate::protocol::timing::{HEARTBEAT_INTERVAL, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST};
 
 /// Borrowers are included in one of this many watch requests.
 const WATCH_BORROWERS_EVERY: u64 = 64;
@@ -49,6 +49,11 @@ impl Link {
 
     pub fn node_hears_us(&self, now: Time) -> bool {
         self.silence(now) < SUSPECT_AFTER
+    }
+
+    /// Whether the link is open, and has been silent for no longer than heavy packet loss would explain.
+    pub fn may_only_be_lossy(&self, now: Time) -> bool {
+        !self.is_broken && self.silence(now) < SUSPECT_AT_THE_LATEST
     }
 
     pub fn is_broken(&self) -> bool {

@@ -284,7 +284,12 @@ impl Session {
         let mut others: Vec<Candidate> =
             others.map(|member| Candidate { looks_healthy: looks_healthy(member.id), member }).collect();
         ctx.rng().shuffle(&mut others);
-        let candidates = self.failover.choose(ctx.now, reason, ctx.node(), others);
+        let mut candidates = self.failover.choose(ctx.now, reason, ctx.node(), others);
+        // A lossy link often falls silent for a few seconds. That is no reason to cross a partition, away from whatever the
+        // job has stored on this side of it.
+        if reason == MoveReason::NodeLost && self.link.may_only_be_lossy(ctx.now) {
+            candidates.retain(|member| ctx.health(member.id) != Health::GivenUp);
+        }
         if !candidates.is_empty() {
             ctx.emit(Effect::Reattach(candidates));
         }
