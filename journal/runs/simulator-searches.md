@@ -87,6 +87,7 @@ A search of "every range" takes 1,500 seeds from the offset, 1,000 from 3,000,00
 | e62df1a, with the first four fixes of 246c6ef | 4,900 at offset 11,100,000 | 6 | 4,000 from 5011000000, and 600 from 5011100000 | 14 |
 | 4f01503, with all the fixes of 246c6ef | 4,900 at offset 12,100,000 | 0 | 4,000 from 5012000000, and 600 from 5012100000 | 13 |
 | 246c6ef, with the fixes for stalled disks and damaged pushes | 1,500 from 9013000000 | 2 | 1,500 from 5013000000 | 1 |
+| 656e438, with every fix | None | | 2,000 from 5014000000 | 4 |
 
 Eight of the ordinary failures were drains that never ended, where the simulated operator now stops. No run gave a wrong
 answer or a panic. One storm failed a put for good, and that is fixed. The rest were late answers, and errors that are not

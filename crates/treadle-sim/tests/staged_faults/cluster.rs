@@ -240,7 +240,7 @@ impl Cluster {
             match effect {
                 owner::Effect::Send(frame) => self.frames.push_back((id.into(), node.into(), frame)),
                 owner::Effect::Interrupt(task) => self.interrupts.push((id, task)),
-                owner::Effect::Reattach(_) => self.requests_to_move += 1,
+                owner::Effect::Reattach(to) if to.iter().any(|it| it.id != node) => self.requests_to_move += 1,
                 owner::Effect::WindDown => self.owner(id).wound_down(),
                 owner::Effect::Exit => self.kill_worker(id),
                 _ => {}
