@@ -10,8 +10,9 @@ The part of a node's id that names its machine was a hash that included the adve
 
 ## The fix
 
-The hash has only what all of a machine's nodes share: the host name, the kernel's boot id, the network namespace, and the
-source address of the default route.
+The hash has only what all of a machine's nodes share: the kernel's boot id, the network namespace, and the hardware address
+of the oldest network interface, which tells cloned virtual machines apart. A first fix used the host name and the default
+route's source address. Those change while a machine runs, as when a VPN comes up, and one machine was then two again.
 
 ## The cost
 
@@ -19,5 +20,5 @@ Nodes of one machine that listen on different addresses no longer count as sever
 
 ## The test
 
-`test_nodes_that_advertise_different_names_for_one_machine_are_not_taken_for_two_machines` in
-`tests/faults/test_two_machines.py`.
+`test_nodes_that_advertise_different_names_for_one_machine_are_not_taken_for_two_machines` and
+`test_a_change_of_the_default_route_does_not_make_two_machines_of_one` in `tests/faults/test_two_machines.py`.

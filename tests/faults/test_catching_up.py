@@ -7,7 +7,7 @@ import pytest
 
 import treadle
 from support import MIB, ON_RAY, eventually
-from support.command import run
+from support.command import ask, run
 from support.needs import need
 from support.processes import paused
 
@@ -89,6 +89,39 @@ def test_a_paused_driver_is_taken_to_need_the_silent_nodes_that_it_was_watching(
             eventually(lambda: is_alive(first, home), within_s=45)
         fleet.restart(second)
         assert repair.count_lost(holder) == 0
+
+
+@pytest.mark.parametrize("ending", ["it returns", "its job is stopped"])
+def test_a_node_waits_for_a_job_that_is_silent_together_with_its_node_after_another_node_was_killed(fleet, ending):
+    second, first = fleet.start(2)
+    with repair.holding(fleet, count=30, size=300_000) as holder:
+        [home] = fleet.start(1)
+        eventually(lambda: repair.all_are_alive(fleet))
+        time.sleep(6)  # A node gossips every two seconds about the drivers that depend on other nodes.
+        [job] = ask("jobs", "--address", home.address)["jobs"]
+        with paused(holder.process):
+            second.freeze()
+            first = fleet.restart(first)
+            assert_catching_up_for(22, first, home)
+            assert "cannot be asked" in repair.status(home)[first.node_id]["why_catching_up"]
+            if ending == "its job is stopped":
+                run("stop", job["job_id"], "--address", home.address)
+                eventually(lambda: is_alive(first, home), within_s=45)
+                return
+            second.thaw()
+            eventually(lambda: is_alive(first, home), within_s=45)
+        fleet.restart(second)
+        assert repair.count_lost(holder) == 0
+
+
+def test_a_machine_that_vanishes_with_a_driver_does_not_hold_back_its_replacement(fleet):
+    gone, home, _ = fleet.start(3)
+    with repair.holding(fleet, count=30, size=300_000) as holder:
+        time.sleep(3)
+        with paused(holder.process):
+            fleet.power_off(gone.host)
+            [new] = fleet.start(1)
+            eventually(lambda: is_alive(new, home), within_s=45)
 
 
 def test_every_listing_waits_for_the_copies_of_a_node_that_was_replaced_at_a_new_address(fleet):

@@ -159,6 +159,83 @@ def test_nodes_that_advertise_different_names_for_one_machine_are_not_taken_for_
     assert treadle.get(refs, timeout=40) == [value(number) for number in range(40)]
 
 
+def test_a_change_of_the_default_route_does_not_make_two_machines_of_one(fleet):
+    [b] = fleet.start(1)
+    [a] = fleet.start_machine(1, resources="a=1")
+    a.host.run("ip -batch -", "address add 10.99.0.1/32 dev lo\nroute add 192.0.2.0/24 dev eth0 src 10.99.0.1")
+    add_nodes(fleet, a.host, 1)
+    treadle.init(address=b.address)
+    maker = Maker.remote()
+    refs = [maker.one.remote(number) for number in range(40)]
+    save(refs)
+    fleet.power_off(a.host)
+    assert treadle.get(refs, timeout=40) == [value(number) for number in range(40)]
+
+
+SMALL = 20_000
+
+
+def opened_by(signal):
+    return treadle.remote(num_cpus=0)(lambda: eventually(signal.exists)).remote()
+
+
+@treadle.remote(resources={"a": 1}, num_cpus=0)
+class Lender:
+    """Owns small results, which are in its memory until an heir asks for them."""
+
+    def lend(self, keeper, count, signal):
+        """The keeper is given pending refs, so its caller hears that they are ready only with their standby records."""
+        gate, make = opened_by(signal), treadle.remote(max_retries=0, num_cpus=0)(lambda n, _: value(n, SMALL))
+        refs = [make.remote(number, gate) for number in range(count)]
+        treadle.get(keeper.keep.remote(refs))
+        signal.touch()
+        treadle.get(refs)
+
+    def pending_pairs(self, count, signal):
+        gate = opened_by(signal)
+        pair = treadle.remote(max_retries=0, num_cpus=0, num_returns=2)(lambda n, _: [value(n, SMALL // 2)] * 2)
+        return [pair.remote(number, gate) for number in range(count)]
+
+
+@treadle.remote(resources={"a": 1}, num_cpus=0)
+class Keeper:
+    def keep(self, refs):
+        self.refs = refs
+
+    def give(self):
+        return self.refs
+
+
+def test_small_values_go_to_their_heir_when_no_second_machine_has_room_for_them(fleet):
+    disk = fleet.add_disk(200 * MIB)
+    [b] = fleet.start(1, dir=disk.path / "node", object_store_memory="1MiB")
+    a = fleet.start_machine(2, resources="a=2")[0]
+    treadle.init(address=b.address)
+    lender, keeper = Lender.remote(), Keeper.remote()
+    treadle.get(lender.lend.remote(keeper, 200, fleet.folder / "go"))
+    disk.fill()
+    refs = treadle.get(keeper.give.remote())
+    save(refs)
+    fleet.power_off(a.host)
+    assert treadle.get(refs, timeout=40) == [value(number, SMALL) for number in range(200)]
+
+
+def test_an_owner_does_not_give_up_its_small_values_for_copies_that_are_all_on_one_other_machine(fleet):
+    disk = fleet.add_disk(200 * MIB)
+    [a] = fleet.start(1, dir=disk.path / "node", object_store_memory="1MiB", resources="a=2")
+    b = fleet.start_machine(2)[0]
+    treadle.init(address=a.address)
+    lender, signal = Lender.remote(), fleet.folder / "go"
+    pairs = treadle.get(lender.pending_pairs.remote(120, signal))
+    disk.fill()
+    signal.touch()
+    save([ref for pair in pairs for ref in pair])
+    fleet.power_off(b.host)
+    assert [treadle.get(pair, timeout=40) for pair in pairs] == [
+        [value(number, SMALL // 2)] * 2 for number in range(120)
+    ]
+
+
 def test_a_result_is_refused_when_the_other_machine_is_full(fleet):
     disk = fleet.add_disk(200 * MIB)
     [b] = fleet.start(1, dir=disk.path / "node", object_store_memory="16MiB")

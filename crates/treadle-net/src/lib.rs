@@ -30,5 +30,7 @@ pub use key::ClusterKey;
 pub use link::{AuthenticatedCaller, Connector, Link, ProgressMeter};
 pub use socket::listen;
 pub use spin::Spin;
-pub use system::{BURST_STACK_BYTES, boot_id, cores, host_name, now, pid_namespace, random, unix_seconds};
+pub use system::{
+    BURST_STACK_BYTES, boot_id, cores, host_name, now, pid_namespace, random, this_machine, unix_seconds,
+};
 pub use version::Version;

@@ -40,6 +40,8 @@ pub enum Obstacle {
     NoAnswer,
     JobRecords,
     ShortOfReplicas,
+    /// A driver cannot be asked about its objects, because the node to which it was attached is silent or dead.
+    DriverOutOfReach,
     /// One of the node's processes owns an object whose replicas are all on silent nodes.
     ReplicasOutOfReach,
 }
@@ -59,6 +61,10 @@ impl NodeReport {
             Obstacle::ShortOfReplicas => format!(
                 "Objects on {node} are short of their second copy. Making it needs a disk that can be read, and a node \
                  with room, on another machine if there is one."
+            ),
+            Obstacle::DriverOutOfReach => format!(
+                "A job that was attached to {node} cannot be asked whether silent nodes have the last copies of its \
+                 objects. Bring those nodes back, restart them if their copies are gone, or stop the job."
             ),
             Obstacle::ReplicasOutOfReach => format!(
                 "A job on {node} has objects whose only copies are on silent nodes. Bring those nodes back, restart \

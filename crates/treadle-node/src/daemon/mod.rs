@@ -34,11 +34,10 @@ mod threads;
 mod zygote;
 mod zygotes;
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
-use std::{fs, io, panic, process};
+use std::{io, panic, process};
 
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -48,7 +47,7 @@ use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::resources::UNIT;
-use treadle_net::{ClusterKey, Connector, heartbeat, host_name, memory, random};
+use treadle_net::{ClusterKey, Connector, heartbeat, memory, random, this_machine};
 
 pub use self::config::{Config, Error};
 use self::core_loop::CoreLoop;
@@ -147,21 +146,6 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     tokio::spawn(readiness::notify_systemd(context.clone()));
     tracing::info!(node_id = %context.member.id, address = context.member.address(), "started");
     Ok((context, core_loop))
-}
-
-/// Returns the same number for every node of one machine, whatever each is told to listen on or to advertise. A network
-/// namespace counts as a machine. Virtual machines that were cloned while running differ only in their addresses, so the
-/// source address of the default route counts too. Connecting a UDP socket finds that address, and sends nothing.
-fn this_machine() -> u32 {
-    let boot = fs::read("/proc/sys/kernel/random/boot_id").ok();
-    let network = fs::read_link("/proc/self/ns/net").ok();
-    let source = |any: &str, far_away: &str| {
-        let socket = std::net::UdpSocket::bind(any).ok()?;
-        socket.connect(far_away).and_then(|()| socket.local_addr()).ok().map(|address| address.ip())
-    };
-    let mut machine = DefaultHasher::new();
-    (host_name(), boot, network, source("0.0.0.0:0", "192.0.2.1:9")).hash(&mut machine);
-    machine.finish() as u32
 }
 
 fn obey_signals(inbox: Inbox) -> io::Result<()> {

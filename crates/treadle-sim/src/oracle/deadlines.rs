@@ -52,11 +52,26 @@ impl Oracle {
         assert!(!overdue, "a reader of ready objects had no answer in 30 s: {reader:?} {waiter:?}");
 
         let has_stalled = self.last_activity.max(self.last_fault) < period.from;
-        let is_failing = |outage: &Outage| matches!(outage, Outage::DiskFailing(_));
         let has_lost_nothing = || self.awaited_tasks(waiter, period).iter().any(|&id| self.cannot_run_yet(id, period));
-        // A result waits for a stalled disk if it cannot have its two replicas without it.
-        let awaits_a_disk = || self.moments(period).any(|time| self.lacks_a_disk(reader.into(), time, is_failing));
-        assert!(!has_stalled || has_lost_nothing() || awaits_a_disk(), "no progress: {reader:?} {waiter:?}");
+        let is_excused = || has_lost_nothing() || self.awaits_a_stalled_disk(reader, waiter, period);
+        assert!(!has_stalled || is_excused(), "no progress: {reader:?} {waiter:?}");
+    }
+
+    /// Whether the waiter needs a value that has been made and not yet saved, and that cannot have its two replicas without
+    /// a stalled disk.
+    fn awaits_a_stalled_disk(&self, reader: OwnerId, waiter: &Waiter, period: Period) -> bool {
+        let awaited = self.awaited_tasks(waiter, period);
+        let is_unsaved = |id: RecordId| !self.was_saved(id, period.from);
+        let has_run = |id: &RecordId| is_unsaved(*id) && self.tasks[id].runs.iter().any(|run| run.until.is_some());
+        let mut needed = waiter.objects.iter().chain(awaited.iter().flat_map(|id| &self.tasks[id].inputs));
+        let is_being_stored =
+            awaited.iter().any(has_run) || needed.any(|it| self.puts.contains_key(it) && is_unsaved(it.record));
+        let is_stalled = |time| self.outages_at(time).any(|it| matches!(it, Outage::DiskStalled(_)));
+        let takes_no_writes = |it: &Outage| matches!(it, Outage::DiskStalled(_) | Outage::DiskFull(_));
+        is_being_stored
+            && self
+                .moments(period)
+                .any(|time| is_stalled(time) && self.lacks_a_disk(reader.into(), time, takes_no_writes))
     }
 
     /// Checks that a waiter which has just been told that `object` is lost was told within 30 s of the fault.

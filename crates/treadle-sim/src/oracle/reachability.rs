@@ -26,15 +26,17 @@ pub enum Outage {
     PacketLoss(Sites),
     /// A driver has lost its link and cannot make another.
     DriverOffline(OwnerId),
-    /// A disk takes no writes.
+    /// A disk refuses every write.
     DiskFull(NodeId),
     /// A disk has stalled or gives errors, for reads and writes alike.
     DiskFailing(NodeId),
+    /// A disk that is failing does so by answering nothing.
+    DiskStalled(NodeId),
 }
 
 impl Outage {
     pub(super) fn is_disk_fault(&self) -> bool {
-        matches!(self, Self::DiskFull(_) | Self::DiskFailing(_))
+        matches!(self, Self::DiskFull(_) | Self::DiskFailing(_) | Self::DiskStalled(_))
     }
 }
 

@@ -91,18 +91,23 @@ impl Oracle {
                 >= LEAST_TO_GIVE_UP
     }
 
-    /// Whether a disk was full or failing, and the reachable nodes with working disks could not have held two replicas:
-    /// on two machines, if two were within reach.
+    /// Whether full disks left too little room for two replicas. A disk that is stalled or unreadable is not full.
     pub(super) fn had_too_little_room(&self, endpoint: Endpoint, period: Period) -> bool {
-        self.moments(period).any(|time| self.lacks_a_disk(endpoint, time, Outage::is_disk_fault))
+        self.moments(period).any(|time| self.lacks_a_disk(endpoint, time, |it| matches!(it, Outage::DiskFull(_))))
     }
 
-    /// This is the same at one moment, for one kind of fault.
+    /// Whether some disk had such a fault, and the reachable nodes that had none could not have held two replicas: on two
+    /// machines, if two were within reach.
     pub(super) fn lacks_a_disk(&self, endpoint: Endpoint, time: Time, is_fault: fn(&Outage) -> bool) -> bool {
-        let machines = |nodes: Vec<NodeId>| nodes.into_iter().map(NodeId::machine).collect::<Set<_>>().len();
-        let with_room: Vec<NodeId> = self.nodes_with_room(endpoint, time).collect();
-        let wanted = machines(self.nodes_within_reach(endpoint, time).collect()).min(2);
-        self.outages_at(time).any(is_fault) && (with_room.len() < 2 || machines(with_room) < wanted)
+        let node_of = |outage: &Outage| match *outage {
+            Outage::DiskFull(node) | Outage::DiskStalled(node) if is_fault(outage) => Some(node),
+            _ => None,
+        };
+        let faulty: Set<NodeId> = self.outages_at(time).filter_map(node_of).collect();
+        let machines = |nodes: &[NodeId]| nodes.iter().map(|node| node.machine()).collect::<Set<_>>().len();
+        let within_reach: Vec<NodeId> = self.nodes_within_reach(endpoint, time).collect();
+        let working: Vec<NodeId> = within_reach.iter().copied().filter(|node| !faulty.contains(node)).collect();
+        !faulty.is_empty() && (working.len() < 2 || machines(&working) < machines(&within_reach).min(2))
     }
 
     /// Whether an instance of the actor died, or was unreachable by its caller or owner, while this call was

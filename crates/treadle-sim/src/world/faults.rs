@@ -289,6 +289,7 @@ impl World {
             Fault::StallDisk => {
                 disk.stalled_until = disk.stalled_until.max(now + lasts);
                 self.oracle.outage(Outage::DiskFailing(node), lasts);
+                self.oracle.outage(Outage::DiskStalled(node), lasts);
             }
             Fault::LastingReadErrors => {
                 disk.reads_failing_until = disk.reads_failing_until.max(now + lasts);
@@ -297,6 +298,7 @@ impl World {
             Fault::IoErrors => {
                 disk.failing_until = disk.failing_until.max(now + lasts);
                 self.oracle.outage(Outage::DiskFailing(node), lasts);
+                self.oracle.outage(Outage::DiskFull(node), lasts);
             }
             _ => {
                 disk.flip_bytes(&mut self.rng);

@@ -91,14 +91,16 @@ pub(super) struct ExpiryResult {
 
 impl Expiry {
     /// Returns the states to publish for drivers that were last attached to this node, and that have been given up on
-    /// or have returned since the last review.
+    /// or have returned since the last review. A driver is also published once it depends on another node, so that a
+    /// node that is catching up knows of it if this node falls silent.
     pub fn changed_states_of_local_drivers(ctx: &Context, peers: &Peers) -> Vec<DriverState> {
         let changed_state = |(owner, moves)| {
             let is_silent = peers.health(ctx, owner) >= Health::GivenUp;
             let status = if is_silent { DriverStatus::SilentAt(ctx.me()) } else { DriverStatus::At(ctx.me()) };
             let known = peers.membership.driver_state(owner);
             let incarnation = known.map_or(0, |known| known.incarnation) + 1;
-            known.map_or(is_silent, |known| known.status != status).then_some(DriverState {
+            let is_worth_listing = is_silent || peers.processes.was_watching_another_node(owner, ctx.me());
+            known.map_or(is_worth_listing, |known| known.status != status).then_some(DriverState {
                 owner,
                 moves,
                 incarnation,

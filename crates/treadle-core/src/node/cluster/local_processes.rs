@@ -6,7 +6,7 @@
 use crate::node::context::Context;
 use crate::node::event::Effect;
 use crate::protocol::frame::{Frame, HealthReport};
-use crate::protocol::ids::{Endpoint, OwnerId};
+use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::Health;
 use crate::{Map, Set};
 
@@ -54,6 +54,11 @@ impl LocalProcesses {
 
     pub fn was_watching(&self, owner: OwnerId, endpoint: Endpoint) -> bool {
         self.last_attached_here.get(&owner).is_some_and(|process| process.watching.contains(&endpoint))
+    }
+
+    pub(super) fn was_watching_another_node(&self, owner: OwnerId, than: NodeId) -> bool {
+        let is_another_node = |endpoint: &Endpoint| matches!(*endpoint, Endpoint::Node(node) if node != than);
+        self.last_attached_here.get(&owner).is_some_and(|process| process.watching.iter().any(is_another_node))
     }
 
     pub(super) fn note_watching(&mut self, owner: OwnerId, watching: &[Endpoint]) {

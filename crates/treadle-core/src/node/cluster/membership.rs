@@ -1,5 +1,5 @@
-//! The table that gossip spreads. It lists the nodes, the drivers that have moved or are silent, and the demands of
-//! busy owners.
+//! The table that gossip spreads. It lists the nodes, the drivers that have moved, are silent or depend on other
+//! nodes than their own, and the demands of busy owners.
 //!
 //! The result of merging updates does not depend on their order, so every node ends with the same table.
 
@@ -167,6 +167,13 @@ impl Membership {
             GossipUpdate::Driver(state) => Some(state),
             _ => None,
         }
+    }
+
+    /// Lists the node of each driver that the table lists and whose job has not ended.
+    pub fn nodes_of_drivers(&self) -> impl Iterator<Item = NodeId> {
+        self.entries
+            .values()
+            .filter_map(|it| if let GossipUpdate::Driver(state) = &it.update { state.node() } else { None })
     }
 
     pub fn demand_of(&self, owner: OwnerId) -> Option<&Demand> {

@@ -1,0 +1,35 @@
+# Small values that were stored for an heir had both copies on one machine
+
+## How it showed
+
+A worker returned refs to small results, and the caller asked for their standby records while one of two machines was full.
+If that was the worker's own machine, both copies went to the other, and the worker gave up its own values. Powering the
+other machine off then lost them although their owner lived. If the other machine was full, both copies stayed beside the
+worker, and the caller lost the values with the worker's machine.
+
+## The cause
+
+A value that is saved already cannot wait or fail, so its commit makes do with any nodes. The creator treated the result as
+two copies on two machines.
+
+## The fix
+
+The creator looks at where the copies are. If one machine has them all and the cluster has another, or if there was no room
+at all, it deletes the copies, keeps the value, and sends it to the heir inside the standby record. It never gives up a value
+for copies that are all on another machine.
+
+One case is open. A record with several values, such as a task with `num_returns=2`, cannot travel in a standby record,
+because a borrower reads such values only from their creator or from a store. While every other machine is full, its copies
+stay on the creator's machine, and `status` counts them under ONE COPY. An error is not possible, since the record is ready
+already, and declining the heir would lose the values in a crash of the worker too.
+
+## The cost
+
+While no second machine takes copies, an heir keeps such values in its memory beyond its usual limit. A record with several
+values has no heir if its creator's machine is full and only one other has room.
+
+## The test
+
+`test_small_values_go_to_their_heir_when_no_second_machine_has_room_for_them` and
+`test_an_owner_does_not_give_up_its_small_values_for_copies_that_are_all_on_one_other_machine` in
+`tests/faults/test_two_machines.py`. The open case is `tests/known_issues/loss/small_results_of_one_task_stay_on_one_machine.py`.
