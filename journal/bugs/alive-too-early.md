@@ -20,6 +20,9 @@ appears later. When the joining node stops waiting for a silent node, every owne
 only there. An owner that is silent too is judged by the nodes that it last watched. Each verification reads the replicas
 again. The state is gossiped, and a node that has only been met counts as catching up until it says otherwise.
 
+A node that joins also lists its predecessor as silent at once. For up to a second it had listed it as alive, at its own
+address, and a script that waited for that address went on to the next machine and lost objects.
+
 ## The cost
 
 `treadle up` and `/ready` wait without limit while a copy cannot be made, or while a job holds an object whose only copies
@@ -29,4 +32,4 @@ new state `catching up`, in which `Alive` is false.
 
 ## The test
 
-`tests/faults/test_catching_up.py`, and the unit tests in `catch_up.rs` and `scrub_planner.rs`.
+`tests/faults/test_catching_up.py`, and the unit tests in `catch_up.rs`, `scrub_planner.rs` and `cluster/tests.rs`.

@@ -294,6 +294,9 @@ impl Cluster {
                 self.events.push_back(ClusterEvent::MemberChanged { has_same_address });
                 if status == MemberStatus::Dead {
                     self.mark_dead(ctx, member.id.into());
+                } else if has_same_address && self.is_joining() {
+                    // The predecessor must not pass for this node in a listing until a dial has proved its death.
+                    self.publish_status_of(ctx, member.id, status.max(MemberStatus::Silent));
                 }
             }
             GossipUpdate::Driver(state) => self.on_driver_changed(ctx, state),

@@ -33,6 +33,17 @@ fn a_node_refutes_a_claim_that_it_is_silent() {
 }
 
 #[test]
+fn a_node_that_joins_never_lists_its_predecessor_as_alive() {
+    let (mut ctx, mut cluster) = cluster_with([]);
+    cluster.join_through(&mut ctx, member(node(1)));
+    let predecessor = Arc::new(Member { id: node(2), ..Member::clone(ctx.member()) });
+    let listed = GossipUpdate::Node(MemberState::new(predecessor, 0, MemberStatus::Alive));
+    cluster.on_welcome(&mut ctx, node(1), vec![listed, update(node(3), 0, MemberStatus::Alive)]);
+    let status_of = |nth| cluster.peers().membership().member_state(node(nth)).map(|state| state.status);
+    assert_eq!([2, 3].map(status_of), [Some(MemberStatus::Silent), Some(MemberStatus::Alive)]);
+}
+
+#[test]
 fn a_silent_node_is_listed_as_silent_and_is_told_so_but_is_not_dead() {
     let (mut ctx, mut cluster) = cluster_with([node(1)]);
     watch_in_vain(&mut ctx, &mut cluster, node(1), GIVE_UP_AFTER);
