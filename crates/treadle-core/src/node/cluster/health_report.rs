@@ -86,14 +86,14 @@ pub(super) fn warn_drivers_if_isolated(ctx: &mut Context, peers: &Peers) {
 }
 
 /// Returns whether most members are on other machines, and none of those that this node watches is answering. In a
-/// cluster on a single machine, each node counts as a machine.
+/// cluster on a single machine, each node counts as a machine, and so does a node of this machine that is silent.
 fn is_in_minority_partition(ctx: &Context, peers: &Peers) -> bool {
     let answers = |node: NodeId| peers.is_healthy(ctx, node) && peers.silence(ctx, node) < SUSPECT_AFTER;
     if peers.detector.watched_nodes().all(answers) {
         return false;
     }
     let spans_machines = !peers.membership.others().all(|node| ctx.is_on_this_machine(node));
-    let is_elsewhere = |&node: &NodeId| !(spans_machines && ctx.is_on_this_machine(node));
+    let is_elsewhere = |&node: &NodeId| !(spans_machines && ctx.is_on_this_machine(node) && answers(node));
     let (elsewhere, here): (Vec<NodeId>, Vec<NodeId>) = peers.membership.others().partition(is_elsewhere);
     elsewhere.len() > here.len() + 1
         && !peers.detector.watched_nodes().filter(is_elsewhere).all(answers)

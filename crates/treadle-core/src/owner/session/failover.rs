@@ -152,7 +152,14 @@ impl Failover {
         let spans_machines = others.iter().any(|other| other.member.id.machine() != current.machine());
         let fail_together =
             |one: NodeId, other: NodeId| one == other || (spans_machines && one.machine() == other.machine());
-        others.retain(|other| !self.isolated.iter().any(|&node| fail_together(node, other.member.id)));
+        let is_left_out = |other: &Candidate| self.isolated.iter().any(|&node| fail_together(node, other.member.id));
+        if others.iter().all(is_left_out) {
+            // A node of this machine that the present node cannot reach is not on its side.
+            let is_apart = |it: &Candidate| it.member.id.machine() == current.machine() && !it.looks_healthy;
+            others.retain(|other| is_apart(other) && !self.isolated.contains(&other.member.id));
+        } else {
+            others.retain(|other| !is_left_out(other));
+        }
     }
 }
 
