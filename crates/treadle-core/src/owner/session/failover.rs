@@ -53,6 +53,9 @@ pub(super) struct Failover {
     stay_until: Time,
     /// How often the driver has landed on one of the nodes in `isolated`.
     failed_moves: u32,
+    /// The nodes that were last offered, and whether the driver then landed on some other node.
+    offered: Vec<NodeId>,
+    is_forwarded: bool,
 }
 
 impl Failover {
@@ -66,6 +69,8 @@ impl Failover {
             first_lost: None,
             stay_until: Time(0),
             failed_moves: 0,
+            offered: Vec::new(),
+            is_forwarded: false,
         }
     }
 
@@ -73,7 +78,7 @@ impl Failover {
     /// lands on a node that it has already left for being isolated tries again, since a forwarder may pick any node.
     /// After several such moves it has nowhere better to go, and stays for a while.
     pub fn on_attached(&mut self, now: Time, node: NodeId) {
-        self.offered_at = None;
+        (self.offered_at, self.is_forwarded) = (None, !self.offered.contains(&node));
         if self.isolated.contains(&node) && now - self.isolation_reported_at <= GIVE_UP_AFTER {
             self.failed_moves += 1;
             let tries_again = self.failed_moves <= MOST_FAILED_MOVES;
@@ -125,8 +130,13 @@ impl Failover {
         let suspect = others.iter().skip(CANDIDATES).find(|it| !it.looks_healthy && reason != MoveReason::NodeIsolated);
         let others = others.iter().take(CANDIDATES).chain(suspect).map(|other| other.member.clone());
         let mut chosen: Vec<_> = again.into_iter().chain(others).collect();
-        if reason != MoveReason::NodeIsolated && chosen.iter().all(|member| member.id != self.first.id) {
+        // A forwarded driver may have met an isolated node on every machine by chance, which says little of the other nodes.
+        let tries_its_luck = self.is_forwarded && chosen.is_empty();
+        if (reason != MoveReason::NodeIsolated || tries_its_luck) && chosen.iter().all(|it| it.id != self.first.id) {
             chosen.push(self.first.clone());
+        }
+        if !chosen.is_empty() {
+            self.offered = chosen.iter().map(|member| member.id).collect();
         }
         chosen
     }
@@ -228,6 +238,14 @@ mod tests {
             }
         }
         assert_eq!(moves, MOST_FAILED_MOVES + 1);
+    }
+
+    #[test]
+    fn a_forwarded_driver_tries_again_although_it_has_met_an_isolated_node_on_every_machine() {
+        let mut failover = Failover::new(node(0, 0));
+        (0..3).for_each(|machine| _ = machines(&mut failover, Time(0), MoveReason::NodeIsolated, &node(machine, 0)));
+        failover.on_attached(Time(0), node(1, 0).id);
+        assert_ne!(machines(&mut failover, Time(0) + FAILOVER_RETRY_EVERY, MoveReason::NodeIsolated, &node(1, 0)), []);
     }
 
     #[test]

@@ -1,0 +1,27 @@
+# A forwarded driver stayed on a lossy node
+
+## How it showed
+
+In seed 3000000209 a driver behind a forwarder stayed on a lossy node after another node had recovered, and got an error
+that is not final.
+
+## The cause
+
+A driver leaves out every machine on which it has met an isolated node. A forwarder had shown it such a node on each
+machine, so it had no candidate, and never made the further tries that it is meant to make.
+
+## The fix
+
+A driver that has landed on a node which it did not dial, and that has no candidate, dials its first address again. It still
+stays for a minute after eight failed moves.
+
+This does not cover the run that showed the bug. There the forwarder picked a node that was among the candidates, so the
+driver could not tell that it was forwarded. That case is still open.
+
+## The cost
+
+A forwarded driver may move up to eight more times while every node is isolated.
+
+## The test
+
+The unit test `a_forwarded_driver_tries_again_although_it_has_met_an_isolated_node_on_every_machine`.
