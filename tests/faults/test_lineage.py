@@ -41,7 +41,10 @@ def preferring(node, task=build):
 def get_after_killing(fleet, node, ref):
     treadle.wait([ref], fetch_local=False)
     fleet.kill(node)
+    return get_eventually(ref)
 
+
+def get_eventually(ref):
     def get():
         try:
             return treadle.get(ref)
@@ -105,6 +108,47 @@ def test_the_results_of_the_tasks_of_a_worker_that_is_gone_are_computed_again(en
             os.kill(pid, signal.SIGKILL)
         eventually(lambda: is_gone(pid))
         assert get_after_killing(fleet, fleet.members[2], result) == noise(noise(7))
+
+
+def test_a_result_is_computed_again_if_its_owner_dies_as_soon_as_it_has_returned_the_ref():
+    with connected_fleet(4) as fleet:
+        for node in fleet.members[1:]:
+
+            def parent(there):
+                result = there.remote(7)
+                treadle.wait([result], fetch_local=False)
+                return [result]
+
+            [result] = treadle.get(pinned(treadle.remote(parent), node).remote(preferring(node)))
+            # Nothing acknowledges the lineage, so one round trip lets the node pass on what it has been sent.
+            treadle.get(pinned(treadle.remote(lambda: None), node).remote())
+            assert get_after_killing(fleet, node, result) == noise(7)
+
+
+def test_a_result_whose_ref_was_returned_during_its_rerun_is_computed_again_after_its_owners_death(gate, log):
+    @treadle.remote(copies=1, resources={"child": 1})
+    def child():
+        log.add()
+        if len(log.lines()) == 2:
+            gate.hold()
+        return noise(7)
+
+    with connected_fleet(2) as fleet:
+        home, [holder] = fleet.members[1], fleet.start(resources="child=1")
+        parent = pinned(Keeper, home).remote()
+        treadle.get(
+            parent.call.remote(lambda items: items.extend(treadle.wait([child.remote()], fetch_local=False)[0]))
+        )
+        [second_holder] = fleet.start(resources="child=1")
+        fleet.kill(holder)
+        gate.wait_for()
+        [result] = treadle.get(parent.all.remote())
+        time.sleep(1)  # The worker's next tick comes in this time, during the rerun.
+        gate.open()
+        treadle.get(parent.call.remote(lambda items: len(treadle.get(items[0]))))
+        fleet.start(resources="child=1")
+        fleet.kill(home, second_holder)
+        assert get_eventually(result) == noise(7)
 
 
 @pytest.mark.disruptive

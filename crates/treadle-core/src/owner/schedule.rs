@@ -293,7 +293,7 @@ impl Owner {
             Periodic::BorrowBarrier => objects.tick_barrier(ctx, inheritance.grace_period_starts()),
             Periodic::Inheritance => {
                 inheritance.tick(ctx, objects);
-                inheritance.send_lineage(ctx, objects, |objects, records| estate(objects, tasks, records));
+                self.send_lineage();
             }
             Periodic::CachedLookups => objects.expire_cached_lookups(ctx.now()),
             Periodic::Borrows => objects.tick_borrows(ctx),
@@ -366,6 +366,11 @@ impl Owner {
             | Periodic::Loans
             | Periodic::Calls => false,
         }
+    }
+
+    pub(super) fn send_lineage(&mut self) {
+        let Self { ctx, objects, inheritance, tasks, .. } = self;
+        inheritance.send_lineage(ctx, objects, |objects, records| estate(objects, tasks, records));
     }
 
     pub(super) fn exit_if_ready(&mut self) {

@@ -36,6 +36,9 @@ use crate::protocol::member::Health;
 use crate::protocol::message::{AttemptResult, Inheritance, SavedRecord, SavedTask};
 use crate::protocol::time::Time;
 
+/// A task is sent with all of its ancestors, so a long chain is sent once in a tick, and not with each result.
+const MOST_LINEAGE_BYTES_FOR_EACH_RESULT: usize = 256 << 10;
+
 #[derive(Debug, Default)]
 pub struct InheritanceProtocol {
     creator: Creator,
@@ -48,6 +51,8 @@ pub struct InheritanceProtocol {
     results_with_heirs: Set<RecordId>,
     /// Those of them whose tasks the driver has yet to be sent.
     unsent_lineage: Set<RecordId>,
+    /// The weight of the tasks that the driver was sent last.
+    last_lineage_bytes: usize,
 }
 
 /// What a message means for the finished tasks that this process has inherited.
@@ -85,10 +90,7 @@ impl InheritanceProtocol {
             }
             Inheritance::StandbyAccepted(records) => {
                 let records = records.unfold();
-                let has_lineage =
-                    |id: &RecordId| objects.get(*id).is_some_and(|it| it.has_task() && it.locations().is_some());
-                let results = records.iter().copied().filter(has_lineage);
-                self.unsent_lineage.extend(results.filter(|&id| self.results_with_heirs.insert(id)));
+                self.queue_lineage(objects, records.iter().copied());
                 self.creator.on_accepted(ctx, objects, from, records);
             }
             Inheritance::Freed(records) => {
@@ -237,6 +239,13 @@ impl InheritanceProtocol {
         self.heir.check_creators(ctx, objects, &mut self.takeovers);
     }
 
+    /// These records have an heir, or are about to. Returns whether [`Self::send_lineage`] should be called at once.
+    pub fn queue_lineage(&mut self, objects: &Objects, records: impl Iterator<Item = RecordId>) -> bool {
+        let has_lineage = |id: &RecordId| objects.get(*id).is_some_and(|it| it.has_task() && it.locations().is_some());
+        self.unsent_lineage.extend(records.filter(has_lineage).filter(|&id| self.results_with_heirs.insert(id)));
+        !self.unsent_lineage.is_empty() && self.last_lineage_bytes <= MOST_LINEAGE_BYTES_FOR_EACH_RESULT
+    }
+
     /// Sends the driver the tasks behind the results that have new heirs, so that those results can be computed again even
     /// if this worker crashes. Values that the tasks need may have to be stored first, so call this at every tick.
     pub fn send_lineage(
@@ -252,6 +261,7 @@ impl InheritanceProtocol {
         if !lineage.is_empty() {
             let Some(saved) = self.creator.collect_for_handover(ctx, objects, Vec::from_iter(records)) else { return };
             self.note_refs_passed_on(ctx, &lineage);
+            self.last_lineage_bytes = lineage.iter().map(SavedTask::weight).sum();
             let (id, escaped) = (ctx.new_request(), Vec::new());
             let message = Inheritance::HandOver { id, saved, escaped, lineage, no_other_borrowers: false };
             ctx.send_inheritance(ctx.driver_id(), message);

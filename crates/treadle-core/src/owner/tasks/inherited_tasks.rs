@@ -72,8 +72,12 @@ impl Tasks {
     }
 
     fn task_to_save(&self, objects: &Objects, id: RecordId) -> Option<&Task> {
-        let task = self.get(id).filter(|task| !task.is_unfinished() && !task.template.returns.yields_items())?;
-        (!objects[id].has_refs_inside() && self.unheld_needs(id, task).next().is_none()).then_some(task)
+        let task = self.get(id).filter(|task| !task.template.returns.yields_items())?;
+        let has_its_needs = match task.is_unfinished() {
+            true => self.is_rerun_that_may_be_kept(objects, id, task),
+            false => self.unheld_needs(id, task).next().is_none(),
+        };
+        (has_its_needs && !objects[id].has_refs_inside()).then_some(task)
     }
 }
 

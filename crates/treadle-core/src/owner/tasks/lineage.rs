@@ -12,6 +12,7 @@ use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
 use crate::protocol::ids::{RecordId, Span};
 use crate::protocol::message::OwnerToNode;
+use crate::protocol::task::Kind;
 
 /// Beyond this many bytes, not counting long arguments, the oldest tasks are forgotten.
 const MOST_LINEAGE_BYTES: usize = 256 << 20;
@@ -107,6 +108,15 @@ impl Tasks {
     pub(super) fn unheld_needs<'a>(&'a self, id: RecordId, task: &'a Task) -> impl Iterator<Item = Span> {
         let nested = |needs: &Needs| if needs.holds_nested_refs { &[][..] } else { task.nested_refs() };
         self.lineage.get(id.serial).into_iter().flat_map(move |needs| needs.unheld.iter().chain(nested(needs))).copied()
+    }
+
+    /// Whether an unfinished task is being run again, and needs nothing that the lineage may not keep alive.
+    pub(super) fn is_rerun_that_may_be_kept(&self, objects: &Objects, id: RecordId, task: &Task) -> bool {
+        let has_refs_inside = |span: &Span| objects.get(span.record).is_some_and(Record::has_refs_inside);
+        let inputs = self.inputs(task).map(|input| input.span()).filter(has_refs_inside);
+        task.template.kind == Kind::Function
+            && !objects[id].is_pending()
+            && may_hold(objects, id, &Vec::from_iter(inputs.chain(task.nested_refs().iter().copied())))
     }
 
     pub(super) fn forget_oldest_beyond_limit(&mut self, ctx: &Context, objects: &mut Objects) {
