@@ -125,6 +125,19 @@ def test_a_result_is_computed_again_if_its_owner_dies_as_soon_as_it_has_returned
             assert get_after_killing(fleet, node, result) == noise(7)
 
 
+def test_a_result_that_was_pending_when_returned_is_computed_again_if_its_owner_dies_as_soon_as_it_is_ready(gate):
+    with connected_fleet(2) as fleet:
+        node = fleet.members[1]
+        child = preferring(node, treadle.remote(copies=1, num_cpus=0)(lambda: (gate.hold(), noise(7))[1]))
+        [result] = treadle.get(pinned(treadle.remote(lambda: [child.remote()]), node).remote())
+        gate.wait_for()
+        time.sleep(2)  # The driver asks to be the heir in this time, which nothing shows.
+        gate.open()
+        treadle.wait([result], fetch_local=False)
+        treadle.get(pinned(treadle.remote(lambda: None), node).remote())
+        assert get_after_killing(fleet, node, result) == noise(7)
+
+
 def test_a_result_whose_ref_was_returned_during_its_rerun_is_computed_again_after_its_owners_death(gate, log):
     @treadle.remote(copies=1, resources={"child": 1})
     def child():

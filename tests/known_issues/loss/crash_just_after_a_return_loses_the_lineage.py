@@ -1,7 +1,7 @@
 # shows: sometimes
-"""A task submits a deterministic child with one copy, waits for it, and returns its ref. The node that has both is
-killed as soon as the driver has that ref. The child must be computed again on another node, but the task's worker sends
-the lineage to the driver only at its next tick. The control waits for a second before the kill.
+"""A task submits a deterministic child with one copy, and returns its ref while it is pending. The node that has both is
+killed as soon as the driver has seen the child ready. The child must be computed again on another node, but nothing
+makes its readiness wait until the driver has its lineage. The control waits for a second before the kill.
 """
 
 import sys
@@ -22,7 +22,6 @@ def child():
 
 def parent(there):
     ref = treadle.remote(child).options(copies=1, scheduling_strategy=there).remote()
-    treadle.wait([ref], fetch_local=False)
     return [ref]
 
 
@@ -47,6 +46,7 @@ def main():
         for node in victims:
             there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
             [ref] = treadle.get(treadle.remote(parent).options(scheduling_strategy=there).remote(there))
+            treadle.wait([ref], fetch_local=False)
             time.sleep(1 if CONTROL else 0)
             fleet.kill(node)
             lost += is_lost_for_good(ref)
