@@ -1,8 +1,10 @@
 """A TCP forwarder, like an SSH tunnel or a load balancer, that can drop its connections."""
 
 import contextlib
+import queue
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from typing import Self
 
@@ -10,6 +12,7 @@ from faultkit.network import Host
 
 _CHUNK_BYTES = 1 << 18
 _CONNECT_S = 5
+_TRICKLE_BYTES = 4096
 
 
 class Forwarder:
@@ -22,6 +25,7 @@ class Forwarder:
         self.target = target
         self.connections_made = 0
         self._is_refusing = False
+        self._bytes_per_s: int | None = None
         self._sockets: set[socket.socket] = set()
         self._lock = threading.Lock()
         with host.entered() if host else contextlib.nullcontext():
@@ -57,6 +61,15 @@ class Forwarder:
         finally:
             self._is_refusing = False
 
+    @contextlib.contextmanager
+    def trickling(self, bytes_per_s: int) -> Iterator[None]:
+        """Meanwhile passes bytes on at this rate in each direction. It takes in the rest at once, and buffers it."""
+        self._bytes_per_s = bytes_per_s
+        try:
+            yield
+        finally:
+            self._bytes_per_s = None
+
     def _accept(self) -> None:
         with contextlib.suppress(OSError):  # The listener has been shut down.
             while True:
@@ -76,21 +89,40 @@ class Forwarder:
                 return
             self._sockets |= {near, far}
             self.connections_made += 1
-        replies = threading.Thread(target=_copy, args=[far, near], daemon=True)
+        replies = threading.Thread(target=self._copy, args=[far, near], daemon=True)
         replies.start()
-        _copy(near, far)
+        self._copy(near, far)
         replies.join()
         with self._lock:
             self._sockets -= {near, far}
 
+    def _copy(self, source: socket.socket, sink: socket.socket) -> None:
+        backlog: queue.Queue[bytes] = queue.Queue()
+        sender = threading.Thread(target=self._send, args=[backlog, source, sink], daemon=True)
+        sender.start()
+        with contextlib.suppress(OSError):
+            while chunk := source.recv(_CHUNK_BYTES):
+                backlog.put(chunk)
+                if not self._bytes_per_s:
+                    backlog.join()
+        backlog.put(b"")
+        sender.join()
+        _shut_down(source)
+        _shut_down(sink)
 
-def _copy(source: socket.socket, sink: socket.socket) -> None:
-    with contextlib.suppress(OSError):
-        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        while chunk := source.recv(_CHUNK_BYTES):
-            sink.sendall(chunk)
-    _shut_down(source)
-    _shut_down(sink)
+    def _send(self, backlog: queue.Queue[bytes], source: socket.socket, sink: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while chunk := backlog.get():
+            try:
+                while chunk and (rate := self._bytes_per_s):
+                    drop, chunk = chunk[:_TRICKLE_BYTES], chunk[_TRICKLE_BYTES:]
+                    sink.sendall(drop)
+                    time.sleep(len(drop) / rate)
+                sink.sendall(chunk)
+            except OSError:
+                _shut_down(source)
+            backlog.task_done()
 
 
 def _shut_down(connection: socket.socket) -> None:

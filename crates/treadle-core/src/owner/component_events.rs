@@ -120,7 +120,7 @@ impl Owner {
             inheritance.on_owner_health_changed(ctx, objects);
         }
         let affects_replicas = changes.nodes && (objects.has_stored_records() || objects.relies_on_driver());
-        let affects_waiters = changes.owners && (objects.borrowed_record_count() > 0 || ctx.has_no_node());
+        let affects_waiters = changes.owners && (objects.borrowed_record_count() > 0 || ctx.is_out_of_touch());
         if affects_replicas || affects_waiters {
             recovery.on_health_changed(objects, changes);
         }
@@ -129,8 +129,8 @@ impl Owner {
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         if ctx.has_no_node() {
             reads.fail_reads(ctx).into_iter().for_each(|reread| worker.on_reread_result(reread));
-            objects.keep_unstored_puts(ctx);
         }
+        objects.keep_puts_if_out_of_touch(ctx);
     }
 
     pub(super) fn cancel_children(&mut self, children: ChildrenToCancel) {

@@ -22,6 +22,9 @@ impl Owner {
         session.advance_clock(ctx, now);
         session.acknowledge_bytes(ctx, matches!(frame, Frame::Ping));
         let is_answer = matches!(frame, Frame::HealthReport(_) | Frame::KeepAlive);
+        if matches!(frame, Frame::HealthReport(_)) {
+            session.on_watch_request_answered(ctx);
+        }
         match frame {
             Frame::Packet(packet) => {
                 let from = packet.from;

@@ -285,6 +285,9 @@ impl Owner {
             Periodic::Retransmission => session.tick_transport(ctx),
             Periodic::RegistrationDeferral => objects.tick_registration_deferral(ctx, || reads.oldest_read()),
             Periodic::Link => {
+                if objects.has_large_upload() {
+                    session.excuse_lag(ctx);
+                }
                 if session.tick(ctx) {
                     self.send_watch_request();
                 }

@@ -212,6 +212,8 @@ pub const PARTITION_BELIEVED_FOR: Duration = Duration::from_secs(2);
 const _: () = assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, TICK], Duration::from_secs(25)));
 /// How long after its source was last good a small read that has met a fault fails, though it may still be moving.
 pub const SMALL_READ_DEADLINE: Duration = LOSS_DEADLINE.saturating_add(LONGEST_STALLED_READ);
+/// What a link of 1 Mbit/s carries within `SMALL_READ_DEADLINE`. On a link that lags, only a larger transfer may take longer.
+pub const BYTES_WITHIN_DEADLINE: u64 = 125_000 * SMALL_READ_DEADLINE.as_secs();
 // A waiter whose read began just before `LOSS_DEADLINE` is told when that read misses.
 const _: () = assert!(fit_within(&[LOSS_DEADLINE, LONGEST_STALLED_READ, TICK, TICK], Duration::from_secs(29)));
 const _: () = assert!(fit_within(&[Duration::from_secs(29)], PROMISED_LIMIT));

@@ -36,8 +36,8 @@ impl Objects {
     /// a readable record.
     pub fn readability(&self, ctx: &Context, object: ObjectId) -> Readability {
         match self.readability_as_input(ctx, object) {
-            // Nothing that is pending can arrive while this process has no node.
-            Readability::Pending if ctx.has_no_node() => Readability::Failed(lost(object, Loss::Unreachable)),
+            // Nothing that is pending can arrive in time while this process is out of touch.
+            Readability::Pending if ctx.is_out_of_touch() => Readability::Failed(lost(object, Loss::Unreachable)),
             readability => readability,
         }
     }

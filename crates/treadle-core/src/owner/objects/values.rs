@@ -38,9 +38,7 @@ impl Objects {
     pub fn put(&mut self, ctx: &mut Context, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId {
         let object = self.next_put_id(ctx, piece.len(), !nested.is_empty());
         self.puts.put(ctx, &mut self.table, object, piece, second_copy);
-        if ctx.has_no_node() {
-            self.keep_unstored_puts(ctx);
-        }
+        self.keep_puts_if_out_of_touch(ctx);
         if !nested.is_empty() {
             self.add_refs(ctx, &nested);
             self.table[object.record].add_nested_refs(object.index, nested);
@@ -50,6 +48,10 @@ impl Objects {
 
     pub fn has_unstored_puts(&self) -> bool {
         !self.puts.is_idle()
+    }
+
+    pub fn has_large_upload(&self) -> bool {
+        self.puts.has_large_upload()
     }
 
     /// Whether this record is a put whose value is on its way to the store.
@@ -66,8 +68,11 @@ impl Objects {
         self.accept_result(ctx, attempt_id, result);
     }
 
-    /// With no node to take them, the values that were on their way to the store stay in memory, and count as saved.
-    pub fn keep_unstored_puts(&mut self, ctx: &mut Context) {
+    /// With no node to take them in time, the values that were on their way to the store stay in memory, and count as saved.
+    pub fn keep_puts_if_out_of_touch(&mut self, ctx: &mut Context) {
+        if !ctx.is_out_of_touch() {
+            return;
+        }
         for (id, piece) in self.puts.take_unstored() {
             if self.table.contains(id) {
                 self.resolve(ctx, id, RecordState::Pieces(vec![piece]));

@@ -16,7 +16,7 @@ use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
 use crate::protocol::time::Time;
-use crate::protocol::timing::SMALL_READ_DEADLINE;
+use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, SMALL_READ_DEADLINE};
 use crate::protocol::wire::Blobs;
 
 /// A read within both of these limits takes a few seconds at most on any link that works.
@@ -108,19 +108,25 @@ impl Get {
     /// a link goes on delivering a few bytes now and then, so no node would ever report that read as missed.
     fn check_read(&mut self, ctx: &Context) -> Option<ObjectId> {
         let GetState::Reading { since, .. } = self.state else { return None };
-        let is_link_failing = ctx.health(ctx.node().id) != Health::Healthy;
+        let is_lagging = ctx.cluster().is_link_lagging();
+        let is_link_failing = is_lagging || ctx.health(ctx.node().id) != Health::Healthy;
         if is_link_failing && self.outage.age_for_read(ctx.now(), since).is_none() {
             self.outage.add_miss(ctx.now(), self.first_being_read()?.0.record, ctx.now() - since);
         }
-        self.outage.age_for_read(ctx.now(), since).filter(|&age| age >= SMALL_READ_DEADLINE)?;
+        let outage_age = self.outage.age_for_read(ctx.now(), since)?;
+        // A link that lags shows its fault late, so there the whole of the read counts.
+        let age = if is_lagging { outage_age.max(ctx.now() - since) } else { outage_age };
+        if age < SMALL_READ_DEADLINE {
+            return None;
+        }
         Some(self.first_being_read()?.0)
     }
 
-    fn is_reading_much(&self, objects: &Objects) -> bool {
+    fn is_reading_more_than(&self, objects: &Objects, bytes: u64) -> bool {
         let stored = self.spans.iter().filter_map(|span| objects.get(span.record)?.locations());
         matches!(self.state, GetState::Reading { .. })
             && (self.spans.iter().map(|span| span.indices().len()).sum::<usize>() > SMALL_READ_OBJECTS
-                || stored.map(|locations| locations.bytes).sum::<u64>() > SMALL_READ_BYTES)
+                || stored.map(|locations| locations.bytes).sum::<u64>() > bytes)
     }
 
     /// The first object that the node has been asked for, and when it was asked.
@@ -313,7 +319,8 @@ impl Gets {
     pub fn fail_overdue_reads(&mut self, ctx: &mut Context, objects: &Objects) {
         let check = |(&operation, get): (&OperationId, &mut Get)| Some((operation, get.check_read(ctx)?));
         let overdue: Vec<_> = self.unanswered.iter_mut().filter_map(check).collect();
-        if overdue.is_empty() || self.unanswered.values().any(|get| get.is_reading_much(objects)) {
+        let bytes = if ctx.cluster().is_link_lagging() { BYTES_WITHIN_DEADLINE } else { SMALL_READ_BYTES };
+        if overdue.is_empty() || self.unanswered.values().any(|get| get.is_reading_more_than(objects, bytes)) {
             return;
         }
         for (operation, object) in overdue {

@@ -195,7 +195,10 @@ impl Recovery {
             return self.examine(ctx, objects, placement, tasks, id);
         }
         let Some(id) = objects.next_in_scan(&mut self.scan) else { return };
-        if objects.owns(id) && ctx.has_no_node() && objects[id].is_pending() {
+        if !objects.owns(id) && ctx.cluster().is_link_lagging() && objects[id].is_pending() {
+            objects.fire_local_watchers(id);
+        }
+        if objects.owns(id) && ctx.is_out_of_touch() && objects[id].is_pending() {
             objects.fire_local_watchers(id);
         } else if objects.judges_replicas_of(ctx, id) {
             self.examine(ctx, objects, placement, tasks, id);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::blackouts::HealthReportGaps;
+use super::link::Lag;
 use crate::protocol::frame::HealthReport;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
@@ -39,6 +40,7 @@ pub struct ClusterHealth {
     own_node_health: Health,
     /// Since when this process's node has owed it an answer.
     own_node_silent_since: Option<Time>,
+    lag: Lag,
     member_states: Map<NodeId, MemberState>,
     has_membership: bool,
     /// A driver that has moved may know of nodes that its present node has never heard of.
@@ -70,6 +72,7 @@ impl ClusterHealth {
             own_node,
             own_node_health: Health::Healthy,
             own_node_silent_since: None,
+            lag: Lag::None,
             has_membership: false,
             has_moved: false,
             unhealthy: Map::default(),
@@ -196,6 +199,21 @@ impl ClusterHealth {
         }
     }
 
+    /// Whether a remote driver's round trips to its node take too long for promise 4, although bytes may be arriving.
+    pub fn is_link_lagging(&self) -> bool {
+        self.lag != Lag::None
+    }
+
+    pub(super) fn lag(&self) -> Lag {
+        self.lag
+    }
+
+    pub(super) fn set_lag(&mut self, lag: Lag) {
+        if mem::replace(&mut self.lag, lag) != lag {
+            self.note_changes(HealthChanges::EVERYONE);
+        }
+    }
+
     /// If `member` is new to a driver that has moved, lists the nodes at its address that are not known to be dead.
     pub(super) fn earlier_members_at_address_of(&self, member: &Member) -> Vec<Arc<Member>> {
         if !self.has_moved || self.member_states.contains_key(&member.id) {
@@ -260,6 +278,7 @@ impl ClusterHealth {
     pub(super) fn on_moved(&mut self, now: Time, node: Arc<Member>) {
         self.end_blackout(now);
         self.has_moved = true;
+        self.lag = Lag::None;
         self.left_answering = (self.own_node_health == Health::Healthy).then_some((self.own_node.id, now));
         let (to, from) = (node.id, mem::replace(&mut self.own_node, node).id);
         (self.own_node_health, self.own_node_silent_since) = (Health::Healthy, None);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::cluster_health::ClusterHealth;
+use super::link::Lag;
 use super::operations::Operations;
 use super::outbox::{Outbox, OutgoingTask};
 use crate::Set;
@@ -297,6 +298,11 @@ impl Context {
     /// reach. Its tasks keep their attempts and retries, and continue if the process finds a node again.
     pub fn has_no_node(&self) -> bool {
         self.cluster.own_node_health() == Health::GivenUp
+    }
+
+    /// Whether no news can reach this process in time, so that its waiters cannot be left to wait for any.
+    pub fn is_out_of_touch(&self) -> bool {
+        self.has_no_node() || self.cluster.lag() == Lag::Unexplained
     }
 
     /// Whether a node should be given tasks and replicas.

@@ -1,14 +1,24 @@
 //! The state of the one link between this process and its node, and this process's failure detector for that node.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
 use crate::protocol::member::{Health, health_after};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{HEARTBEAT_INTERVAL, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST};
+use crate::protocol::timing::{GIVE_UP_AFTER, HEARTBEAT_INTERVAL, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST};
 
 /// Borrowers are included in one of this many watch requests.
 const WATCH_BORROWERS_EVERY: u64 = 64;
+
+/// Whether a remote driver's round trips take so long that the news of a loss would come too late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lag {
+    None,
+    /// The driver's requests are queued behind its own large upload, which does not hold up what the node sends.
+    BehindUpload,
+    Unexplained,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Link {
@@ -22,6 +32,10 @@ pub(super) struct Link {
     /// When the oldest watch request that the node has not answered was sent.
     unanswered_since: Option<Time>,
     heard_at: Time,
+    /// When each of a remote driver's watch requests was sent whose own report has yet to arrive, oldest first.
+    round_trips: VecDeque<Time>,
+    /// Until this time, the driver's own upload explained why its requests were held up.
+    lag_excused_until: Time,
     keep_alive_sent_at: Time,
     watch_request_sent_at: Option<Time>,
     watch_requests: u64,
@@ -41,6 +55,30 @@ impl Link {
 
     fn silence(&self, now: Time) -> Duration {
         self.unanswered_since.map(|since| now - since).unwrap_or_default()
+    }
+
+    /// Bytes that arrive show that the link is alive, but not that they are recent, since a proxy may have buffered them.
+    pub fn lag(&self, now: Time) -> Lag {
+        match self.round_trips.front().filter(|&&sent_at| now - sent_at >= GIVE_UP_AFTER) {
+            None => Lag::None,
+            Some(_) if now - self.lag_excused_until < GIVE_UP_AFTER => Lag::BehindUpload,
+            Some(_) => Lag::Unexplained,
+        }
+    }
+
+    pub fn begin_round_trip(&mut self, now: Time) {
+        if !self.is_broken {
+            self.round_trips.push_back(now);
+        }
+    }
+
+    /// The node answers every watch request, in order.
+    pub fn end_round_trip(&mut self) {
+        self.round_trips.pop_front();
+    }
+
+    pub fn excuse_lag(&mut self, now: Time) {
+        self.lag_excused_until = now;
     }
 
     pub fn unanswered_since(&self) -> Option<Time> {

@@ -35,7 +35,7 @@ pub use self::context::Context;
 use self::failover::{Candidate, Failover, MoveReason};
 pub use self::inbound::Inbound;
 use self::inbound::InboundQueue;
-use self::link::Link;
+use self::link::{Lag, Link};
 pub use self::outbox::OutgoingTask;
 use super::types::Effect;
 use crate::Set;
@@ -183,6 +183,18 @@ impl Session {
         }
     }
 
+    pub fn on_watch_request_answered(&mut self, ctx: &mut Context) {
+        self.link.end_round_trip();
+        if self.link.lag(ctx.now) == Lag::None {
+            ctx.cluster.set_lag(Lag::None);
+        }
+    }
+
+    /// Call this at each tick during a large upload.
+    pub fn excuse_lag(&mut self, ctx: &Context) {
+        self.link.excuse_lag(ctx.now);
+    }
+
     pub fn on_link_broken(&mut self, ctx: &mut Context) {
         self.link.on_broken(ctx.now);
         self.judge_link(ctx);
@@ -232,6 +244,7 @@ impl Session {
     pub fn tick(&mut self, ctx: &mut Context) -> bool {
         ctx.cluster.tick(ctx.now);
         self.judge_link(ctx);
+        ctx.cluster.set_lag(self.link.lag(ctx.now));
         self.link.is_watch_request_due(ctx.now)
     }
 
@@ -254,6 +267,9 @@ impl Session {
         watching.retain(|&endpoint| endpoint != ctx.id().into() && !ctx.is_dead(endpoint));
         if !watching.is_empty() || ctx.open_operations() > 0 || ctx.is_driver() {
             self.link.expect_answer(ctx.now);
+            if ctx.is_remote {
+                self.link.begin_round_trip(ctx.now);
+            }
             ctx.emit(Effect::Send(Frame::WatchRequest { watching: watching.into_iter().collect() }));
         }
     }

@@ -82,3 +82,18 @@ fn the_inbound_queue_hands_out_a_bounded_weight_in_each_poll() {
     session.renew_inbound_allowance();
     assert!(matches!(session.next_inbound(), Some(Inbound::OwnerDied(next)) if next.nth() as usize == handled));
 }
+
+#[test]
+fn neither_bytes_nor_old_answers_hide_that_a_link_lags() {
+    let (mut ctx, mut session) = (Context::sample_driver(), Session::new(sample_member(1, 1)));
+    ctx.is_remote = true;
+    (0..2).for_each(|_| session.send_watch_request(&mut ctx, Set::default(), iter::empty()));
+    ctx.pass_time(GIVE_UP_AFTER);
+    session.on_watch_request_answered(&mut ctx);
+    session.on_sign_of_life(&mut ctx, true);
+    session.tick(&mut ctx);
+    assert!(ctx.is_out_of_touch() && !ctx.has_no_node());
+
+    session.on_watch_request_answered(&mut ctx);
+    assert!(!ctx.is_out_of_touch());
+}

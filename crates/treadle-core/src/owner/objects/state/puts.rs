@@ -13,6 +13,7 @@ use crate::owner::session::Context;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, RecordId};
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::segment::Segment;
+use crate::protocol::timing::BYTES_WITHIN_DEADLINE;
 
 const SMALL_PUT_BYTES: usize = 64 << 10;
 /// Once a process has this many bytes of values in its memory, small values go to the store too, where they can spill.
@@ -33,6 +34,9 @@ pub struct Puts {
     rest_of_block: BytesMut,
     /// The values that this process's node has been asked to store.
     storing: Map<RecordId, LargePut>,
+    /// The most bytes that `storing` has held since it was last empty, and the bytes that it holds now.
+    peak_bytes: u64,
+    storing_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -49,6 +53,11 @@ fn may_keep_in_memory(table: &ObjectTable, piece_bytes: usize) -> bool {
 impl Puts {
     pub fn is_idle(&self) -> bool {
         self.storing.is_empty()
+    }
+
+    /// Whether so much is on its way to the node that a slow link may need longer for it than a waiter's deadline.
+    pub fn has_large_upload(&self) -> bool {
+        !self.is_idle() && self.peak_bytes > BYTES_WITHIN_DEADLINE
     }
 
     /// The attempt under which this record's value is on its way to the store.
@@ -119,6 +128,11 @@ impl Puts {
 
     fn store(&mut self, ctx: &mut Context, record: RecordId, put: LargePut) {
         let (attempt_id, bytes) = (AttemptId { record, attempt: put.attempt }, put.piece.len() as u64);
+        if self.is_idle() {
+            (self.peak_bytes, self.storing_bytes) = (0, 0);
+        }
+        self.storing_bytes += bytes;
+        self.peak_bytes = self.peak_bytes.max(self.storing_bytes);
         self.storing.insert(record, put);
         // A process on the node's machine shares the value's memory with the node, so only a remote driver must ask.
         if ctx.is_remote {
@@ -144,7 +158,7 @@ impl Puts {
     }
 
     pub fn on_store_ended(&mut self, id: RecordId) {
-        self.storing.remove(&id);
+        self.storing_bytes -= self.storing.remove(&id).map_or(0, |put| put.piece.len() as u64);
     }
 
     /// Stops waiting for the node, and returns the values that were on their way to it.

@@ -1,0 +1,37 @@
+# A trickle of bytes kept a driver's waiters waiting
+
+## How it showed
+
+A driver behind a TCP forwarder lost 30% of its packets for 39 s. Its puts, and its reads of saved objects, had neither a
+value nor an error for 33 to 39 s.
+
+## The cause
+
+Part of a frame, or the answer to any earlier watch request, counted as the answer to the latest one. Health reports
+overtake data in the node, but not in a proxy's buffers. So the link looked healthy while everything on it was half a
+minute old, and no deadline ran.
+
+## The fix
+
+A remote driver matches each watch request with its own report. Once a round trip has taken 15 s, the link *lags*. Waiters
+for pending objects then get a transient error, reads of up to 3.5 MB and 64 objects get one 28 s after they began, and
+unstored puts stay in the driver's memory, as they do when it has no node. The link is kept, so a larger read goes on.
+The driver's own upload of more than 3.5 MB explains a lag, which then ends only the small reads.
+
+Giving up on such a link was rejected, because each move would begin a slow but healthy transfer again.
+
+## The cost
+
+The protocol is unchanged. A healthy link behind a proxy that buffers more than 15 s of data now gives transient errors to
+the waiters for pending objects. Below 1 Mbit/s, such a link can also fail a read of under 3.5 MB each time it is tried.
+
+The driver cannot tell a lossy link from a slow one. So a larger read still has no deadline while its bytes arrive, and
+neither have the waiters for pending objects during a larger upload. Nor has a small read that is queued behind a larger
+read, or behind any transfer while round trips stay under 15 s: with 30% of packets lost, such reads have taken 56 s.
+Failing the reads behind a larger one was tried, and gave an error that the simulator does not allow.
+`tests/known_issues/hang/reads_wait_behind_large_transfers_on_a_lossy_link.py` shows that.
+
+## The test
+
+`tests/faults/test_lagging_driver_link.py`, and `neither_bytes_nor_old_answers_hide_that_a_link_lags` in
+`crates/treadle-core/src/owner/session/tests.rs`.
