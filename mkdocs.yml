@@ -9,7 +9,6 @@ nav:
   - Running a cluster: cluster.md
   - Sharing a cluster: sharing.md
   - What Treadle promises: promises.md
-  - Known bugs: known-bugs.md
   - Coming from Ray: ray.md
   - API reference: api.md
   - Glossary: glossary.md

@@ -11,7 +11,8 @@ Only arrays of the class `memmap` were sent read-only. joblib's own backends als
 ## The fix
 
 A batch is pickled by a pickler that sends any view of a memmap read-only, wherever it is in the call. The search for
-the memmap follows every `base`, since that of a view from `as_strided` is not an array.
+the memmap follows every `base`, since that of a view from `as_strided` is not an array. Masked arrays and record
+arrays count as views too.
 
 ## The cost
 

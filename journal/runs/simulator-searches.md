@@ -91,7 +91,28 @@ A search of "every range" takes 1,500 seeds from the offset, 1,000 from 3,000,00
 
 Eight of the ordinary failures were drains that never ended, where the simulated operator now stops. No run gave a wrong
 answer or a panic. One storm failed a put for good, and that is fixed. The rest were late answers, and errors that are not
-final. [The known bugs](../../docs/known-bugs.md) say which causes remain.
+final. [The last section](#what-still-fails) says which causes remain.
 
 Storm seed 3005052394 at a92818d seems to have been the oracle's mistake. The piece that it took to be damaged passed its
 verification, and that oracle counted damage by part.
+
+## What still fails
+
+| What you would see | Cause |
+|---|---|
+| A waiter, usually a driver, has neither its value nor an error after 30 s. | In the runs that were studied, a driver's own link was losing packets. Only links between nodes are judged by their progress, so a driver's link that delivers a few bytes now and then counts as healthy. Only a small read that has met some other sign of the fault has a deadline of its own. |
+| An error that is not final, although the owner could have been reached. | Known causes are that a driver which has tried another node, and fared no better, stays on the lossy one for up to a minute, and that a node stays given up on for a second or two after a fault has ended. The other runs have not been studied. |
+| A node gives up on a healthy peer that is partitioned from all nodes but one. | In a grid, that peer may take over 10 s to find its only bridge. |
+| A restarted node stays "catching up". Seed 3011100969 showed it. | An object's only copy was on a node that was killed and never restarted, and the new node waits for that one. |
+| An error that is not final, in seeds 1000020363 and 9000022545 at d600a1c. | The first seed has a paused creator whose heir is alive. The other has a partition that one node bridges, which must cause no error. They have not been studied. |
+
+Eight seeds that failed at earlier commits are unresolved. A seed draws a different run after any change to the core, so
+replay each at the commit that is named here: `cargo run --profile checked -p treadle-sim -- replay SEED`.
+
+- Seeds 403380, 404619, 504684 and 3000503965 fail at ea10925, and seeds 2000703165 and 3000702937 fail at 2ef65e9. In each
+  run the promises seem to allow the error, and the simulator's account seems to be at fault, but that is not settled.
+- Seeds 3000600749 and 3000500206 give an error that is not final at ea10925. They have not been studied.
+
+Two errors were once seen on real processes, and could not be reproduced again. One was an error that is not final, 5.6
+to 10 s after packet loss had ended (`make check-promises SEED=7` at afb3d21). The other was an `OwnerDiedError` for a ref
+that the driver had inherited, 25 s after its maker's machine lost power (once in 230 faults at 90d13ea).

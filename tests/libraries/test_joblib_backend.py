@@ -31,6 +31,7 @@ def test_a_memmap_can_be_read_and_a_write_to_it_raises(parallel, tmp_path, items
     output[:] = 7
     strided = np.lib.stride_tricks.as_strided(output, (items // 2,), (2 * output.itemsize,))
     views = output[1:], np.asarray(output), np.asarray(output)[::2], strided
+    views += np.ma.masked_array(output), output.view(np.recarray)
     for call in (partial(write, output), *(partial(write, {"array": view}) for view in views)):
         with pytest.raises(ValueError, match="read-only"):
             parallel(joblib.delayed(call)(index) for index in range(2))

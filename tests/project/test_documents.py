@@ -55,6 +55,12 @@ def test_every_page_is_in_the_sites_menu():
     assert sorted(menu) == sorted(page.name for page in ROOT.glob("docs/*.md"))
 
 
+def test_the_known_issues_name_the_script_of_every_open_bug_and_no_other():
+    known_issues = (ROOT / "README.md").read_text().partition("## Known issues")[2]
+    named = re.findall(r"\w+", " ".join(re.findall(r"\((`\w+`(?:,\s+`\w+`)*)\)", known_issues)))
+    assert sorted(named) == sorted(script.stem for script in ROOT.glob("tests/known_issues/*/*.py"))
+
+
 def test_the_reference_has_every_public_function_and_class():
     listed = set(re.findall(r"^::: treadle\.(\w+)", (ROOT / "docs/api.md").read_text(), re.MULTILINE))
     assert set(treadle.__all__) - listed == {"Context"}  # Only `init` makes one.

@@ -31,16 +31,16 @@ class _Shared:
     """Stores a value once with `put`, and is unpickled as that value."""
 
     def __init__(self, value: Any, on_freed: Callable[[object], object]) -> None:
-        # Only a contiguous array is read in place, and so is read-only.
-        self._ref = treadle.put(value.copy("A") if _is_view_of_a_file(value) else value)
+        self._is_view_of_a_file = _is_view_of_a_file(value)
+        self._ref = treadle.put(value)
         self.original = weakref.ref(value, on_freed)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return treadle.get, (self._ref,)
+        return _get_read_only if self._is_view_of_a_file else treadle.get, (self._ref,)
 
 
 class _BatchPickler(_Pickler):
-    """Treats a plain array that is a view of a `numpy.memmap` as it does the memmap, as joblib's own backends do."""
+    """Treats any array that is a view of a `numpy.memmap` as it does the memmap, as joblib's own backends do."""
 
     def reducer_override(self, obj: Any) -> Any:
         return (_read_only, (obj.copy("A"),)) if _is_view_of_a_file(obj) else super().reducer_override(obj)
@@ -139,8 +139,10 @@ def _memmap_copy(array: Any, is_private: bool) -> Any:
 
 
 def _is_view_of_a_file(value: Any) -> bool:
-    if (numpy := sys.modules.get("numpy")) is None or type(value) is not numpy.ndarray:
+    if (numpy := sys.modules.get("numpy")) is None or not isinstance(value, numpy.ndarray):
         return False
+    if type(value) is numpy.memmap:
+        return False  # It has a serializer of its own.
     # The base of a view from `as_strided` is not an array, but has the array as its own base.
     while value is not None and not isinstance(value, numpy.memmap):
         value = getattr(value, "base", None)
@@ -150,6 +152,10 @@ def _is_view_of_a_file(value: Any) -> bool:
 def _read_only(array: Any) -> Any:
     array.flags.writeable = False
     return array
+
+
+def _get_read_only(ref: treadle.ObjectRef[Any]) -> Any:
+    return _read_only(treadle.get(ref))
 
 
 def register_treadle() -> None:

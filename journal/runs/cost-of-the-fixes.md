@@ -1,0 +1,28 @@
+# What the fixes for lost data and wrong answers cost
+
+a92818d and a later commit ran in turn on one otherwise idle machine of 32 cores, as release builds. Every answer was
+checked, and was right. The times are in seconds, as medians with their ranges.
+
+| Job | a92818d | After | Commit | Runs of each |
+|---|---|---|---|---|
+| `bench/shuffle.py`, 32 nodes, warm | 3.1 (2.7 to 3.5) | 2.8 (2.5 to 3.1) | ebe0279 | 6 |
+| `bench/shuffle.py`, 1 node | 2.2 (2.0 to 2.3) | 2.0 (2.0 to 2.4) | ebe0279 | 6 |
+| `--form puts`, 32 nodes | 4.8 (4.7 to 8.6) | 4.7 (4.6 to 4.8) | e4747ce | 3 |
+| `bench/tables.py`, 32 nodes | 8.8 (7.9 to 9.5) | 8.3 (8.0 to 8.7) | e4747ce | 3 |
+| `--frames pandas`, 32 nodes | 32 | **50** | e4747ce | 1 |
+
+In `bench/micro.py`, putting and reading a large value fell from 3,930 MiB/s (3,910 to 4,200) to **3,330** (3,300 to
+3,530). The ranges of the other rates overlap.
+
+These are single runs at e4747ce, with nothing to compare them with.
+
+| Nodes | Returns | Puts | Tables |
+|---|---|---|---|
+| 1 | | 3.7 | 7.7 |
+| 400, on the one machine | 9.4 | 9.5 | 32 |
+
+`bench/faults.py kill-on-a-network cut` passed in both forms on 32 nodes. It strikes at a random moment, and the kills
+came 2.2 s into a job of 2.7 s, and 3.5 s into one of 5.1 s.
+
+Each file in `journal/bugs` gives the other costs of its fix. The protocol's version is now 11, so these nodes refuse
+older ones.
