@@ -1,3 +1,4 @@
+# shows: sometimes
 """A node in a control group of 512 MiB is the only way between a reader and the holder of an object of 700 MiB. It must
 not be killed for relaying that object. The control's object has 7 MiB.
 """

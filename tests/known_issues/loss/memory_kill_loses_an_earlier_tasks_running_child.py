@@ -1,3 +1,4 @@
+# shows: sometimes
 """A task submits a long child and hands its ref to an actor. A later task in the same worker leaks memory, and is killed
 for it. The child's result must still come, but it is lost with the worker, since only what is saved can be handed over.
 The control's later task does not leak.

@@ -1,3 +1,4 @@
+# shows: sometimes
 """An actor is busy, on a node in a control group of 512 MiB, while calls with 600 MiB of arguments are queued for it. A
 call to another of its concurrency groups follows, which releases them all from their caller. The node keeps them in
 memory, and the kernel kills the actor or the node. The control makes no call to the other group.

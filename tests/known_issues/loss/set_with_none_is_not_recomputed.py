@@ -1,3 +1,4 @@
+# shows: sometimes
 """A task returns a set of tuples that contain None, and both nodes that hold the result are then killed. The result
 must be computed again on a new node. In Python 3.11 the hash of None is its address, so the set has another order
 there, and its bytes differ. The control has 0 in place of None.

@@ -1,3 +1,4 @@
+# shows: sometimes
 """The only copies of some deterministic results are on a disk that can be written and no longer read. The tasks prefer
 that node, and another is free. Each result must be computed again where it can be read, but the reruns go back to the
 same disk, and `get` raises an error that is not final. The control kills the node, and leaves its disk alone.

@@ -1,3 +1,4 @@
+# shows: sometimes
 """docs/cluster.md says that another user of a node's machine can do only what anyone who reaches its ports can do. But
 those `pip_install_options` that are not URLs, such as `--config-setting`, are on uv's command line while it builds an
 environment. `--control` gives the secret in `env_vars`.
