@@ -29,3 +29,7 @@ Each shutdown makes one more connection, and the exit takes up to 12 s more if n
 ## The test
 
 The tests of paused, frozen and cut-off nodes in `tests/faults/test_job_endings.py`, and the unit tests in `job_history/recorder.rs`.
+
+One case is still open: a job is listed as lost if no surviving node has heard of its end, because its driver exited in
+a partition or the node that confirmed the end died before copying it.
+`tests/known_issues/wrong/finished_job_is_listed_as_lost.py` shows it, and is expected to fail.

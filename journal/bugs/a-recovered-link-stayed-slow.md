@@ -25,3 +25,6 @@ is not covered, so its `put` may still be slow for some seconds after its link h
 
 `test_a_read_is_at_full_speed_again_soon_after_its_slow_link_has_recovered` in `tests/faults/test_slow_machines.py`.
 Without the fix it failed two runs of three, and it can fail only where the machine uses BBR.
+
+One case is still open: the puts of eight remote drivers ended up to 22 s after their link had recovered.
+`tests/known_issues/hang/put_stays_slow_after_its_link_recovers.py` shows it, and is expected to fail.

@@ -24,3 +24,7 @@ owned by a third user, is no longer used unless it is named in `PYTHONPATH`.
 
 `test_workers_do_not_use_what_a_stranger_has_at_the_drivers_path` and the three tests after it in
 `tests/operations/test_local_strangers.py`.
+
+One case is still open: a folder's identity is its inode and its owner's id, so a stranger's folder that matches both is
+taken for the driver's. `tests/known_issues/security/folder_with_the_same_inode_is_trusted.py` shows it, and is expected
+to fail.

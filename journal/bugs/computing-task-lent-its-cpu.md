@@ -24,3 +24,6 @@ processes, still lends its CPU while a future is pending, since that looks exact
 
 `test_a_task_that_computes_beside_a_wait_keeps_its_cpu` and `test_a_task_that_polls_a_future_releases_its_cpu` in
 `tests/scheduling/test_waiting_tasks.py`.
+
+One case is still open: a task that sleeps, or computes in another thread, beside a pending future lends its CPU.
+`tests/known_issues/promise/task_beside_a_future_lends_its_cpu.py` shows it, and is expected to fail.

@@ -26,3 +26,6 @@ outcome be lost.
 
 `test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk` in `tests/faults/test_small_memory.py`, and
 `test_an_exception_that_loses_its_bulk_keeps_its_class` in `tests/api/test_task_errors.py`.
+
+One case is still open: `str` of the `cause` raises if the class's `__str__` looks into a part that has been replaced.
+`tests/known_issues/promise/cut_down_exception_cannot_be_printed.py` shows it, and is expected to fail.

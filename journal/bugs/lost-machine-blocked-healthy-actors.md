@@ -24,3 +24,6 @@ items pile up while its generator runs on. `ActorUnreferenced` is a new message.
 
 The last three tests of `tests/actors/test_actor_resources.py`, which also check the state and the items after the
 silence.
+
+One case is still open: an actor whose owner is back runs calls while the borrower still has its resources.
+`tests/known_issues/promise/actor_shares_what_it_lent.py` shows it, and is expected to fail.

@@ -1,0 +1,59 @@
+"""A deterministic task's result is followed by 300 tasks that each have a closure of 1 MiB, and its only copy is then
+destroyed. The disks have room, so the result must be computed again. The control has only 30 later tasks.
+"""
+
+import random
+import sys
+import time
+import traceback
+
+import treadle
+from drills.waiters import pinned
+from support import KIB, MIB
+from support.fleets import connected_fleet
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+CONTROL = "--control" in sys.argv
+
+
+def noise(seed, size=300 * KIB):
+    return random.Random(seed).randbytes(size)
+
+
+def step(number):
+    table = noise(number, MIB)
+    return treadle.remote(lambda: table[: 300 * KIB])
+
+
+def main():
+    with connected_fleet(2) as fleet:
+        home, holder = fleet.members
+        there = NodeAffinitySchedulingStrategy(holder.node_id, soft=True)
+        oldest = treadle.remote(copies=1, scheduling_strategy=there)(noise).remote("oldest")
+        treadle.wait([oldest], fetch_local=False)
+        later = []
+        for number in range(30 if CONTROL else 300):
+            later.append(pinned(step(number), home).options(copies=1).remote())
+            treadle.wait(later[-1:], fetch_local=False)
+        fleet.restart(holder, "none")
+        deadline = time.monotonic() + 60
+        while time.monotonic() < deadline:
+            try:
+                assert treadle.get(oldest, timeout=40) == noise("oldest")
+                return None
+            except treadle.exceptions.ObjectLostError as error:
+                if error.is_final:
+                    return f"after {len(later)} later tasks, a deterministic task's result is lost for good"
+                time.sleep(1)
+        raise TimeoutError("The result was neither computed again nor lost.")
+
+
+if __name__ == "__main__":
+    try:
+        problem = main()
+    except Exception:
+        traceback.print_exc()
+        print("the set-up failed")
+        sys.exit(2)
+    print(f"BUG: {problem}" if problem else "ok: the result was computed again")
+    sys.exit(1 if problem else 0)
