@@ -20,6 +20,9 @@ The driver's own upload of more than 3.5 MB explains a lag, which then ends only
 
 Giving up on such a link was rejected, because each move would begin a slow but healthy transfer again.
 
+This brought in a bug that is still open: a large read over a slow link with no fault and no proxy now and then gives the
+driver's other waiters an error that is not final. No fix has been tried.
+
 ## The cost
 
 The protocol is unchanged. A healthy link behind a proxy that buffers more than 15 s of data now gives transient errors to
@@ -35,3 +38,4 @@ Failing the reads behind a larger one was tried, and gave an error that the simu
 
 `tests/faults/test_lagging_driver_link.py`, and `neither_bytes_nor_old_answers_hide_that_a_link_lags` in
 `crates/treadle-core/src/owner/session/tests.rs`.
+`tests/known_issues/promise/large_read_on_a_slow_link_fails_other_waiters.py` shows the needless error.
