@@ -20,8 +20,9 @@ The driver's own upload of more than 3.5 MB explains a lag, which then ends only
 
 Giving up on such a link was rejected, because each move would begin a slow but healthy transfer again.
 
-This brought in a bug that is still open: a large read over a slow link with no fault and no proxy now and then gives the
-driver's other waiters an error that is not final. No fix has been tried.
+One bug is still open, and is newer than the one above: a large read over a slow link with no fault and no proxy now and then gives the
+driver's other waiters an error that is not final. At 1 Mbit/s, 7 of 14 reads of 8 MB had not ended after 115 s, though
+such a read takes 64 s. No fix has been tried.
 
 ## The cost
 

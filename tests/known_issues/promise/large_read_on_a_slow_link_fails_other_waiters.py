@@ -1,6 +1,7 @@
 # shows: sometimes
 """A remote driver reads a large value over a slow link that has no fault, while it also waits for a running task. The
-waiter must get the task's result, but it gets an error that is not final. In the control the value is small.
+waiter must get the task's result, but it can get an error that is not final, and the read can stall. In the control the
+value is small.
 """
 
 import faulthandler
@@ -35,7 +36,7 @@ def main():
 
 
 if __name__ == "__main__":
-    faulthandler.dump_traceback_later(130, exit=True)  # One run has hung, at a step that is not known.
+    faulthandler.dump_traceback_later(130, exit=True)  # The read should take 64 s.
     try:
         problem = main()
     except Exception:
