@@ -43,3 +43,35 @@ nondeterministic, and a kill or a silence of 15 s had just happened. The error i
 Without `--basic`, its command passed all seven runs, in 88 to 101 s. One run had two cores, and one had no network or disk
 faults. It keeps `--basic` even so, because the whole load met A or B three times in 79 faults that destroyed copies. Without
 root, seed 1 kills four machines in turn, so the test would fail in about one run of seven. The flag can go once A and B are fixed.
+
+## The repeat at 55dfaa78
+
+These runs were made once, all at the same time, by someone who wrote neither the fixes nor the correction of F. The load
+was between 10 and 91, and the audit measured no starvation. **They were not clean.**
+
+| Commit | Checker | Seed | Seconds | Faults | Requests | Findings |
+|---|---|---|---|---|---|---|
+| 55dfaa78 | The check | 1732 to 1734 | 540 each | 84 | 603,771 | 136 violations, all H: 110 in 1732, 26 in 1733 and none in 1734. |
+| 55dfaa78 | The audit | 1754 | 540 | 21 | 162,911 | D (3 requests), I once, and G once. |
+| 55dfaa78 | The audit | 1755 | 540 | 19 | 157,973 | J (2 requests), and G twice. |
+
+No run had a wrong value, a mixed stream, a damaged file or a call out of order. A, B, C, E and F did not show.
+
+| | Promise | Known before? | What happened |
+|---|---|---|---|
+| H | B15, B17 | No. [Its file](../bugs/one-full-disk-makes-results-unrecoverable.md) | In 1732, 55 deterministic results with one copy were lost for good. Their tasks had been forgotten while other disks had room: 49 when two of five were full, and 6 when only one was. In 1733 a node was out of descriptors for 6 s, and logged that its disk might be full. Twelve results then gave errors that were not final during a partition, and were not computed again. |
+| D | B8, B30 | Yes | A remote driver lost packets for 33 s. Three reads of saved objects got no error, and succeeded after 32 to 34 s. All were asked for before the large read that waited with them. |
+| I | D75 | No | The nodes had 5 stored parts or running tasks 90 s after every ref had been dropped, and none once the jobs had ended. The record does not say which, so there is no script. |
+| J | None, though the audit names D7 and B17 | | An actor's node lost packets for 17 s. Two waits for a ref that it had just returned got an error that was not final, 0.5 s and 1 s after the fault ended, and the next succeeded. The audit's rule is for saved refs. This one had not been reported saved, and D5 allows 5 s. |
+| G | None | | The digests show that all three generators were nondeterministic. Each error followed a kill, a restart or 15 s of silence. |
+
+### The review of F
+
+The correction is right, but **it is not quite as strict**. The new condition implies the old one, so the check goes on at
+the same moment or later. It adds no wait of its own, keeps the limit of a minute, and is stricter about a successor that
+never becomes alive. The documents tell operators to wait for the *new* nodes, which is what it now does.
+
+It differs only while a dead node is listed as alive and its successor is not. The old condition could turn that listing
+into a loss, by chance, and the new one cannot see it. That listing was a real defect, which 48a7798e fixed for a node's
+own predecessor. Only the unit test `a_node_that_joins_never_lists_its_predecessor_as_alive` guards it now. To be as strict,
+the check would also have to report a row that is alive at the restarted node's address with another pid.
