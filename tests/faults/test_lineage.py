@@ -191,6 +191,31 @@ def test_what_is_kept_only_for_reruns_gives_way_when_the_disk_is_full():
                 treadle.get(results[-1])
 
 
+def test_a_full_disk_costs_no_lineage_that_keeps_nothing_on_it():
+    def on(node):
+        there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
+        return treadle.remote(lambda data: data[::-1]).options(copies=1, scheduling_strategy=there)
+
+    need(disk=True)
+    with connected_fleet(2) as fleet:
+        data = os.urandom(256 * KIB)
+        stored = treadle.put(data)
+        treadle.wait([stored])
+        disk = fleet.add_disk(200 * MIB)
+        [doomed], [full] = fleet.start(), fleet.start(dir=disk.path / "node", object_store_memory="4MiB")
+        others = [on(full).remote(bytes(2 * MIB))]
+        treadle.wait(others, fetch_local=False)
+        result = on(doomed).remote(stored)
+        treadle.wait([result], fetch_local=False)
+        disk.fill()
+        for _ in range(16):
+            others.append(on(full).remote(bytes(2 * MIB)))
+            time.sleep(0.5)
+        (disk.path / "filler").unlink()
+        fleet.kill(doomed)
+        assert treadle.get(result, timeout=60) == data[::-1]
+
+
 @pytest.mark.parametrize("size", [1, 200 * KIB], ids=["in a small argument", "in a large argument"])
 def test_a_finished_task_keeps_no_actor_alive(size):
     with connected_fleet(1):

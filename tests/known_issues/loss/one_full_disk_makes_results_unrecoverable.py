@@ -1,7 +1,7 @@
 # also: --descriptors
 # shows: sometimes
-"""One node's disk is full for a few seconds while the others have room. The driver forgets every task that keeps an
-object alive, so a deterministic result whose only copy is later lost with another node is not computed again. With
+"""One node's disk is full for a few seconds while the others have room. The driver forgets the tasks that keep an
+object on it, so a deterministic result whose only copy is later lost with another node is not computed again. With
 `--descriptors` no disk is full, and the node is only out of file descriptors. The control has neither fault.
 """
 
@@ -44,8 +44,9 @@ def main():
         data = bytes(range(256)) * 1000
         others = [on(full, reverse).remote(bytes(SIZE))]
         treadle.wait(others, fetch_local=False)
-        result = on(doomed, reverse).remote(treadle.put(data))
-        treadle.wait([result], fetch_local=False)
+        # Of this many puts, some have a copy on the node that will be full.
+        results = [on(doomed, reverse).remote(treadle.put(data)) for _ in range(20)]
+        treadle.wait(results, num_returns=len(results), fetch_local=False)
         fault = out_of_descriptors(full.pid) if "--descriptors" in sys.argv else filled(disk)
         with contextlib.nullcontext() if CONTROL else fault:
             deadline = time.monotonic() + FULL_S
@@ -54,7 +55,7 @@ def main():
                 time.sleep(0.5)
         fleet.kill(doomed)
         try:
-            assert treadle.get(result, timeout=60) == data[::-1]
+            assert treadle.get(results, timeout=60) == [data[::-1]] * len(results)
         except treadle.exceptions.ObjectLostError as error:
             return f"a deterministic result was not computed again: {error}"
         return None

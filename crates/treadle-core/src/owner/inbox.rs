@@ -164,7 +164,7 @@ impl Owner {
             DamagedPieces { attempt_id, pieces } => recovery.on_damaged_pieces(objects, node, attempt_id, pieces),
             DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(ctx, node, stalled_for, copies),
             CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
-            DiskFull { is_urgent } => tasks.make_room_on_disks(ctx, objects, is_urgent),
+            DiskFull { is_urgent } => tasks.make_room_on_disk(ctx, objects, node, is_urgent),
             DiskRecovered => recovery.on_disk_stall_ended(objects, node),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),

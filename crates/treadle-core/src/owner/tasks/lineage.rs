@@ -7,12 +7,12 @@
 use super::Tasks;
 use super::state::lineage::Needs;
 use super::state::table::{Task, Totals};
-use crate::Set;
 use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
-use crate::protocol::ids::{RecordId, Span};
+use crate::protocol::ids::{NodeId, RecordId, Span};
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::task::Kind;
+use crate::{Map, Set};
 
 /// Beyond this many bytes, not counting long arguments, the oldest tasks are forgotten.
 const MOST_LINEAGE_BYTES: usize = 256 << 20;
@@ -130,11 +130,23 @@ impl Tasks {
         }
     }
 
-    /// A node's disk is full. Forgets the older half of the tasks that keep objects alive, or all of them if `is_urgent`.
-    pub fn make_room_on_disks(&mut self, ctx: &Context, objects: &mut Objects, is_urgent: bool) {
-        let count = self.lineage.holding().len().div_ceil(if is_urgent { 1 } else { 2 });
-        let own = self.lineage.holding().take(count).map(|serial| ctx.own_record(serial));
-        for id in own.chain(self.inherited.wanted().filter(|_| is_urgent)).collect::<Vec<_>>() {
+    /// A node's disk is full. Of the tasks that may keep something alive on it, forgets the older half, or all of them
+    /// if `is_urgent`.
+    pub fn make_room_on_disk(&mut self, ctx: &Context, objects: &mut Objects, node: NodeId, is_urgent: bool) {
+        let mut known = Map::default();
+        let mut may_be_on_node = |span: &Span| {
+            *known.entry(span.record).or_insert_with(|| {
+                let record = objects.get(span.record).filter(|record| !record.has_refs_inside());
+                record.and_then(Record::locations).is_none_or(|locations| locations.all_holders().contains(&node))
+            })
+        };
+        let mut own = Vec::from_iter(self.lineage.holding().map(|serial| ctx.own_record(serial)).filter(|&id| {
+            let needs = self.lineage.get(id.serial).expect("a task that holds something is in the lineage");
+            let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
+            needs.held.iter().chain(nested).any(&mut may_be_on_node)
+        }));
+        own.truncate(own.len().div_ceil(if is_urgent { 1 } else { 2 }));
+        for id in own.into_iter().chain(self.inherited.wanted().filter(|_| is_urgent)).collect::<Vec<_>>() {
             self.give_up_on(ctx, objects, id);
         }
     }
