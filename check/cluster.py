@@ -194,6 +194,11 @@ class Cluster(contextlib.ExitStack):
         """A node that was just killed may still be listed at its successor's address, so the pid must match too."""
         rows = self._ask(machine, "status").get("nodes", [])
         alive = {(row["address"], row["pid"]) for row in rows if row["alive"] and row["state"] == "alive"}
+        own_pid = machine.node.pid if machine.node else None
+        predecessors = {pid for address, pid in alive if address == machine.address} - {own_pid}
+        if predecessors and not self.is_basic:
+            message = f"{machine.name} listed its dead predecessor as alive at {time.time():.2f}"
+            recorder.append(self.history, "nemesis", "surprise", message=message)
         return all(each.node and (each.address, each.node.pid) in alive for each in nodes)
 
     def _ask(self, machine: Machine, *arguments: str) -> dict[str, Any]:

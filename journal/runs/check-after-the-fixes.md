@@ -75,3 +75,6 @@ It differs only while a dead node is listed as alive and its successor is not. T
 into a loss, by chance, and the new one cannot see it. That listing was a real defect, which 48a7798e fixed for a node's
 own predecessor. Only the unit test `a_node_that_joins_never_lists_its_predecessor_as_alive` guards it now. To be as strict,
 the check would also have to report a row that is alive at the restarted node's address with another pid.
+
+After these runs, the check began to report a node that lists its own dead predecessor as alive, which matching by pid
+had hidden. 450aebe9, which forgets less lineage when a disk is full, also came after them.
