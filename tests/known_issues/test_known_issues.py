@@ -49,7 +49,7 @@ def test_a_known_issue(script, flags, tmp_path):
         environment = os.environ | {
             "TREADLE_HOME": home,
             "PATH": os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]]),
-            "PYTHONPATH": os.pathsep.join([str(tmp_path), str(HERE.parent)]),
+            "PYTHONPATH": os.pathsep.join(map(str, [tmp_path, HERE.parent, HERE.parents[1]])),
         }
         command = [*ISOLATED, sys.executable, script, *flags]
         subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, timeout=LIMIT_S, check=True)
