@@ -23,13 +23,9 @@ seconds, and the process's exit waits until it has tried for twelve.
 ## The cost
 
 Each shutdown makes one more connection, and the exit takes up to 12 s more if no node answers. `DriverReport` and
-`Hello::ExitingDriver` changed. A driver whose process has exited without reaching any node leaves its job silent and
-`lost`. No node can tell it from a driver that is still cut off, so only `treadle stop` or the hour of silence may end it.
+`Hello::ExitingDriver` changed. [A later fix](finished-job-was-listed-as-lost.md) covers a driver that exits without
+reaching any node.
 
 ## The test
 
 The tests of paused, frozen and cut-off nodes in `tests/faults/test_job_endings.py`, and the unit tests in `job_history/recorder.rs`.
-
-One case is still open: a job is listed as lost if no surviving node has heard of its end, because its driver exited in
-a partition or the node that confirmed the end died before copying it.
-`tests/known_issues/wrong/finished_job_is_listed_as_lost.py` shows it, and is expected to fail.

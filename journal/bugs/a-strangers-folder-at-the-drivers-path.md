@@ -15,16 +15,17 @@ The driver sends its user and the identity of each folder (`places.py`). A worke
 uses a folder only if it is the very one that the driver has, or if nobody but root, the node's user and the job's user
 can change it or create it. Otherwise it leaves the folder out, and warns the driver.
 
+At first a folder's identity was its inode and its owner's id, which a stranger's folder on another disk could match. It
+now has the names of the user and the group that can write to the folder. If they have none, it has the machine and the
+device.
+
 ## The cost
 
 The job's settings and a submission have new fields. A separate copy of a project, at the same path on each node and
-owned by a third user, is no longer used unless it is named in `PYTHONPATH`.
+owned by a third user, is no longer used unless it is named in `PYTHONPATH`. Nor is a shared folder whose owner is a
+third user with no name.
 
 ## The test
 
-`test_workers_do_not_use_what_a_stranger_has_at_the_drivers_path` and the three tests after it in
+`test_workers_do_not_use_what_a_stranger_has_at_the_drivers_path` and the four tests after it in
 `tests/operations/test_local_strangers.py`.
-
-One case is still open: a folder's identity is its inode and its owner's id, so a stranger's folder that matches both is
-taken for the driver's. `tests/known_issues/security/folder_with_the_same_inode_is_trusted.py` shows it, and is expected
-to fail.

@@ -1,4 +1,4 @@
-# An idle worker keeps an edited package's old code
+# An idle worker kept an edited package's old code
 
 ## How it showed
 
@@ -7,17 +7,20 @@ with those requirements ran the old code.
 
 ## The cause
 
-The digest of a task's requirements covers only what they name, so it did not change, and the idle worker was used
+The digest of a task's requirements covered only what they name, so it did not change, and the idle worker was used
 again. The [sources that uv recorded](environments-reused-by-name.md) are checked only by a new worker.
 
 ## The fix
 
-This bug is open, and no fix was built. Naming the project among the requirements avoids it.
+The digest follows a wheel's metadata, and a project's extras and build requirements, also from inside a `working_dir`.
+Where the submitter cannot see everything that uv will read, as with a `setup.py`, a workspace or a path that only the
+nodes have, it gives the environment a digest that no worker has yet.
 
 ## The cost
 
-None.
+With such requirements, each result of `.options(...)` starts workers of its own. They share the built environment. A
+wheel whose metadata names a place that another user controls is now refused.
 
 ## The test
 
-`tests/known_issues/wrong/idle_worker_keeps_an_edited_package.py`, which is expected to fail.
+`test_an_idle_worker_is_not_used_after_an_edit_to_a_project_that_only_metadata_names`, in `test_fresh_code.py`.

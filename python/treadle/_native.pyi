@@ -106,15 +106,16 @@ def flush() -> None:
     """
 
 def disconnect(
-    error: str | None = None, exit_status: int | None = None, is_exiting: bool = False, must_confirm: bool = False
+    error: str | None = None, exit_status: int | None = None, is_exiting: bool = False, program: str | None = None
 ) -> None:
     """Leaves the cluster within two seconds, and makes blocked calls raise. With no session it does nothing.
 
-    A driver's `error` and `exit_status` go into the job history. With `must_confirm`, a thread goes on trying to have a
-    node confirm that. If the process `is_exiting` and has neither, that is done once its status is known.
+    A driver's `error` and `exit_status` go into the job history. If `program` is given, a thread goes on trying to
+    have a node confirm that. If the process `is_exiting` and has neither, that is done once its status is known.
+    `program` is the path of the `treadle` program, which takes over if the process exits first.
     """
 
-def report_exit_status(status: int, must_confirm: bool) -> None:
+def report_exit_status(status: int, program: str | None) -> None:
     """Gives the job history the status of a process that is about to end without running its exit handlers.
 
     It waits up to twelve seconds for nodes to confirm the process's jobs' endings, and lets no other thread run.

@@ -80,13 +80,34 @@ def test_an_edit_to_a_local_project_or_a_nested_pin_is_installed(shared_cluster,
             assert version_with(shared_cluster, runtime_env) == version
 
 
-def test_an_edit_is_installed_although_only_a_packages_metadata_names_the_project(shared_cluster, tmp_path, home):
-    """A `setup.py` or a workspace names its local dependencies in the same way, which no requirement shows."""
-    app = wheels.wheel(tmp_path / "wheels", "app", "1.0", requires=f"weft @ file://{tmp_path}/project")
+def app_that_needs_weft(folder, form):
+    weft = f"weft @ file://{folder}/project"
+    if form == "wheel":
+        return wheels.wheel(folder / "wheels", "app", "1.0", requires=weft)
+    return wheels.source_project(folder / "app", "app", "", requires=weft)
+
+
+@pytest.mark.parametrize("form", ["wheel", "build"])
+def test_an_edit_is_installed_although_only_a_packages_metadata_names_the_project(shared_cluster, tmp_path, home, form):
+    app = app_that_needs_weft(tmp_path, form)
     for version in ("1.0", "2.0", "2.0", "3.0", "1.0"):
         wheels.source_project(tmp_path / "project", "weft", f"__version__ = '{version}'")
         assert version_with(shared_cluster, {"pip": ["--no-index", app]}) == version
     assert len(list(home.glob("environments/*/bin"))) == 3
+
+
+@pytest.mark.usefixtures("job")
+@pytest.mark.parametrize("is_shipped", [False, True], ids=["in place", "shipped"])
+@pytest.mark.parametrize("form", ["wheel", "build"])
+def test_an_idle_worker_is_not_used_after_an_edit_to_a_project_that_only_metadata_names(tmp_path, form, is_shipped):
+    app = Path(app_that_needs_weft(tmp_path, form))
+    runtime_env = {"pip": ["--no-index", str(app)]}
+    if is_shipped:
+        folder, relative = (app.parent, f"./{app.name}") if form == "wheel" else (app, ".")
+        runtime_env = {"working_dir": folder, "pip": ["--no-index", relative]}
+    for version in ("1.0", "2.0", "1.0"):
+        wheels.source_project(tmp_path / "project", "weft", f"__version__ = '{version}'")
+        assert treadle.get(reader().options(runtime_env=runtime_env).remote()) == version
 
 
 @pytest.mark.parametrize("line", ["-e .", "-r nested.txt"])

@@ -12,6 +12,14 @@ from support.tasks import Keeper
 pytestmark = [pytest.mark.usefixtures("job"), pytest.mark.filterwarnings("ignore::DeprecationWarning")]
 
 
+@pytest.fixture(scope="module", autouse=True)
+def _public_titles():
+    """Lets the shared cluster's workers show names. As an automatic fixture, this runs before that cluster starts."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TREADLE_PUBLIC_TITLES", "1")
+        yield
+
+
 def describe(_instance=None):
     context = treadle.get_runtime_context()
     ids = {name: value.hex() for name, value in context.get().items() if name != "namespace"}

@@ -88,7 +88,7 @@ def test_shutdown_returns_beside_a_frozen_node_and_the_exit_waits_for_the_outcom
 
 @pytest.mark.parametrize("lives_on", [True, False])
 def test_a_job_that_shuts_down_in_a_long_partition_ends_at_the_heal_or_can_be_stopped(lives_on):
-    """A process that has exited can tell nobody, and to the cluster it looks like one that is still cut off."""
+    """To the cluster, a driver that has exited looks like one that is still cut off."""
     need(networked=True)
     with Fleet(networked=True) as fleet:
         [node] = fleet.start(resources="licence=1")
@@ -109,6 +109,32 @@ def test_a_job_that_shuts_down_in_a_long_partition_ends_at_the_heal_or_can_be_st
                 run("stop", ask("jobs", "--address", node.address)["jobs"][0]["job_id"], "--address", node.address)
             outcome = "succeeded" if lives_on else "stopped"
             eventually(lambda: endings(node) == [(outcome, None)] and is_gone(actor), 60)
+
+
+@pytest.mark.parametrize(("fault", "status"), [("partition", 0), ("partition", 3), ("its node dies", 0)])
+def test_a_job_whose_driver_exits_in_a_partition_gets_its_outcome_at_the_heal(fault, status, tmp_path):
+    """Whoever waits for the driver's pipes or for its lock does not wait for the heal."""
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        home, other = fleet.start(2)
+        program = f"""
+            import fcntl, os
+            lock = os.open("{tmp_path}/lock", os.O_CREAT)
+            os.set_inheritable(lock, True)
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            treadle.init({home.address!r}); say("up"); input(); raise SystemExit({status})
+        """
+        with driver(program, fleet.remote_environment()) as job:
+            job.hear()
+            eventually(lambda: endings(other) == [("running", None)])
+            fleet.cut_off(*([home, other] if fault == "partition" else [other]))
+            job.process.communicate("\n", timeout=40)
+            assert job.process.returncode == status
+        subprocess.run(["flock", "--timeout=20", tmp_path / "lock", "true"], check=True)
+        if fault != "partition":
+            fleet.power_off(home.host)
+        fleet.heal()
+        eventually(lambda: endings(other) == [("failed", 3) if status else ("succeeded", None)], 35)
 
 
 @pytest.mark.parametrize(("status", "ending"), [(0, ("succeeded", None)), (3, ("failed", 3))])

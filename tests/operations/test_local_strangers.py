@@ -1,6 +1,7 @@
 """Another user of a node's machine can get nothing run by the node, and can read nothing of its jobs'."""
 
 import ctypes
+import json
 import os
 import secrets
 import shutil
@@ -9,6 +10,7 @@ import sys
 import sysconfig
 import textwrap
 import urllib.request
+from pathlib import Path
 
 import pytest
 
@@ -159,6 +161,21 @@ def test_workers_import_from_the_very_folder_that_their_driver_does(public):
     assert printed == f"(7, '{public}/team')\n"
 
 
+def test_a_strangers_folder_is_not_taken_for_the_drivers_because_it_has_the_same_inode_and_owner(public, sprung):
+    """Each machine's disk is a new tmpfs, and they number their inodes alike."""
+    disk = public / "disk"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "none", disk], check=True)
+    try:
+        plant_module(disk / "nightly/csv.py", sprung)
+        up(SMALL)
+        done = on_a_laptop(disk, f"chown {STRANGER}:{STRANGER} . && cat > job.py && {sys.executable} job.py", job())
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)
+    assert done.stdout == "3\n" and "another user can change" in done.stderr
+    assert not sprung.exists()
+
+
 def test_a_submitted_command_does_not_run_in_a_strangers_folder_at_the_clients_path(public, sprung):
     up(SMALL)
     plant(public / "nightly/job.py", f"open('{sprung}', 'w')")
@@ -275,6 +292,38 @@ def test_no_command_line_shows_the_address_of_a_jobs_index(public, tmp_path, gat
     gate.open()
     assert treadle.get(ref) == "1.0"
     assert "--requirement=-" in seen and password not in seen
+
+
+@pytest.mark.usefixtures("environments")
+def test_a_build_gets_its_settings_and_no_command_line_shows_them(public, tmp_path, gate):
+    secret = secrets.token_hex()
+    odd = f'"{secret}\\\n=é😀'
+    options = [f"--config-setting=licence={secret}", "-C", f"many={odd}", "-Cmany=", "--config-settings", f"{secret}=a"]
+    options += [
+        "--config-settings-package",
+        f"warp:url=https://{secret}",
+        f"--config-settings-package=other:a={secret}",
+    ]
+    pip = {"packages": [wheels.slow_project(tmp_path / "slow", "warp", gate)], "pip_install_options": options}
+    treadle.init(up(SMALL), runtime_env={"pip": pip})
+    ref = treadle.remote(lambda: __import__("warp").__version__).remote()
+    gate.wait_for(1)
+    seen = command_lines()
+    gate.open()
+    assert treadle.get(ref) == "1.0"
+    assert "--requirement=-" in seen and secret not in seen
+    settings = json.loads(Path(f"{gate.path}.settings").read_text())
+    assert settings == {"licence": secret, "many": [odd, ""], secret: "a", "url": f"https://{secret}"}
+
+
+def test_no_command_line_shows_the_name_of_a_function_or_an_actor(public):
+    name = f"plan_{secrets.token_hex(4)}"
+    treadle.init(up(SMALL))
+    actor = treadle.remote(type(name, (), {"look": lambda self: command_lines()})).remote()
+    in_a_call = treadle.get(actor.look.remote())
+    in_a_task = treadle.get(treadle.remote(lambda: command_lines()).options(name=name).remote())
+    assert "treadle::ACTOR" in in_a_call and "treadle::TASK" in in_a_task
+    assert name not in in_a_call + in_a_task
 
 
 def test_a_plain_dashboard_link_does_not_show_what_a_crashed_worker_printed():

@@ -7,9 +7,11 @@ from support.signals import Gate
 
 # The build backend of `slow_project`. It runs in an empty environment, so it repeats what `Gate.hold` does.
 _BACKEND = """
-import os, shutil, time
+import json, os, shutil, time
 
 def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
+    with open({gate!r} + ".settings", "w") as settings:
+        json.dump(config_settings, settings)
     with open({gate!r}, "a") as arrivals:
         print(os.getpid(), file=arrivals)
     while not os.path.exists({opened!r}):
@@ -53,26 +55,32 @@ def wheel(folder: Path, name: str, version: str, *, requires: str = "", ballast:
 
 
 def slow_project(folder: Path, name: str, gate: Gate) -> str:
-    """Makes a source project of version 1.0, each build of which waits at `gate`. Returns the project's path."""
+    """Makes a source project of version 1.0, each build of which waits at `gate`. Returns the project's path.
+
+    A build writes the settings that it was given beside the gate, in a file that ends in `.settings`.
+    """
     made, opened = wheel(folder / "made", name, "1.0"), str(gate.path.with_suffix(".open"))
     (folder / "backend.py").write_text(_BACKEND.format(gate=str(gate.path), opened=opened, wheel=made))
     return _with_pyproject(folder, name)
 
 
-def source_project(folder: Path, name: str, source: str) -> str:
-    """Makes or rewrites a source project of version 1.0, whose one module is in `src`. Returns the project's path."""
+def source_project(folder: Path, name: str, source: str, *, requires: str = "") -> str:
+    """Makes or rewrites a source project of version 1.0, whose one module is in `src`. Returns the project's path.
+
+    Only a build shows what it `requires`, as with a `setup.py`.
+    """
     (folder / "src").mkdir(parents=True, exist_ok=True)
     (folder / f"src/{name}.py").write_text(source)
-    metadata = {path: text for path, text in _files(name, "1.0", name, "").items() if ".dist-info/" in path}
+    metadata = {path: text for path, text in _files(name, "1.0", name, requires).items() if ".dist-info/" in path}
     metadata[f"{name}-1.0.dist-info/RECORD"] = ""
     backend = _SOURCE_BACKEND.format(name=name, wheel=f"{name}-1.0-py3-none-any.whl", metadata=metadata)
     (folder / "backend.py").write_text(backend)
-    return _with_pyproject(folder, name)
+    return _with_pyproject(folder, name, 'dynamic = ["dependencies"]\n' if requires else "")
 
 
-def _with_pyproject(folder: Path, name: str) -> str:
+def _with_pyproject(folder: Path, name: str, more: str = "") -> str:
     (folder / "pyproject.toml").write_text(
-        f'[project]\nname = "{name}"\nversion = "1.0"\n'
+        f'[project]\nname = "{name}"\nversion = "1.0"\n{more}'
         '[build-system]\nrequires = []\nbuild-backend = "backend"\nbackend-path = ["."]\n'
     )
     return str(folder)

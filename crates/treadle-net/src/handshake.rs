@@ -34,7 +34,7 @@ pub enum Hello {
         number: u32,
     },
     Admin,
-    /// A driver that has shut down. It sends its last report, and the node answers whether it has taken that report.
+    /// A driver that has shut down. It sends its last report, and the node answers with a `Receipt`.
     ExitingDriver {
         job: JobId,
     },

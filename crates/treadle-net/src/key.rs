@@ -1,11 +1,15 @@
 //! The cluster key, which is a cluster's only secret. Anyone who has the key can run code on every node.
 
+use std::ffi::OsString;
+use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use aws_lc_rs::{constant_time, hmac};
+use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 use crate::trust::{self, Trust};
@@ -24,8 +28,34 @@ pub(crate) enum Purpose {
     Token,
 }
 
-#[derive(Clone, Debug)]
-pub struct ClusterKey(hmac::Key);
+/// A key can be serialised, so that a process can give it to its own child through a pipe.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Source", into = "Source")]
+pub struct ClusterKey(hmac::Key, Arc<Source>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Source {
+    secret: Vec<u8>,
+    file: Option<OsString>,
+}
+
+impl From<Source> for ClusterKey {
+    fn from(source: Source) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, &source.secret), source.into())
+    }
+}
+
+impl From<ClusterKey> for Source {
+    fn from(key: ClusterKey) -> Self {
+        Arc::unwrap_or_clone(key.1)
+    }
+}
+
+impl fmt::Debug for ClusterKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ClusterKey").finish_non_exhaustive()
+    }
+}
 
 impl ClusterKey {
     /// Returns a random key that no other process has.
@@ -59,7 +89,12 @@ impl ClusterKey {
                 io::Error::other("every user of this machine can read it. Run `chmod 600` on it"),
             ));
         }
-        Ok(Self::from_secret(secret))
+        Ok(Source { secret: secret.to_vec(), file: std::path::absolute(path).ok().map(Into::into) }.into())
+    }
+
+    /// Returns the file from which the key was loaded.
+    pub fn file(&self) -> Option<&Path> {
+        self.1.file.as_ref().map(Path::new)
     }
 
     /// Returns a value that tells clusters apart, and reveals nothing about the key.
@@ -68,7 +103,7 @@ impl ClusterKey {
     }
 
     fn from_secret(secret: &[u8]) -> Self {
-        Self(hmac::Key::new(hmac::HMAC_SHA256, secret))
+        Source { secret: secret.to_vec(), file: None }.into()
     }
 
     pub(crate) fn prove(&self, purpose: Purpose, subject: &[u8]) -> Proof {

@@ -4,14 +4,18 @@
 //! A path is judged by every folder and link on the way to it, because whoever can change one of those can put
 //! something else at the path. A path that does not exist yet is judged by who could create it.
 
-use std::fs::{self, Metadata};
+use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use nix::unistd::{Group, User};
 
+use crate::system;
+
 /// The kernel follows no more links than this in one path.
 const MOST_LINKS: u32 = 40;
+/// The kernel shows this id in place of any user or group that it cannot map.
+const NOBODY: u32 = 65534;
 
 /// Whom a path may depend on, besides root, this process's user and the job's user.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,14 +49,26 @@ pub fn user_name() -> Option<String> {
 }
 
 /// Returns a text that is equal in two processes if `path` leads both to the very same file or folder, on one machine
-/// or on a shared file system. Every machine has a /tmp, so a place that anyone can write to is tied to its machine.
+/// or on a shared file system.
+///
+/// Unrelated file systems repeat each other's inode numbers, so the text also names everyone who can write to the file.
+/// If they have no names, as when anyone can write, the text is tied to this machine and to the file's device.
 pub fn identity(path: &Path) -> Option<String> {
     let file = path.metadata().ok()?;
-    let mut identity = format!("{} {}", file.ino(), file.uid());
-    if file.mode() & libc::S_IWOTH != 0 {
-        identity += &format!(" {} {}", file.dev(), fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim());
+    let place = || Some(format!("{} {}", file.dev(), system::boot_id()?));
+    Some(format!("{} {}", file.ino(), name_writers(&file).or_else(place)?))
+}
+
+fn name_writers(file: &Metadata) -> Option<String> {
+    if file.mode() & libc::S_IWOTH != 0 || file.uid() == NOBODY {
+        return None;
     }
-    Some(identity)
+    let owner = describe_user(file.uid())?;
+    if file.mode() & libc::S_IWGRP == 0 {
+        return Some(owner);
+    }
+    let group = Group::from_gid(file.gid().into()).ok()?.filter(|_| file.gid() != NOBODY)?;
+    Some(format!("{owner}:{} {}", group.gid, group.name))
 }
 
 pub(crate) fn user_id() -> u32 {
@@ -147,6 +163,7 @@ fn has_own_group(file: &Metadata) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::os::unix::fs::{PermissionsExt, symlink};
 
     use super::*;

@@ -11,6 +11,7 @@ import json
 import os
 import re
 import tomllib
+import zipfile
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
@@ -40,6 +41,8 @@ VARIABLES = {
     "--build-constraints": ("UV_BUILD_CONSTRAINT", " "),
     "--config-file": ("UV_CONFIG_FILE", "\n"),
 }
+# Requirements may name the worker's copy of the `working_dir` with this variable, as they do in Ray.
+WORKING_DIR_VARIABLE = "RAY_RUNTIME_ENV_CREATE_WORKING_DIR"
 _ARCHIVES = (".whl", ".zip", ".gz", ".tgz", ".bz2", ".xz", ".zst", ".tar")
 # Builds and other tools write these into a project, and they are no part of its source.
 _BY_PRODUCTS = re.compile(r"build|(.*/)?(\.git|__pycache__|\.\w+_cache|[^/]*\.egg-info)")
@@ -63,6 +66,25 @@ class LocalFile(NamedTuple):
             files = list(_source_files(self.path, self.path, above=()))
         return [(str(file.relative_to(self.path)), _digest_of(file)) for file in files]
 
+    def may_hide_files(self) -> bool:
+        """Whether uv may read files for this one that `named_by` cannot find.
+
+        Only a build shows where the dependencies of a `setup.py` are, for example. And a file that is not on this
+        machine may be on the nodes.
+        """
+        if self.kind == "index" or not os.access(self.path, os.R_OK):
+            return self.kind != "index"
+        if self.path.suffix == ".whl" or (self.kind != "package" and self.path.suffix not in (".toml", ".py", ".cfg")):
+            return False
+        pyproject = self._pyproject()
+        dynamic = pyproject.get("project", {"dynamic": ["dependencies"]}).get("dynamic", [])
+        above = (LocalFile(folder, "package")._pyproject() for folder in (self.path, *self.path.parents))
+        return (
+            any(field.endswith("dependencies") for field in dynamic)
+            or "poetry" in pyproject.get("tool", {})
+            or any("workspace" in each.get("tool", {}).get("uv", {}) for each in above)
+        )
+
     def uv_sources(self) -> dict[str, Any]:
         """Returns the table in which a project tells uv where its dependencies are."""
         return dict(self._pyproject().get("tool", {}).get("uv", {}).get("sources", {}))
@@ -74,6 +96,20 @@ class LocalFile(NamedTuple):
         except (OSError, ValueError):
             return {}  # It is no project, or else uv will say what is wrong with it.
 
+    def _dependencies(self) -> list[str]:
+        """Lists what a wheel or a project says that it needs, with any of its extras or for its build."""
+        if self.path.suffix == ".whl":
+            try:
+                with zipfile.ZipFile(self.path) as wheel:
+                    names = (name for name in wheel.namelist() if re.fullmatch(r"[^/]+\.dist-info/METADATA", name))
+                    headers = re.split(r"\r?\n\r?\n", wheel.read(next(names, "")).decode(errors="replace"))[0]
+            except (OSError, KeyError, zipfile.BadZipFile):
+                return []  # uv will say what is wrong with it.
+            return re.findall(r"^Requires-Dist:(.*)", headers, re.MULTILINE | re.IGNORECASE)
+        project, build = (self._pyproject().get(table, {}) for table in ("project", "build-system"))
+        extras = (line for lines in project.get("optional-dependencies", {}).values() for line in lines)
+        return [*project.get("dependencies", []), *extras, *build.get("requires", [])]
+
     def _named_inside(self, variables: Mapping[str, str], start: str) -> Iterator[LocalFile]:
         if self.kind == "requirements" and os.access(self.path, os.R_OK) and self.path.is_file():
             yield from _named_in(
@@ -81,8 +117,7 @@ class LocalFile(NamedTuple):
             )
         if self.kind in ("package", "requirements"):
             folder = self.path if os.path.isdir(self.path) else self.path.parent
-            dependencies = self._pyproject().get("project", {}).get("dependencies", [])
-            yield from _named_in(dependencies, {**variables, "PROJECT_ROOT": str(folder)}, folder, start)
+            yield from _named_in(self._dependencies(), {**variables, "PROJECT_ROOT": str(folder)}, folder, start)
             for sources in self.uv_sources().values():
                 for source in sources if isinstance(sources, list) else [sources]:
                     if "path" in source:

@@ -36,21 +36,22 @@ class Requirements(NamedTuple):
         check = bool(settings.get(f"{field}_check"))
         return Requirements(field, lines, list(options), check, timeout) if lines else None
 
-    def with_local_digest(self, has_working_dir: bool) -> Requirements:
+    def with_local_digest(self, working_dir: str | None, env_vars: Mapping[str, str]) -> Requirements:
         """Adds a digest of the files that these requirements name on this machine, other than in a `working_dir`.
 
         A worker keeps the packages that it started with, so a task whose files have changed must not look as if it had
-        the same environment.
+        the same environment. If this process cannot see all of those files, the digest is one that no worker has yet.
         """
         import hashlib
 
         from treadle._runtime_env import local_files
 
-        # A relative path starts in the `working_dir`, if there is one, so it is made to lead nowhere.
-        files = local_files.named_by(
-            self.lines, self.options, os.environ, os.devnull if has_working_dir else os.getcwd()
-        )
-        contents = [file.contents() for file in files]
+        start = working_dir or os.getcwd()
+        variables = {**os.environ, **env_vars, local_files.WORKING_DIR_VARIABLE: start}
+        files = local_files.named_by(self.lines, self.options, variables, start)
+        if any(file.may_hide_files() for file in files):
+            return self._replace(local_digest=os.urandom(16).hex())
+        contents = [file.contents() for file in files if not (working_dir and file.path.is_relative_to(working_dir))]
         return self._replace(
             local_digest=hashlib.sha256(repr(contents).encode()).hexdigest()[:32] if any(contents) else ""
         )

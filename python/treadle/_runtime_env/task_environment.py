@@ -80,8 +80,8 @@ def template_keywords(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) 
         packed = PackedRuntimeEnv.of(runtime_env)
         setup = packed.laid_over(setup, refs)
         if packed.requirements is not None:
-            has_working_dir = any(package.is_working_dir for package in setup.code_packages)
-            setup = setup._replace(requirements=packed.requirements.with_local_digest(has_working_dir))
+            working_dir = setup.runtime_env().get("working_dir")
+            setup = setup._replace(requirements=packed.requirements.with_local_digest(working_dir, setup.env_vars))
     return {
         "environment": b"" if setup == job else setup.encode_environment(),
         "installs_packages": setup.requirements is not None,

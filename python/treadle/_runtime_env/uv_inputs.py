@@ -1,7 +1,8 @@
 """Works out all that uv is given for one build, and all that it may read.
 
 Left to itself, uv looks for settings and workspaces in every folder above a project, which includes /tmp. It must read
-only what the job, the node's user or root controls, and its command line, which every user can see, must hold no URL.
+only what the job, the node's user or root controls, and its command line, which every user can see, must hold no URL
+and no setting for a build.
 """
 
 from __future__ import annotations
@@ -14,11 +15,11 @@ import sys
 from pathlib import Path
 
 from treadle._runtime_env import local_files
+from treadle._runtime_env.build_settings import BuildSettings
+from treadle._runtime_env.local_files import WORKING_DIR_VARIABLE
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 
-# Requirements may name the worker's copy of the `working_dir` with this variable, as they do in Ray.
-_WORKING_DIR_VARIABLE = "RAY_RUNTIME_ENV_CREATE_WORKING_DIR"
 _SETTINGS_FILES = ("uv.toml", "pyproject.toml")
 # uv, and the programs that it starts, read settings and cached packages from these folders.
 _FOLDER_VARIABLES = ("HOME", "XDG_CONFIG_HOME", "XDG_CONFIG_DIRS", "UV_CACHE_DIR")
@@ -36,12 +37,13 @@ class UvInputs:
     def __init__(self, requirements: Requirements, working_dir_digest: str | None, places: Places) -> None:
         self._requirements, self._working_dir_digest, self._places = requirements, working_dir_digest, places
         self._folder = Path.cwd()
-        self._variables = {**os.environ, _WORKING_DIR_VARIABLE: str(self._folder), "UV_NO_EDITABLE": "1"}
-        options = [each.replace(f"${{{_WORKING_DIR_VARIABLE}}}", str(self._folder)) for each in requirements.options]
+        self._variables = {**os.environ, WORKING_DIR_VARIABLE: str(self._folder), "UV_NO_EDITABLE": "1"}
+        options = [each.replace(f"${{{WORKING_DIR_VARIABLE}}}", str(self._folder)) for each in requirements.options]
         self._files = local_files.named_by(requirements.lines, options, self._variables, str(self._folder))
         self.lines = [_EDITABLE.sub("", line) for line in requirements.lines]
         self.install_options: list[str] = []
-        self._take_options(options)
+        self._build_settings = BuildSettings(options)
+        self._take_options(self._build_settings.options)
         self._check_files()
         self.common_options, self._settings_files = self._choose_settings()
 
@@ -79,7 +81,7 @@ class UvInputs:
         # knows a local package by its path and its time, so that cache must not have such packages either.
         if "UV_CACHE_DIR" not in variables or any(file.kind in ("package", "links") for file in self._files):
             variables["UV_CACHE_DIR"] = str(scratch)
-        return variables
+        return variables | self._build_settings.prepare(scratch, variables)
 
     def _take_options(self, options: list[str]) -> None:
         """Moves each URL, since it may hold a password, from the command line to a variable or to the requirements."""

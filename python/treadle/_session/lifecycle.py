@@ -27,6 +27,8 @@ if TYPE_CHECKING:
     from treadle._daemon import Node
     from treadle._session.worker_output import OutputPrinter
 
+# This is `_daemon.PROGRAM`. That module is slow to import, and cannot be imported while the interpreter is ending.
+_PROGRAM = os.path.join(os.path.dirname(os.path.abspath(_native.__file__)), "bin", "treadle")
 # These keywords configure Ray's Python logger. Treadle has none, so it accepts and ignores them.
 _LOGGING = {"configure_logging", "logging_format", "logging_level"}
 _UNSUPPORTED = {
@@ -262,7 +264,7 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
         if _native.is_connected() and _native.identity()["is_worker"]:
             return
         error, exit_status = job_ending.describe(_driver.exiting)
-        _native.disconnect(error, exit_status, _driver.exiting, must_confirm=_driver.embedded is None)
+        _native.disconnect(error, exit_status, _driver.exiting, _program_for_last_report())
         _reset_caches()
         output_printer, _driver.output_printer = _driver.output_printer, None
         if output_printer is not None:
@@ -288,7 +290,12 @@ def _leave_at_exit() -> None:
 
 
 def _report_exit_status(status: int) -> None:
-    _native.report_exit_status(status, must_confirm=_driver.embedded is None)
+    _native.report_exit_status(status, _program_for_last_report())
+
+
+def _program_for_last_report() -> str | None:
+    """An embedded node keeps no history, so it need not confirm how the job has ended."""
+    return _PROGRAM if _driver.embedded is None else None
 
 
 def _forget_parent() -> None:

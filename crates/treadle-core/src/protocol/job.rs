@@ -46,6 +46,17 @@ pub struct DriverReport {
     pub awaits_exit_status: bool,
 }
 
+/// A node's answer to a driver's last report. In each case the node has recorded the report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Receipt {
+    /// The record would survive the loss of this node, or the cluster has no other node.
+    Safe,
+    /// The record has not yet reached another node, or another machine if the cluster has one.
+    OnlyHere,
+    /// The node is leaving, so the driver should try another.
+    Leaving,
+}
+
 /// How a driver's program, or a submitted command, ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobEnding {

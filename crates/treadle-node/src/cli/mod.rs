@@ -9,6 +9,7 @@ mod history;
 mod history_folder;
 mod jobs;
 mod labels;
+mod last_report;
 mod launcher_socket;
 mod logging;
 mod logs;
@@ -58,6 +59,8 @@ Environment:
   TREADLE_ADDRESS   the cluster that drivers and commands use [default: the latest on this machine]
   TREADLE_KEY_FILE  the key of a cluster that is not on this machine
   TREADLE_JOB_NAME  what a driver calls its job [default: the name of its script]
+  TREADLE_PUBLIC_TITLES
+                    if 1, `ps` shows every user which functions a node is running
   TREADLE_LOG       how much nodes log: error, warn, info or debug [default: info]";
 
 /// Runs Python tasks and actors on a cluster
@@ -93,6 +96,8 @@ pub enum Command {
     },
     /// Print a script that completes commands in your shell
     Completions { shell: clap_complete::Shell },
+    #[command(hide = true)]
+    LastReport,
 }
 
 impl Command {
@@ -111,6 +116,7 @@ impl Command {
             Self::Prometheus(prometheus) => prometheus.run(),
             Self::Drain(drain) => drain.run(),
             Self::Down(down) => down.run(),
+            Self::LastReport => last_report::run(),
             Self::Key { file } => {
                 ClusterKey::create(&file)?;
                 say(format_args!("Wrote {}. Copy it to each machine, and keep it secret.", file.display()))

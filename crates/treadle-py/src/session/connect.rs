@@ -14,6 +14,7 @@ use treadle_core::owner::Owner;
 use treadle_core::protocol::ids::{JobId, OwnerId};
 use treadle_core::protocol::job::JobEnding;
 use treadle_core::protocol::task::Job;
+use treadle_net::courier::Courier;
 use treadle_net::discovery::{AUTO, Home};
 use treadle_net::{ClusterKey, Connection, Error, Hello};
 
@@ -156,16 +157,21 @@ pub fn flush(py: Python<'_>) {
 }
 
 #[pyfunction]
-#[pyo3(signature = (error=None, exit_status=None, is_exiting=false, must_confirm=false))]
-pub fn disconnect(py: Python<'_>, error: Option<&str>, exit_status: Option<i32>, is_exiting: bool, must_confirm: bool) {
+#[pyo3(signature = (error=None, exit_status=None, is_exiting=false, program=None))]
+pub fn disconnect(
+    py: Python<'_>,
+    error: Option<&str>,
+    exit_status: Option<i32>,
+    is_exiting: bool,
+    program: Option<PathBuf>,
+) {
     let Some(session) = existing() else { return };
     let awaits_exit_status =
-        CAN_AWAIT_EXIT_STATUS && must_confirm && is_exiting && (error, exit_status) == (None, None);
+        CAN_AWAIT_EXIT_STATUS && program.is_some() && is_exiting && (error, exit_status) == (None, None);
     let leave = |owner: &mut Owner| {
-        let last_report =
-            report_ending(&session, owner, (!awaits_exit_status).then(|| JobEnding::new(error, exit_status)));
+        let courier = report_ending(&session, owner, (!awaits_exit_status).then(|| JobEnding::new(error, exit_status)));
         owner.leave();
-        last_report.filter(|_| must_confirm)
+        Some(LastReport { courier: courier?, program: program? })
     };
     // A job that has been stopped has no goodbye to say.
     let last_report = session.apply_drops().and_then(|()| session.with(leave)).ok().flatten();
@@ -185,19 +191,20 @@ pub fn disconnect(py: Python<'_>, error: Option<&str>, exit_status: Option<i32>,
 
 /// This keeps the GIL, so that no other thread's Python code runs in a process that has been told to end at once.
 #[pyfunction]
-pub fn report_exit_status(status: i32, must_confirm: bool) {
-    if let Some(session) = existing().filter(|_| must_confirm) {
-        let last_report = session.with(|owner| report_ending(&session, owner, None));
-        last_report.ok().flatten().and_then(LastReport::deliver);
+pub fn report_exit_status(status: i32, program: Option<PathBuf>) {
+    if let Some((session, program)) = existing().zip(program)
+        && let Ok(Some(courier)) = session.with(|owner| report_ending(&session, owner, None))
+    {
+        LastReport { courier, program }.deliver();
     }
     last_report::finish_with_exit_status(status);
 }
 
 /// Returns `None` in a worker.
-fn report_ending(session: &Session, owner: &mut Owner, ending: Option<JobEnding>) -> Option<LastReport> {
+fn report_ending(session: &Session, owner: &mut Owner, ending: Option<JobEnding>) -> Option<Courier> {
     let (report, failover) = (owner.report_ending(ending)?, session.failover.as_ref()?);
     let addresses = failover.addresses(owner.node(), owner.known_members());
-    Some(LastReport { job: JobId { driver: owner.id() }, report, key: failover.key().clone(), addresses })
+    Some(Courier { job: JobId { driver: owner.id() }, report, key: failover.key().clone(), addresses })
 }
 
 #[pyfunction]

@@ -1,31 +1,31 @@
-//! Makes sure that some node knows how a driver has ended.
+//! Makes sure that the cluster knows how a driver has ended.
 //!
 //! The driver's own link confirms nothing that is sent as it closes, and its node may be paused or cut off just then. So
-//! a thread sends the last report again over a new connection, to one node after another, until a node confirms it. That
-//! node also ends the job. The thread goes on after `shutdown` has returned, and the process waits for it as it exits.
+//! a thread has a [`Courier`] send the last report again. The node that takes it also ends the job. The thread goes on
+//! after `shutdown` has returned, and the process waits for it as it exits. If the report is still not safe then, the
+//! process leaves a small one behind to go on trying.
 //!
 //! A script that calls `sys.exit(1)` shuts down in an `atexit` handler, and Python does not show such handlers the
 //! status. glibc does show the status to its own handlers, which run after the interpreter has ended, so the report of
 //! such a script waits until then.
 
 use std::ffi::{c_int, c_void};
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Condvar, Mutex, Once};
 use std::time::{Duration, Instant};
 use std::{mem, process, ptr, thread};
 
-use treadle_core::protocol::ids::JobId;
-use treadle_core::protocol::job::{DriverReport, JobEnding};
-use treadle_core::protocol::timing::{FAILOVER_DIAL_LIMIT, FORGET_AFTER, GIVE_UP_AFTER};
-use treadle_net::discovery::Home;
-use treadle_net::{ClusterKey, Error, Hello};
+use treadle_core::protocol::job::JobEnding;
+use treadle_core::protocol::wire;
+use treadle_net::courier::Courier;
 
 use crate::sync::lock;
 
-/// An exit waits until a report has been tried for this long, which outlasts a harmless pause or partition.
+/// An exit waits until a node has the report, or for this long, which outlasts a harmless pause or partition.
 const HOLD_UP_EXIT_FOR: Duration = Duration::from_secs(12);
-const PAUSE_AFTER_ROUND: Duration = Duration::from_millis(200);
-const PAUSE_AFTER_LATE_ROUND: Duration = Duration::from_secs(2);
 /// Whether the C library shows exit handlers the status.
 pub const CAN_AWAIT_EXIT_STATUS: bool = cfg!(target_env = "gnu");
 
@@ -45,31 +45,42 @@ enum Unconfirmed {
 
 #[derive(Debug)]
 pub struct LastReport {
-    pub job: JobId,
-    pub report: DriverReport,
-    pub key: ClusterKey,
-    /// The addresses to try, best first.
-    pub addresses: Vec<String>,
+    pub courier: Courier,
+    /// The `treadle` program, which takes the report over if this process exits too soon.
+    pub program: PathBuf,
 }
 
 #[derive(Debug)]
 pub struct Delivery {
+    last_report: LastReport,
     began_at: Instant,
-    has_ended: Mutex<bool>,
-    ended: Condvar,
+    stage: Mutex<Stage>,
+    advanced: Condvar,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Unheard,
+    /// A node has the report, but could not copy it.
+    Recorded,
+    Ended,
 }
 
 impl Delivery {
+    /// Waits until a node has the report, or until no node ever will.
     pub fn wait_until(&self, deadline: Instant) {
         let time_left = deadline.saturating_duration_since(Instant::now());
-        drop(self.ended.wait_timeout_while(lock(&self.has_ended), time_left, |has_ended| !*has_ended));
+        drop(self.advanced.wait_timeout_while(lock(&self.stage), time_left, |stage| *stage == Stage::Unheard));
     }
-}
 
-/// A way to a node. A node on this machine has a Unix socket for as long as it runs.
-struct Route {
-    address: String,
-    socket: Option<PathBuf>,
+    fn advance_to(&self, stage: Stage) {
+        *lock(&self.stage) = stage;
+        self.advanced.notify_all();
+    }
+
+    fn has_ended(&self) -> bool {
+        *lock(&self.stage) == Stage::Ended
+    }
 }
 
 impl LastReport {
@@ -80,67 +91,35 @@ impl LastReport {
         // SAFETY: the handler ignores its argument, and Python never unloads an extension.
         ONCE.call_once(|| _ = unsafe { on_exit(at_exit, ptr::null_mut()) });
         let mut unconfirmed = lock(&UNCONFIRMED);
-        // A delivery that has no other reference has ended.
-        unconfirmed.retain(|(_, it)| !matches!(it, Unconfirmed::UnderWay(it) if Arc::strong_count(it) == 1));
-        if self.report.awaits_exit_status {
+        // A forked child must not touch its parent's deliveries, whose locks may have been held at the fork.
+        unconfirmed
+            .retain(|(pid, it)| *pid == process::id() && !matches!(it, Unconfirmed::UnderWay(it) if it.has_ended()));
+        if self.courier.report.awaits_exit_status {
             unconfirmed.push((process::id(), Unconfirmed::AwaitingExitStatus(self.into())));
             return None;
         }
-        let delivery = self.begin_delivery()?;
+        let delivery = self.begin_delivery();
         unconfirmed.push((process::id(), Unconfirmed::UnderWay(delivery.clone())));
         Some(delivery)
     }
 
-    fn begin_delivery(self) -> Option<Arc<Delivery>> {
-        let delivery = Arc::new(Delivery { began_at: Instant::now(), has_ended: false.into(), ended: Condvar::new() });
+    fn begin_delivery(self) -> Arc<Delivery> {
+        let (stage, advanced) = (Stage::Unheard.into(), Condvar::new());
+        let delivery = Arc::new(Delivery { last_report: self, began_at: Instant::now(), stage, advanced });
         let shared = delivery.clone();
         let send = move || {
-            self.send_until_confirmed();
-            *lock(&shared.has_ended) = true;
-            shared.ended.notify_all();
+            shared.last_report.courier.clone().deliver(|| shared.advance_to(Stage::Recorded));
+            shared.advance_to(Stage::Ended);
         };
-        thread::Builder::new().name("treadle-goodbye".into()).spawn(send).ok().map(|_| delivery)
+        // Without a thread, the report is left to another process at the exit.
+        let _ = thread::Builder::new().name("treadle-goodbye".into()).spawn(send);
+        delivery
     }
 
-    /// Gives up when every node has refused, or when the cluster would have ended the silent job by itself.
-    fn send_until_confirmed(mut self) {
-        // This counts as one more move, so that the report wins over whatever the driver's own node has concluded.
-        self.report.moves += 1;
-        let (began_at, mut time_limit, home) = (Instant::now(), FAILOVER_DIAL_LIMIT, Home::open().ok());
-        let socket_of = |address: &str| Some(home.as_ref()?.find(address).ok()??.socket);
-        // Most reports are confirmed at the first address, so the others are looked up only when their turn comes.
-        let addresses = mem::take(&mut self.addresses).into_iter();
-        let mut routes: Box<dyn Iterator<Item = Route>> =
-            Box::new(addresses.map(|address| Route { socket: socket_of(&address), address }));
-        loop {
-            let mut unanswered = Vec::new();
-            for route in routes {
-                match self.send_by(&route, time_limit) {
-                    Ok(true) => return,
-                    Err(error) if !error.is_refused() && !error.is_mismatch() => unanswered.push(route),
-                    Ok(false) | Err(_) => {}
-                }
-            }
-            if unanswered.is_empty() || began_at.elapsed() > FORGET_AFTER {
-                return;
-            }
-            (routes, time_limit) = (Box::new(unanswered.into_iter()), GIVE_UP_AFTER.min(2 * time_limit));
-            let is_late = began_at.elapsed() > HOLD_UP_EXIT_FOR;
-            thread::sleep(if is_late { PAUSE_AFTER_LATE_ROUND } else { PAUSE_AFTER_ROUND });
-        }
-    }
-
-    fn send_by(&self, route: &Route, time_limit: Duration) -> treadle_net::Result<bool> {
-        let hello = Hello::ExitingDriver { job: self.job };
-        let connect_locally =
-            |socket: &PathBuf| treadle_net::connect_unix(socket, &self.key, hello.clone(), time_limit);
-        let mut connection = match route.socket.as_ref().map(connect_locally) {
-            None | Some(Err(Error::Unreachable { .. })) => {
-                treadle_net::connect_tls(&route.address, &self.key, hello, time_limit)?
-            }
-            Some(connected) => connected?,
-        };
-        connection.request(&self.report, time_limit)
+    fn leave_to_another_process(&self) -> io::Result<()> {
+        let mut command = Command::new(&self.program);
+        command.arg("last-report").process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        command.spawn()?.stdin.ok_or(io::ErrorKind::BrokenPipe)?.write_all(&wire::to_bytes(&self.courier))
     }
 }
 
@@ -152,15 +131,19 @@ pub fn finish_with_exit_status(status: i32) {
         return;
     }
     let under_way = move |(_, unconfirmed)| match unconfirmed {
-        Unconfirmed::UnderWay(delivery) => Some(delivery),
+        Unconfirmed::UnderWay(delivery) => delivery,
         Unconfirmed::AwaitingExitStatus(mut last) => {
             let ending = JobEnding::new(None, Some(status & 0xff).filter(|&status| status != 0));
-            (last.report.ending, last.report.awaits_exit_status) = (Some(ending), false);
+            (last.courier.report.ending, last.courier.report.awaits_exit_status) = (Some(ending), false);
             last.begin_delivery()
         }
     };
-    let deliveries: Vec<_> = own.into_iter().filter_map(under_way).collect();
-    deliveries.iter().for_each(|delivery| delivery.wait_until(delivery.began_at + HOLD_UP_EXIT_FOR));
+    for delivery in own.into_iter().map(under_way).collect::<Vec<_>>() {
+        delivery.wait_until(delivery.began_at + HOLD_UP_EXIT_FOR);
+        if !delivery.has_ended() {
+            let _ = delivery.last_report.leave_to_another_process();
+        }
+    }
 }
 
 extern "C" fn at_exit(status: c_int, _: *mut c_void) {

@@ -79,12 +79,11 @@ pub fn serve<'py>(
     let mut dispatch_cache = DispatchCache::default();
     // SAFETY: a process runs its main loop only once.
     let mut title = unsafe { ProcessTitle::take_over() };
-    let mut idle_title = "IDLE".to_owned();
     loop {
         let step = session.block_on(py, NEVER, |state, _| {
             let step = next(state);
             if matches!(step, Poll::Pending(_)) {
-                title.set(&idle_title);
+                title.show_idle();
             }
             step
         })?;
@@ -93,11 +92,7 @@ pub fn serve<'py>(
                 if assignment.ends_window {
                     session.flush();
                 }
-                let Template { kind, name, .. } = &*assignment.template;
-                title.set(name);
-                if *kind == Kind::Actor {
-                    idle_title = name.trim_end_matches(".__init__").to_owned();
-                }
+                title.show_running(&assignment.template);
                 let task = Bound::new(py, Task::new(&session, assignment, cancellation))?;
                 match dispatch_cache.find(&task, dispatch) {
                     Ok(Some(function)) => Task::run(&task, &function)?,

@@ -1,12 +1,17 @@
-//! Sets the worker's process title, so that `ps` and `top -c` show which task the worker is running.
+//! Sets the worker's process title, so that `ps` and `top -c` show what the worker is doing.
+//!
+//! Linux shows a title to every user of the machine, so it has the names of functions only if the operator allows that.
 //!
 //! Linux reads a process's command line from the memory that first held its arguments, so the title is written there.
 //! That takes no system call, which matters because a worker may go idle after every task. Python has its own copy of
 //! the arguments. The environment, which follows them in memory, is left alone.
 
-use std::fs;
+use std::{env, fs};
+
+use treadle_core::protocol::task::{Kind, Template};
 
 const PREFIX: &str = "treadle::";
+const ALLOWS_NAMES: &str = "TREADLE_PUBLIC_TITLES";
 /// The position of `arg_start` among the fields of `/proc/self/stat` that follow the command's name. `arg_end` is next.
 const ARG_START_FIELD: usize = 45;
 
@@ -14,6 +19,8 @@ const ARG_START_FIELD: usize = 45;
 pub struct ProcessTitle {
     /// The memory that held the arguments. It is empty if `/proc` does not say where that memory is.
     memory: &'static mut [u8],
+    shows_names: bool,
+    when_idle: String,
 }
 
 impl ProcessTitle {
@@ -23,18 +30,35 @@ impl ProcessTitle {
     ///
     /// No other `ProcessTitle` may exist in this process.
     pub unsafe fn take_over() -> Self {
-        let Some((start, end)) = argument_addresses() else { return Self { memory: &mut [] } };
-        // SAFETY: the kernel mapped this range, writable, for the whole life of the process, and the caller promises
-        // that nothing else writes to it.
-        let memory =
-            unsafe { std::slice::from_raw_parts_mut(std::ptr::with_exposed_provenance_mut(start), end - start) };
-        Self { memory }
+        let memory = argument_addresses().map_or(&mut [][..], |(start, end)| {
+            // SAFETY: the kernel mapped this range, writable, for the whole life of the process, and the caller promises
+            // that nothing else writes to it.
+            unsafe { std::slice::from_raw_parts_mut(std::ptr::with_exposed_provenance_mut(start), end - start) }
+        });
+        let shows_names = env::var_os(ALLOWS_NAMES).is_some_and(|value| value == "1");
+        Self { memory, shows_names, when_idle: "IDLE".to_owned() }
+    }
+
+    pub fn show_running(&mut self, template: &Template) {
+        let name = match template.kind {
+            _ if self.shows_names => &*template.name,
+            Kind::Function => "TASK",
+            Kind::Actor | Kind::Method => "ACTOR",
+        };
+        if template.kind == Kind::Actor {
+            self.when_idle = name.trim_end_matches(".__init__").to_owned();
+        }
+        Self::write(self.memory, name);
+    }
+
+    pub fn show_idle(&mut self) {
+        Self::write(self.memory, &self.when_idle);
     }
 
     /// Shows `activity`, or as much of it as fits.
-    pub fn set(&mut self, activity: &str) {
+    fn write(memory: &mut [u8], activity: &str) {
         // The last byte stays zero. Otherwise Linux would take the title to continue into the environment.
-        let Some((_, room)) = self.memory.split_last_mut() else { return };
+        let Some((_, room)) = memory.split_last_mut() else { return };
         room.fill(0);
         room.iter_mut().zip(PREFIX.bytes().chain(activity.bytes())).for_each(|(place, byte)| *place = byte);
     }

@@ -21,11 +21,12 @@ use tokio::time::{sleep, timeout};
 use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, JobState, Milestone, Query, Recorder, Version};
 use treadle_core::node::{Event, JobEvent, JobRecordCopies};
 use treadle_core::protocol::ids::{JobId, NodeId};
-use treadle_core::protocol::job::JobOrigin;
+use treadle_core::protocol::job::{JobOrigin, Receipt};
 use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::progress::exception_line;
 use treadle_core::protocol::timing::GIVE_UP_AFTER;
 use treadle_net::Link;
+use treadle_net::courier::TIME_TO_COPY;
 
 pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
@@ -226,7 +227,7 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
     }
 }
 
-/// Records how a driver has ended, and ends its job. The driver looks for another node if this one is leaving.
+/// Records how a driver has ended, and ends its job. The driver goes on trying until the record is safe.
 pub(super) async fn take_last_report(mut link: Link, context: Arc<Context>, job: JobId) -> Option<()> {
     let mut reports = Vec::new();
     while reports.is_empty() {
@@ -234,7 +235,35 @@ pub(super) async fn take_last_report(mut link: Link, context: Arc<Context>, job:
     }
     context.jobs.on_event(job, JobEvent::Reported(reports.pop()?));
     context.inbox.send(Event::DriverLeft(job.driver)).await;
-    admin::send(&mut link, &!is_leaving(&context).await).await
+    let receipt = match timeout(TIME_TO_COPY, await_second_copy(&context)).await {
+        _ if is_leaving(&context).await => Receipt::Leaving,
+        Ok(Some(())) => Receipt::Safe,
+        Ok(None) | Err(_) => Receipt::OnlyHere,
+    };
+    admin::send(&mut link, &receipt).await
+}
+
+/// Waits until the table as it is now would survive this node, and this machine if the cluster has another. A node that
+/// is alone has only its disk. Returns `None` at once if the nodes that could take a copy are all silent.
+async fn await_second_copy(context: &Context) -> Option<()> {
+    let (me, mut copies) = (context.member.id, context.jobs.copies.subscribe());
+    let changed_at = copies.borrow().changed_at;
+    let mut others = context.inbox.membership().await?;
+    others.retain(|it| {
+        it.member.id != me && matches!(it.status, MemberStatus::Alive | MemberStatus::Degraded | MemberStatus::Silent)
+    });
+    if others.is_empty() {
+        let _ = timeout(TIME_TO_COPY / 2, context.jobs.await_saved()).await;
+        return Some(());
+    }
+    if others.iter().any(|it| it.member.id.machine() != me.machine()) {
+        others.retain(|it| it.member.id.machine() != me.machine());
+    }
+    others.iter().find(|it| it.status.is_running())?;
+    let is_copied = |copies: &JobRecordCopies| {
+        others.iter().any(|it| copies.complete_at.get(&it.member.id).is_some_and(|&at| Some(at) >= changed_at))
+    };
+    copies.wait_for(is_copied).await.ok().map(drop)
 }
 
 async fn is_leaving(context: &Context) -> bool {

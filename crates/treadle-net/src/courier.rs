@@ -1,0 +1,84 @@
+//! Carries a driver's last report to the cluster, over new connections, until it is safe from the loss of any one node.
+//!
+//! A [`Courier`] can be written to a pipe, so that another process can go on where the driver's had to stop.
+
+use std::mem;
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::job::{DriverReport, Receipt};
+use treadle_core::protocol::timing::{FAILOVER_DIAL_LIMIT, FORGET_AFTER, GIVE_UP_AFTER};
+
+use crate::client::{connect_tls, connect_unix};
+use crate::discovery::Home;
+use crate::error::{Error, Result};
+use crate::handshake::Hello;
+use crate::key::ClusterKey;
+
+/// A node waits this long for a report to be copied before it answers.
+pub const TIME_TO_COPY: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_ROUND: Duration = Duration::from_millis(200);
+const PAUSE_AFTER_LATE_ROUND: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Courier {
+    pub job: JobId,
+    pub report: DriverReport,
+    pub key: ClusterKey,
+    /// The addresses to try, best first.
+    pub addresses: Vec<String>,
+}
+
+/// A way to a node. A node on this machine has a Unix socket for as long as it runs.
+struct Route {
+    address: String,
+    socket: Option<PathBuf>,
+}
+
+impl Courier {
+    /// Calls `on_recorded` whenever a node has taken the report but could not copy it. Gives up when every node has
+    /// refused, or when the cluster would have ended the silent job by itself.
+    pub fn deliver(mut self, on_recorded: impl Fn()) {
+        // This counts as one more move, so that the report wins over whatever the driver's own node has concluded.
+        self.report.moves += 1;
+        let (began_at, mut time_limit, home) = (Instant::now(), FAILOVER_DIAL_LIMIT, Home::open().ok());
+        let socket_of = |address: &str| Some(home.as_ref()?.find(address).ok()??.socket);
+        // Most reports are confirmed at the first address, so the others are looked up only when their turn comes.
+        let addresses = mem::take(&mut self.addresses).into_iter();
+        let mut routes: Box<dyn Iterator<Item = Route>> =
+            Box::new(addresses.map(|address| Route { socket: socket_of(&address), address }));
+        loop {
+            let mut to_try_again = Vec::new();
+            for route in routes {
+                match self.send_by(&route, time_limit) {
+                    Ok(Receipt::Safe) => return,
+                    Ok(Receipt::OnlyHere) => {
+                        on_recorded();
+                        to_try_again.push(route);
+                    }
+                    Err(error) if !error.is_refused() && !error.is_mismatch() => to_try_again.push(route),
+                    Ok(Receipt::Leaving) | Err(_) => {}
+                }
+            }
+            if to_try_again.is_empty() || began_at.elapsed() > FORGET_AFTER {
+                return;
+            }
+            (routes, time_limit) = (Box::new(to_try_again.into_iter()), GIVE_UP_AFTER.min(2 * time_limit));
+            let is_late = began_at.elapsed() > GIVE_UP_AFTER;
+            thread::sleep(if is_late { PAUSE_AFTER_LATE_ROUND } else { PAUSE_AFTER_ROUND });
+        }
+    }
+
+    fn send_by(&self, route: &Route, time_limit: Duration) -> Result<Receipt> {
+        let hello = Hello::ExitingDriver { job: self.job };
+        let connect_locally = |socket: &PathBuf| connect_unix(socket, &self.key, hello.clone(), time_limit);
+        let mut connection = match route.socket.as_ref().map(connect_locally) {
+            None | Some(Err(Error::Unreachable { .. })) => connect_tls(&route.address, &self.key, hello, time_limit)?,
+            Some(connected) => connected?,
+        };
+        connection.request(&self.report, time_limit + TIME_TO_COPY)
+    }
+}
