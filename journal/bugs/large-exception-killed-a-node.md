@@ -15,7 +15,11 @@ An exception that is larger than both 8 MiB and a sixteenth of the smallest node
 replaced by a note, and its traceback says so. It keeps its class and its other parts.
 
 The first version lost the class of an `ExceptionGroup`, and of an exception with many parts of under 1 MiB. A group's
-members are now reduced one by one, and an exception that is still too large loses each part of over 1 KiB.
+members are now reduced one by one, and an exception that is still too large loses each part of over 1 KiB. If it has
+too many parts even then, it keeps only the first and the last ones.
+
+A class's own `__str__` or `__repr__` may need a part that was replaced, and would then raise or mislead. So their texts
+are sent too, and if the class no longer gives them, the cause is an instance of a subclass of the same name that does.
 
 ## The cost
 
@@ -25,7 +29,4 @@ outcome be lost.
 ## The test
 
 `test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk` in `tests/faults/test_small_memory.py`, and
-`test_an_exception_that_loses_its_bulk_keeps_its_class` in `tests/api/test_task_errors.py`.
-
-One case is still open: `str` of the `cause` raises if the class's `__str__` looks into a part that has been replaced.
-`tests/known_issues/promise/cut_down_exception_cannot_be_printed.py` shows it, and is expected to fail.
+`test_an_exception_that_loses_its_bulk_keeps_its_class` and the tests after it in `tests/api/test_task_errors.py`.

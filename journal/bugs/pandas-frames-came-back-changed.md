@@ -19,17 +19,10 @@ carries a nullable column as its data and its mask.
 
 ## The cost
 
-The stored form of a frame has changed. Two frames that differ only under a mask now give different bytes. So if a task
-leaves uninitialised memory under a mask, its rerun is refused with a typed error, as it already was for a pickled
-frame. pandas itself does so in `groupby().quantile()`, for a group that has only missing values.
-
-No encoding avoids both faults. A zero and any other number under a mask divide differently, and arithmetic and casts
-carry those numbers along, even from floats. An encoding that gives two such frames the same bytes therefore changes an
-answer of one of them. Accepting the rerun in spite of its bytes would let two readers of one object get different
-answers. The typed error is the least harm of the three.
+The stored form of a frame has changed. Two frames that differ only under a mask now give different bytes. So workers keep
+[uninitialised memory](uninitialised-memory-stopped-a-rerun.md) from under masks.
 
 ## The test
 
 The first tests of `tests/serialization/test_exact_tables.py`, the generated values of `test_tables.py`, and
-`test_a_shuffled_partition_computes_and_changes_as_the_original_does`. The refused rerun is
-`tests/known_issues/loss/uninitialised_values_under_a_mask_stop_a_rerun.py`.
+`test_a_shuffled_partition_computes_and_changes_as_the_original_does`.

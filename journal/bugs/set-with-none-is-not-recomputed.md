@@ -1,24 +1,36 @@
-# A set that holds `None` is not computed again
+# A deterministic result was pickled differently in another worker
 
 ## How it showed
 
-A task returned a set of tuples with `None`. When both copies were lost, so was the result, for good.
+A task returned a set of tuples with `None`. When both copies were lost, so was the result, for good. The same happened
+to sets of instances, to an instance of a class that the task had defined, and to lists of equal strings.
 
 ## The cause
 
-In Python 3.11 the hash of `None` is its address, which no hash seed fixes. The rerun's set has another order, so its
-bytes differ and it is refused.
+A rerun is accepted only if its bytes are the same, and a pickle records more than the value.
+
+- A set is written in the order of its members' hashes. Those of classes, NaN and plain instances are addresses, and in
+  Python 3.11 so is that of `None`.
+- Cloudpickle draws a random id for each class that it has not seen before.
+- A class that travels by value is written with the cache that copying an instance adds to it, and its methods with
+  whichever of NumPy's lazy modules the worker happens to have imported.
+- Equal strings are written once if they are one object, and that depends on interning and on caches.
 
 ## The fix
 
-This bug is open, and no fix was built. The fast pickler has no hook for sets, through which they could be sorted.
-Changing the hash of `None` would corrupt the dictionaries that Python has already made, and fixed addresses would
-weaken every worker against attacks. Python 3.12 gives `None` a constant hash.
+Results have a pickler of their own. It sorts every set, by a fingerprint of each member's contents where they are not
+all of one comparable type. It writes equal strings once, names a new class after the task's record, and leaves out the
+cache and the lazy modules. The C pickler calls only `persistent_id` for strings and sets, so that is the hook it uses.
 
 ## The cost
 
-None.
+The stored form of a pickled result has changed. Python code now runs for each object in it, so a long list of numbers
+or strings takes several times as long to return. Arrays, tables, arguments and `put` are not affected. A small result
+with two equal strings no longer takes the fastest path.
+
+Members whose fingerprints are equal keep their own order. Those are instances that are alike for six links, or that
+differ only in an array.
 
 ## The test
 
-`tests/known_issues/loss/set_with_none_is_not_recomputed.py`, which is expected to fail.
+`tests/faults/test_repeatable_results.py`.

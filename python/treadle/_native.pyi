@@ -45,10 +45,13 @@ class Hooks(Protocol):
     def ensure_connected(self) -> None:
         """Connects to a cluster, or raises. This is called when a call that needs a session finds none."""
 
-    def pickle_parts(self, value: object, classes: dict[type, Any] | None, /) -> list[bytes | pickle.PickleBuffer]:
+    def pickle_parts(
+        self, value: object, classes: dict[type, Any] | None, result_name: str | None, /
+    ) -> list[bytes | pickle.PickleBuffer]:
         """Pickles a value that has no faster path: the pickle comes first, and then its out-of-band buffers.
 
         `classes` starts empty, and is the same dict for all the items of a list or a tuple that a task has returned.
+        `result_name` is given for a task's result, whose bytes must be the same in every run, as the name itself is.
         """
 
     def polars_frame_maker(self) -> Callable[[Any], Any]:
@@ -495,6 +498,9 @@ def serve(
 
 def exit_actor() -> None:
     """Ends this worker's actor for good, from any thread. `serve` returns once the running calls have ended."""
+
+def zero_new_arrays(array_api: object) -> None:
+    """Makes NumPy fill each array that it allocates in this process with zeros. The argument is its `_ARRAY_API`."""
 
 def set_concurrency(limits: Sequence[int]) -> None:
     """Sets, for each concurrency group, how many tasks `serve` may have dispatched that have not ended.

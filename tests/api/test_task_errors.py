@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import errno
+import os
 import threading
 
 import pytest
@@ -281,3 +282,55 @@ def test_an_exception_that_loses_its_bulk_keeps_its_class(shape):
         error, other = error.exceptions
         assert type(other) is KeyError and other.args == (8,)
     assert type(error) is ValueError and error.args[0] == 7 and b"left out" in error.args[1]
+
+
+def bytes_too_many_to_send():
+    return max(max(node["store_bytes"] for node in treadle._native.membership()) // 16, 8 << 20) + 1_000_000
+
+
+@pytest.mark.treadle_only("the limit is Treadle's own")
+@pytest.mark.parametrize("parts", ["attributes", "arguments", "members"])
+def test_an_exception_of_very_many_tiny_parts_keeps_its_class(parts):
+    count = bytes_too_many_to_send() // 800
+
+    @treadle.remote
+    def fail():
+        rows = [os.urandom(800) for _ in range(count)]
+        if parts == "members":
+            raise ExceptionGroup("several", [KeyError(row) for row in rows])
+        error = KeyError("bad rows", *rows if parts == "arguments" else ())
+        vars(error).update({f"row_{number}": row for number, row in enumerate(rows) if parts == "attributes"})
+        raise error
+
+    with pytest.raises(ExceptionGroup if parts == "members" else KeyError) as caught:
+        treadle.get(fail.remote())
+    assert "left out" in str(caught.value)
+    assert caught.value.cause.args[0] == ("several" if parts == "members" else "bad rows")
+
+
+class BadBatchError(Exception):
+    def __init__(self, batch):
+        super().__init__()
+        self.batch = batch
+
+    def __str__(self):
+        return f"batch {self.batch['name']} is bad"
+
+    def __repr__(self):
+        return f"BadBatchError({len(self.batch)} fields)"
+
+
+@pytest.mark.treadle_only("the limit is Treadle's own")
+def test_an_exception_that_loses_its_bulk_prints_as_it_did():
+    size = bytes_too_many_to_send()
+
+    @treadle.remote
+    def fail():
+        raise BadBatchError({"name": "seven", "rows": bytes(size)})
+
+    relay = treadle.remote(lambda: treadle.get(fail.remote()))
+    for task in (fail, relay):
+        with pytest.raises(BadBatchError, match="left out") as caught:
+            treadle.get(task.remote())
+        assert str(caught.value.cause) == "batch seven is bad"
+        assert repr(caught.value.cause) == "BadBatchError(2 fields)"

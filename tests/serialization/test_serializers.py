@@ -191,7 +191,7 @@ def test_a_class_is_pickled_once_for_many_values_unless_it_holds_a_ref_or_they_m
     def times_pickled(**attributes):
         kind, classes = type("Local", (), {"counted": Counted(), **attributes}), {}
         pickled.clear()
-        assert len({pickle_parts(kind(), classes)[0] for _ in range(10)}) == 1
+        assert len({pickle_parts(kind(), classes, "result")[0] for _ in range(10)}) == 1
         return len(pickled)
 
     assert times_pickled() == 1

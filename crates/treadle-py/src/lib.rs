@@ -67,6 +67,7 @@ mod _native {
         output::{drain_output, label_output, print_at_driver, relay_output},
         serve::{exit_actor, hand_over, serve, set_concurrency},
         task::{Task, running::current_task},
+        zeroed_arrays::zero_new_arrays,
     };
 
     use pyo3::prelude::*;

@@ -2,14 +2,18 @@
 
 Cloudpickle 3.1.3 replaces each code object's file name with a placeholder. A worker also lacks the source of a
 notebook's cells, and that of any script which is only on the driver's machine.
+
+Cloudpickle also writes things that depend on a process's history, or on chance, beside a class or a function. Those are
+left out of a task's result, whose bytes must be the same in every run.
 """
 
 from __future__ import annotations
 
 import linecache
 import os
+import sys
 from collections.abc import Callable
-from types import CodeType
+from types import CodeType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -40,3 +44,28 @@ def _restore_with_source(fields: tuple[Any, ...], lines: list[str]) -> CodeType:
         # `linecache` never checks an entry against the disk if the entry has no modification time.
         linecache.cache[name] = (0, None, known, name)
     return code
+
+
+def name_if_new(definition: object, name: str) -> None:
+    """Gives a class that has never travelled the id by which readers recognise it. Cloudpickle would draw one."""
+    tracking = cloudpickle.cloudpickle
+    if definition not in tracking._DYNAMIC_CLASS_TRACKER_BY_CLASS:
+        tracking._DYNAMIC_CLASS_TRACKER_BY_CLASS[definition] = name
+        tracking._DYNAMIC_CLASS_TRACKER_BY_ID[name] = definition
+
+
+def remove_history(reduced: Any) -> None:
+    """Takes what cloudpickle returned for a class or a function that travels by value."""
+    match reduced:
+        case (_, _, (dict(members), dict(slots)), *_):
+            members.pop("__slotnames__", None)  # Python adds this when it first pickles or copies an instance.
+            if submodules := slots.get("_cloudpickle_submodules"):
+                needed = {module.__name__: module for module in submodules if not _is_imported_on_use(module)}
+                submodules[:] = [needed[name] for name in sorted(needed)]
+
+
+def _is_imported_on_use(module: ModuleType) -> bool:
+    """Whether the module's package imports it when it is first used, as NumPy does `numpy.random`."""
+    package, _, name = module.__name__.rpartition(".")
+    members = getattr(sys.modules.get(package), "__dict__", {})
+    return "__getattr__" in members and name in members.get("__all__", ())

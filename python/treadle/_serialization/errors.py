@@ -5,9 +5,10 @@ from __future__ import annotations
 import contextlib
 import os
 import pickle
+import sys
 import traceback
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Sequence
+from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native, exceptions
@@ -22,11 +23,12 @@ _PACKAGE_FOLDER = os.path.dirname(exceptions.__file__) + os.sep
 _REFS_NAMED = 10
 _ITEM_DIGITS = 8
 # An exception travels in one message, which no node can refuse or spill. So it may be only this large, or this share of
-# the smallest node's store. A larger one loses each of its parts that is bulky or, if that is not enough, not tiny.
+# the smallest node's store. A larger one gets the first of `_CUTS` that is enough.
 _BYTES_ALWAYS_SENT = 8 << 20
 _STORE_DIVISOR = 16
 _BULKY_BYTES = 1 << 20
-_TINY_BYTES = 1 << 10
+# Each cut gives the size of the largest part that is kept, and how many arguments, attributes or members are kept.
+_CUTS = ((_BULKY_BYTES, sys.maxsize), (1 << 10, sys.maxsize), (1 << 10, 1000), (1 << 10, 16), (1 << 10, 2))
 _LEFT_OUT = "<left out, because the exception is too large for the cluster's smallest node>"
 _NOT_FINAL = (
     "This error is not final: tasks and calls that are waiting stay queued, and go on when the fault has passed. "
@@ -71,9 +73,7 @@ def encode(task_name: str, error: BaseException) -> bytes:
     text = f"{repr(task_name)[1:-1]}() failed (pid={os.getpid()}, ip={host})\n{_format(error)}".replace("\0", "\\0")
     pickles = _pickle_cause(cause)
     if _is_too_large(max(len(text), *map(len, pickles))):
-        kept = _BULKY_BYTES // 2
-        if len(text) > 2 * kept:
-            text = text[:kept] + _LEFT_OUT + text[-kept:]
+        text = _shortened(text, _BULKY_BYTES)
         text += f"Each bulky part of this exception is replaced by {_LEFT_OUT}.\n"
         pickles = [_pickle_without_bulk(cause)]
     fields = (task_name, pickles, os.getpid(), host, interruption_behind(error))
@@ -131,21 +131,17 @@ def _is_too_large(size: int) -> bool:
 
 
 def _pickle_without_bulk(cause: BaseException) -> bytes:
-    def reduced(limit: int, value: Any) -> object:
-        if len(dumps(value)) <= limit:
-            return value
-        if isinstance(value, BaseException):
-            return _WithoutInit(value, partial(reduced, limit))
-        if type(value) in (list, tuple) and all(isinstance(member, BaseException) for member in value):
-            return type(value)(reduced(limit, member) for member in value)
-        return _LEFT_OUT.encode() if isinstance(value, bytes) else _LEFT_OUT
-
-    for limit in (_BULKY_BYTES, _TINY_BYTES):
+    for part_bytes, most_parts in _CUTS:
         with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
-            pickled = dumps(_WithoutInit(cause, partial(reduced, limit)))
+            pickled = dumps(_CutDown(cause, part_bytes, most_parts))
             if len(pickled) <= _BYTES_ALWAYS_SENT:
                 return pickled
     return pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which is too large to be sent."))
+
+
+def _shortened(text: str, most_characters: int) -> str:
+    kept = most_characters // 2
+    return text if len(text) <= most_characters else text[:kept] + _LEFT_OUT + text[-kept:]
 
 
 def _pickles_itself(kind: type[BaseException]) -> bool:
@@ -160,18 +156,65 @@ class _WithoutInit:
     Plain pickling calls `__init__` with the exception's `args`, which fails for a class that takes other arguments.
     """
 
-    def __init__(self, error: BaseException, convert: Callable[[object], object] = lambda part: part) -> None:
+    def __init__(self, error: BaseException) -> None:
         self._error = error
-        self._convert = convert
 
     def __reduce__(self) -> tuple[Any, ...]:
+        return _rebuild, (type(self._error), *self._parts())
+
+    def _parts(self) -> tuple[tuple[Any, ...], dict[str, Any], dict[str, Any]]:
         error = self._error
         slots = {name: getattr(error, name, None) for name in exceptions._slots_of(type(error))}
         if isinstance(error, AttributeError):
             del slots["obj"]  # This is the object that lacked the attribute, which is often a whole actor.
-        args = tuple(map(self._convert, exceptions._ARGS.__get__(error)))
-        fields, slots = ({name: self._convert(part) for name, part in named.items()} for named in (vars(error), slots))
-        return _rebuild, (type(error), args, fields, slots)
+        return exceptions._ARGS.__get__(error), dict(vars(error)), slots
+
+
+class _CutDown(_WithoutInit):
+    """Pickles an exception with a note in place of each large part. Of very many parts, it keeps the outermost."""
+
+    def __init__(self, error: BaseException, part_bytes: int, most_parts: int) -> None:
+        super().__init__(error)
+        self._part_bytes, self._most_parts = part_bytes, most_parts
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        args, fields, slots = self._parts()
+        args = tuple(map(self._reduced, self._few(args, _LEFT_OUT)))
+        fields = {name: self._reduced(part) for name, part in self._few(list(fields.items()))}
+        slots = {name: self._reduced(part) for name, part in slots.items()}
+        texts = {}
+        for name in ("__str__", "__repr__"):
+            if isinstance(method := getattr(type(self._error), name), FunctionType):
+                with contextlib.suppress(Exception):
+                    texts[name] = _shortened(method(self._error), self._part_bytes)
+        return _rebuild_with_texts, (texts, type(self._error), args, fields, slots)
+
+    def _few(self, parts: Sequence[Any], *gap: object) -> Sequence[Any]:
+        kept = self._most_parts // 2
+        return parts if len(parts) <= self._most_parts else [*parts[:kept], *gap, *parts[len(parts) - kept :]]
+
+    def _reduced(self, value: Any) -> object:
+        with contextlib.suppress(Exception):  # A class's own pickle may have left out a part that cannot be pickled.
+            if len(dumps(value)) <= self._part_bytes:
+                return value
+        if isinstance(value, BaseException):
+            return _CutDown(value, self._part_bytes, self._most_parts)
+        if type(value) in (list, tuple) and all(isinstance(member, BaseException) for member in value):
+            return type(value)(map(self._reduced, self._few(value)))
+        return _LEFT_OUT.encode() if isinstance(value, bytes) else _LEFT_OUT
+
+
+def _rebuild_with_texts(texts: dict[str, str], kind: type[BaseException], *parts: Any) -> BaseException:
+    """If the class's `__str__` or `__repr__` needs a part that is missing, a subclass gives the original text."""
+    error = _rebuild(kind, *parts)
+    with contextlib.suppress(Exception):
+        if all(getattr(kind, name)(error) == text for name, text in texts.items()):
+            return error
+    members: dict[str, Any] = {name: lambda _self, text=text: text for name, text in texts.items()}
+    members |= {"__module__": kind.__module__, "__qualname__": kind.__qualname__, "__slots__": ()}
+    with contextlib.suppress(Exception):  # The class is free to refuse subclasses, in any way it likes.
+        return _rebuild(type(kind.__name__, (kind,), members), *parts)
+    return error
 
 
 def _rebuild(

@@ -96,6 +96,10 @@ class _Unpickler(pickle.Unpickler):
         import_module(module)
         return super().find_class(module, name)
 
+    def persistent_load(self, value: Any, /) -> Any:
+        """The pickler of results gives a string or a set as its own persistent id."""
+        return value
+
 
 def loads(pickled: Any, buffers: Iterable[Any] | None = None) -> Any:
     """Does what `pickle.loads` does, for a pickle that Treadle wrote."""

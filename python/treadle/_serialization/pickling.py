@@ -4,6 +4,8 @@ The result is what cloudpickle would write, except for tables, for code and wher
 may return thousands of small values, so picklers are reused, and the common case (an instance of an importable class)
 is decided here, before cloudpickle's slower checks. The extension collects the refs inside a value, and lays out its
 buffers.
+
+A task's result has a pickler of its own, because a rerun is accepted only if it gives the same bytes.
 """
 
 from __future__ import annotations
@@ -18,7 +20,7 @@ from typing import Any, TypeVar
 import cloudpickle
 
 from treadle._native import ObjectRef
-from treadle._serialization import code, tables
+from treadle._serialization import code, sets, tables
 from treadle.exceptions import SerializationError
 
 T = TypeVar("T")
@@ -92,13 +94,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._buffers.clear()
         self._kinds.clear()
 
-    def continue_from(self, start: PickledClass) -> None:
-        """Makes the next pickle begin with the class that `start` has pickled, and refer to that definition."""
-        self.memo = start.memo
-        self.globals_ref.update(start.globals_ref)
-        self._chunks += [*start._chunks[:-1], start._chunks[-1].removesuffix(pickle.STOP) + pickle.POP]
-        self._buffers += start._buffers
-
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
         if kind is FunctionType or issubclass(kind, type):
@@ -119,14 +114,88 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return NotImplemented
 
 
-class PickledClass(_Pickler):
+class _OrderedSet:
+    """Is unpickled as the set that it was made from."""
+
+    def __init__(self, original: set[Any] | frozenset[Any]) -> None:
+        self._original, self._members = original, sets.in_order(original)
+
+    def reduce(self) -> tuple[Any, ...]:
+        # The members may refer back to the set. So a set is filled after it has been made, and the pickler finds its
+        # way back to a frozen set through a new tuple.
+        if type(self._original) is set:
+            return set, (), self._members, None, None, set.update
+        return frozenset, (tuple(self._members),)
+
+
+class _ResultPickler(_Pickler):
+    """Writes bytes that depend neither on addresses nor on what this process has done before.
+
+    Only `imports.loads` can read them, because `persistent_id` is the one hook that is called for strings and sets.
+    """
+
+    def __init__(self) -> None:
+        self.result_name = ""
+        self._definitions = 0
+        self._strings: dict[str, str] = {}
+        self._sets: dict[int, _OrderedSet] = {}
+        super().__init__(out_of_band=True)
+
+    def _forget(self) -> None:
+        super()._forget()
+        self._definitions = 0
+        self._strings.clear()
+        self._sets.clear()
+
+    def continue_from(self, start: PickledClass) -> None:
+        """Makes the next pickle begin with the class that `start` has pickled, and refer to that definition."""
+        self.memo = start.memo
+        self.globals_ref.update(start.globals_ref)
+        self._strings.update(start._strings)
+        self._sets.update(start._sets)
+        self._chunks += [*start._chunks[:-1], start._chunks[-1].removesuffix(pickle.STOP) + pickle.POP]
+        self._buffers += start._buffers
+
+    def persistent_id(self, obj: Any) -> object:
+        kind = type(obj)
+        if kind is str:
+            # A pickle records whether two equal strings are one object, which depends on interning and on caches.
+            return self._strings.setdefault(obj, obj)
+        if kind is set or kind is frozenset:
+            return self._sets.get(id(obj)) or self._sets.setdefault(id(obj), _OrderedSet(obj))
+        return None
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind: Any = type(obj)
+        if kind is _OrderedSet:
+            return obj.reduce()
+        if kind is FunctionType or kind is TypeVar or issubclass(kind, type):
+            return self._reduce_definition(obj)
+        reduced = super().reducer_override(obj)
+        if reduced is NotImplemented and issubclass(kind, set | frozenset) and _is_pickled_as_a_set(kind):
+            maker, (members,), *state = obj.__reduce__()
+            return maker, (sets.in_order(members),), *state
+        return reduced
+
+    def _reduce_definition(self, definition: Any) -> Any:
+        if _is_importable(definition):
+            return NotImplemented
+        if type(definition) is not FunctionType:
+            self._definitions += 1
+            code.name_if_new(definition, f"{self.result_name}.{self._definitions}.{definition.__name__}")
+        reduced = super().reducer_override(definition)
+        code.remove_history(reduced)
+        return reduced
+
+
+class PickledClass(_ResultPickler):
     """A pickler that has written one class, such as a script's dataclass, and has kept its output and its memo."""
 
     def _forget(self) -> None:
         """Keeps everything, because other picklers continue from what this one has written."""
 
     @staticmethod
-    def of(kind: type) -> PickledClass | None:
+    def of(kind: type, result_name: str) -> PickledClass | None:
         """Pickles the class, if it may travel by value and is sure to be in the pickle of each of its instances."""
         reduces_itself = any(
             getattr(kind, name) is not getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
@@ -134,7 +203,8 @@ class PickledClass(_Pickler):
         has_reducer = kind in serializers or kind in cloudpickle.Pickler.dispatch_table
         if reduces_itself or has_reducer or issubclass(kind, type | FunctionType) or _is_importable(kind):
             return None
-        pickled = PickledClass(out_of_band=True)
+        pickled = PickledClass()
+        pickled.result_name = f"{result_name}.class"
         try:
             pickled.parts(kind)
         except SerializationError:
@@ -174,47 +244,64 @@ def _has_python_reducer(kind: type) -> bool:
     return is_registered or any(type(getattr(kind, name, None)) is FunctionType for name in hooks)
 
 
+def _is_pickled_as_a_set(kind: Any) -> bool:
+    inherits = kind.__reduce__ in (set.__reduce__, frozenset.__reduce__) and kind.__reduce_ex__ is object.__reduce_ex__
+    return inherits and kind not in copyreg.dispatch_table
+
+
 def _is_importable(definition: type | FunctionType) -> bool:
     """Whether cloudpickle is sure to pickle this class or function by its name. False leaves the choice to it."""
     module = getattr(definition, "__module__", None)
     return (
         isinstance(module, str)
         and module != "__main__"
-        and getattr(sys.modules.get(module), definition.__qualname__, None) is definition
+        and getattr(sys.modules.get(module), getattr(definition, "__qualname__", ""), None) is definition
         and not cloudpickle.list_registry_pickle_by_value()
     )
 
 
 # A pickler is taken out of its list while it works, since other threads and a value's own `__reduce__` pickle too.
 _idle_picklers: dict[bool, list[_Pickler]] = {False: [], True: []}
+_idle_result_picklers: list[_ResultPickler] = []
 
 
-def pickle_parts(
-    value: object, classes: dict[type, PickledClass | None] | None = None, out_of_band: bool = True
-) -> list[Any]:
+def pickle_parts(value: object, classes: dict[type, PickledClass | None] | None, result_name: str | None) -> list[Any]:
     """Returns the value's pickle as `bytes`, followed by a `PickleBuffer` for each out-of-band buffer.
 
-    `classes` is a cache that values may share if no class can change between them. A class that travels by value is
+    `classes` is a cache that results may share if no class can change between them. A class that travels by value is
     then pickled once for all the values that are instances of it, or are lists or tuples that start with one. Each
     pickle still contains its own copy of the class.
     """
+    if result_name is None:
+        return _plain_parts(value, out_of_band=True)
+    try:
+        pickler = _idle_result_picklers.pop()
+    except IndexError:
+        pickler = _ResultPickler()
+    pickler.result_name = result_name
+    if classes is not None:
+        kind = type(value[0] if (type(value) is list or type(value) is tuple) and value else value)
+        if kind not in classes:
+            classes[kind] = PickledClass.of(kind, result_name)
+        if (start := classes[kind]) is not None:
+            pickler.continue_from(start)
+    parts = pickler.parts(value, is_one_of_several=classes is not None)
+    _idle_result_picklers.append(pickler)
+    return parts
+
+
+def _plain_parts(value: object, *, out_of_band: bool) -> list[Any]:
     idle = _idle_picklers[out_of_band]
     try:
         pickler = idle.pop()
     except IndexError:
         pickler = _Pickler(out_of_band)
-    if classes is not None:
-        kind = type(value[0] if (type(value) is list or type(value) is tuple) and value else value)
-        if kind not in classes:
-            classes[kind] = PickledClass.of(kind)
-        if (start := classes[kind]) is not None:
-            pickler.continue_from(start)
-    parts = pickler.parts(value, is_one_of_several=classes is not None)
+    parts = pickler.parts(value)
     idle.append(pickler)
     return parts
 
 
 def dumps(value: object) -> bytes:
     """Returns a pickle that has its buffers inside it."""
-    pickled: bytes = pickle_parts(value, out_of_band=False)[0]
+    pickled: bytes = _plain_parts(value, out_of_band=False)[0]
     return pickled

@@ -17,7 +17,7 @@ from treadle._serialization import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
-from treadle._worker import generators
+from treadle._worker import generators, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.wind_down import wind_down
 
@@ -185,6 +185,7 @@ def main(
     socket: str, key_file: str, node_id: str, number: int, code_cache: CodeCache, output: tuple[int, int, int]
 ) -> None:
     """Runs a worker in a new child of the zygote. Python has already reseeded `random`, as it does after any fork."""
+    zeroed_arrays.install()
     _native.connect_worker(socket, key_file, node_id, number)
     worker = _Worker(code_cache, output)
     try:

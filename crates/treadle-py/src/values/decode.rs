@@ -145,9 +145,11 @@ fn header_of(tag: u8, body: &[u8]) -> Header {
 fn unpickle<'py>(py: Python<'py>, pickle: Bytes, options: Option<&Bound<'py, PyDict>>) -> PyResult<Bound<'py, PyAny>> {
     /// The opcode with which a pickle names a class or a function. A pickle without this byte imports nothing.
     const STACK_GLOBAL: u8 = 0x93;
+    /// The opcode that follows each string and set of a task's result, and that only Treadle's unpickler accepts.
+    const BINPERSID: u8 = b'Q';
     static WITH_IMPORTS: Cached<Py<PyAny>> = Cached::new();
     static PLAIN: Cached<Py<PyAny>> = Cached::new();
-    let loads = if pickle.contains(&STACK_GLOBAL) {
+    let loads = if pickle.contains(&STACK_GLOBAL) || pickle.contains(&BINPERSID) {
         WITH_IMPORTS.import(py, "treadle._serialization.imports", "loads")?
     } else {
         PLAIN.import(py, "pickle", "loads")?

@@ -6,8 +6,8 @@ use pyo3::buffer::PyUntypedBuffer;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
-use smallvec::smallvec;
-use treadle_core::protocol::ids::Span;
+use smallvec::{SmallVec, smallvec};
+use treadle_core::protocol::ids::{RecordId, Span};
 use treadle_core::protocol::piece::ALIGNMENT;
 use treadle_core::protocol::wire;
 
@@ -27,6 +27,10 @@ const PLAIN_DEPTH: usize = 8;
 /// Remembers the schemas and classes of a task's earlier return values, so that each is encoded only once.
 #[derive(Debug, Default)]
 pub struct EncodingCache {
+    /// The record that the values are results of. `None` for other values, whose bytes need not be repeatable.
+    record: Option<RecordId>,
+    /// How many of the record's values have been pickled.
+    pickled_values: u64,
     /// The classes that the pickler has written so far. `None` if the task's code may change a class between returns.
     pickled_classes: Option<Py<PyDict>>,
     /// The schema of the last value of pyarrow or Polars.
@@ -34,9 +38,19 @@ pub struct EncodingCache {
 }
 
 impl EncodingCache {
+    pub fn of_results(record: RecordId) -> Self {
+        Self { record: Some(record), ..Self::default() }
+    }
+
     /// Makes a cache for return values that all exist before the first is encoded, so that no class can change.
-    pub fn of_finished_returns(py: Python<'_>) -> Self {
-        Self { pickled_classes: Some(PyDict::new(py).unbind()), ..Self::default() }
+    pub fn of_finished_returns(py: Python<'_>, record: RecordId) -> Self {
+        Self { pickled_classes: Some(PyDict::new(py).unbind()), ..Self::of_results(record) }
+    }
+
+    /// Returns a name for the next result that is pickled. It is unique, and the same in every run of the task.
+    fn next_result_name(&mut self) -> Option<String> {
+        self.pickled_values += 1;
+        self.record.map(|record| format!("{record}.{}", self.pickled_values))
     }
 }
 
@@ -80,8 +94,8 @@ impl Nested {
 
 impl Encoded {
     /// Encodes a task's result. Equal values give equal bytes, so a task that runs again gives the same digest.
-    pub fn deterministic(value: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::deterministic_with_cache(value, &mut EncodingCache::default())
+    pub fn deterministic(value: &Bound<'_, PyAny>, record: RecordId) -> PyResult<Self> {
+        Self::deterministic_with_cache(value, &mut EncodingCache::of_results(record))
     }
 
     /// Does what [`Self::deterministic`] does, for one of several results that may share a schema or a class.
@@ -109,7 +123,8 @@ impl Encoded {
         if let Some(nested) = Nested::of_list(value)? {
             return Self::enveloped(Tag::Refs, Vec::new(), nested, hints_from);
         }
-        if is_plain(value, PLAIN_DEPTH, &mut { PLAIN_ITEMS }) {
+        let mut search = PlainSearch { items_left: PLAIN_ITEMS, strings: cache.record.map(|_| SmallVec::new()) };
+        if search.is_plain(value, PLAIN_DEPTH) {
             static DUMPS: Cached<Py<PyAny>> = Cached::new();
             let pickle =
                 interpreter::call(DUMPS.import(value.py(), "pickle", "dumps")?, (value, PICKLE_PROTOCOL), None)?;
@@ -131,8 +146,8 @@ impl Encoded {
     }
 
     /// Encodes the value with cloudpickle, which can take any value.
-    fn general(value: &Bound<'_, PyAny>, hints_from: Option<&Session>, cache: &EncodingCache) -> PyResult<Self> {
-        let (parts, refs) = refs::collect_pickled(|| cloudpickle(value, cache.pickled_classes.as_ref()));
+    fn general(value: &Bound<'_, PyAny>, hints_from: Option<&Session>, cache: &mut EncodingCache) -> PyResult<Self> {
+        let (parts, refs) = refs::collect_pickled(|| cloudpickle(value, cache));
         Self::pickled(parts?, refs, hints_from)
     }
 
@@ -212,26 +227,41 @@ fn encode_pandas(value: &Bound<'_, PyAny>, cache: &mut EncodingCache) -> PyResul
     Ok(Some(body.finish()))
 }
 
-/// Whether the value is made only of builtin containers and scalars, which the C pickler can take directly.
-fn is_plain(value: &Bound<'_, PyAny>, depth: usize, items_left: &mut usize) -> bool {
-    if depth == 0 || *items_left == 0 {
-        return false;
+struct PlainSearch {
+    items_left: usize,
+    /// The hashes of the strings seen so far, if the value is a result. A result with two equal strings is not plain,
+    /// because the C pickler would write other bytes in a process where the two happen to be one object.
+    strings: Option<SmallVec<[isize; 16]>>,
+}
+
+impl PlainSearch {
+    /// Whether the value is made only of builtin containers and scalars, which the C pickler can take directly.
+    fn is_plain(&mut self, value: &Bound<'_, PyAny>, depth: usize) -> bool {
+        if depth == 0 || self.items_left == 0 {
+            return false;
+        }
+        self.items_left -= 1;
+        let mut plain = |item: Bound<'_, PyAny>| self.is_plain(&item, depth - 1);
+        if let Ok(tuple) = value.cast_exact::<PyTuple>() {
+            tuple.iter().all(plain)
+        } else if let Ok(list) = value.cast_exact::<PyList>() {
+            list.iter().all(plain)
+        } else if let Ok(dict) = value.cast_exact::<PyDict>() {
+            dict.iter().all(|(key, item)| plain(key) && plain(item))
+        } else if value.is_exact_instance_of::<PyString>() {
+            self.is_new(value)
+        } else {
+            value.is_exact_instance_of::<PyInt>()
+                || value.is_exact_instance_of::<PyFloat>()
+                || value.is_exact_instance_of::<PyBytes>()
+                || value.is_exact_instance_of::<PyBool>()
+                || value.is_none()
+        }
     }
-    *items_left -= 1;
-    let mut plain = |item: Bound<'_, PyAny>| is_plain(&item, depth - 1, items_left);
-    if let Ok(tuple) = value.cast_exact::<PyTuple>() {
-        tuple.iter().all(plain)
-    } else if let Ok(list) = value.cast_exact::<PyList>() {
-        list.iter().all(plain)
-    } else if let Ok(dict) = value.cast_exact::<PyDict>() {
-        dict.iter().all(|(key, item)| plain(key) && plain(item))
-    } else {
-        value.is_exact_instance_of::<PyInt>()
-            || value.is_exact_instance_of::<PyString>()
-            || value.is_exact_instance_of::<PyFloat>()
-            || value.is_exact_instance_of::<PyBytes>()
-            || value.is_exact_instance_of::<PyBool>()
-            || value.is_none()
+
+    fn is_new(&mut self, string: &Bound<'_, PyAny>) -> bool {
+        let Some(seen) = &mut self.strings else { return true };
+        string.hash().ok().filter(|hash| !seen.contains(hash)).map(|hash| seen.push(hash)).is_some()
     }
 }
 
@@ -243,9 +273,10 @@ fn has_serializer(value: &Bound<'_, PyAny>) -> PyResult<bool> {
 }
 
 /// The pickle, and then its out-of-band buffers.
-fn cloudpickle(value: &Bound<'_, PyAny>, classes: Option<&Py<PyDict>>) -> PyResult<Vec<Part>> {
-    let py = value.py();
-    let pickled = hooks::call(py, "pickle_parts", (value, classes))?.cast_into::<PyList>()?;
+fn cloudpickle(value: &Bound<'_, PyAny>, cache: &mut EncodingCache) -> PyResult<Vec<Part>> {
+    let (py, result_name) = (value.py(), cache.next_result_name());
+    let pickled =
+        hooks::call(py, "pickle_parts", (value, &cache.pickled_classes, result_name))?.cast_into::<PyList>()?;
     let mut parts = vec![Part::Bytes(pickled.get_item(0)?.extract()?)];
     for buffer in pickled.iter().skip(1) {
         parts.push(Part::Buffer(PyUntypedBuffer::get(&buffer.call_method0(intern!(py, "raw"))?)?));

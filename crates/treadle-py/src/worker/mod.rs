@@ -7,6 +7,7 @@
 pub mod output;
 pub mod serve;
 pub mod task;
+pub mod zeroed_arrays;
 
 mod functions;
 mod priority;

@@ -32,9 +32,9 @@ type Values = SmallVec<[Encoded; 1]>;
 
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
     refuse_result_if_cancelled(task)?;
-    let mut values = [Encoded::deterministic(value)?];
     let ended = || PyValueError::new_err("A task that has ended cannot yield.");
     let item = task.session.with(|owner| owner.next_yield_id(task.record))?.ok_or_else(ended)?;
+    let mut values = [Encoded::deterministic(value, item)?];
     let output = output(value.py(), task, item, &mut values)?;
     if task.ended.load(Ordering::Relaxed) {
         return Err(ended());
@@ -46,8 +46,8 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
 
 pub fn with_value(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
     let record = task.get().template.replaces.map_or(task.get().record, |replaced| replaced.record);
-    let encoded =
-        encode_returns(task.get(), value).and_then(|values| refuse_result_if_cancelled(task.get()).map(|()| values));
+    let encoded = encode_returns(task.get(), record, value)
+        .and_then(|values| refuse_result_if_cancelled(task.get()).map(|()| values));
     match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), record, &mut values)?, values))) {
         Ok((output, _holding_the_nested_refs)) => end(task.py(), task.get(), Ending::Returned(output)),
         Err(error) => with_error(task, error),
@@ -111,20 +111,20 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     Ok(())
 }
 
-fn encode_returns(task: &Task, value: Bound<'_, PyAny>) -> PyResult<Values> {
+fn encode_returns(task: &Task, record: RecordId, value: Bound<'_, PyAny>) -> PyResult<Values> {
     let (py, template) = (value.py(), &task.template);
     match (template.kind, template.returns) {
-        (Kind::Actor, _) | (_, Returns::Stream) => Ok(smallvec![Encoded::deterministic(py.None().bind(py))?]),
+        (Kind::Actor, _) | (_, Returns::Stream) => Ok(smallvec![Encoded::deterministic(py.None().bind(py), record)?]),
         (_, Returns::Dynamic) => {
             let next = task.session.with(|owner| owner.next_yield_id(task.record))?;
             let items = YieldedItems::new(&task.session, task.record, next.map_or(0, |next| next.item - 1));
-            Ok(smallvec![Encoded::deterministic(Bound::new(py, items)?.as_any())?])
+            Ok(smallvec![Encoded::deterministic(Bound::new(py, items)?.as_any(), record)?])
         }
-        (_, Returns::Fixed(1)) if !is_generator(&value)? => Ok(smallvec![Encoded::deterministic(&value)?]),
+        (_, Returns::Fixed(1)) if !is_generator(&value)? => Ok(smallvec![Encoded::deterministic(&value, record)?]),
         (Kind::Function, Returns::Fixed(count)) if is_lazy(&value) => {
-            task.cancellation.run_interruptibly(|| split_returns(template, &value, count as usize))
+            task.cancellation.run_interruptibly(|| split_returns(template, record, &value, count as usize))
         }
-        (_, Returns::Fixed(count)) => split_returns(template, &value, count as usize),
+        (_, Returns::Fixed(count)) => split_returns(template, record, &value, count as usize),
     }
 }
 
@@ -140,14 +140,17 @@ fn is_lazy(returns: &Bound<'_, PyAny>) -> bool {
     !returns.is_exact_instance_of::<PyList>() && !returns.is_exact_instance_of::<PyTuple>()
 }
 
-fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) -> PyResult<Values> {
+fn split_returns(template: &Template, record: RecordId, value: &Bound<'_, PyAny>, count: usize) -> PyResult<Values> {
     let wrong = |found: String| {
         PyValueError::new_err(format!("{} has num_returns={count}, but it returned {found}.", template.name))
     };
     let mut items = value.try_iter().map_err(|_| wrong(format!("one value, of {}", value.get_type())))?;
     let mut values = Values::with_capacity(count);
-    let mut cache =
-        if is_lazy(value) { EncodingCache::default() } else { EncodingCache::of_finished_returns(value.py()) };
+    let mut cache = if is_lazy(value) {
+        EncodingCache::of_results(record)
+    } else {
+        EncodingCache::of_finished_returns(value.py(), record)
+    };
     for item in items.by_ref().take(count) {
         let mut encoded = Encoded::deterministic_with_cache(&item?, &mut cache)?;
         if is_lazy(value) {

@@ -1,0 +1,62 @@
+"""Puts the members of a set in an order that is the same in all the workers of a job.
+
+A set's own order follows its members' hashes. Many hashes are addresses, which differ between processes: those of
+classes, functions, NaN and plain instances, and that of `None` before Python 3.12. Members need not be comparable, so
+they are sorted by a fingerprint of their contents, which is taken without running any method written in Python.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Collection
+from itertools import islice
+from types import BuiltinFunctionType, FunctionType, WrapperDescriptorType
+from typing import Any
+
+# A member may refer to a whole graph of objects. A fingerprint follows only this many mutable links, and reads only
+# this many items of each list or dict.
+_DEPTH = 6
+_BREADTH = 256
+_COMPARABLE = ({str}, {int}, {bytes})
+
+
+def in_order(members: Collection[Any]) -> list[Any]:
+    if set(map(type, members)) in _COMPARABLE:
+        return sorted(members)
+    fingerprints = _Fingerprints()
+    return sorted(members, key=lambda member: fingerprints.of(member, _DEPTH))
+
+
+class _Fingerprints:
+    def __init__(self) -> None:
+        # Each object is kept beside its fingerprint, so that its id is not used again.
+        self._known: dict[tuple[int, int], tuple[int, object]] = {}
+
+    def of(self, value: Any, depth: int) -> int:
+        kind = type(value)
+        if kind is str:
+            return hash(value)
+        if kind is int or kind is float or value is None:
+            # Numbers' own hashes often collide, as those of -1 and -2 do.
+            return hash((0, value.hex() if kind is float else hex(value) if kind is int else ""))
+        if (key := (id(value), depth)) not in self._known:
+            self._known[key] = hash((kind.__name__, *self._contents(value, depth))), value
+        return self._known[key][0]
+
+    def _contents(self, value: Any, depth: int) -> list[object]:
+        kind = type(value)
+        if issubclass(kind, type | FunctionType | BuiltinFunctionType):
+            return [str(value.__module__), value.__qualname__]
+        if issubclass(kind, tuple):
+            return [self.of(item, depth) for item in tuple.__iter__(value)]
+        if issubclass(kind, frozenset):
+            return [sum(self.of(member, depth) for member in frozenset.__iter__(value))]
+        if isinstance(kind.__hash__, WrapperDescriptorType) and kind.__hash__ is not object.__hash__:
+            return [hash(value) if kind.__eq__(value, value) else 0]  # A NaN's hash is its address.
+        if depth == 0:
+            return []
+        if issubclass(kind, set):
+            return [sum(self.of(member, depth - 1) for member in set.__iter__(value))]
+        if issubclass(kind, list | dict):
+            items = list.__iter__(value) if issubclass(kind, list) else iter(dict.items(value))
+            return [self.of(item, depth - 1) for item in islice(items, _BREADTH)]
+        return [self.of(object.__getstate__(value), depth)]

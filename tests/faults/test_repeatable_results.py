@@ -1,0 +1,162 @@
+"""A deterministic task gives the same bytes in a worker with other addresses and another history, so it can be rerun."""
+
+import collections
+import copy
+import dataclasses
+import datetime
+import enum
+import importlib
+import os
+import sys
+import typing
+
+import numpy as np
+import pytest
+
+import treadle
+from support import KIB, ON_RAY, eventually
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from drills.waiters import PROMISE_S
+from support.fleets import connected_fleet
+
+NUMBERS = range(200)
+
+
+class Tags(set):
+    pass
+
+
+class Town:
+    def __init__(self, number):
+        self.name, self.neighbours = f"town {number}", set()
+
+
+def towns():
+    made = [Town(number) for number in range(20)]
+    for town in made:
+        town.neighbours |= set(made)
+    return made[0]
+
+
+def litter():
+    """Leaves what earlier tasks might have left in the worker's freed memory."""
+    sizes = [*range(8, 1024, 8), *(8 * KIB, 64 * KIB)]
+    return len([np.frombuffer(os.urandom(size), np.uint8).copy() for size in sizes for _ in range(9)])
+
+
+def quantiles():
+    import pandas as pd
+
+    groups = pd.Series([1, None, None, 0, None, 1, 1], dtype="Int64").groupby([0, 0, 1, 2, 2, 3, 3])
+    litter()
+    return groups.quantile(0.5)
+
+
+def padded_records():
+    litter()
+    records = np.empty(50, np.dtype([("flag", "i1"), ("value", "f8")], align=True))
+    records["flag"], records["value"] = 1, 2
+    return records
+
+
+def long_doubles():
+    litter()
+    return (np.arange(50, dtype=np.longdouble) / 3).cumsum()
+
+
+def classes_made_by_the_task():
+    @dataclasses.dataclass
+    class Box(typing.Generic[typing.TypeVar("T")]):
+        item: int
+
+    return Box(1), collections.namedtuple("Point", "x y")(1, 2), enum.Enum("Colour", "RED GREEN").RED
+
+
+def script_class():
+    @dataclasses.dataclass(frozen=True)
+    class Row:
+        name: str
+        parent: object = None
+
+        def spectrum(self):
+            return np.fft.fft([1])
+
+    return Row
+
+
+def makers(row_class):
+    """Each function is given whether this is the first run, by which it varies only the worker's history."""
+
+    def rows(is_first):
+        if is_first:
+            copy.copy(row_class("copied"))
+            importlib.import_module("numpy.fft")
+        return {row_class(f"row {number}") for number in NUMBERS}
+
+    def equal_strings(count, is_first):
+        words = [f"word {number % 2}" for number in range(count)]
+        return [*map(sys.intern, words)] if is_first else words
+
+    return {
+        "tuples with None": lambda _: {(f"word {number}", None) for number in NUMBERS},
+        "a nested frozen set": lambda _: [{"key": frozenset({None, ..., int, len, float("nan"), *NUMBERS})}],
+        "dates with None": lambda _: {(datetime.date.fromordinal(number + 1), None) for number in NUMBERS},
+        "a subclass of set": lambda _: Tags((number, None) for number in NUMBERS),
+        "a graph of instances": lambda _: towns(),
+        "a script's class": rows,
+        "classes made by the task": lambda _: classes_made_by_the_task(),
+        "a few equal strings": lambda is_first: equal_strings(4, is_first),
+        "many equal strings": lambda is_first: equal_strings(1000, is_first),
+        "values under a mask": lambda _: quantiles(),
+        "padding": lambda _: padded_records(),
+        "long doubles": lambda _: long_doubles(),
+    }
+
+
+def test_a_lost_result_is_computed_again_whatever_the_workers_addresses_and_history():
+    with connected_fleet(1) as fleet:
+        [node] = fleet.start()
+        eventually(lambda: len(treadle.nodes()) == 2)
+        first_node = node.node_id
+
+        @treadle.remote(scheduling_strategy=NodeAffinitySchedulingStrategy(first_node, soft=True), copies=1)
+        def make(maker):
+            return maker(treadle.get_runtime_context().get_node_id() == first_node), bytes(300 * KIB)
+
+        refs = {name: make.remote(maker) for name, maker in makers(script_class()).items()}
+        treadle.wait([*refs.values()], num_returns=len(refs), fetch_local=False)
+        assert node.metrics()["stored_parts"] == len(refs)
+        fleet.kill(node)
+        errors = {name: ref.future().exception(2 * PROMISE_S) for name, ref in refs.items()}
+        assert [name for name, error in errors.items() if error] == []
+
+
+@pytest.mark.usefixtures("job")
+def test_the_sets_of_a_result_keep_their_members_their_sharing_and_their_cycles():
+    @treadle.remote
+    def make():
+        town, shared, tags = Town(0), {(1, None), 2.5, "three"}, Tags({1, None})
+        town.neighbours, tags.note = frozenset({town, 7}), "kept"
+        return town.neighbours, shared, shared, tags, towns(), set(), frozenset()
+
+    frozen, shared, again, tags, town, *empty = treadle.get(make.remote())
+    [member] = frozen - {7}
+    assert type(frozen) is frozenset and member.neighbours is frozen
+    assert shared == {(1, None), 2.5, "three"} and again is shared
+    assert type(tags) is Tags and tags == {1, None} and tags.note == "kept"
+    assert len(town.neighbours) == 20 and all(other.neighbours == town.neighbours for other in town.neighbours)
+    assert [*map(type, empty)] == [set, frozenset]
+
+
+@pytest.mark.usefixtures("job")
+def test_classes_that_tasks_make_under_one_name_stay_apart():
+    def point(fields):
+        return collections.namedtuple("Point", fields)(1)
+
+    make = treadle.remote(num_returns=2)(lambda *fields: ([point(fields[0]), point(fields[1])], point(fields[2])))
+    (a, b), c, (d, e), f = treadle.get([*make.remote(*"abc"), *make.remote(*"def")])
+    assert [each._fields for each in (a, b, c, d, e, f)] == [(letter,) for letter in "abcdef"]
