@@ -15,6 +15,8 @@ stored as it is, because pandas' later results depend on it.
 In a worker, NumPy fills every new array with zeros. The extension points the `malloc` of NumPy's default allocator at
 that allocator's own `calloc`, as soon as NumPy is imported. NumPy's `PyDataMem_SetHandler` would miss other threads.
 
+The padding of records and long doubles can also come from the C stack, so the pickler of results zeroes it in a copy.
+
 ## The cost
 
 Each new array in a worker costs what `numpy.zeros` does: one more pass over a small array, and nothing for a large one,

@@ -1,4 +1,4 @@
-"""A deterministic task gives the same bytes in a worker with other addresses and another history, so it can be rerun."""
+"""A deterministic task gives the same bytes in a worker with other addresses and another history."""
 
 import collections
 import copy
@@ -60,12 +60,13 @@ def padded_records():
     litter()
     records = np.empty(50, np.dtype([("flag", "i1"), ("value", "f8")], align=True))
     records["flag"], records["value"] = 1, 2
-    return records
+    return records, records[::2], records[0]
 
 
 def long_doubles():
     litter()
-    return (np.arange(50, dtype=np.longdouble) / 3).cumsum()
+    thirds = np.arange(50, dtype=np.longdouble) / 3
+    return thirds.cumsum(), np.longdouble(1) / 3, np.array([1.5, 2], np.clongdouble), np.full(4, 1.5, np.longdouble)
 
 
 def classes_made_by_the_task():
@@ -77,8 +78,11 @@ def classes_made_by_the_task():
 
 
 def script_class():
+    class Record:
+        pass
+
     @dataclasses.dataclass(frozen=True)
-    class Row:
+    class Row(Record):
         name: str
         parent: object = None
 
@@ -160,3 +164,16 @@ def test_classes_that_tasks_make_under_one_name_stay_apart():
     make = treadle.remote(num_returns=2)(lambda *fields: ([point(fields[0]), point(fields[1])], point(fields[2])))
     (a, b), c, (d, e), f = treadle.get([*make.remote(*"abc"), *make.remote(*"def")])
     assert [each._fields for each in (a, b, c, d, e, f)] == [(letter,) for letter in "abcdef"]
+
+
+@pytest.mark.usefixtures("job")
+def test_values_with_padding_come_back_equal():
+    def make():
+        dtype = np.dtype([("flag", "i1"), ("pair", np.clongdouble, 2), ("inner", "i1,f8")], align=True)
+        records = np.array([[(number, [number / 3, 1j], (2, 3.5)) for number in range(3)]] * 2, dtype)
+        views = [records.T, records[:, ::2], records[0, 1], records[:0], records[["pair"]], records.view(np.recarray)]
+        return [records, *views, records["pair"], np.longdouble(1) / 3, np.array(1, np.longdouble)]
+
+    for returned, original in zip(treadle.get(treadle.remote(make).remote()), make(), strict=True):
+        assert type(returned) is type(original) and returned.dtype == original.dtype
+        assert np.array_equal(returned, original)

@@ -6,6 +6,7 @@ import datetime
 import enum
 import fractions
 import logging
+import sys
 import threading
 import types
 import weakref
@@ -253,3 +254,32 @@ def test_the_remote_method_itself_can_be_passed_as_a_callback(is_used):
     if is_used:
         treadle.get([actor.double.remote(), next(actor.count.remote()), echo.remote()])
     assert treadle.get(use.remote(Doubler.remote, actor.double.remote, actor.count.remote, echo.remote)) == [2, 4, 5, 6]
+
+
+@pytest.mark.treadle_only("Ray cannot read such a result")
+def test_a_task_can_return_an_instance_of_a_scripts_class_that_has_slots():
+    class Point:
+        __slots__ = ("__weakref__", "x")
+
+        def __init__(self, x):
+            self.x = x
+
+    class Labelled(Point):
+        __slots__ = "label"
+
+    def move(point):
+        point.x, point.label = point.x + 1, "moved"
+        return point, Point(7)
+
+    moved, made = treadle.get(treadle.remote(move).remote(Labelled(1)))
+    assert (type(moved), moved.x, moved.label, type(made), made.x) == (Labelled, 2, "moved", Point, 7)
+
+
+@pytest.mark.treadle_only("Ray gives a broken copy of the class")
+def test_a_record_array_has_numpys_own_class_although_its_lazy_module_was_not_imported():
+    @treadle.remote(max_calls=1)
+    def records():
+        sys.modules.pop("numpy.rec", None)
+        return np.zeros(2, "i8,f8").view(np.recarray)
+
+    assert type(treadle.get(records.remote())) is np.recarray

@@ -7,9 +7,10 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 |---|---|
 | `pickling` | Pickles values and function definitions with cloudpickle, and holds the registered serializers. |
 | `sets` | Gives the members of a set an order that does not depend on addresses. |
+| `padding` | Zeroes the bytes of NumPy's records and long doubles that mean nothing. |
 | `imports` | Unpickles values, and imports what they need, safely on several threads at once. |
 | `tables` | Pickles the tables of pyarrow, Polars and pandas, so that a slice stores only its own rows. |
 | `pandas_frames` | Splits a pandas frame into arrays, and assembles it again without copying. |
-| `code` | Pickles code with its file's name, and a remote function's code with its source. Keeps a worker's history out of the pickles of classes and functions. |
+| `code` | Pickles code with its file's name, and a remote function's code with its source. |
 | `errors` | Pickles a task's exception, and builds the exception that `get` raises for any failed object. |
 """

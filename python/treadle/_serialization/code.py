@@ -13,7 +13,7 @@ import linecache
 import os
 import sys
 from collections.abc import Callable
-from types import CodeType, ModuleType
+from types import CodeType, MemberDescriptorType
 from typing import Any
 
 import cloudpickle
@@ -46,6 +46,14 @@ def _restore_with_source(fields: tuple[Any, ...], lines: list[str]) -> CodeType:
     return code
 
 
+def keep_slots(definition: Any, reduced: Any) -> None:
+    """Makes the copy of a class have its slots. Cloudpickle's has a dict, so its instances could not be sent back."""
+    match reduced:
+        case (_, (_, _, _, dict(namespace), *_), *_) if "__slots__" in (members := vars(definition)):
+            if any(type(member) is MemberDescriptorType for member in members.values()):
+                namespace["__slots__"] = members["__slots__"]
+
+
 def name_if_new(definition: object, name: str) -> None:
     """Gives a class that has never travelled the id by which readers recognise it. Cloudpickle would draw one."""
     tracking = cloudpickle.cloudpickle
@@ -58,14 +66,16 @@ def remove_history(reduced: Any) -> None:
     """Takes what cloudpickle returned for a class or a function that travels by value."""
     match reduced:
         case (_, _, (dict(members), dict(slots)), *_):
+            if not slots:  # It is a class, whose module is given earlier, and is here only if it is a separate string.
+                members.pop("__module__", None)
             members.pop("__slotnames__", None)  # Python adds this when it first pickles or copies an instance.
             if submodules := slots.get("_cloudpickle_submodules"):
-                needed = {module.__name__: module for module in submodules if not _is_imported_on_use(module)}
+                needed = {module.__name__: module for module in submodules if not is_imported_on_use(module.__name__)}
                 submodules[:] = [needed[name] for name in sorted(needed)]
 
 
-def _is_imported_on_use(module: ModuleType) -> bool:
+def is_imported_on_use(module: str) -> bool:
     """Whether the module's package imports it when it is first used, as NumPy does `numpy.random`."""
-    package, _, name = module.__name__.rpartition(".")
+    package, _, name = module.rpartition(".")
     members = getattr(sys.modules.get(package), "__dict__", {})
     return "__getattr__" in members and name in members.get("__all__", ())

@@ -21,12 +21,14 @@ import cloudpickle
 
 from treadle._native import ObjectRef
 from treadle._serialization import code, sets, tables
+from treadle._serialization.imports import import_module
 from treadle.exceptions import SerializationError
 
 T = TypeVar("T")
 S = TypeVar("S")
 
 _PROTOCOL = 5
+_NUMPY_MODULES = ("numpy", "numpy.rec")
 # Cloudpickle's reducers for the types that pickle refuses, such as modules and code. Other libraries add to it.
 _CLOUDPICKLE_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle.Pickler.dispatch_table.maps[0]
 
@@ -100,6 +102,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if _is_importable(obj):
                 return NotImplemented
             if (reduced := super().reducer_override(obj)) is not NotImplemented:
+                code.keep_slots(obj, reduced)
                 return reduced
         if kind is CodeType:
             return code.reduce_code(obj)
@@ -171,11 +174,14 @@ class _ResultPickler(_Pickler):
             return obj.reduce()
         if kind is FunctionType or kind is TypeVar or issubclass(kind, type):
             return self._reduce_definition(obj)
-        reduced = super().reducer_override(obj)
-        if reduced is NotImplemented and issubclass(kind, set | frozenset) and _is_pickled_as_a_set(kind):
+        if (reduced := super().reducer_override(obj)) is not NotImplemented or kind in copyreg.dispatch_table:
+            return reduced
+        if kind.__module__ in _NUMPY_MODULES:
+            return import_module("treadle._serialization.padding").reduce(obj)
+        if issubclass(kind, set | frozenset) and _is_pickled_as_a_set(kind):
             maker, (members,), *state = obj.__reduce__()
             return maker, (sets.in_order(members),), *state
-        return reduced
+        return NotImplemented
 
     def _reduce_definition(self, definition: Any) -> Any:
         if _is_importable(definition):
@@ -245,13 +251,14 @@ def _has_python_reducer(kind: type) -> bool:
 
 
 def _is_pickled_as_a_set(kind: Any) -> bool:
-    inherits = kind.__reduce__ in (set.__reduce__, frozenset.__reduce__) and kind.__reduce_ex__ is object.__reduce_ex__
-    return inherits and kind not in copyreg.dispatch_table
+    return kind.__reduce__ in (set.__reduce__, frozenset.__reduce__) and kind.__reduce_ex__ is object.__reduce_ex__
 
 
 def _is_importable(definition: type | FunctionType) -> bool:
     """Whether cloudpickle is sure to pickle this class or function by its name. False leaves the choice to it."""
     module = getattr(definition, "__module__", None)
+    if isinstance(module, str) and module not in sys.modules and code.is_imported_on_use(module):
+        import_module(module)  # Cloudpickle would otherwise send a copy of a class such as `numpy.rec.recarray`.
     return (
         isinstance(module, str)
         and module != "__main__"

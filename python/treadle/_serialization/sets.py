@@ -43,7 +43,7 @@ class _Fingerprints:
         return self._known[key][0]
 
     def _contents(self, value: Any, depth: int) -> list[object]:
-        kind = type(value)
+        kind: Any = type(value)
         if issubclass(kind, type | FunctionType | BuiltinFunctionType):
             return [str(value.__module__), value.__qualname__]
         if issubclass(kind, tuple):
