@@ -54,6 +54,10 @@ pub fn zero_new_arrays(array_api: &Bound<'_, PyAny>) -> PyResult<()> {
 }
 
 /// Allocates as `numpy.zeros` does, so the pages of a large array still cost nothing until they are written.
+///
+/// # Safety
+///
+/// Only NumPy may call this, as its allocator.
 unsafe extern "C" fn allocate_zeroed(context: *mut c_void, bytes: usize) -> *mut c_void {
     // SAFETY: the handler was stored before this function was installed, and the caller meets its allocator's terms.
     unsafe { ((*HANDLER.load(Ordering::Relaxed)).calloc)(context, bytes, 1) }
