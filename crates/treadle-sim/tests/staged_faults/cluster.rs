@@ -193,6 +193,14 @@ impl Cluster {
         }
     }
 
+    /// As `run_for`, but the frames for what is paused are lost, as they are when a link has timed out.
+    pub fn run_for_long(&mut self, duration: Duration) {
+        for _ in 0..duration.as_secs() {
+            self.run_for(seconds(1));
+            self.frames.retain(|(_, to, _)| !self.paused.contains(to));
+        }
+    }
+
     /// Runs until `find` has something, which must take less than the promised limit.
     pub fn run_until<T>(&mut self, mut find: impl FnMut(&mut Self) -> Option<T>) -> T {
         let started_at = self.now;

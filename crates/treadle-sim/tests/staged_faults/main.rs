@@ -7,6 +7,7 @@ mod cluster;
 mod damaged_replicas;
 mod deadlines;
 mod dying_workers;
+mod hours_of_silence;
 mod overlapping_faults;
 mod partitions;
 mod passing_errors;
