@@ -173,3 +173,19 @@ def test_an_actor_goes_elsewhere_when_a_stalled_disk_keeps_its_worker_from_start
         disk.stall()
         there = NodeAffinitySchedulingStrategy(stalled.node_id, soft=True)
         assert treadle.get(Keeper.options(scheduling_strategy=there).remote(7).all.remote(), timeout=30) == [7]
+
+
+def test_a_node_spills_only_once_its_store_is_four_fifths_full():
+    with connected_fleet(1, object_store_memory="100MiB") as fleet:
+        [node], refs = fleet.members, []
+
+        def fill_to(percent):
+            refs.extend(treadle.put(noise(seed, 2 * MIB)) for seed in range(len(refs), percent // 2))
+            treadle.wait(refs, num_returns=len(refs))
+
+        fill_to(76)
+        assert not list(node.folder.glob("spill/*"))
+        assert node.metrics()["store_memory_bytes"] >= 76 * MIB
+        fill_to(84)
+        eventually(lambda: node.metrics()["store_memory_bytes"] <= 80 * MIB)
+        assert treadle.get(refs) == [noise(seed, 2 * MIB) for seed in range(len(refs))]
