@@ -77,8 +77,8 @@ check-attacks: build
 check-libraries: build
 	test -x .venv-libraries/bin/pip || $(PYTHON) -m venv .venv-libraries
 	.venv-libraries/bin/python packaging/develop.py daft modin
-	.venv-libraries/bin/pip install --quiet pytest pytest-timeout
-	.venv-libraries/bin/pytest check/libraries
+	.venv-libraries/bin/pip install --quiet psutil pytest pytest-timeout sqlalchemy
+	PYTHONPATH=tests .venv-libraries/bin/pytest check/libraries
 
 check-wheel: build
 	TREADLE_PROFILE=$(PROFILE) PYTHONPATH=tests $(BIN)/pytest check/wheel

@@ -84,3 +84,43 @@ def test_it_is_refused_when_it_is_too_late_and_other_jobs_keep_the_real_ray(run)
     assert "before init()" in printed[0]
     assert printed[1] == "True"
     assert "already been imported" in printed[2]
+
+
+def test_modins_writers_write_in_the_calling_process(run, tmp_path):
+    module = tmp_path / "modin/core/execution/ray/implementations/pandas_on_ray/io/io.py"
+    module.parent.mkdir(parents=True)
+    stand_in = """
+        import os, ray
+
+        class Frame:
+            _partitions = [["first"], ["second"]]
+            _partition_mgr_cls = property(lambda self: self)
+            _propagate_index_objs = lambda self, axis: None
+            to_pandas = lambda self, partitions: partitions[0][0]
+
+            def map_axis_partitions(self, map_func, **options):
+                return [ray.remote(map_func).remote(row[0], number) for number, row in enumerate(self._partitions)]
+
+        class Compiler:
+            def __init__(self, frame):
+                self._modin_frame = frame
+
+        def write(qc, to):
+            def func(rows, partition_idx):
+                to.append((partition_idx, rows))
+
+            ray.get(qc._modin_frame._partition_mgr_cls.map_axis_partitions(map_func=func, enumerate_partitions=True))
+
+        class PandasOnRayIO:
+            to_csv = to_parquet = to_sql = to_json_glob = to_parquet_glob = to_pickle_glob = to_xml_glob = write
+    """
+    module.write_text(textwrap.dedent(stand_in))
+    printed = run("""
+        treadle.install_as_ray()
+        treadle.init(ADDRESS)
+        from modin.core.execution.ray.implementations.pandas_on_ray.io import io
+
+        io.PandasOnRayIO.to_csv(io.Compiler(io.Frame()), to=(written := []))
+        print(written)
+    """)
+    assert printed == ["[(0, 'first'), (1, 'second')]"]

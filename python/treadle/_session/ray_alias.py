@@ -1,7 +1,8 @@
 """Makes `import ray` give Treadle, for libraries that were written for Ray and cannot be edited.
 
 `ray.X` is `treadle.X` wherever Treadle has such a module. `_stub_modules` supplies the parts of Ray outside its Core
-API that Modin and Daft import. Importing any other module of Ray fails.
+API that Modin and Daft import. Importing any other module of Ray fails. Those two libraries' writers are adapted as
+they are imported, because they are not safe to run twice.
 """
 
 from __future__ import annotations
@@ -13,17 +14,20 @@ import sys
 from collections.abc import Sequence
 from functools import partial
 from importlib.abc import Loader
-from importlib.machinery import ModuleSpec
+from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NoReturn
 
 import treadle
 from treadle import _native
+from treadle._session import daft_writers, modin_writers
 from treadle.exceptions import UnsupportedError
 
 # Libraries refuse an old Ray, or call it in older ways, so this names a release whose Core API Treadle follows.
 _RAY_VERSION = "2.61.0"
 _DRIVER_MODE, _WORKER_MODE = 0, 1
+# Each of these modules imports Ray, so none of them can have been imported before the alias was installed.
+_ADAPTERS = {writers.MODULE: writers.adapt for writers in (daft_writers, modin_writers)}
 
 
 def install() -> None:
@@ -93,9 +97,12 @@ class _Importer(Loader):
     def __init__(self) -> None:
         self._stub_modules = _stub_modules()
 
-    def find_spec(self, name: str, _path: Sequence[str] | None, _target: ModuleType | None = None) -> ModuleSpec | None:
+    def find_spec(self, name: str, path: Sequence[str] | None, _target: ModuleType | None = None) -> ModuleSpec | None:
         if name in self._stub_modules:
             return ModuleSpec(name, self, is_package=True)
+        if name in _ADAPTERS and (spec := PathFinder.find_spec(name, path)) is not None:
+            spec.loader = _AdaptingLoader(spec.loader)
+            return spec
         if not name.startswith("ray."):
             return None
         with contextlib.suppress(ModuleNotFoundError):  # Raised if Treadle lacks even the parent package.
@@ -113,6 +120,16 @@ class _Importer(Loader):
         for child in self._stub_modules:
             if child.rpartition(".")[0] == name:  # In Ray, `import ray` alone makes these submodules available.
                 importlib.import_module(child)
+
+
+class _AdaptingLoader(Loader):
+    def __init__(self, loader: Any) -> None:
+        self._loader = loader
+
+    def exec_module(self, module: Any) -> None:
+        module.__loader__ = module.__spec__.loader = self._loader
+        self._loader.exec_module(module)
+        _ADAPTERS[module.__name__](module)
 
 
 def _own_name(ray_name: str) -> str:
