@@ -32,8 +32,9 @@ spec:
     metadata:
       labels: {app: treadle}
     spec:
-      # SIGTERM drains the node, and this is how long the node has to move its copies.
-      terminationGracePeriodSeconds: 600
+      # SIGTERM drains the node. A drain takes as long as its copies need, and killing it could lose objects, so this is
+      # a year. `kubectl delete pod --grace-period=1` ends one that you have given up on.
+      terminationGracePeriodSeconds: 31536000
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext: {runAsNonRoot: true, runAsUser: 1000, fsGroup: 1000}

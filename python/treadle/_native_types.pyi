@@ -63,6 +63,7 @@ class ExplanationStep(TypedDict):
         "in_transit",
         "silent",  # Whoever was asked did not answer.
         "cycle",  # This task appears earlier in the chain too.
+        "loop",  # So does this one, but a wait since then has a timeout or other refs to choose from.
     ]
     name: NotRequired[str | None]
     seconds: NotRequired[float | None]

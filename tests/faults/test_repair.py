@@ -126,6 +126,20 @@ def test_a_restarted_node_is_not_ready_until_it_has_the_missing_copies_which_sta
             assert repair.count_lost(holder) == 0
 
 
+def test_systemd_is_not_told_that_a_node_is_ready_because_it_was_drained_while_catching_up(fleet, monkeypatch):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(str(fleet.folder / "notify"))
+        first, frozen, killed = fleet.start(3)
+        with treadle.init(first.address):
+            frozen.freeze()
+            monkeypatch.setenv("NOTIFY_SOCKET", systemd.getsockname())
+            restarted = fleet.restart(killed)
+            restarted.drain()
+            eventually(lambda: not restarted.is_running(), 60)
+        with pytest.raises(BlockingIOError):
+            systemd.recv(100, socket.MSG_DONTWAIT)
+
+
 def test_a_replacement_at_a_new_address_waits_for_the_copies_of_a_machine_that_has_only_just_vanished():
     need(networked=True)
     with Fleet(networked=True) as fleet:

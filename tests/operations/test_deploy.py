@@ -109,6 +109,12 @@ def test_the_container_file_and_the_manifest_are_valid():
     assert check("kubernetes-validate", "--strict", MANIFEST).count("passed") == 3
 
 
+def test_no_supervisor_kills_a_drain_that_takes_long():
+    [pods] = [item for item in yaml.safe_load_all(MANIFEST.read_text()) if item["kind"] == "StatefulSet"]
+    assert pods["spec"]["template"]["spec"]["terminationGracePeriodSeconds"] >= 365 * 24 * 3600
+    assert re.findall(r"^Timeout(?:Stop)?Sec=(.*)", UNIT.read_text(), re.MULTILINE) == ["infinity"]
+
+
 def unit_arguments(host, seeds, folder):
     command = re.search(r"^ExecStart=\S+ (.*)", UNIT.read_text().replace("\\\n", ""), re.MULTILINE)[1]
     values = {"%d/key": os.environ["TREADLE_KEY_FILE"], "%S": folder, "${JOIN}": ",".join(f"{it}:7400" for it in seeds)}

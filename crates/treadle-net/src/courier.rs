@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::{DriverReport, Receipt};
+use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{FAILOVER_DIAL_LIMIT, FORGET_AFTER, GIVE_UP_AFTER};
 
 use crate::client::{connect_tls, connect_unix};
@@ -17,6 +18,7 @@ use crate::discovery::Home;
 use crate::error::{Error, Result};
 use crate::handshake::Hello;
 use crate::key::ClusterKey;
+use crate::system::now;
 
 /// A node waits this long for a report to be copied before it answers.
 pub const TIME_TO_COPY: Duration = Duration::from_secs(1);
@@ -27,6 +29,8 @@ const PAUSE_AFTER_LATE_ROUND: Duration = Duration::from_secs(2);
 pub struct Courier {
     pub job: JobId,
     pub report: DriverReport,
+    /// When the report was made, by [`now`].
+    pub made_at: Time,
     pub key: ClusterKey,
     /// The addresses to try, best first.
     pub addresses: Vec<String>,
@@ -72,13 +76,14 @@ impl Courier {
         }
     }
 
-    fn send_by(&self, route: &Route, time_limit: Duration) -> Result<Receipt> {
+    fn send_by(&mut self, route: &Route, time_limit: Duration) -> Result<Receipt> {
         let hello = Hello::ExitingDriver { job: self.job };
         let connect_locally = |socket: &PathBuf| connect_unix(socket, &self.key, hello.clone(), time_limit);
         let mut connection = match route.socket.as_ref().map(connect_locally) {
             None | Some(Err(Error::Unreachable { .. })) => connect_tls(&route.address, &self.key, hello, time_limit)?,
             Some(connected) => connected?,
         };
+        self.report.delay = now() - self.made_at;
         connection.request(&self.report, time_limit + TIME_TO_COPY)
     }
 }

@@ -82,13 +82,13 @@ impl JobView {
         let statuses: Map<NodeId, MemberStatus> = membership.iter().map(|it| (it.member.id, it.status)).collect();
         let status_of = |node| statuses.get(&node).copied().unwrap_or(MemberStatus::Dead);
         let mut groups: Vec<_> = groups.into_iter().map(|(id, parts)| (&latest[&id], parts)).collect();
-        groups.sort_by_key(|(main, _)| (main.origin.started, main.last_seen_ms));
+        groups.sort_by_key(|(main, _)| (main.started_at, main.origin.started, main.last_seen_ms));
         groups.into_iter().map(|(main, parts)| Self::new(main, parts, status_of(main.node))).collect()
     }
 
     /// `parts` are all of the job's records, including `main`.
     fn new(main: &JobRecord, mut parts: Vec<&JobRecord>, node_status: MemberStatus) -> Self {
-        parts.sort_by_key(|part| (part.id != main.id, part.last_seen_ms));
+        parts.sort_by_key(|part| (part.id != main.id, part.recency()));
         let outcome =
             if main.state == JobState::Running && !node_status.is_running() { JobState::Lost } else { main.state };
         // A driver knows its exception better than the command's output shows it, so the last driver is asked first.

@@ -7,6 +7,7 @@ from typing import Any
 
 from treadle import _native
 from treadle._native import ObjectRef
+from treadle._serialization import errors
 
 _BATCH = 4096
 _REDRAW_SECONDS = 0.5
@@ -15,7 +16,8 @@ _REDRAW_SECONDS = 0.5
 def progress(refs: Iterable[ObjectRef[Any]], description: str = "") -> None:
     """Draws a bar, in a terminal or a notebook, until every ref is ready.
 
-    Failed tasks are counted, and their errors are not raised. Ctrl-C ends the bar, but not the tasks.
+    Failed tasks are counted, and their errors are not raised. A ref that is only held up, by a pause or a partition, is
+    neither ready nor failed, so its error is raised as `wait` would raise it. Ctrl-C ends the bar, but not the tasks.
     """
     from treadle._observability.progress_bars import open_bar
 
@@ -28,9 +30,16 @@ def progress(refs: Iterable[ObjectRef[Any]], description: str = "") -> None:
     total, done, failed = sum(count for _, count in groups), 0, 0
     with open_bar(total, description) as bar:
         while done < total:
-            ready = [groups[token] for token in completions.take(_BATCH, _REDRAW_SECONDS)]
-            failed += sum(count for ref, count in ready if _native.failure_of(ref))
+            step = 0
+            for token in completions.take(_BATCH, _REDRAW_SECONDS):
+                ref, count = groups[token]
+                if (failure := _native.failure_of(ref)) is not None and failure.interruption is not None:
+                    raise errors.failure_error(failure)
+                if _native.is_ready(ref):
+                    step, failed = step + count, failed + (count if failure else 0)
+                else:  # It was held up for a moment, and is pending again.
+                    completions.watch(ref, token)
             if failed:
                 bar.set_postfix_str(f"{failed:,} failed", refresh=False)
-            done += (step := sum(count for _, count in ready))
+            done += step
             bar.update(step)

@@ -6,13 +6,17 @@ import json
 import os
 import time
 from collections import defaultdict
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
+
+if TYPE_CHECKING:
+    from treadle._native_types import MemberState
 
 Event = dict[str, Any]
 
 _EVERYTHING = 2**64 - 1
+_NO_ANSWER = " (does not answer)"
 
 
 class _Run(NamedTuple):
@@ -28,14 +32,19 @@ def timeline(filename: str | os.PathLike[str] | None = None) -> list[Event] | No
     """Writes a trace of this job's finished tasks and actor calls for <https://ui.perfetto.dev>, or returns its events.
 
     Each node is a process and each worker a track. A node remembers the job's last 4,096 tasks for each of its CPUs,
-    up to 65,536. If it has forgotten some, or does not answer, its title says so.
+    up to 65,536. If it has forgotten some, does not answer or has gone, its title says so.
     """
     events: list[Event] = []
     # Tracks are numbered after the nodes, because Perfetto takes a track with its node's number for a main thread.
-    nodes = [node for node in _native.membership() if node["status"] in ("alive", "degraded", "draining")]
-    track = len(nodes)
+    nodes = _native.membership()
+    track, running = len(nodes), _running(nodes)
     for process, node in enumerate(sorted(nodes, key=lambda node: node["address"]), start=1):
-        by_worker, remark = _collect(node["node_id"])
+        by_worker: dict[int, list[_Run]] = {}
+        remark = " (has gone, with its list of tasks)" if node["status"] == "dead" else _NO_ANSWER
+        if node["node_id"] in running:
+            by_worker, remark = _collect(node["node_id"])
+            if remark == _NO_ANSWER:  # If this process is cut off, it must not wait for every node in turn.
+                running = _running(_native.membership())
         events.append(_title("process_name", f"node {node['address']}{remark}", pid=process))
         for worker, runs in sorted(by_worker.items()):
             for lane in _non_overlapping_tracks(runs):
@@ -49,6 +58,10 @@ def timeline(filename: str | os.PathLike[str] | None = None) -> list[Event] | No
     return None
 
 
+def _running(nodes: list[MemberState]) -> set[str]:
+    return {node["node_id"] for node in nodes if node["is_running"]}
+
+
 def _collect(node_id: str) -> tuple[dict[int, list[_Run]], str]:
     """Returns the runs of each of a node's workers, and a remark for the node's title if any are missing."""
     by_worker: dict[int, list[_Run]] = defaultdict(list)
@@ -56,7 +69,7 @@ def _collect(node_id: str) -> tuple[dict[int, list[_Run]], str]:
     while earlier:
         asked_at = time.time_ns() // 1000
         if (page := _native.history(node_id, earlier)) is None:
-            return by_worker, " (does not answer)"
+            return by_worker, _NO_ANSWER
         runs, earlier = page
         if earlier and not runs:
             return by_worker, f" ({earlier:,} earlier tasks forgotten)"

@@ -44,6 +44,8 @@ def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
         clauses[_ENDS_SHOWN:-_ENDS_SHOWN] = [f"a chain of {skipped:,} more, and behind those"]
     if chain[-1]["cause"] == "cycle":
         clauses[-1] = "one of these again: this is a deadlock"
+    elif chain[-1]["cause"] == "loop":
+        clauses[-1] = "one of these again, until a wait times out or returns another ref"
     elif chain[-1]["cause"] in ("input", "actor", "blocked"):
         clauses.append("more than is worth following")
     return escape_for_terminal(" ".join(clauses) + ".")
@@ -97,7 +99,7 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
             return f"is held up because its {whom} {node} does not answer"
         case "in_transit":
             return "is on its way to a worker, or is having its result saved"
-        case "ready" | "handed_on" | "cycle":
+        case "ready" | "handed_on" | "cycle" | "loop":
             return "has just finished"
 
 

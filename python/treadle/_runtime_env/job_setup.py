@@ -112,7 +112,7 @@ class JobSetup(NamedTuple):
     def check_nodes(self, nodes: Iterable[MemberState]) -> None:
         """Raises if a node has another minor version of Python, which could not run the job's pickled bytecode."""
         for node in nodes:
-            if node["status"] == "alive" and node["python"] is not None:
+            if node["status"] in ("alive", "catching up") and node["python"] is not None:
                 self._check_python(node["address"], ".".join(map(str, node["python"])))
 
     def with_hash_seed_of(self, nodes: Iterable[MemberState]) -> JobSetup:

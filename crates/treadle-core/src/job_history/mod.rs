@@ -8,11 +8,13 @@
 //!
 //! No task or object depends on the history. The daemon moves the records, saves them, and supplies the time of day.
 
+mod clock;
 mod record;
 mod recorder;
 mod replicas;
 mod table;
 
+pub use self::clock::Stamp;
 pub use self::record::{JobRecord, JobState, Version};
 pub use self::recorder::{CHECKPOINT_EVERY, Milestone, Query, Recorder};
 pub use self::replicas::choose_replicas;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::clock::Stamp;
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::job::{JobEnding, JobOrigin};
 use crate::protocol::output_tail::OutputTail;
@@ -22,6 +23,11 @@ pub struct JobRecord {
     pub revision: u64,
     /// When the job ended, or else when it was last known to be running, in milliseconds since 1970.
     pub last_seen_ms: u64,
+    /// When the job started, and when it was last seen, by the history's own clock. Only these put jobs in order.
+    #[serde(default)]
+    pub started_at: Stamp,
+    #[serde(default)]
+    pub last_seen_at: Stamp,
     pub state: JobState,
     pub ending: JobEnding,
     pub progress: Progress,
@@ -75,12 +81,31 @@ impl JobRecord {
     /// Returns the record of a job that `node` has just heard of.
     pub fn new(id: JobId, origin: JobOrigin, node: NodeId) -> Self {
         let (command, moves, revision, last_seen_ms, ending, progress, output) = Default::default();
-        let state = JobState::Running;
-        Self { id, origin, command, node, moves, revision, last_seen_ms, state, ending, progress, output }
+        let (state, started_at, last_seen_at) = (JobState::Running, Stamp::default(), Stamp::default());
+        Self {
+            id,
+            origin,
+            command,
+            node,
+            moves,
+            revision,
+            last_seen_ms,
+            started_at,
+            last_seen_at,
+            state,
+            ending,
+            progress,
+            output,
+        }
     }
 
     pub fn version(&self) -> Version {
         Version { is_final: self.state.is_final(), moves: self.moves, revision: self.revision }
+    }
+
+    /// Returns a key that is greater for a job that was seen later.
+    pub fn recency(&self) -> (Stamp, u64) {
+        (self.last_seen_at, self.last_seen_ms)
     }
 
     /// Returns the id under which users see this record. The drivers that a command starts are part of its job.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::clock::{Clock, Stamp};
 use super::record::{JobRecord, JobState};
 use super::table::Table;
 use crate::Map;
@@ -18,6 +19,7 @@ use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::job::{DriverReport, JobEnding, JobOrigin};
 use crate::protocol::output_tail::KEPT_OUTPUT_BYTES;
 use crate::protocol::progress::FailureGroup;
+use crate::protocol::time::Time;
 
 pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// A running job that has nothing new to report is published this often, which keeps its `last_seen_ms` roughly right.
@@ -48,6 +50,7 @@ pub enum Milestone {
 #[derive(Debug)]
 pub struct Recorder {
     node: NodeId,
+    clock: Clock,
     table: Table,
     /// The jobs for which this node is or was the writer, until it hears that they have ended.
     active: Map<JobId, ActiveJob>,
@@ -67,16 +70,38 @@ struct ActiveJob {
 
 impl Recorder {
     pub fn new(node: NodeId) -> Self {
-        Self { node, table: Table::default(), active: Map::default(), milestones: Vec::new() }
+        Self { node, clock: Clock::default(), table: Table::default(), active: Map::default(), milestones: Vec::new() }
     }
 
     pub fn table(&self) -> &Table {
         &self.table
     }
 
+    /// Gives the time by the machine's steady clock. Call this before any other change.
+    pub fn advance_clock(&mut self, now: Time) {
+        self.clock.advance_to(now);
+    }
+
+    /// Sets the history's clock, when the node starts or has joined a cluster.
+    pub fn set_clock(&mut self, reading: Stamp) {
+        self.clock.set(reading);
+    }
+
+    /// Moves the history's clock forward if another node's is ahead of it.
+    pub fn observe_clock(&mut self, reading: Stamp) {
+        self.clock.observe(reading);
+    }
+
+    pub fn read_clock(&self) -> Stamp {
+        self.clock.reading()
+    }
+
     /// Takes in records from another node, or from the disk.
     pub fn merge(&mut self, records: Vec<Arc<JobRecord>>) {
-        records.into_iter().for_each(|record| self.table.merge(record));
+        for record in records {
+            self.clock.observe(record.last_seen_at);
+            self.table.merge(record);
+        }
     }
 
     /// Lists the records that this node is still writing.
@@ -93,7 +118,7 @@ impl Recorder {
         let mut latest: Map<JobId, &JobRecord> = self.table.records().map(|record| (record.id, &**record)).collect();
         latest.extend(self.active().filter(|it| self.table.lacks(it.id, it.version())).map(|it| (it.id, it)));
         let mut records: Vec<&JobRecord> = latest.into_values().collect();
-        records.sort_by_key(|record| std::cmp::Reverse(record.last_seen_ms));
+        records.sort_by_key(|record| std::cmp::Reverse(record.recency()));
         match query {
             Query::Latest(most) => records.into_iter().take(most).map(JobRecord::summary).collect(),
             Query::Job(job) => {
@@ -117,7 +142,9 @@ impl Recorder {
     }
 
     pub fn on_driver_report(&mut self, now_ms: u64, job: JobId, report: DriverReport) {
-        let DriverReport { origin, moves, progress, output, ending, awaits_exit_status } = report;
+        let DriverReport { origin, moves, progress, output, ending, awaits_exit_status, age, delay } = report;
+        let now_ms = now_ms.saturating_sub(delay.as_millis() as u64);
+        let started_at = Stamp(self.clock.stamp().0.saturating_sub((age + delay).as_micros() as u64));
         if !self.active.contains_key(&job) {
             if self.table.get(job).is_some_and(|known| known.state.is_final()) {
                 return;
@@ -134,7 +161,8 @@ impl Recorder {
         let new_failures = progress.failures.iter().skip(known.progress.failures.len());
         self.milestones.extend(new_failures.map(|group| Milestone::TaskFailed(known.listed_id(), group.clone())));
         self.change(now_ms, job, ending.as_ref().map_or(JobState::Running, JobState::after), |record| {
-            (record.moves, record.progress) = (moves, progress);
+            // Any report may have been slow to arrive, so the one that gives the earliest start is nearest the truth.
+            (record.moves, record.progress, record.started_at) = (moves, progress, record.started_at.min(started_at));
             record.output.extend(&output, KEPT_OUTPUT_BYTES);
             record.ending = ending.unwrap_or_default();
         });
@@ -192,6 +220,8 @@ impl Recorder {
     }
 
     fn begin(&mut self, record: JobRecord) {
+        let started_at = self.table.get(record.id).map_or_else(|| self.clock.stamp(), |known| known.started_at);
+        let record = JobRecord { started_at, ..record };
         self.active
             .insert(record.id, ActiveJob { record, has_news: false, has_exited: false, awaits_exit_status: false });
     }
@@ -203,7 +233,7 @@ impl Recorder {
         edit(record);
         record.revision += 1;
         if state != JobState::Lost || record.command.is_some() {
-            record.last_seen_ms = now_ms;
+            (record.last_seen_ms, record.last_seen_at) = (now_ms, self.clock.stamp());
         }
         *has_news = record.revision > 1 && (state, record.moves) == (earlier_state, earlier_moves);
         if !*has_news {
@@ -233,8 +263,8 @@ mod tests {
     }
 
     fn report(moves: u32, ending: Option<JobEnding>) -> DriverReport {
-        let (origin, progress, output) = Default::default();
-        DriverReport { origin, moves, progress, output, ending, awaits_exit_status: false }
+        let (origin, progress, output, age, delay) = Default::default();
+        DriverReport { origin, moves, progress, output, ending, awaits_exit_status: false, age, delay }
     }
 
     /// Returns the recorder of a node to which the driver has attached.
@@ -265,6 +295,34 @@ mod tests {
         assert_eq!((writer.table().generation(), writer.query(Query::Job(job()))[0].output.end()), (started, 100));
         (2..5).for_each(|now_ms| writer.checkpoint(now_ms, &[]));
         assert_eq!(writer.table().generation(), started + 1);
+    }
+
+    #[test]
+    fn a_full_history_keeps_new_jobs_after_the_time_of_day_is_set_back_and_after_a_restart() {
+        let run = |recorder: &mut Recorder, nth, now_ms| {
+            let job = JobId { driver: OwnerId::driver(NodeId::from_bits(1), nth) };
+            recorder.on_driver_report(now_ms, job, report(0, Some(JobEnding::default())));
+            assert_eq!(recorder.query(Query::Latest(1))[0].id, job);
+        };
+        let mut recorder = Recorder::new(NodeId::from_bits(1));
+        recorder.set_clock(Stamp(1 << 40));
+        (0..2001).for_each(|nth| run(&mut recorder, nth, 1_000_000));
+        run(&mut recorder, 2001, 1000);
+
+        let mut restarted = Recorder::new(NodeId::from_bits(2));
+        restarted.merge(recorder.table().records().cloned().collect());
+        restarted.set_clock(Stamp(0));
+        run(&mut restarted, 2002, 0);
+    }
+
+    #[test]
+    fn a_report_that_arrives_late_does_not_make_its_job_the_last_to_have_started() {
+        let mut recorder = Recorder::new(NodeId::from_bits(1));
+        recorder.set_clock(Stamp(100_000_000));
+        let [age, delay] = [20, 30].map(Duration::from_secs);
+        recorder.on_driver_report(100_000, job(), DriverReport { age, delay, ..report(1, Some(JobEnding::default())) });
+        let record = &recorder.query(Query::Job(job()))[0];
+        assert_eq!((record.started_at.0 / 1000, record.last_seen_ms), (50_000, 70_000));
     }
 
     #[test]

@@ -45,7 +45,7 @@ impl Table {
         self.bytes += record.bytes();
         self.bytes -= self.records.insert(record.id, record).map_or(0, |earlier| earlier.bytes());
         while (self.records.len() > MOST_RECORDS || self.bytes > MOST_BYTES)
-            && let Some(oldest) = self.records().min_by_key(|record| record.last_seen_ms).cloned()
+            && let Some(oldest) = self.records().min_by_key(|record| record.recency()).cloned()
         {
             self.records.remove(&oldest.id);
             self.bytes -= oldest.bytes();

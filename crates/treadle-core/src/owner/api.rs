@@ -161,6 +161,11 @@ impl Owner {
         self.ctx.take_answer(operation).inspect(|_| self.actors.on_answer_taken(operation))
     }
 
+    /// Says that the operation's caller will stop waiting at some time, so that the wait is no part of a deadlock.
+    pub fn note_timeout(&mut self, operation: OperationId) {
+        self.ctx.note_way_out(operation);
+    }
+
     /// Ends an operation of any kind. It is harmless to forget an operation that has ended.
     pub fn forget(&mut self, operation: OperationId) {
         let Self { ctx, objects, reads, placement, tasks, actors, queries, .. } = self;

@@ -107,7 +107,7 @@ impl Owner {
             actors: Actors::default(),
             queries: ClusterQueries::default(),
             printing: Printing::default(),
-            progress_reporter: ProgressReporter::default(),
+            progress_reporter: ProgressReporter::new(now),
         }
     }
 

@@ -1,5 +1,7 @@
 //! The facts about a job that are shown to people.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::JobId;
@@ -44,6 +46,10 @@ pub struct DriverReport {
     pub ending: Option<JobEnding>,
     /// The driver is shutting down as its process exits, and does not know its exit status yet. Another report follows.
     pub awaits_exit_status: bool,
+    /// How long the job had been running when the report was made.
+    pub age: Duration,
+    /// How long the report had waited, for a node that would take it, when it was sent.
+    pub delay: Duration,
 }
 
 /// A node's answer to a driver's last report. In each case the node has recorded the report.

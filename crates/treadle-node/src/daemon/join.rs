@@ -17,6 +17,7 @@ use treadle_net::Hello;
 use super::accept::with_handshake_timeout;
 use super::admin::{self, Reply, Request};
 use super::inbox::Input;
+use super::jobs::{JobReply, JobRequest};
 use super::{Context, Error, loopback};
 
 /// Joining is retried for long enough that machines which were all started at the same moment find each other.
@@ -114,10 +115,15 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
     failure.map_or(Ok(None), Err)
 }
 
-/// Returns the running members of the cluster at the address, without joining it.
+/// Returns the running members of the cluster at the address, without joining it. This node also takes that cluster's
+/// reading of the job history's clock, so that it has the reading before any other node can send it a job.
 async fn members_at(address: &str, context: &Context) -> Result<Vec<Arc<Member>>, treadle_net::Error> {
     let (link, welcome) = context.connector.dial(address, &Hello::Admin).await?;
-    match admin::ask_peer(context, &welcome.member, &mut Some(link), Request::Membership).await {
+    let mut link = Some(link);
+    let clock = admin::ask_peer(context, &welcome.member, &mut link, Request::Jobs(JobRequest::Clock)).await;
+    let Some(Reply::Jobs(JobReply::Clock(reading))) = clock else { return Err(treadle_net::Error::Closed) };
+    context.jobs.update(|recorder| recorder.set_clock(reading));
+    match admin::ask_peer(context, &welcome.member, &mut link, Request::Membership).await {
         Some(Reply::Membership(states)) => {
             Ok(states.into_iter().filter(|state| state.status.is_running()).map(|state| state.member).collect())
         }

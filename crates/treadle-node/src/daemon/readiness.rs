@@ -54,7 +54,8 @@ pub async fn notify_systemd(context: Arc<Context>) {
     if std::env::var_os("NOTIFY_SOCKET").is_none() {
         return;
     }
-    while let Readiness::CatchingUp(_) = readiness(&context).await {
+    // A node that is drained before it has caught up never becomes ready.
+    while readiness(&context).await != Readiness::Ready {
         sleep(POLL).await;
     }
     if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use treadle_core::Set;
+use treadle_core::Map;
 use treadle_core::owner::{Answer, Owner, Step};
 use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
 use treadle_core::protocol::message::{ExplainTarget, Explanation, PastRun, PendingReason};
@@ -33,16 +33,20 @@ fn ask_with_timeout(
 pub fn explain<'py>(py: Python<'py>, r#ref: &ObjectRef) -> PyResult<Vec<Bound<'py, PyDict>>> {
     let (object, session) = r#ref.locate()?;
     session.flush();
-    let (mut chain, mut seen, mut next) = (Vec::new(), Set::default(), Some(ExplainTarget::Owner(object.record)));
+    let (mut chain, mut seen, mut next) = (Vec::new(), Map::default(), Some(ExplainTarget::Owner(object.record)));
+    let mut last_way_out = None;
     while let Some(target) = next.take().filter(|_| chain.len() < LONGEST_CHAIN) {
-        if !seen.insert(target) {
-            chain.push(describe_step(py, target, "cycle")?);
+        if let Some(first_step) = seen.insert(target, chain.len()) {
+            chain.push(describe_step(py, target, if last_way_out >= Some(first_step) { "loop" } else { "cycle" })?);
             break;
         }
         chain.push(match ask_with_timeout(py, &session, |owner| owner.explain(target))? {
             None => describe_step(py, target, "silent")?,
             Some(Answer::Explanation(explanation)) => {
                 next = explanation.next;
+                if explanation.cause == PendingReason::BlockedWithWayOut {
+                    last_way_out = Some(chain.len());
+                }
                 describe_explanation(py, target, &explanation)?
             }
             Some(answer) => unreachable!("a finding came as {answer:?}"),
@@ -85,6 +89,7 @@ fn describe_explanation<'py>(
         PendingReason::WorkerStarting => ("worker_starting", None),
         PendingReason::InstallingPackages => ("installing", None),
         PendingReason::Running => (if explanation.next.is_some() { "blocked" } else { "running" }, None),
+        PendingReason::BlockedWithWayOut => ("blocked", None),
         PendingReason::InTransit => ("in_transit", None),
     };
     let step = describe_step(py, target, cause)?;

@@ -204,7 +204,13 @@ pub fn report_exit_status(status: i32, program: Option<PathBuf>) {
 fn report_ending(session: &Session, owner: &mut Owner, ending: Option<JobEnding>) -> Option<Courier> {
     let (report, failover) = (owner.report_ending(ending)?, session.failover.as_ref()?);
     let addresses = failover.addresses(owner.node(), owner.known_members());
-    Some(Courier { job: JobId { driver: owner.id() }, report, key: failover.key().clone(), addresses })
+    Some(Courier {
+        job: JobId { driver: owner.id() },
+        report,
+        made_at: treadle_net::now(),
+        key: failover.key().clone(),
+        addresses,
+    })
 }
 
 #[pyfunction]

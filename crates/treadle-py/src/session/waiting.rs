@@ -76,6 +76,9 @@ impl WaitGuard<'_> {
         if let Some(earlier) = self.operation.replace(operation) {
             owner.forget(earlier);
         }
+        if self.deadline != NEVER && self.session.is_worker {
+            owner.note_timeout(operation);
+        }
         match slot {
             SlotPolicy::Keep => {}
             SlotPolicy::ReleaseIfSlow if clock::now() + OWNER_ANSWERS_WITHIN < self.deadline => {

@@ -3,13 +3,13 @@
 //! An explanation is one link of a chain, and names whom to ask for the next link. These questions have no deadline,
 //! because silence is itself an answer. The caller forgets the operation when it has waited long enough.
 
-use crate::owner::objects::{Objects, Record, Watcher};
+use crate::owner::objects::{Objects, Watcher};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::tasks::{Task, TaskState, Tasks};
 use crate::owner::types::{Status, Step};
 use crate::owner::worker::Worker;
-use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, OperationId, RecordId};
 use crate::protocol::message::{ExplainTarget, Explanation, OwnerToNode, OwnerToOwner, PendingReason};
 use crate::protocol::task::Strategy;
 
@@ -102,13 +102,17 @@ pub fn explain_as_worker(ctx: &Context, objects: &Objects, worker: &Worker, atte
     };
     // With several tasks running, there is no way to tell which of them is the one that waits.
     let awaited = worker.runs_one_task().then(|| first_awaited_record(ctx, objects)).flatten();
-    Explanation::of(PendingReason::Running)
+    let has_way_out = awaited.is_some_and(|(_, operation)| ctx.has_way_out(operation));
+    Explanation::of(if has_way_out { PendingReason::BlockedWithWayOut } else { PendingReason::Running })
         .lasting(Some(ctx.real_now() - started_at))
-        .see(awaited.map(ExplainTarget::Owner))
+        .see(awaited.map(|(record, _)| ExplainTarget::Owner(record)))
 }
 
-fn first_awaited_record(ctx: &Context, objects: &Objects) -> Option<RecordId> {
-    let blocks = |watcher: &Watcher| matches!(watcher, Watcher::Operation(operation, _) if ctx.is_open(*operation));
-    let is_awaited = |record: &Record| record.is_pending() && record.watchers().iter().any(blocks);
-    objects.iter().take(SEARCH_LIMIT).find(|(_, record)| is_awaited(record)).map(|(id, _)| id)
+fn first_awaited_record(ctx: &Context, objects: &Objects) -> Option<(RecordId, OperationId)> {
+    let blocked = |watcher: &Watcher| match *watcher {
+        Watcher::Operation(operation, _) if ctx.is_open(operation) => Some(operation),
+        _ => None,
+    };
+    let mut pending = objects.iter().take(SEARCH_LIMIT).filter(|(_, record)| record.is_pending());
+    pending.find_map(|(id, record)| Some((id, record.watchers().iter().find_map(blocked)?)))
 }

@@ -1,6 +1,8 @@
 //! Tells this process's node how far the process's tasks have got, because people ask the nodes how a job is going. A
 //! driver also reports what its job's workers have printed, and how the job has ended, for the job history.
 
+use std::time::Duration;
+
 use crate::owner::session::Context;
 use crate::owner::tasks::TaskCounter;
 use crate::owner::types::Effect;
@@ -8,9 +10,12 @@ use crate::protocol::frame::Frame;
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::output_tail::OutputTail;
+use crate::protocol::time::Time;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct ProgressReporter {
+    /// By the clock that includes pauses.
+    started_at: Time,
     /// The counter's number of changes and the end of the output, as the present node was last told them. It is `None`
     /// before the first report to that node.
     reported: Option<(u64, u64)>,
@@ -19,6 +24,10 @@ pub struct ProgressReporter {
 }
 
 impl ProgressReporter {
+    pub fn new(started_at: Time) -> Self {
+        Self { started_at, reported: None, moves: 0 }
+    }
+
     /// Whether tasks have been submitted or have ended since the last report.
     pub fn has_news(&self, counter: &TaskCounter) -> bool {
         counter.changes() != self.reported.map_or(0, |(changes, _)| changes)
@@ -73,6 +82,8 @@ impl ProgressReporter {
             output,
             ending: None,
             awaits_exit_status: false,
+            age: ctx.real_now() - self.started_at,
+            delay: Duration::ZERO,
         }))
     }
 }

@@ -46,6 +46,9 @@ impl Waits {
         }
         let operation = ctx.open_operation();
         self.missing.insert(operation, needed - ready);
+        if pending.len() > 1 && pending.iter().map(|span| span.count()).sum::<usize>() > needed - ready {
+            ctx.note_way_out(operation);
+        }
         for span in pending {
             objects.watch(ctx, span.record, Watcher::Operation(operation, span.count() as u32));
         }

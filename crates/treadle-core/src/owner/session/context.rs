@@ -232,6 +232,15 @@ impl Context {
         self.operations.is_unanswered(operation)
     }
 
+    /// Notes that the operation has a timeout, or needs only some of the records that it waits for.
+    pub fn note_way_out(&mut self, operation: OperationId) {
+        self.operations.note_way_out(operation);
+    }
+
+    pub fn has_way_out(&self, operation: OperationId) -> bool {
+        self.operations.has_way_out(operation)
+    }
+
     pub fn open_operations(&self) -> usize {
         self.operations.len()
     }

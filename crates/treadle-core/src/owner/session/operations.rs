@@ -4,14 +4,16 @@
 //! This table knows only which operations are open, and their answers. What an unanswered operation waits for is kept by
 //! the component that opened it.
 
-use crate::Map;
 use crate::owner::types::Answer;
 use crate::protocol::ids::OperationId;
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(super) struct Operations {
     /// Each open operation, with its answer once it has one.
     open: Map<OperationId, Option<Answer>>,
+    /// The open operations that can end although some record that they wait for stays pending.
+    with_way_out: Set<OperationId>,
     opened: u64,
     small_opened: u32,
 }
@@ -41,6 +43,16 @@ impl Operations {
         self.open.contains_key(&operation)
     }
 
+    pub fn note_way_out(&mut self, operation: OperationId) {
+        if self.is_open(operation) {
+            self.with_way_out.insert(operation);
+        }
+    }
+
+    pub fn has_way_out(&self, operation: OperationId) -> bool {
+        self.with_way_out.contains(&operation)
+    }
+
     pub fn is_unanswered(&self, operation: OperationId) -> bool {
         matches!(self.open.get(&operation), Some(None))
     }
@@ -52,12 +64,13 @@ impl Operations {
 
     pub fn take_answer(&mut self, operation: OperationId) -> Option<Answer> {
         let answer = self.open.get_mut(&operation)?.take()?;
-        self.open.remove(&operation);
+        self.close(operation);
         Some(answer)
     }
 
     /// Returns whether the operation was open.
     pub fn close(&mut self, operation: OperationId) -> bool {
+        self.with_way_out.remove(&operation);
         self.open.remove(&operation).is_some()
     }
 }

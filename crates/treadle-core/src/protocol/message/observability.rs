@@ -61,6 +61,8 @@ pub enum PendingReason {
     InstallingPackages,
     /// The task is running. If `next` is set, the task is blocked in `get` or `wait` on that target.
     Running,
+    /// The task is blocked on `next`, but has a timeout or could go on with another ref instead.
+    BlockedWithWayOut,
     /// The task is on its way to a worker, or its result is on its way back.
     InTransit,
 }

@@ -28,7 +28,7 @@ const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("job_records"
 const EXTENSION: &str = "redb";
 /// Records are read only when the database is opened, so a large cache would be wasted.
 const CACHE_BYTES: usize = 1 << 20;
-/// Changes that arrive within this time share one transaction.
+/// Changes that arrive within this time share one transaction, unless someone is waiting for them.
 const PAUSE_AFTER_WRITE: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
@@ -56,7 +56,7 @@ pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
                 jobs.has_read_disk.store(has_read_all, Ordering::Release);
                 jobs.on_disk_answered();
                 jobs.saved.send_replace(Some(generation));
-                sleep(PAUSE_AFTER_WRITE).await;
+                let _ = timeout(PAUSE_AFTER_WRITE, jobs.save_is_awaited.notified()).await;
                 if has_read_all {
                     recorder.changed().await.ok()?;
                 } else {

@@ -18,7 +18,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
-use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, JobState, Milestone, Query, Recorder, Version};
+use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, JobState, Milestone, Query, Recorder, Stamp, Version};
 use treadle_core::node::{Event, JobEvent, JobRecordCopies};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::{JobOrigin, Receipt};
@@ -51,6 +51,8 @@ pub enum JobRequest {
     Offer(Vec<(JobId, Version)>),
     /// From a node to a replica: gives it records. Answered by `Stored` or `Leaving`.
     Store(Vec<Arc<JobRecord>>),
+    /// From a node that is joining: asks for a reading of the history's clock. Answered by `Clock`.
+    Clock,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,8 +67,9 @@ pub enum JobReply {
     },
     /// Lists the offered records that the replica lacks.
     Wanted(Vec<JobId>),
-    /// The replica has the records in memory, and on its disk unless that disk is slow or full.
-    Stored,
+    /// The replica has the records in memory, and on its disk unless that disk is slow or full. This is its clock.
+    Stored(Stamp),
+    Clock(Stamp),
     /// The replica is draining, so the sender must not count on it.
     Leaving,
 }
@@ -78,6 +81,8 @@ pub(super) struct Jobs {
     /// The generation of the table that the disk has. It is `None` until the disk's own records have been read, and
     /// `u64::MAX` while there is no disk that is worth waiting for.
     saved: watch::Sender<Option<u64>>,
+    /// Ends the pause between two writes.
+    save_is_awaited: Notify,
     has_read_disk: AtomicBool,
     /// Which replicas have the table, for the core loop.
     copies: watch::Sender<JobRecordCopies>,
@@ -92,13 +97,17 @@ pub(super) struct Jobs {
 impl Jobs {
     pub fn new(config: &Config, node: NodeId) -> Self {
         let saved = watch::Sender::new(config.history.is_none().then_some(u64::MAX));
-        let (recorder, has_read_disk) = (watch::Sender::new(Recorder::new(node)), config.history.is_none().into());
+        let mut recorder = Recorder::new(node);
+        recorder.advance_clock(treadle_net::now());
+        recorder.set_clock(Stamp(now_ms() * 1000));
+        let (recorder, has_read_disk) = (watch::Sender::new(recorder), config.history.is_none().into());
         let copies =
             watch::Sender::new(JobRecordCopies { is_reading_disk: config.history.is_some(), ..Default::default() });
-        let (review, must_confirm, routed) = Default::default();
+        let (save_is_awaited, review, must_confirm, routed) = Default::default();
         Self {
             recorder,
             saved,
+            save_is_awaited,
             has_read_disk,
             copies,
             review,
@@ -181,6 +190,7 @@ impl Jobs {
         let mut milestones = Vec::new();
         self.recorder.send_if_modified(|recorder| {
             let generation = recorder.table().generation();
+            recorder.advance_clock(treadle_net::now());
             change(recorder);
             milestones = recorder.take_milestones();
             let has_changed = recorder.table().generation() != generation;
@@ -192,8 +202,15 @@ impl Jobs {
         milestones.into_iter().for_each(log);
     }
 
+    fn read_clock(&self) -> Stamp {
+        let mut reading = Stamp::default();
+        self.update(|recorder| reading = recorder.read_clock());
+        reading
+    }
+
     /// Waits until the disk has the table as it is now, or until the disk has proved too slow.
     async fn await_saved(&self) {
+        self.save_is_awaited.notify_one();
         let generation = Some(self.recorder.borrow().table().generation());
         let _ = timeout(LONGEST_WAIT_FOR_DISK, self.saved.subscribe().wait_for(|saved| *saved >= generation)).await;
     }
@@ -222,8 +239,9 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
         JobRequest::Store(records) => {
             jobs.update(|recorder| recorder.merge(records));
             jobs.await_saved().await;
-            if is_leaving(context).await { JobReply::Leaving } else { JobReply::Stored }
+            if is_leaving(context).await { JobReply::Leaving } else { JobReply::Stored(jobs.read_clock()) }
         }
+        JobRequest::Clock => JobReply::Clock(jobs.read_clock()),
     }
 }
 

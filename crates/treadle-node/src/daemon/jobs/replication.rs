@@ -162,7 +162,8 @@ impl Peer {
                 bytes += record.bytes();
                 batch.push(record);
             }
-            let JobReply::Stored = self.ask(JobRequest::Store(batch)).await? else { return None };
+            let JobReply::Stored(reading) = self.ask(JobRequest::Store(batch)).await? else { return None };
+            self.context.jobs.update(|recorder| recorder.observe_clock(reading));
         }
         self.offered.extend(versions());
         Some(())
