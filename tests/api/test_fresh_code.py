@@ -13,6 +13,7 @@ import treadle
 from support import MIB, eventually, wheels
 from support.processes import driver
 from support.tasks import on
+from support.tools import check
 
 pytestmark = pytest.mark.treadle_only("Ray downloads its own installer, and takes no local folder for a task")
 
@@ -108,6 +109,47 @@ def test_an_idle_worker_is_not_used_after_an_edit_to_a_project_that_only_metadat
     for version in ("1.0", "2.0", "1.0"):
         wheels.source_project(tmp_path / "project", "weft", f"__version__ = '{version}'")
         assert treadle.get(reader().options(runtime_env=runtime_env).remote()) == version
+
+
+def test_a_commit_is_installed_although_the_files_beside_it_are_as_they_were(shared_cluster, tmp_path):
+    def git(*arguments):
+        check("git", "-C", tmp_path, "-c", "user.name=a", "-c", "user.email=a@example.com", *arguments)
+
+    runtime_env = {"pip": ["--no-index", f"weft @ git+file://{tmp_path}"]}
+    wheels.source_project(tmp_path, "weft", "__version__ = '1.0'")
+    for command in (["init"], ["add", "."], ["commit", "-m", "first"]):
+        git(*command)
+    wheels.source_project(tmp_path, "weft", "__version__ = '2.0'")
+    assert version_with(shared_cluster, runtime_env) == "1.0"
+    git("commit", "-am", "second")
+    assert version_with(shared_cluster, runtime_env) == "2.0"
+
+
+def test_each_job_gets_the_pin_that_its_variable_puts_in_a_nested_file(shared_cluster, tmp_path):
+    (tmp_path / "pins.txt").write_text("weft==${RELEASE}")
+    pip = ["--no-index", f"-f {tmp_path}/links", f"-r {tmp_path}/pins.txt"]
+    for version in ("1.0", "2.0"):
+        wheels.wheel(tmp_path / "links", "weft", version)
+    for version in ("1.0", "2.0"):
+        assert version_with(shared_cluster, {"pip": pip, "env_vars": {"RELEASE": version}}) == version
+
+
+@pytest.mark.parametrize("is_named", [True, False], ids=["named", "found by a build"])
+def test_an_environment_whose_source_was_edited_during_its_build_is_not_used_again(shared_cluster, tmp_path, is_named):
+    """The project's own backend makes the edit, just before or just after it reads the source."""
+    project = Path(wheels.source_project(tmp_path / "project", "weft", "__version__ = '1.0'"))
+    edit = f"""os.mkdir("{tmp_path}/once"); open("src/weft.py", "w").write("__version__ = '2.0'")"""
+    with (project / "backend.py").open("a") as backend:
+        backend.write(
+            "def build_wheel(folder, *_, plain=build_wheel, **__):\n"
+            f"    name = plain(folder)\n    if not os.path.exists('{tmp_path}/once'): {edit}\n"
+            f"    return {'plain(folder)' if is_named else 'name'}\n"
+        )
+    runtime_env = {"pip": ["--no-index", str(project) if is_named else app_that_needs_weft(tmp_path, "build")]}
+    version_with(shared_cluster, runtime_env)
+    version = "1.0" if is_named else "2.0"
+    (project / "src/weft.py").write_text(f"__version__ = '{version}'")
+    assert version_with(shared_cluster, runtime_env) == version
 
 
 @pytest.mark.parametrize("line", ["-e .", "-r nested.txt"])

@@ -34,6 +34,8 @@ _DEFAULT_CACHE_GIB = "10"
 _LONGEST_MESSAGE = 4000
 # This file describes the local files that an environment's packages came from although no requirement names them.
 _FURTHER_SOURCES = "further-sources.json"
+# With this ending, that file matches no description, so its environment is not used again.
+_UNKNOWN = "\n"
 
 
 class Installer:
@@ -56,16 +58,25 @@ class Installer:
         seconds = requirements.timeout_seconds
         deadline = math.inf if seconds == -1 else time.monotonic() + seconds
         failed = f"The node at {_native.identity()['address']} cannot install the runtime_env's packages"
-        built = False
+        built, now = False, None
 
         def build(folder: str) -> None:
             nonlocal built
+            began_ns = time.time_ns()
             self._build(inputs, requirements.check, Path(folder), deadline)
+            installed = local_files.installed_from(Path(_site_folder(folder)))
+            further = [each for each in installed if not inputs.covers(each)]
+            described = _describe(str(each.path) for each in further)
+            # If a file was edited during the build, nobody knows which version was installed.
+            is_known = inputs.digest() == first_digest and (
+                described == now if now else not any(each.has_changed_since(began_ns) for each in further)
+            )
+            Path(folder, _FURTHER_SOURCES).write_text(described if is_known else described + _UNKNOWN)
             built = True
 
         try:
             inputs = UvInputs(requirements, working_dir_digest, self._places)
-            folder = self._cache.acquire(inputs.digest(), build, deadline)
+            folder = self._cache.acquire(first_digest := inputs.digest(), build, deadline)
             os.utime(folder)
             # An environment whose further sources have changed leads on to one that is named after them as they are.
             while not built and (now := _changed_sources(folder)):
@@ -112,8 +123,6 @@ class Installer:
                     check=True,
                 )
         shutil.rmtree(scratch, ignore_errors=True)
-        sources = local_files.installed_from(Path(_site_folder(str(folder))))
-        (folder / _FURTHER_SOURCES).write_text(_describe(str(each.path) for each in sources if not inputs.covers(each)))
         # A Python program that a task starts must fall back on the node's packages, as the task itself does.
         fallbacks = "".join(f"import site; site.addsitedir({each!r})\n" for each in self._node_site_folders)
         Path(_site_folder(str(folder)), "zz-node-packages.pth").write_text(fallbacks)

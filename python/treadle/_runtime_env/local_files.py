@@ -43,6 +43,7 @@ VARIABLES = {
 }
 # Requirements may name the worker's copy of the `working_dir` with this variable, as they do in Ray.
 WORKING_DIR_VARIABLE = "RAY_RUNTIME_ENV_CREATE_WORKING_DIR"
+_VARIABLE = r"\$\{(\w+)\}"
 _ARCHIVES = (".whl", ".zip", ".gz", ".tgz", ".bz2", ".xz", ".zst", ".tar")
 # Builds and other tools write these into a project, and they are no part of its source.
 _BY_PRODUCTS = re.compile(r"build|(.*/)?(\.git|__pycache__|\.\w+_cache|[^/]*\.egg-info)")
@@ -56,15 +57,22 @@ class LocalFile(NamedTuple):
         """Returns the name and the digest of each file that uv would read. An index is known only by its place."""
         if self.kind == "index":
             return [(str(self.path), "")]
+        return [(str(file.relative_to(self.path)), _digest_of(file)) for file in self._files()]
+
+    def has_changed_since(self, time_ns: int) -> bool:
+        return any(not file.exists() or file.stat().st_ctime_ns >= time_ns for file in self._files())
+
+    def _files(self) -> list[Path]:
         if not os.access(self.path, os.R_OK):
             return []
         if not self.path.is_dir():
-            return [("", _digest_of(self.path))] if self.path.is_file() else []
+            return [self.path] if self.path.is_file() else []
         if self.kind == "links":
-            files = [file for file in sorted(self.path.iterdir()) if file.suffix in _ARCHIVES and file.is_file()]
-        else:
-            files = list(_source_files(self.path, self.path, above=()))
-        return [(str(file.relative_to(self.path)), _digest_of(file)) for file in files]
+            return [file for file in sorted(self.path.iterdir()) if file.suffix in _ARCHIVES and file.is_file()]
+        # A `git+file:` requirement installs a commit, and some builds take their version from the tags.
+        git = self.path / ".git"
+        commits = [git / "HEAD", git / "packed-refs", *sorted(git.glob("refs/[ht]*/**/*"))]
+        return [*_source_files(self.path, self.path, above=()), *filter(os.path.isfile, commits)]
 
     def may_hide_files(self) -> bool:
         """Whether uv may read files for this one that `named_by` cannot find.
@@ -85,6 +93,11 @@ class LocalFile(NamedTuple):
             or any("workspace" in each.get("tool", {}).get("uv", {}) for each in above)
         )
 
+    def variables_used(self) -> list[str]:
+        """Lists the variables that uv would fill in as it reads this file."""
+        text = "\n".join([*self._lines(), *self._dependencies()])
+        return re.findall(_VARIABLE, text)
+
     def uv_sources(self) -> dict[str, Any]:
         """Returns the table in which a project tells uv where its dependencies are."""
         return dict(self._pyproject().get("tool", {}).get("uv", {}).get("sources", {}))
@@ -95,6 +108,10 @@ class LocalFile(NamedTuple):
             return tomllib.loads(file.read_text("utf-8"))
         except (OSError, ValueError):
             return {}  # It is no project, or else uv will say what is wrong with it.
+
+    def _lines(self) -> list[str]:
+        is_readable = self.kind == "requirements" and os.access(self.path, os.R_OK) and self.path.is_file()
+        return self.path.read_text("utf-8-sig", "replace").splitlines() if is_readable else []
 
     def _dependencies(self) -> list[str]:
         """Lists what a wheel or a project says that it needs, with any of its extras or for its build."""
@@ -111,10 +128,7 @@ class LocalFile(NamedTuple):
         return [*project.get("dependencies", []), *extras, *build.get("requires", [])]
 
     def _named_inside(self, variables: Mapping[str, str], start: str) -> Iterator[LocalFile]:
-        if self.kind == "requirements" and os.access(self.path, os.R_OK) and self.path.is_file():
-            yield from _named_in(
-                self.path.read_text("utf-8-sig", "replace").splitlines(), variables, self.path.parent, start
-            )
+        yield from _named_in(self._lines(), variables, self.path.parent, start)
         if self.kind in ("package", "requirements"):
             folder = self.path if os.path.isdir(self.path) else self.path.parent
             yield from _named_in(self._dependencies(), {**variables, "PROJECT_ROOT": str(folder)}, folder, start)
@@ -158,7 +172,7 @@ def grouped(options: Iterable[str]) -> list[list[str]]:
 
 def expanded(text: str, variables: Mapping[str, str]) -> str:
     """Replaces `${NAME}` as uv does in a requirements file."""
-    return re.sub(r"\$\{(\w+)\}", lambda name: variables.get(name[1], name[0]), text)
+    return re.sub(_VARIABLE, lambda name: variables.get(name[1], name[0]), text)
 
 
 def _split_option(statement: str) -> tuple[str, str]:
@@ -201,7 +215,9 @@ def _source_files(project: Path, folder: Path, above: tuple[Path, ...]) -> Itera
     for path in sorted(folder.iterdir()):
         if path.is_file():
             yield path
-        elif path.is_dir() and not _BY_PRODUCTS.fullmatch(path.relative_to(project).as_posix()):
+        elif path.is_dir() and (
+            not _BY_PRODUCTS.fullmatch(path.relative_to(project).as_posix()) or (path / "__init__.py").exists()
+        ):
             yield from _source_files(project, path, (*above, real))
 
 

@@ -54,6 +54,7 @@ class UvInputs:
         boot = Path("/proc/sys/kernel/random/boot_id").read_text()
         settings = sorted((name, value) for name, value in os.environ.items() if name.startswith("UV_"))
         lines = [local_files.expanded(line, os.environ) for line in self._requirements.lines]
+        settings += [(name, os.environ.get(name, "")) for file in self._files for name in file.variables_used()]
         # Builds write into a copy, which the digest of its archive describes as it was sent.
         local = [self._working_dir_digest if self._is_shipped(file.path) else file.contents() for file in self._files]
         # Settings may hold paths that start at their file.

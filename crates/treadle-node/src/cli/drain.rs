@@ -7,7 +7,7 @@ use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, PROMISED_LIMIT};
 
 use super::cluster::{Admin, ClusterOptions, TIMEOUT};
-use super::{Error, say};
+use super::{Error, say, say_meanwhile};
 
 const BETWEEN_PROGRESS_LINES: Duration = Duration::from_secs(5);
 
@@ -50,7 +50,7 @@ impl Drain {
             }
             if said_at.is_none_or(|at| at.elapsed() >= BETWEEN_PROGRESS_LINES) {
                 said_at = Some(Instant::now());
-                say_what_is_awaited(report)?;
+                say_what_is_awaited(report);
             }
             Ok(())
         })?;
@@ -82,19 +82,18 @@ impl Drain {
     }
 }
 
-fn say_what_is_awaited(report: &DrainReport) -> Result<(), Error> {
+fn say_what_is_awaited(report: &DrainReport) {
     if report.bytes_to_move > 0 {
-        say(format_args!("Waiting for {} of copies to move to other nodes.", ByteSize(report.bytes_to_move)))?;
+        say_meanwhile(format_args!("Waiting for {} of copies to move to other nodes.", ByteSize(report.bytes_to_move)));
     }
     if report.is_moving_job_records {
-        say("Waiting for the job history to move to other nodes.")?;
+        say_meanwhile("Waiting for the job history to move to other nodes.");
     }
     if let Some(workers) = needed_workers(report) {
-        say(format_args!("Waiting for {workers}."))?;
+        say_meanwhile(format_args!("Waiting for {workers}."));
     }
-    match list(work(report).chain(undelivered_results(report))).filter(|_| !report.time_left.is_zero()) {
-        Some(work) => say(format_args!("Waiting up to {} s more for {work}.", report.time_left.as_secs())),
-        None => Ok(()),
+    if let Some(work) = list(work(report).chain(undelivered_results(report))).filter(|_| !report.time_left.is_zero()) {
+        say_meanwhile(format_args!("Waiting up to {} s more for {work}.", report.time_left.as_secs()));
     }
 }
 

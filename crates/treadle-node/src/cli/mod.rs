@@ -135,6 +135,12 @@ fn say(line: impl std::fmt::Display) -> Result<(), Error> {
     writeln!(stdout(), "{line}").map_err(Error::Output)
 }
 
+/// Prints a line in the middle of work that must go on even if nobody reads it. A command that stopped there would let
+/// its caller believe that the work was done.
+fn say_meanwhile(line: impl std::fmt::Display) {
+    let _nobody_to_tell = say(line);
+}
+
 fn count_nodes(count: usize) -> String {
     format!("{count} node{}", if count == 1 { "" } else { "s" })
 }

@@ -17,7 +17,7 @@ use super::folder::{self, Folder};
 use super::launcher_socket::LauncherSocket;
 use super::logging::{self, Logging};
 use super::options::NodeOptions;
-use super::{Error, history_folder, say, search_paths};
+use super::{Error, history_folder, say_meanwhile, search_paths};
 
 #[derive(Debug, clap::Args)]
 pub struct Node {
@@ -53,7 +53,7 @@ impl Node {
     pub fn run(self) -> Result<(), Error> {
         let started = if self.launcher.is_some() { self.start_for_launcher()? } else { self.start()? };
         if self.launcher.is_none() {
-            say(&started.entry.address)?;
+            say_meanwhile(&started.entry.address);
         }
         started.daemon.run();
         Ok(())

@@ -16,7 +16,7 @@ use super::cluster::{Directory, in_parallel};
 use super::folder::Folder;
 use super::launcher_socket::LauncherSocket;
 use super::options::NodeOptions;
-use super::{Error, count_nodes, down, history_folder, say};
+use super::{Error, count_nodes, down, history_folder, say, say_meanwhile};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const EXPLAIN_WAIT_AFTER: Duration = Duration::from_secs(2);
@@ -94,7 +94,7 @@ fn await_catching_up(nodes: &[Entry]) -> Result<(), Error> {
         let mut admin = directory.connect(&node.node_id, &node.address, TIMEOUT)?;
         while let Some(why) = admin.node_status()?.report.why_catching_up() {
             if Instant::now() >= explain_at && why != explained {
-                say(format_args!("Waiting until every object has its copies. {why}"))?;
+                say_meanwhile(format_args!("Waiting until every object has its copies. {why}"));
                 (explain_at, explained) = (Instant::now() + EXPLAIN_WAIT_AFTER, why);
             }
             sleep(POLL);
