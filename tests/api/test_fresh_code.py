@@ -125,13 +125,13 @@ def test_a_commit_is_installed_although_the_files_beside_it_are_as_they_were(sha
     assert version_with(shared_cluster, runtime_env) == "2.0"
 
 
-def test_each_job_gets_the_pin_that_its_variable_puts_in_a_nested_file(shared_cluster, tmp_path):
-    (tmp_path / "pins.txt").write_text("weft==${RELEASE}")
-    pip = ["--no-index", f"-f {tmp_path}/links", f"-r {tmp_path}/pins.txt"]
+def test_each_job_gets_the_wheel_that_its_variable_chooses_in_a_nested_file(shared_cluster, tmp_path):
+    (tmp_path / "nested").write_text("-f wheels/${RELEASE}\nweft")
+    runtime_env = {"working_dir": tmp_path, "pip": ["--no-index", "-r nested"]}
     for version in ("1.0", "2.0"):
-        wheels.wheel(tmp_path / "links", "weft", version)
+        wheels.wheel(tmp_path / "wheels" / version, "weft", version)
     for version in ("1.0", "2.0"):
-        assert version_with(shared_cluster, {"pip": pip, "env_vars": {"RELEASE": version}}) == version
+        assert version_with(shared_cluster, runtime_env | {"env_vars": {"RELEASE": version}}) == version
 
 
 @pytest.mark.parametrize("is_named", [True, False], ids=["named", "found by a build"])

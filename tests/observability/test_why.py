@@ -92,14 +92,13 @@ def test_an_actor_that_waits_for_itself_is_a_deadlock():
 
 @pytest.mark.parametrize("way_out", ["a timeout", "another ref"])
 def test_a_wait_that_can_end_in_another_way_is_no_deadlock(gate, way_out):
-    keeper, other = Keeper.remote(), after.remote(gate)
-    treadle.get(keeper.pid.remote())
+    keeper = Keeper.remote()
 
     def wait_for_itself(_):
         if way_out == "a timeout":
             return treadle.wait([keeper.pid.remote()], timeout=100)
         # Which of the refs is followed is not fixed, so most of them lead back.
-        return treadle.wait([*(keeper.pid.remote() for _ in range(200)), other])
+        return treadle.wait([*(keeper.pid.remote() for _ in range(200)), after.remote(gate)])
 
     waiting = keeper.call.remote(wait_for_itself)
     said = says(waiting, rf"Keeper.call\(\) {RUNNING} and is waiting for .*(again|after\(\)).*")
