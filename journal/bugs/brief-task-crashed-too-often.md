@@ -11,13 +11,16 @@ The retry that followed went into a batch again.
 
 ## The fix
 
-A task that has spent a retry runs alone. One uncounted run remains, which is still open. Charging every suspect would
-fail tasks that never started, and knowing the cause would take a message to the node before every task.
+A task that has spent a retry runs alone. Before it starts a task, a worker writes the attempt's fingerprint to the memory
+that it shares with its node, where the node finds it after a crash. That task spends a retry, and so do the unreported
+tasks before it, which have run. The tasks behind it spend nothing.
 
 ## The cost
 
-Retries of brief tasks are not batched. `TaskSpec` has a new field.
+Retries of brief tasks are not batched. `TaskSpec` has a new field, and a link's arena has one more word. A worker that had
+too few descriptors to make an arena cannot say what it started, so a crash amid its batch is charged to no task.
 
 ## The test
 
-`test_the_retries_of_a_brief_task_are_all_counted`, and `brief_task_crashes_once_too_often.py` among the known issues.
+`test_the_retries_of_a_brief_task_are_all_counted` and `test_a_brief_task_that_crashes_amid_a_batch_spends_a_retry` in
+`tests/api/test_retries.py`.

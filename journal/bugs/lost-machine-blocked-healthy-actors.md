@@ -15,15 +15,17 @@ Nothing is ended on silence. A generator whose reader has been given up on runs 
 its items do not count against its actor's limit. An actor lends all its resources once its lease has gone unanswered
 for 15 s, or once only dead or silent processes have had handles for 32 s, and takes them back afterwards.
 
+It then starts no call while a running task still has one of its GPUs or custom resources, because a fault may cost time
+but must not break an exclusion. Two borrowers are not waited for, since that could last for ever: an actor, and a task
+that is blocked, perhaps on this very actor. For those, lending, keeping the actor's state usable and exclusion cannot all
+hold. Sharing is the only outcome that neither hangs nor destroys state.
+
 ## The cost
 
-After a long silence a GPU or a custom resource may be in use twice, until one of its users ends. A silent reader's
+After a long silence an actor's calls may wait for a task, and two actors may share a resource. A silent reader's
 items pile up while its generator runs on. `ActorUnreferenced` is a new message.
 
 ## The test
 
-The last three tests of `tests/actors/test_actor_resources.py`, which also check the state and the items after the
-silence.
-
-One case is still open: an actor whose owner is back runs calls while the borrower still has its resources.
-`tests/known_issues/promise/actor_shares_what_it_lent.py` shows it, and is expected to fail.
+The tests of silence in `tests/actors/test_actor_resources.py`, which also check the state and the items after the
+silence, and `test_an_actor_starts_no_call_while_a_task_runs_with_what_it_lent` among them.

@@ -12,14 +12,24 @@ The node killed the worker at once, and only refs that a task has returned have 
 ## The fix
 
 A victim that has created records and has run earlier tasks is halted, as at the end of a drain, and hands its records to
-the driver. It is killed if that takes over 2 s. What cannot be handed over is still lost: an actor, or a child that is
-still running. Waiting for those would keep the memory for an unlimited time. A kill by the kernel gives no time at all.
+the driver. It is killed if that takes over 2 s.
+
+An actor or an unfinished child cannot be handed over, and waiting for one would keep the victim's memory for an unlimited
+time. So a worker that has such *dependents* gets no further task until they have ended. That also covers a later task's
+crash, its forced cancellation and a kill by the kernel, none of which leaves time for a handover.
+
+This cannot be done without limit. Each such worker is a process, so 100,000 tasks that each return a pending ref would
+need 100,000 processes, and holding those tasks back could deadlock. Beyond 16 such workers for a job on a node, or two
+for each CPU, they are used again. Short tasks of one function also still follow each other in one worker. A kill is then
+the owner's death that [the promises](../../docs/promises.md) allow.
 
 ## The cost
 
-The victim's memory comes free up to 2 s later.
+The victim's memory comes free up to 2 s later. A job whose tasks leave work running has more idle workers.
+`WorkerHasDependents` is a new message.
 
 ## The test
 
-`test_a_memory_kill_does_not_lose_what_an_earlier_task_put` in `tests/scheduling/test_out_of_memory.py`. What is still
-open is in `tests/known_issues/loss/memory_kill_loses_an_earlier_tasks_running_child.py`.
+`test_a_memory_kill_does_not_lose_what_an_earlier_task_put`,
+`test_the_end_of_a_worker_does_not_lose_what_an_earlier_task_left_running` and
+`test_tasks_that_each_leave_a_child_pending_do_not_each_keep_a_process` in `tests/scheduling/test_out_of_memory.py`.

@@ -7,19 +7,21 @@
 ## The cause
 
 Only an actor that runs one call at a time had a limit on the arguments in flight, since a concurrent call may wait for a
-later one.
+later one. A first fix still let a call to another group release all the calls before it, and did not count the small
+values that are passed by ref, which travel with the call.
 
 ## The fix
 
-Beyond 16 MiB, a caller sends a call only while it has fewer in flight than the call's group runs at once. A call beyond
-that could not start, so holding it back cannot deadlock. Calls are sent in order, so a call to another group still
-releases all those before it. Holding it back with them would let one group block another.
+Beyond 2 MiB of arguments and small inputs for one concurrency group, a caller sends a call only while it has fewer in
+flight than that group runs at once. A call beyond that could not start, so holding it back cannot deadlock. Calls to
+other groups pass the calls that are held back.
 
 ## The cost
 
-`Template` has `concurrency` in place of `is_serial`. The limit is for each caller.
+`Template` has `concurrency` in place of `is_serial`. The limit is for each caller and group, so it is small. Calls with
+large arguments over a link with a long round trip are slower for that.
 
 ## The test
 
-`test_the_arguments_of_queued_calls_wait_in_their_caller` in `tests/faults/test_small_memory.py`. What is still open is in
-`tests/known_issues/loss/queued_arguments_kill_an_actor_with_groups.py`.
+`test_the_arguments_of_queued_calls_wait_in_their_caller` and
+`test_a_call_to_another_group_passes_the_calls_that_wait_in_their_caller` in `tests/faults/test_small_memory.py`.

@@ -12,12 +12,12 @@ job's own later tasks may take those CPUs too.
 
 ## The fix
 
-It is not fixed, and no fix has been tried.
+A surrendered CPU no longer counts against the node, but still counts against its own job (`SlotGrant::cpu_of_job`).
 
 ## The cost
 
-Such a job may run more tasks on a node than its CPUs allow, and so use more memory.
+None.
 
 ## The test
 
-`tests/known_issues/promise/silent_job_takes_the_cpus_that_it_gave_up.py` is expected to fail.
+`test_the_cpus_that_a_silent_job_gives_up_go_only_to_other_jobs` in `tests/scheduling/test_job_sharing.py`.

@@ -188,6 +188,33 @@ def test_the_actor_of_a_silent_owner_lends_its_gpu_and_keeps_its_state():
     assert stays_pending(echo.options(num_gpus=1).remote(1))
 
 
+@pytest.mark.parametrize("needs", [{"num_gpus": 1}, {"resources": {"licence": 1}}], ids=["gpu", "custom"])
+def test_an_actor_starts_no_call_while_a_task_runs_with_what_it_lent(gate, needs):
+    @treadle.remote(**needs)
+    def borrow(owner):
+        gate.hold()
+        return treadle.get(owner.call.remote(ask))
+
+    treadle.init(num_cpus=2, num_gpus=1, resources={"licence": 1}, object_store_memory=100 * MIB)
+    owner, model = Keeper.remote(), Keeper.options(**needs)
+    treadle.get(owner.call.remote(lambda items: items.append(model.remote("state"))))
+    ask = lambda items: get_patiently(items[0].all.remote())  # noqa: E731
+    assert treadle.get(owner.call.remote(ask)) == ["state"]
+    pid = treadle.get(owner.pid.remote())
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        borrower = borrow.remote(owner)
+        eventually(gate.arrivals, 60)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    get_patiently(owner.pid.remote())
+    asked = owner.call.remote(ask)
+    assert not treadle.wait([asked], timeout=4)[0]
+    # The borrower now waits for the actor, which must not wait for it in turn.
+    gate.open()
+    assert [get_patiently(asked), get_patiently(borrower)] == [["state"]] * 2
+
+
 def test_a_gpu_on_loan_is_not_given_out_while_another_is_free():
     treadle.init(num_cpus=2, num_gpus=2, object_store_memory=100 * MIB)
     owner, model = Keeper.remote(), Keeper.options(num_gpus=1)

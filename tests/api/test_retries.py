@@ -59,8 +59,24 @@ def test_the_retries_of_a_brief_task_are_all_counted(log):
     treadle.get([work.remote() for _ in range(3000)])
     refs = [work.remote(str(log.path) if index == 500 else None) for index in range(50_000)]
     treadle.wait(refs, num_returns=len(refs))
-    # The first crash may come amid a batch, where its cause is not known.
-    assert len(log.lines()) in (4, 5)
+    assert len(log.lines()) == 4
+
+
+@pytest.mark.treadle_only("Ray does not batch tasks")
+def test_a_brief_task_that_crashes_amid_a_batch_spends_a_retry(tmp_path):
+    @treadle.remote(max_retries=1, resources={"a": 100})
+    def work(path=None):
+        if path:
+            with open(path, "a") as file:
+                file.write("x")
+            os._exit(1)
+
+    for runs in (tmp_path / str(nth) for nth in range(4)):
+        treadle.get([work.remote() for _ in range(3000)])
+        refs = [work.remote(str(runs) if index == 500 else None) for index in range(3000)]
+        with pytest.raises(WorkerCrashedError):
+            treadle.get(refs.pop(500))
+        assert (treadle.get(refs), runs.read_text()) == ([None] * 2999, "xx")
 
 
 def test_retries_may_be_unlimited(log):

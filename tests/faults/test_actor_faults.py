@@ -107,6 +107,37 @@ def test_an_owner_that_is_cut_off_does_not_restart_an_actor_that_the_others_can_
         assert get_patiently(actor.all.remote()) == ["state"]
 
 
+@pytest.mark.parametrize("when", ["in a call", "in its constructor"])
+def test_an_actor_that_was_replaced_during_a_pause_hands_over_what_it_put(gate, log, when):
+    sizes = [100, 300_000]
+
+    @treadle.remote(num_cpus=0, max_restarts=1, max_task_retries=-1)
+    class Owner:
+        def __init__(self, keeper):
+            if log.add(os.getpid()) == 1 and when == "in its constructor":
+                self.pass_on(keeper)
+
+        def pass_on(self, keeper):
+            if len(log.lines()) == 1:
+                refs = [treadle.put(bytes(size)) for size in sizes]
+                treadle.wait(refs, num_returns=len(refs))
+                treadle.get(keeper.add.remote(refs))
+                gate.hold()
+
+    with connected_fleet(3) as fleet:
+        home, paused, _ = fleet.members
+        keeper = Keeper.options(num_cpus=0, **near(home)).remote()
+        owner = Owner.options(**near(paused)).remote(keeper)
+        owner.pass_on.remote(keeper)
+        [pid] = gate.wait_for()
+        paused.freeze()
+        eventually(lambda: len(log.lines()) == 2, 60)
+        paused.thaw()
+        eventually(lambda: not psutil.pid_exists(pid), 60)
+        read = keeper.call.remote(lambda items: [len(get_patiently(ref)) for ref in items[0]])
+        assert treadle.get(read, timeout=60) == sizes
+
+
 @pytest.mark.parametrize("calls_first", [False, True])
 def test_a_call_that_is_made_after_kill_runs_on_the_next_instance(calls_first):
     @treadle.remote(max_retries=0)

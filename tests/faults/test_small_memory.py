@@ -112,6 +112,34 @@ def test_the_arguments_of_queued_calls_wait_in_their_caller(gate, threads, optio
         assert treadle.get(sizes, timeout=60) == [90_000] * 7000
 
 
+@pytest.mark.parametrize("by_ref", [False, True])
+def test_a_call_to_another_group_passes_the_calls_that_wait_in_their_caller(gate, by_ref):
+    @treadle.remote(concurrency_groups={"other": 1})
+    class Sink:
+        taken = 0
+
+        def take(self, data, gate=None):
+            if gate:
+                return gate.hold()
+            self.taken += 1
+            return self.taken, len(data)
+
+        @treadle.method(concurrency_group="other")
+        def open(self, gate):
+            gate.open()
+
+    with small_nodes(with_large_node=by_ref):
+        sink = Sink.options(resources={"small": 0.01}).remote()
+        sink.take.remote(b"", gate)
+        gate.wait_for()
+        wrap = treadle.put if by_ref else lambda data: data
+        sizes = [sink.take.remote(wrap(b"x" * 90_000)) for _ in range(7000)]
+        treadle.get(sink.take.options(concurrency_group="other").remote(b""), timeout=60)
+        treadle.wait(sizes, timeout=2)
+        sink.open.remote(gate)
+        assert treadle.get(sizes, timeout=60) == [(2 + nth, 90_000) for nth in range(7000)]
+
+
 @pytest.mark.parametrize("where", ["message", "attribute"])
 def test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk(where):
     @treadle.remote(resources={"large": 1})

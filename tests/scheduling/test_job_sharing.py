@@ -5,8 +5,10 @@ import signal
 
 import pytest
 
-from support import eventually
+import treadle
+from support import MIB, eventually
 from support.processes import Driver, driver
+from support.tasks import echo
 
 pytestmark = pytest.mark.treadle_only("Ray spreads every job over every node")
 
@@ -65,3 +67,26 @@ def test_node_sets_are_equal_and_grow_as_other_jobs_end_or_fall_silent(cluster):
         while len(jobs) > 1:
             jobs.pop().process.send_signal(signal.SIGSTOP)
         eventually(lambda: have_equal_sets(jobs))
+
+
+def test_the_cpus_that_a_silent_job_gives_up_go_only_to_other_jobs(cluster, gate):
+    program = f"""
+        import pathlib
+        from support.signals import Gate
+
+        hold = treadle.remote(lambda: Gate(pathlib.Path({str(gate.path)!r})).hold())
+        treadle.init(address={{address!r}})
+        ref = treadle.remote(num_cpus=0)(lambda: treadle.get([hold.remote(), hold.remote()])).remote()
+        input()
+    """
+    cluster.add_node(num_cpus=1, object_store_memory=100 * MIB)
+    cluster.connect()
+    with driver(program.format(address=cluster.address)) as job:
+        gate.wait_for()
+        job.process.send_signal(signal.SIGSTOP)
+        eventually(lambda: treadle.available_resources().get("CPU") or len(gate.arrivals()) > 1, 60)
+        assert treadle.get(echo.remote(1), timeout=30) == 1
+        assert len(gate.arrivals()) == 1
+        gate.open()
+        gate.wait_for(2)
+        job.process.kill()

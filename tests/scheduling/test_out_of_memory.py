@@ -13,7 +13,7 @@ import treadle
 from support import command, eventually, metrics
 from support.signals import Gate, Log
 from support.tasks import Keeper
-from treadle.exceptions import ActorDiedError, OutOfMemoryError
+from treadle.exceptions import ActorDiedError, OutOfMemoryError, TaskCancelledError
 
 MIB = 1 << 20
 LIMIT = 400 * MIB
@@ -189,3 +189,63 @@ def test_a_memory_kill_does_not_lose_what_an_earlier_task_put(cluster, size):
     with pytest.raises(OutOfMemoryError):
         treadle.get(treadle.remote(leak).remote(), timeout=60)
     assert treadle.get(keeper.call.remote(lambda items: treadle.get(items[-1])), timeout=40) == [bytes(size)]
+
+
+@enforced
+@pytest.mark.parametrize("end", ["memory", "crash", "cancel"])
+@pytest.mark.parametrize("kind", ["task", "actor"])
+def test_the_end_of_a_worker_does_not_lose_what_an_earlier_task_left_running(cluster, tmp_path: Path, kind, end):
+    gate, started = Gate(tmp_path / "gate"), Gate(tmp_path / "started")
+
+    @treadle.remote
+    def publish(keeper):
+        left = Keeper.remote("state") if kind == "actor" else hold.options(num_cpus=0).remote(1, gate)
+        treadle.get(keeper.add.remote([left]))
+
+    def read(items):
+        [left] = items[0]
+        return treadle.get(left.all.remote() if kind == "actor" else left)
+
+    cluster.add_node(num_cpus=1, memory=LIMIT, object_store_memory=100 * MIB)
+    cluster.connect()
+    keeper = Keeper.options(num_cpus=0).remote()
+    treadle.get(publish.remote(keeper))
+    if kind == "task":
+        gate.wait_for()
+    later = treadle.remote({"memory": leak, "crash": lambda: os._exit(1), "cancel": lambda: started.hold()}[end])
+    ref = later.remote()
+    if end == "cancel":
+        started.wait_for()
+        treadle.cancel(ref, force=True)
+    assert treadle.wait([ref], timeout=60)[0]
+    gate.open()
+    assert treadle.get(keeper.call.remote(read), timeout=40) == (["state"] if kind == "actor" else 1)
+
+
+@pytest.mark.treadle_only("it counts Treadle's own workers")
+def test_tasks_that_each_leave_a_child_pending_do_not_each_keep_a_process(cluster):
+    cluster.add_node(num_cpus=1, object_store_memory=100 * MIB)
+    cluster.connect()
+    child = treadle.remote(resources={"absent": 1})(lambda: None)
+    parent = treadle.remote(max_retries=0)(lambda: (os.getpid(), child.remote()))
+    assert len({pid for pid, _ in treadle.get([parent.remote() for _ in range(200)], timeout=60)}) < 30
+
+
+@pytest.mark.treadle_only("Ray loses what a killed worker owns")
+@pytest.mark.parametrize("recursive", [False, True])
+def test_a_forced_cancellation_does_not_lose_what_an_earlier_task_put(cluster, gate, recursive):
+    @treadle.remote
+    def publish(keeper):
+        treadle.get(keeper.add.remote([treadle.put(bytes(size)) for size in (100, 2 * MIB)]))
+
+    cluster.add_node(num_cpus=1, object_store_memory=100 * MIB)
+    cluster.connect()
+    keeper = Keeper.options(num_cpus=0).remote()
+    treadle.get(publish.remote(keeper))
+    ref = hold.remote(1, gate)
+    gate.wait_for()
+    treadle.cancel(ref, force=True, recursive=recursive)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(ref, timeout=30)
+    read = keeper.call.remote(lambda items: [*map(len, treadle.get(items[0]))])
+    assert treadle.get(read, timeout=40) == [100, 2 * MIB]

@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import itertools
 import os
+import subprocess
 import sys
 import threading
 import time
@@ -41,6 +42,7 @@ def on_a_thread(ref):
         return pool.submit(treadle.get, ref).result()
 
 
+SPIN = "import time\nuntil = time.monotonic() + 1\nwhile time.monotonic() < until: pass"
 WAYS = [by_await, by_future, on_a_thread]
 size = treadle.remote(lambda data: len(data))
 
@@ -110,6 +112,46 @@ def test_a_task_that_computes_beside_a_wait_keeps_its_cpu(cluster, how):
     assert all(earlier[1] <= later[0] for earlier, later in itertools.pairwise(runs))
 
 
+def spin(seconds):
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        pass
+
+
+@pytest.mark.parametrize("how", ["thread", "process", "sleep"])
+def test_a_task_that_is_busy_elsewhere_or_asleep_beside_a_future_keeps_its_cpu(cluster, how):
+    @treadle.remote
+    def busy(pending):
+        began = time.monotonic()
+        if how == "thread":
+            helper = threading.Thread(target=spin, args=[1])
+            helper.start()
+            pending[0].future()
+            helper.join()
+        elif how == "process":
+            with subprocess.Popen([sys.executable, "-S", "-c", SPIN]):
+                pending[0].future()
+        else:
+            pending[0].future()
+            time.sleep(1)
+        return began, began + 0.9
+
+    start(cluster, num_cpus=1)
+    never = size.options(resources={"absent": 1}).remote("")
+    runs = sorted(treadle.get([busy.remote([never]) for _ in range(3)], timeout=30))
+    assert all(earlier[1] <= later[0] for earlier, later in itertools.pairwise(runs))
+
+
+def test_a_task_with_many_waiting_threads_releases_its_cpu(cluster):
+    @treadle.remote
+    def parent():
+        with concurrent.futures.ThreadPoolExecutor(200) as pool:
+            return sum(pool.map(treadle.get, [size.remote("weft") for _ in range(200)]))
+
+    start(cluster, num_cpus=1)
+    assert treadle.get(parent.remote(), timeout=60) == 800
+
+
 def test_a_task_that_polls_a_future_releases_its_cpu(cluster):
     @treadle.remote
     def parent(pause):
@@ -119,7 +161,7 @@ def test_a_task_that_polls_a_future_releases_its_cpu(cluster):
         return future.result()
 
     start(cluster, num_cpus=1)
-    assert treadle.get([parent.remote(pause) for pause in (0.01, 0.0001)], timeout=30) == [4, 4]
+    assert treadle.get([parent.remote(pause) for pause in (0.01, 0.0001, 1)], timeout=30) == [4, 4, 4]
 
 
 @pytest.mark.disruptive

@@ -67,6 +67,8 @@ pub enum Event {
     MemorySampled(MemorySample),
     /// The kernel has killed this worker for lack of memory. `Exited` follows.
     KilledForMemory(OwnerId),
+    /// A worker's link has ended, and the last attempt that the worker started had this fingerprint. `Exited` follows.
+    LastStarted(OwnerId, u64),
     /// Someone has asked to end this job on every node. The job's driver is told so.
     StopJob(JobId),
     /// This many submitted commands are now running on this node. A drain waits for them as it does for actors.

@@ -47,6 +47,7 @@ impl Node {
             }
             Event::MemorySampled(sample) => self.on_memory_sampled(&sample),
             Event::KilledForMemory(worker) => executor.on_killed_by_kernel(worker),
+            Event::LastStarted(worker, fingerprint) => executor.on_last_started(worker, fingerprint),
             Event::StopJob(job) => cluster.stop_job(ctx, job),
             Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),
             Event::JobRecordCopies(copies) => replicator.on_job_record_copies(ctx, cluster.peers_mut(), copies),
@@ -189,6 +190,7 @@ impl Node {
             OwnerToNode::ProgramStopped => executor.on_program_stopped(ctx, owner),
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),
             OwnerToNode::WorkerOwnsRecords => executor.on_worker_owns_records(owner),
+            OwnerToNode::WorkerHasDependents(has_any) => executor.on_worker_has_dependents(owner, has_any),
             OwnerToNode::OfferPut { attempt_id, bytes } => {
                 self.invitations.on_offer(ctx, Offer::Put(attempt_id), bytes)
             }

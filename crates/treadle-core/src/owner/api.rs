@@ -346,7 +346,10 @@ impl Owner {
                 self.send_lineage();
             }
         }
-        let Self { ctx, objects, inheritance, worker, .. } = self;
+        let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
+        if worker.running_function().is_some() {
+            worker.announce_dependents(ctx, tasks.unfinished_count() > 0);
+        }
         let children = worker.finish(ctx, objects, inheritance, task, ending, (now, took));
         self.cancel_children(children);
         self.route_component_events();

@@ -58,6 +58,7 @@ steps! {
         Exit,
         Inheritance,
         DriverLookups,
+        Dependents,
         HandBack,
         Warnings,
         /// This comes last, because it uses whatever credit the other steps have left.
@@ -248,6 +249,8 @@ impl Owner {
             Flush::Exit => {}
             Flush::Inheritance => inheritance.send(ctx, objects),
             Flush::DriverLookups => objects.send_lookups(ctx),
+            Flush::Dependents if tasks.unfinished_count() == 0 => worker.announce_dependents(ctx, false),
+            Flush::Dependents => {}
             Flush::HandBack => worker.hand_back_if_overdue(ctx),
             Flush::Warnings => {
                 while let Some(warning) = session.next_warning(ctx) {
@@ -272,6 +275,7 @@ impl Owner {
             Flush::Subscriptions => now_if(objects.has_unsent_subscriptions()),
             Flush::Inheritance => now_if(inheritance.has_unsent(objects)),
             Flush::DriverLookups => now_if(objects.has_unsent_lookups()),
+            Flush::Dependents => now_if(worker.has_announced_dependents() && tasks.unfinished_count() == 0),
             Flush::HandBack => worker.hand_back_at(ctx),
             Flush::Notifications => now_if(objects.can_send_notifications(ctx)),
             // No later step of a poll gives these steps more to do.

@@ -2,9 +2,11 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::hash::BuildHasher;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 /// Identifies one run of one node. A node that restarts has a new id, so nothing that was known about the old run is
@@ -215,6 +217,11 @@ impl AttemptId {
     /// Returns the id of the task's own attempt, which differs from `self` only for an item of a stream.
     pub fn task(self) -> AttemptId {
         Self { record: self.record.task(), ..self }
+    }
+
+    /// Returns a number that tells this attempt from the few others that a worker holds at the same time.
+    pub fn fingerprint(self) -> u64 {
+        FxBuildHasher.hash_one(self)
     }
 }
 

@@ -72,6 +72,10 @@ impl FrameReader {
         Self { stores: true, ..Self::default() }
     }
 
+    pub(crate) fn last_word(&self) -> Option<u64> {
+        self.arena.as_ref().map(PeerArena::last_word)
+    }
+
     pub(crate) fn with_deferred_copies(self, defers_copies: bool) -> Self {
         Self { defers_copies, ..self }
     }

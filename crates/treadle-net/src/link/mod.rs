@@ -64,6 +64,12 @@ impl Link {
         Ok(self)
     }
 
+    /// What the other end last gave to [`SharedArena::set_last_word`](crate::memory::SharedArena::set_last_word), if it has
+    /// an arena.
+    pub fn last_word(&self) -> Option<u64> {
+        self.reader.last_word()
+    }
+
     /// Queues a frame. Nothing is written until [`Self::poll_send`] is called.
     pub fn queue<T: Serialize>(&mut self, frame: &T) {
         self.writer.queue(frame);

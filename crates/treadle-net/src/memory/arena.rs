@@ -5,9 +5,11 @@
 //! Each block begins with a reference count that both processes update, and the sender reuses a block only when its
 //! count is zero. A payload for which the arena has no room goes through the socket, so neither side ever waits for the
 //! arena.
+//!
+//! The file ends with one more word, the *last word*, which the receiver can read even after the sender has crashed.
 
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 use std::{io, ops::Range, process, slice};
@@ -22,6 +24,7 @@ use super::{Backing, Buffer, sweeper};
 
 /// The size of an arena. It also bounds how long either end can be kept busy copying.
 const CAPACITY: usize = 24 << 20;
+const FILE_BYTES: usize = CAPACITY + size_of::<u64>();
 /// A payload smaller than this crosses a socket in one of the kernel's buffers, and gains nothing from the arena.
 const SMALLEST_BLOCK: usize = 64 << 10;
 /// A block's reference count has a cache line to itself.
@@ -39,12 +42,17 @@ struct ArenaMapping {
 
 impl ArenaMapping {
     fn open(file: &OwnedFd) -> io::Result<Arc<Self>> {
-        let mapping = Mapping::writable(file.as_fd(), CAPACITY)?;
+        let mapping = Mapping::writable(file.as_fd(), FILE_BYTES)?;
         Ok(Arc::new(Self { mapping, process: process::id() }))
     }
 
     fn is_ours(&self) -> bool {
         self.process == process::id()
+    }
+
+    fn last_word(&self) -> &AtomicU64 {
+        // SAFETY: the address is aligned and stays mapped while `self` lives, and both ends access it only atomically.
+        unsafe { AtomicU64::from_ptr(pointer(self.mapping.addresses.start + CAPACITY).cast()) }
     }
 
     fn ref_count(&self, offset: usize) -> &AtomicU32 {
@@ -109,7 +117,7 @@ impl SharedArena {
     /// Creates an arena, and returns the file to send to the other end. The arena has no pages until it is used.
     pub(crate) fn new() -> io::Result<(Self, OwnedFd)> {
         let file = fs::memfd_create("treadle-arena", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        fs::ftruncate(&file, CAPACITY as u64)?;
+        fs::ftruncate(&file, FILE_BYTES as u64)?;
         fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
         let allocations = Allocations { blocks: Vec::new(), warm_until: 0, used_at: Instant::now(), sweeping: false };
         Ok((
@@ -139,6 +147,10 @@ impl SharedArena {
                 sweeper::register(move || Weak::upgrade(&allocator).is_some_and(|allocator| allocator.sweep()));
         }
         Some(Buffer { backing: Backing::Arena(Block { memory: memory.clone(), offset, len, is_cold }), len })
+    }
+
+    pub fn set_last_word(&self, word: u64) {
+        self.0.memory.last_word().store(word, Ordering::Release);
     }
 
     /// Gives the receiver a reference to a block with these bytes, and returns the block's offset. The bytes are copied
@@ -205,8 +217,12 @@ pub(crate) struct PeerArena(Arc<ArenaMapping>);
 
 impl PeerArena {
     pub fn open(file: &OwnedFd) -> io::Result<Self> {
-        super::shared::check_length(file, CAPACITY as u64)?;
+        super::shared::check_length(file, FILE_BYTES as u64)?;
         ArenaMapping::open(file).map(Self)
+    }
+
+    pub fn last_word(&self) -> u64 {
+        self.0.last_word().load(Ordering::Acquire)
     }
 
     /// Takes over the reference to a block that the sender counted for this process. Returns `None` if no block can

@@ -106,6 +106,10 @@ impl LinkIo {
         let _ = shutdown(&self.link, Shutdown::Read);
     }
 
+    pub fn last_word(&self) -> Option<u64> {
+        self.link.last_word()
+    }
+
     /// Runs until the link breaks, or until the outbox has been dropped and all its frames have been sent. No frame is
     /// lost if this future is cancelled.
     pub async fn run(&mut self, mut outgoing: Option<&mut Outgoing>) -> Result<(), Error> {

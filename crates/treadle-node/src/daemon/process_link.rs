@@ -69,6 +69,16 @@ impl ProcessLink {
 
     /// Moves frames until the link ends, and then closes the link.
     async fn carry(mut self, exit: Pin<&mut impl Future<Output = String>>) -> LinkEnd {
+        let ending = self.move_frames(exit).await;
+        if !self.owner.is_driver()
+            && let Some(fingerprint) = self.link_io.last_word()
+        {
+            self.inbox.send(Event::LastStarted(self.owner, fingerprint)).await;
+        }
+        ending
+    }
+
+    async fn move_frames(&mut self, exit: Pin<&mut impl Future<Output = String>>) -> LinkEnd {
         let reason = tokio::select! {
             biased;
             ending = self.link_io.run(Some(&mut self.outgoing)) => {

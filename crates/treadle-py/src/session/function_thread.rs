@@ -2,21 +2,39 @@
 //!
 //! A function may wait for another thread in ways that Treadle cannot see, such as a lock, an event loop or a loop of
 //! sleeps. It may equally compute while that thread waits. So a waiting thread samples the main thread, on which functions
-//! run, and releases the function's slot only while the main thread is idle.
+//! run, and releases the function's slot only while the main thread is idle, and none of the function's other threads
+//! and processes is computing.
+//!
+//! One timed sleep waits for nothing but the time, so it does not count as idle. A function that goes on to another sleep
+//! may be polling, and would never end without its slot being released.
 
 use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::Path;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use treadle_core::protocol::time::Time;
 
 use crate::clock;
+use crate::sync::lock;
 
 /// The interval between samples doubles from the first of these to the second, for as long as they all agree.
 const LEAST_INTERVAL: Duration = Duration::from_millis(4);
 const MOST_INTERVAL: Duration = Duration::from_millis(128);
 /// One sample may catch a computing thread while it waits for the GIL.
 const IDLE_AFTER_SAMPLES: u8 = 2;
+/// How the names of the extension's own threads begin in a `stat` file.
+const OUR_NAMES: &[u8] = b"(treadle-";
+/// A look at the other threads and processes is believed for this many times as long as it took.
+const LOOK_LASTS_FOR_TIMES: u32 = 20;
+
+/// The threads that are waiting on the function's behalf. They wake only to take samples, which is not computing.
+static WAITERS: Mutex<BTreeSet<i32>> = Mutex::new(BTreeSet::new());
+/// The run of a function in which the main thread was first seen in a timed sleep, and how often it had blocked by then.
+static FIRST_SLEEP: Mutex<Option<(u64, u64)>> = Mutex::new(None);
+static LATEST_LOOK: Mutex<Option<Look>> = Mutex::new(None);
 
 thread_local! {
     static LATEST: Cell<Option<Sample>> = const { Cell::new(None) };
@@ -31,6 +49,35 @@ struct Sample {
     /// How many samples in a row have found the main thread idle.
     idle_samples: u8,
     interval: Duration,
+}
+
+/// A sample of the function's other threads and processes. All the waiting threads share it, because it takes longer the
+/// more threads there are.
+#[derive(Debug, Default)]
+struct Look {
+    function: u64,
+    taken_at: Time,
+    believed_until: Time,
+    cpu_times: BTreeMap<i32, Duration>,
+    idle_looks: u8,
+}
+
+/// Lists the thread that made it as a waiter, until it is dropped.
+#[derive(Debug)]
+pub(super) struct Waiter(i32);
+
+impl Waiter {
+    pub fn this_thread() -> Self {
+        let thread = rustix::thread::gettid().as_raw_nonzero().get();
+        lock(&WAITERS).insert(thread);
+        Self(thread)
+    }
+}
+
+impl Drop for Waiter {
+    fn drop(&mut self) {
+        lock(&WAITERS).remove(&self.0);
+    }
 }
 
 /// Returns whether this thread's latest samples have found the function idle.
@@ -53,7 +100,10 @@ pub(super) fn sample_if_due() {
     let Some(latest) = LATEST.get().filter(|_| now >= next_sample_at()) else { return };
     let cpu_time = cpu_time();
     // On a crowded machine a computing thread gets little CPU time, but it stays runnable.
-    let is_idle = 3 * cpu_time.saturating_sub(latest.cpu_time) < now - latest.taken_at && !is_runnable();
+    let is_idle = 3 * cpu_time.saturating_sub(latest.cpu_time) < now - latest.taken_at
+        && !is_runnable(&stat(Path::new("/proc/self")))
+        && !is_in_first_sleep(latest.function)
+        && !do_others_compute(latest.function);
     let idle_samples = if is_idle { IDLE_AFTER_SAMPLES.min(latest.idle_samples + 1) } else { 0 };
     let interval = if idle_samples == latest.idle_samples { 2 * latest.interval } else { LEAST_INTERVAL };
     LATEST.set(Some(Sample { taken_at: now, cpu_time, idle_samples, interval: interval.min(MOST_INTERVAL), ..latest }));
@@ -68,8 +118,61 @@ fn cpu_time() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
-fn is_runnable() -> bool {
+fn is_in_first_sleep(function: u64) -> bool {
+    let read = |name| fs::read_to_string(format!("/proc/self/{name}")).unwrap_or_default();
+    let is_asleep = || read("syscall").split(' ').next() == Some(&libc::SYS_clock_nanosleep.to_string());
+    let times_blocked = || {
+        let status = read("status");
+        status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:")?.trim().parse().ok())
+    };
+    let Some(times_blocked) = is_asleep().then(times_blocked).flatten() else { return false };
+    let mut first = lock(&FIRST_SLEEP);
+    first.take_if(|(earlier, _)| *earlier != function);
+    *first.get_or_insert((function, times_blocked)) == (function, times_blocked)
+}
+
+fn do_others_compute(function: u64) -> bool {
+    let mut latest = lock(&LATEST_LOOK);
+    latest.take_if(|look| look.function != function);
+    let (look, now) = (latest.get_or_insert_with(|| Look { function, ..Look::default() }), clock::now());
+    if now >= look.believed_until {
+        let (is_any_runnable, cpu_times) = other_threads();
+        let since_then = |(id, time): (&i32, &Duration)| Some(time.saturating_sub(*look.cpu_times.get(id)?));
+        let used: Duration = cpu_times.iter().filter_map(since_then).sum();
+        let is_idle = !is_any_runnable && 3 * used < now - look.taken_at;
+        let idle_looks = if is_idle { IDLE_AFTER_SAMPLES.min(look.idle_looks + 1) } else { 0 };
+        let believed_until = now + ((clock::now() - now) * LOOK_LASTS_FOR_TIMES).clamp(LEAST_INTERVAL, MOST_INTERVAL);
+        *look = Look { function, taken_at: now, believed_until, cpu_times, idle_looks };
+    }
+    look.idle_looks < IDLE_AFTER_SAMPLES
+}
+
+/// Looks at the threads of this process and of its descendants, except the waiters and Treadle's own. Returns whether any
+/// is runnable, and the CPU time of each.
+fn other_threads() -> (bool, BTreeMap<i32, Duration>) {
+    let (mut processes, mut is_any_runnable, mut cpu_times) = (vec!["self".to_owned()], false, BTreeMap::new());
+    while let Some(process) = processes.pop() {
+        for thread in fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten() {
+            let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+            processes.extend(read("children").split_whitespace().map(str::to_owned));
+            let id = thread.file_name().to_str().and_then(|id| id.parse().ok());
+            let Some(id) = id.filter(|id| !lock(&WAITERS).contains(id)) else { continue };
+            let stat = stat(&thread.path());
+            if !stat.windows(OUR_NAMES.len()).any(|name| name == OUR_NAMES) {
+                is_any_runnable |= is_runnable(&stat);
+                let nanos = read("schedstat").split(' ').next().and_then(|nanos| nanos.parse().ok());
+                cpu_times.insert(id, Duration::from_nanos(nanos.unwrap_or(0)));
+            }
+        }
+    }
+    (is_any_runnable, cpu_times)
+}
+
+fn stat(thread: &Path) -> Vec<u8> {
+    fs::read(thread.join("stat")).unwrap_or_default()
+}
+
+fn is_runnable(stat: &[u8]) -> bool {
     // The state follows the name, which is in parentheses and may itself contain any bytes.
-    let stat = fs::read("/proc/self/stat").unwrap_or_default();
     stat.rsplit(|&byte| byte == b')').next().is_some_and(|fields| fields.starts_with(b" R"))
 }

@@ -66,6 +66,7 @@ pub struct WaitGuard<'s> {
     released_slot_of: Option<u64>,
     /// The run of a function that the call waits on behalf of, if the call is not on the function's own thread.
     beside_function: Option<u64>,
+    waiter: Option<function_thread::Waiter>,
     /// When the call will release its slot, if it is still waiting then.
     release_slot_at: Time,
 }
@@ -153,6 +154,7 @@ impl Session {
             operation: None,
             released_slot_of: None,
             beside_function: None,
+            waiter: None,
             release_slot_at: NEVER,
         };
         let mut woke_at = None;
@@ -172,6 +174,9 @@ impl Session {
             }
             let blocked = state.blocked_threads.add_this_thread(key);
             drop(state);
+            if guard.beside_function.is_some() {
+                guard.waiter.get_or_insert_with(function_thread::Waiter::this_thread);
+            }
             let sample_at = guard.beside_function.map_or(NEVER, |_| function_thread::next_sample_at());
             let slept = self.sleep(
                 py,

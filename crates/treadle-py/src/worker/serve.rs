@@ -10,7 +10,7 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use treadle_core::Map;
 use treadle_core::owner::{Assignment, Owner};
-use treadle_core::protocol::ids::{FunctionId, RecordId};
+use treadle_core::protocol::ids::{AttemptId, FunctionId, RecordId};
 use treadle_core::protocol::task::{Kind, Template};
 use treadle_core::protocol::timing::TICK;
 use treadle_core::protocol::wire::Blob;
@@ -89,6 +89,9 @@ pub fn serve<'py>(
         })?;
         match step {
             Some(Next::Run(assignment, cancellation)) => {
+                // Brief tasks are reported together, so this is how the node learns which of them a crash has cut short.
+                let attempt_id = AttemptId { record: assignment.task, attempt: assignment.attempt };
+                session.arena.iter().for_each(|arena| arena.set_last_word(attempt_id.fingerprint()));
                 if assignment.ends_window {
                     session.flush();
                 }

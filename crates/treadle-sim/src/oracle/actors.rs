@@ -92,7 +92,7 @@ impl Oracle {
         })
     }
 
-    pub fn hosts_an_actor(&self, worker: OwnerId) -> bool {
-        self.actors.values().any(|actor| actor.instances.contains(&worker))
+    pub fn hosts_a_killed_actor(&self, worker: OwnerId) -> bool {
+        self.actors.values().any(|actor| actor.killed_by_program && actor.instances.contains(&worker))
     }
 }

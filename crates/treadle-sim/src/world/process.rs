@@ -281,7 +281,8 @@ impl World {
 
     pub(super) fn kill_on_request(&mut self, worker: OwnerId) {
         if self.processes.contains_key(&worker) {
-            let is_forced = self.oracle.hosts_an_actor(worker) || self.oracle.may_be_killed_to_stop_a_task(worker);
+            let is_forced =
+                self.oracle.hosts_a_killed_actor(worker) || self.oracle.may_be_killed_to_stop_a_task(worker);
             let end = if is_forced { End::Forced } else { End::Requested };
             self.end_process(worker, end);
         } else if self.oracle.is_alive(worker.into()) {

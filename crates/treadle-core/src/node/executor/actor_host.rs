@@ -38,6 +38,8 @@ struct Actor {
     is_frozen: bool,
     /// The actor's owner has said that only dead or silent processes may have a handle.
     is_unreferenced: bool,
+    /// A task is using resources that the actor has lent, so the worker has no lease and starts no call.
+    is_paused: bool,
     callers: Map<OwnerId, CallQueue>,
     /// The current window of each concurrency group.
     windows: Map<u16, Window>,
@@ -127,8 +129,8 @@ impl ActorHost {
     }
 
     pub fn add(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt, worker: OwnerId) {
-        let (is_frozen, is_unreferenced, callers, windows) = Default::default();
-        self.actors.insert(actor, Actor { epoch, worker, is_frozen, is_unreferenced, callers, windows });
+        let (is_frozen, is_unreferenced, is_paused, callers, windows) = Default::default();
+        self.actors.insert(actor, Actor { epoch, worker, is_frozen, is_unreferenced, is_paused, callers, windows });
         ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(self.leases.entry(actor.owner).or_default().until));
         self.renew_leases(ctx);
     }
@@ -341,6 +343,25 @@ impl ActorHost {
         self.actors.iter().map(move |(id, actor)| (actor.worker, actor.is_unreferenced || has_lapsed(id)))
     }
 
+    /// Takes the lease away from each worker that `must_pause` selects, and gives it back to the others.
+    pub fn review_pauses(&mut self, ctx: &mut Context, must_pause: impl Fn(OwnerId) -> bool) {
+        for (id, actor) in &mut self.actors {
+            let is_paused = must_pause(actor.worker);
+            if mem::replace(&mut actor.is_paused, is_paused) != is_paused {
+                let lease = self.leases.get(&id.owner).filter(|_| !is_paused);
+                ctx.send_to_owner(actor.worker, NodeToOwner::LeaseUntil(lease.map_or(Time(0), |lease| lease.until)));
+            }
+        }
+    }
+
+    pub fn is_paused(&self, actor: RecordId) -> bool {
+        self.actors.get(&actor).is_some_and(|actor| actor.is_paused)
+    }
+
+    pub fn has_lease_lapsed(&self, owner: OwnerId) -> bool {
+        self.leases.get(&owner).is_some_and(|lease| lease.has_lapsed)
+    }
+
     /// Asks the actors' owners to release the handles that only reference cycles hold, unless they were asked lately.
     pub fn request_garbage_collection(&mut self, ctx: &mut Context) {
         if ctx.now() >= self.next_collection_at {
@@ -381,7 +402,7 @@ impl ActorHost {
     pub fn on_lease_granted(&mut self, ctx: &mut Context, owner: OwnerId, asked: Time) {
         let Some(lease) = self.leases.get_mut(&owner) else { return };
         (lease.until, lease.unanswered_since, lease.has_lapsed) = (asked + LEASE, None, false);
-        for (_, actor) in self.actors.iter().filter(|(id, _)| id.owner == owner) {
+        for (_, actor) in self.actors.iter().filter(|(id, actor)| id.owner == owner && !actor.is_paused) {
             ctx.send_to_owner(actor.worker, NodeToOwner::LeaseUntil(lease.until));
         }
     }

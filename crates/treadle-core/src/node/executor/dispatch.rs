@@ -79,7 +79,7 @@ impl Executor {
         let idle = if self.scheduler.needs_new_worker(first) {
             None
         } else {
-            self.workers.take_idle(job, &batch.template, &gpus)
+            self.workers.take_idle(ctx, job, &batch.template, &gpus)
         };
         if idle.is_none() && batch.template.kind == Kind::Function {
             self.scheduler.on_worker_started(ctx.now(), &self.tasks[first]);

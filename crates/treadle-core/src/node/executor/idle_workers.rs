@@ -29,19 +29,13 @@ impl IdleWorkers {
         self.0.contains_key(&job)
     }
 
-    pub fn has_any(&self, job: JobId, is_suitable: impl Fn(OwnerId) -> bool) -> bool {
-        self.0.get(&job).is_some_and(|workers| workers.iter().rev().any(|&(worker, _)| is_suitable(worker)))
+    /// Lists a job's idle workers from the most recently used, whose caches are the warmest.
+    pub fn latest_first(&self, job: JobId) -> impl Iterator<Item = OwnerId> {
+        self.0.get(&job).into_iter().flatten().rev().map(|&(worker, _)| worker)
     }
 
     pub fn push(&mut self, now: Time, job: JobId, worker: OwnerId) {
         self.0.get_mut(&job).into_iter().for_each(|workers| workers.push((worker, now)));
-    }
-
-    /// Takes the job's most recently used suitable worker, whose caches are the warmest.
-    pub fn take(&mut self, job: JobId, is_suitable: impl Fn(OwnerId) -> bool) -> Option<OwnerId> {
-        let workers = self.0.get_mut(&job)?;
-        let position = workers.iter().rposition(|&(worker, _)| is_suitable(worker))?;
-        Some(workers.remove(position).0)
     }
 
     pub fn remove(&mut self, job: JobId, worker: OwnerId) {

@@ -258,12 +258,18 @@ impl Executor {
         if !silent.is_empty() {
             self.hand_back_tasks_of(ctx, &silent);
         }
-        self.actors.workers().for_each(|(worker, is_out_of_reach)| self.scheduler.set_on_loan(worker, is_out_of_reach));
+        self.review_loans(ctx);
         if self.has_actors()
             && self.scheduler.has_task_that_waits_for(self.actors.workers().map(|(it, _)| it), &self.tasks)
         {
             self.actors.request_garbage_collection(ctx);
         }
+    }
+
+    /// An actor that is within reach again takes its resources back, and waits for the tasks that are still using them.
+    fn review_loans(&mut self, ctx: &mut Context) {
+        self.actors.workers().for_each(|(worker, is_out_of_reach)| self.scheduler.set_on_loan(worker, is_out_of_reach));
+        self.actors.review_pauses(ctx, |worker| self.scheduler.has_running_borrower(worker, &self.workers));
     }
 
     pub fn on_reader_silent(&mut self, ctx: &mut Context, id: OwnerId, is_silent: bool) {
@@ -293,6 +299,14 @@ impl Executor {
     }
 
     pub fn on_lease_granted(&mut self, ctx: &mut Context, owner: OwnerId, asked: Time) {
+        // The pauses are reviewed before the lease, so that no call starts beside a task that has only just borrowed.
+        let had_lapsed = self.actors.has_lease_lapsed(owner);
+        if had_lapsed {
+            self.review_loans(ctx);
+        }
         self.actors.on_lease_granted(ctx, owner, asked);
+        if had_lapsed {
+            self.review_loans(ctx);
+        }
     }
 }

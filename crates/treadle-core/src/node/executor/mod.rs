@@ -6,7 +6,8 @@
 //!   committed. The exception is an actor call that is dropped behind a call whose input is missing or that was
 //!   interrupted, which the caller knows to send again.
 //! - The calls from one caller to one actor reach the actor's worker in order.
-//! - An attempt is reported as crashed only if it is known to have been running when its worker died.
+//! - An attempt is reported as crashed only if it is known to have been started by a worker that died before reporting
+//!   on it.
 //!
 //! It leaves to owners which node a task runs on and whether a task is retried. It touches no bytes itself. It asks for
 //! inputs and for commits with [`ExecutorEvent`]s, so it can be tested with nothing but a context.
@@ -459,6 +460,11 @@ impl Executor {
     pub fn explain(&self, ctx: &Context, attempt_id: AttemptId) -> Explanation {
         let Some(task) = self.tasks.get(attempt_id) else { return Explanation::of(PendingReason::InTransit) };
         let reason = match task.state {
+            _ if let Some(call) = task.batch.call.filter(|call| self.actors.is_paused(call.actor)) => {
+                let worker = self.actors.worker_of(call.actor, call.epoch);
+                let lent = worker.and_then(|worker| self.scheduler.resources_of(worker));
+                PendingReason::WaitingForResources(lent.cloned().unwrap_or_default())
+            }
             TaskState::Sent(worker) => {
                 return Explanation::of(PendingReason::SentOnward).see(Some(ExplainTarget::Worker(worker, attempt_id)));
             }

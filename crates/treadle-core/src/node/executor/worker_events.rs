@@ -232,6 +232,11 @@ impl Executor {
         self.workers.note_owns_records(worker);
     }
 
+    pub fn on_worker_has_dependents(&mut self, worker: OwnerId, has_any: bool) {
+        self.workers.set_has_dependents(worker, has_any);
+        self.scheduler.mark_dirty();
+    }
+
     pub fn on_exit_actor(&mut self, ctx: &mut Context, worker: OwnerId) {
         self.retire_actor(ctx, worker, Some("it called exit_actor"));
     }
@@ -382,6 +387,10 @@ impl Executor {
         Failure::OutOfMemory { reason: kill.describe(&name, &ctx.member().address()) }
     }
 
+    pub fn on_last_started(&mut self, worker: OwnerId, fingerprint: u64) {
+        self.workers.note_last_started(worker, fingerprint);
+    }
+
     pub fn on_killed_by_kernel(&mut self, worker: OwnerId) {
         self.workers.note_killed_by_kernel(worker);
     }
@@ -473,7 +482,7 @@ impl Executor {
         }
     }
 
-    /// Only a task that is known to have been running loses a retry for its worker's crash. The others are queued
+    /// Only a task that is known to have been started loses a retry for its worker's crash. The others are queued
     /// again, and each then runs alone so that it can be blamed or cleared.
     fn end_sent_tasks(
         &mut self,
@@ -486,10 +495,11 @@ impl Executor {
         let sent = self.tasks.in_order_sent(&worker.sent);
         // A worker reports brief tasks together, so several of those may have run unreported. Otherwise only the first
         // has.
-        let is_culprit_unknown =
-            sent.len() > 1 && sent.iter().any(|&attempt_id| self.tasks[attempt_id].batch.is_brief());
-        let culprit = sent.first().copied().filter(|_| !is_culprit_unknown && worker.killed_to_stop.is_none());
-        for attempt_id in sent {
+        let is_batch = sent.len() > 1 && sent.iter().any(|&attempt_id| self.tasks[attempt_id].batch.is_brief());
+        let last_started = sent.iter().position(|attempt_id| Some(attempt_id.fingerprint()) == worker.last_started);
+        let started = last_started.map_or(usize::from(!is_batch), |position| position + 1);
+        let crashed = if worker.killed_to_stop.is_none() { started } else { 0 };
+        for (position, attempt_id) in sent.into_iter().enumerate() {
             let result = match &worker.killed_to_stop {
                 Some((stopped, failure)) if *stopped == attempt_id => {
                     let kill = memory_kill.filter(|kill| kill.may_fit_alone);
@@ -500,7 +510,7 @@ impl Executor {
                     AttemptResult::Failed { failure: failure.clone(), retryable }
                 }
                 _ if self.tasks[attempt_id].batch.call.is_some() => AttemptResult::ActorGone { may_have_run: true },
-                _ if culprit != Some(attempt_id) && self.jobs.contains(worker.job) => {
+                _ if position >= crashed && self.jobs.contains(worker.job) => {
                     self.tasks.require_to_run_alone(attempt_id);
                     self.requeue(ctx, id, attempt_id);
                     continue;

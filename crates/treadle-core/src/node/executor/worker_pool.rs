@@ -28,6 +28,8 @@ const EXTRA_STARTS: usize = 8;
 /// A worker is told to forget its functions when it has this many of them, or this many bytes of them.
 const MOST_FUNCTIONS: usize = 1024;
 const MOST_FUNCTION_BYTES: usize = 256 << 20;
+/// A job may have this many workers, or two for each CPU, that are given no task for the sake of their dependents.
+const WORKERS_SET_APART: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct WorkerPool {
@@ -76,6 +78,10 @@ pub(super) struct Worker {
     pub is_halted_before_kill: bool,
     /// The worker has created a record, which would be lost if the worker were killed to stop some later task.
     owns_records: bool,
+    /// The worker's earlier tasks have left unfinished tasks or living actors, which it cannot hand over.
+    has_dependents: bool,
+    /// The fingerprint of the last attempt that the worker started. It is known only once the worker's link has ended.
+    pub last_started: Option<u64>,
     /// The worker's task is waiting in `get` or `wait`.
     is_blocked: bool,
     /// The worker has stopped answering, so it gets no tasks.
@@ -115,6 +121,8 @@ impl Worker {
             is_killed_by_kernel: false,
             is_halted_before_kill: false,
             owns_records: false,
+            has_dependents: false,
+            last_started: None,
             is_blocked: false,
             is_frozen: false,
             gpus: None,
@@ -173,17 +181,27 @@ impl WorkerPool {
 
     /// Returns whether `take_idle` is sure to find a worker. That is never so for a task that needs GPUs, because its
     /// GPUs have not been chosen yet.
-    pub fn has_idle(&self, job: JobId, template: &Template) -> bool {
-        template.kind == Kind::Function
-            && template.resources.get(GPU) == 0
-            && self.idle.has_any(job, |id| self.workers[&id].suits(template, &[]))
+    pub fn has_idle(&self, ctx: &Context, job: JobId, template: &Template) -> bool {
+        template.resources.get(GPU) == 0 && self.best_idle(ctx, job, template, &[]).is_some()
+    }
+
+    pub fn take_idle(&mut self, ctx: &Context, job: JobId, template: &Template, gpus: &[u32]) -> Option<OwnerId> {
+        self.best_idle(ctx, job, template, gpus).inspect(|&id| self.idle.remove(job, id))
     }
 
     /// An actor always gets a new process. A process that has run tasks may own objects, which would die with the
-    /// actor.
-    pub fn take_idle(&mut self, job: JobId, template: &Template, gpus: &[u32]) -> Option<OwnerId> {
-        let is_suitable = |id| self.workers[&id].suits(template, gpus);
-        if template.kind == Kind::Function { self.idle.take(job, is_suitable) } else { None }
+    /// actor. Likewise any task may cost its worker's life, so a worker with dependents is used only if its job has too
+    /// many of those.
+    fn best_idle(&self, ctx: &Context, job: JobId, template: &Template, gpus: &[u32]) -> Option<OwnerId> {
+        if template.kind != Kind::Function {
+            return None;
+        }
+        let suitable = || self.idle.latest_first(job).filter(|id| self.workers[id].suits(template, gpus));
+        let has_too_many = || {
+            let set_apart = self.workers.values().filter(|it| it.job == job && it.has_dependents && !it.has_work());
+            set_apart.count() > WORKERS_SET_APART.max(2 * ctx.cpus())
+        };
+        suitable().find(|id| !self.workers[id].has_dependents).or_else(|| suitable().next().filter(|_| has_too_many()))
     }
 
     pub fn may_start(&self, ctx: &Context) -> bool {
@@ -342,6 +360,14 @@ impl WorkerPool {
 
     pub fn note_owns_records(&mut self, id: OwnerId) {
         self.workers.entry(id).and_modify(|worker| worker.owns_records = true);
+    }
+
+    pub fn set_has_dependents(&mut self, id: OwnerId, has_any: bool) {
+        self.workers.entry(id).and_modify(|worker| worker.has_dependents = has_any);
+    }
+
+    pub fn note_last_started(&mut self, id: OwnerId, fingerprint: u64) {
+        self.workers.entry(id).and_modify(|worker| worker.last_started = Some(fingerprint));
     }
 
     pub fn set_frozen(&mut self, now: Time, id: OwnerId, is_frozen: bool) -> &Worker {

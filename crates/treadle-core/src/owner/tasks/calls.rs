@@ -156,7 +156,7 @@ impl Tasks {
         }
         for _ in 0..BUDGET {
             let queue = self.calls.queue(actor);
-            let Some(id) = queue.first_unsent().map(|serial| ctx.own_record(serial)) else { return };
+            let Some(id) = queue.next_to_send().map(|serial| ctx.own_record(serial)) else { return };
             match *action {
                 _ if self.table.get(id).is_none() => queue.skip_first(),
                 NextAction::Fail(ref failure) => {
@@ -164,10 +164,11 @@ impl Tasks {
                     self.fail(ctx, objects, placement, id, failure.clone());
                 }
                 NextAction::Send(node, epoch) => {
-                    let (bytes, concurrency) = (self.table[id].argument_bytes(), self.table[id].template.concurrency);
                     let group = self.table[id].template.concurrency_group;
-                    if queue.has_room_in_flight(group, concurrency) && self.prepare_to_launch(ctx, objects, id) {
-                        let round = self.calls.queue(actor).mark_first_sent(epoch, group, bytes);
+                    if !queue.has_room_in_flight(group) && self.table[id].state() == TaskState::Queued {
+                        queue.hold_first_back(group);
+                    } else if self.prepare_to_launch(ctx, objects, id) {
+                        let round = self.calls.queue(actor).mark_first_sent(epoch);
                         self.send_attempt(
                             ctx,
                             objects,

@@ -103,8 +103,10 @@ impl Tasks {
         if let Target::Function(function) = &task.target {
             self.functions.send(ctx, function, node);
         }
-        if let Some(list) = task.input_list() {
-            self.input_lists.send(ctx, objects, list, node);
+        let list_bytes = task.input_list().map_or(0, |list| self.input_lists.send(ctx, objects, list, node));
+        let bytes = u32::try_from(task.argument_bytes() + list_bytes).unwrap_or(u32::MAX);
+        if let Some(actor) = task.target.actor() {
+            self.calls.on_attempt_sent(actor, task.template.concurrency_group, bytes as usize);
         }
         let (room, may_spill_back, call) = match destination {
             Destination::Slot(DispatchOptions { room, may_spill_back }) => (Some(room), may_spill_back, None),
@@ -115,7 +117,7 @@ impl Tasks {
         let inline_bytes =
             if is_rerun || task.template.replaces.is_some() { 0 } else { inline_limit(objects.bytes_in_memory()) };
         let spec = task.begin_attempt(id.serial, may_spill_back);
-        self.in_flight.add(id.serial, spec.attempt, node, room);
+        self.in_flight.add(id.serial, spec.attempt, node, room, bytes);
         let (template, restarted, is_retry) = (&task.template, task.has_constructed(), task.has_spent_a_retry());
         let outgoing = OutgoingTask { spec, template, inline_bytes, call, restarted, is_retry };
         ctx.send_task(node, outgoing, || placement.estimate(template.function));
@@ -133,13 +135,13 @@ impl Tasks {
         attempt_id: AttemptId,
         took: Option<Duration>,
     ) -> Option<NodeId> {
-        let AttemptInFlight { node, room, .. } = self.in_flight.remove(attempt_id)?;
+        let AttemptInFlight { node, room, bytes, .. } = self.in_flight.remove(attempt_id)?;
         let task = &self.table[attempt_id.record];
         if let Some(room) = room {
             placement.vacate(ctx, &task.template, node, room, took);
         }
         if let Some(actor) = task.target.actor() {
-            self.calls.on_attempt_removed(actor, task.template.concurrency_group, task.argument_bytes());
+            self.calls.on_attempt_removed(actor, task.template.concurrency_group, bytes as usize);
         }
         Some(node)
     }

@@ -74,7 +74,7 @@ impl Tasks {
             objects.set_wants_one_replica(id);
         }
         if let Target::Actor(actor) = target {
-            self.calls.add_call(ctx, objects, actor, id.serial, template.concurrency_group);
+            self.calls.add_call(ctx, objects, actor, id.serial, &template);
         }
         objects.set_has_task(id, true);
         self.table.insert(id, Task::new(template, target, arguments, depth, dependencies));

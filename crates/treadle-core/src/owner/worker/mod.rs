@@ -52,6 +52,8 @@ pub struct Worker {
     children_of_orphan: Vec<RecordId>,
     /// The node has been told that this worker has created a record.
     owns_records: bool,
+    /// The node was last told that this worker has unfinished tasks or living actors.
+    has_dependents: bool,
     /// The `position` of each caller's latest call that started while another call was running.
     latest_concurrent_calls: Map<OwnerId, u64>,
     tasks_started: u64,
@@ -142,6 +144,17 @@ impl Worker {
         if ctx.has_created_records() && !std::mem::replace(&mut self.owns_records, true) {
             ctx.send_to_own_node(OwnerToNode::WorkerOwnsRecords);
         }
+    }
+
+    /// Call this before a function is reported as ended, with whether this process has unfinished tasks or living actors.
+    pub fn announce_dependents(&mut self, ctx: &mut Context, has_any: bool) {
+        if std::mem::replace(&mut self.has_dependents, has_any) != has_any {
+            ctx.send_to_own_node(OwnerToNode::WorkerHasDependents(has_any));
+        }
+    }
+
+    pub fn has_announced_dependents(&self) -> bool {
+        self.has_dependents
     }
 
     pub fn on_lease(&mut self, ctx: &mut Context, until: Time) {

@@ -148,6 +148,8 @@ pub enum OwnerToNode {
     /// From a worker: says that it has created a record, which others may come to need. It takes no task with a timeout
     /// from now on, because such a task is stopped by killing its worker.
     WorkerOwnsRecords,
+    /// From a worker: says whether its earlier tasks have left unfinished tasks or living actors, which would be lost with it.
+    WorkerHasDependents(bool),
     /// From a worker: says that it will run no more user code, and will not report on the tasks that it still has. It
     /// stays only to hand over what it owns.
     ProgramStopped,

@@ -267,7 +267,7 @@ impl Scheduler {
         }
         let mut can_start = |attempt_id, task: &Task| {
             let has_idle_worker =
-                !self.needs_new_worker(attempt_id) && workers.has_idle(task.job, &task.batch.template);
+                !self.needs_new_worker(attempt_id) && workers.has_idle(ctx, task.job, &task.batch.template);
             let has_worker = has_idle_worker || workers.may_start(ctx);
             // The job's extra slots count too, so a free regular slot does not show that the job is within the node's
             // CPUs.
@@ -316,7 +316,7 @@ impl Scheduler {
             template: &task.batch.template,
             length: job.expected_run_time(&task.batch),
             arrived_at: task.arrived_at,
-            has_idle_worker: workers.has_idle(task.job, &task.batch.template),
+            has_idle_worker: workers.has_idle(ctx, task.job, &task.batch.template),
             job_is_running: job.cpu_used() > 0,
         };
         self.extra_slots.available_from(&request, self.slots.overcommitted_cpus())
@@ -362,7 +362,9 @@ impl Scheduler {
         let (&running, &next) = (worker.sent.iter().next()?, job.queue(grant.resources())?.values().next()?);
         // If a slot is free, the next task is only waiting for a worker to start, and should have that slot.
         let is_full = !self.slots.fits(grant.resources()) && job.cpu_used() <= ctx.member().resources.cpu;
-        let is_held_back = self.solo_retries.holds_back(tasks, workers, next, tasks[next].job);
+        // A slot that overcommits the node must come free, because an actor may be waiting to have its resources back.
+        let is_held_back = self.solo_retries.holds_back(tasks, workers, next, tasks[next].job)
+            || self.slots.are_in_conflict(grant, grant);
         (is_full && !is_held_back && tasks[next].may_follow(&tasks[running])).then_some(next)
     }
 
@@ -439,16 +441,15 @@ impl Scheduler {
     }
 
     /// While a job's driver is silent, the job's running tasks and actors go on, but other jobs may use their CPUs.
-    /// Tasks that start later take slots as usual, so that the job cannot pile up workers without limit.
+    /// Those CPUs still count against the job itself, and its later tasks take slots as usual.
     pub fn set_driver_silent(&mut self, job: JobId, is_silent: bool) {
         if self.jobs.get_mut(&job).is_some_and(|job| job.set_driver_silent(is_silent)) {
-            let mut change = 0;
             for (&worker, (_, grant)) in self.grants.iter_mut().filter(|(_, (its_job, _))| *its_job == job) {
                 self.extra_slots.release(worker);
                 self.slots.make_regular(grant);
-                change += self.slots.set_surrendered(grant, is_silent);
+                self.slots.set_surrendered(grant, is_silent);
             }
-            self.count_cpus(job, change);
+            self.is_dirty = true;
         }
     }
 
@@ -458,6 +459,16 @@ impl Scheduler {
             let (job, change) = (*job, self.slots.set_on_loan(grant, is_on_loan));
             self.count_cpus(job, change);
         }
+    }
+
+    /// Returns whether a running task is using something that this worker has lent. An actor never ends, and a blocked task
+    /// may be waiting for this very worker, so neither of those counts.
+    pub fn has_running_borrower(&self, worker: OwnerId, workers: &WorkerPool) -> bool {
+        let Some((_, lender)) = self.grants.get(&worker).filter(|(_, it)| it.has_been_on_loan()) else { return false };
+        self.grants.iter().any(|(&other, (_, grant))| {
+            let is_running = |it: &Worker| it.actor.is_none() && it.is_active();
+            self.slots.are_in_conflict(lender, grant) && workers.get(other).is_some_and(is_running)
+        })
     }
 
     /// Returns whether some queued task cannot start for as long as these workers keep their slots.
@@ -498,7 +509,8 @@ impl Scheduler {
     }
 
     pub fn cpu_used_by(&self, job: JobId) -> u64 {
-        self.jobs.get(&job).map_or(0, JobQueues::cpu_used)
+        let kept = self.grants.values().filter(|(its_job, grant)| *its_job == job && !grant.is_surrendered());
+        kept.map(|(_, grant)| grant.cpu_of_job()).sum()
     }
 
     pub fn is_driver_silent(&self, job: JobId) -> bool {
@@ -523,7 +535,7 @@ impl Scheduler {
             );
         }
         for (&id, job) in &self.jobs {
-            let cpu_used: u64 = self.grants.values().filter(|(job, _)| *job == id).map(|(_, it)| it.cpu_in_use()).sum();
+            let cpu_used: u64 = self.grants.values().filter(|(job, _)| *job == id).map(|(_, it)| it.cpu_of_job()).sum();
             let counted = (job.cpu_used(), job.uncommitted_bytes());
             assert_eq!(counted, (cpu_used, uncommitted_bytes_of(id)), "a job's usage is miscounted: {id:?}");
         }

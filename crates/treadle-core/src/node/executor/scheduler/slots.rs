@@ -1,7 +1,6 @@
 //! Counts the node's resources, and how much of each is in use. A worker in an extra slot takes none of these CPUs.
 
 use std::cmp::Reverse;
-use std::mem;
 
 use crate::protocol::resources::{CPU, GPU, Resources, UNIT};
 use crate::protocol::time::Time;
@@ -67,13 +66,21 @@ impl SlotGrant {
     /// Returns what the grant takes from the node's resources just now.
     pub fn in_use(&self) -> Resources {
         let mut in_use = if self.is_on_loan { Resources::default() } else { self.resources.clone() };
-        in_use.cpu = if self.is_extra { 0 } else { self.cpu_in_use() };
+        in_use.cpu = self.cpu_of_node();
         in_use
     }
 
-    /// Returns the CPUs that count against the grant's job just now, whether or not the slot is an extra one.
-    pub fn cpu_in_use(&self) -> u64 {
-        if self.is_lent || self.is_surrendered || self.is_on_loan { 0 } else { self.resources.cpu }
+    fn cpu_of_node(&self) -> u64 {
+        if self.is_extra || self.is_surrendered { 0 } else { self.cpu_of_job() }
+    }
+
+    /// Returns the CPUs that count against the grant's job just now, even if the slot is extra or is surrendered.
+    pub fn cpu_of_job(&self) -> u64 {
+        if self.is_lent || self.is_on_loan { 0 } else { self.resources.cpu }
+    }
+
+    pub fn is_surrendered(&self) -> bool {
+        self.is_surrendered
     }
 }
 
@@ -116,6 +123,19 @@ impl Slots {
             && self.choose_gpus(resources).is_some()
     }
 
+    /// Returns whether two grants both need something, other than CPUs, of which there is too little while `lender` has what
+    /// it was granted.
+    pub fn are_in_conflict(&self, lender: &SlotGrant, other: &SlotGrant) -> bool {
+        let lent = |amount| if lender.is_on_loan { amount } else { 0 };
+        let is_short = |(name, amount)| {
+            name != GPU && other.resources.get(name) > 0 && self.used.get(name) + lent(amount) > self.total.get(name)
+        };
+        let is_overfull = |gpu: &u32| {
+            other.gpus.contains(gpu) && self.gpus[*gpu as usize] + lent(lender.resources.get(GPU).min(UNIT)) > UNIT
+        };
+        lender.resources.named().any(is_short) || lender.gpus.iter().any(is_overfull)
+    }
+
     /// A fraction of a GPU comes from a single GPU, which is the fullest one that has room for it. A GPU that is
     /// on loan is the last resort.
     pub fn choose_gpus(&self, resources: &Resources) -> Option<Vec<u32>> {
@@ -148,9 +168,7 @@ impl Slots {
 
     /// From now on the grant counts against the node's CPUs, even if that overcommits them.
     pub fn make_regular(&mut self, grant: &mut SlotGrant) {
-        if mem::take(&mut grant.is_extra) {
-            self.used.cpu += grant.cpu_in_use();
-        }
+        self.change(grant, |grant| grant.is_extra = false);
     }
 
     /// Notes whether the worker is blocked or frozen, and returns the change in the CPUs that the grant is using.
@@ -158,19 +176,17 @@ impl Slots {
         self.change(grant, |grant| grant.is_lent = is_lent)
     }
 
-    /// Notes whether the job's driver is silent, and returns the change in the CPUs that the grant is using.
-    pub fn set_surrendered(&mut self, grant: &mut SlotGrant, is_surrendered: bool) -> i64 {
-        self.change(grant, |grant| grant.is_surrendered = is_surrendered)
+    /// Notes whether the job's driver is silent.
+    pub fn set_surrendered(&mut self, grant: &mut SlotGrant, is_surrendered: bool) {
+        self.change(grant, |grant| grant.is_surrendered = is_surrendered);
     }
 
     fn change(&mut self, grant: &mut SlotGrant, change: impl FnOnce(&mut SlotGrant)) -> i64 {
-        let before = grant.cpu_in_use();
+        let before = grant.cpu_of_job();
+        self.used.cpu -= grant.cpu_of_node();
         change(grant);
-        let difference = grant.cpu_in_use() as i64 - before as i64;
-        if !grant.is_extra {
-            self.used.cpu = self.used.cpu.strict_add_signed(difference);
-        }
-        difference
+        self.used.cpu += grant.cpu_of_node();
+        grant.cpu_of_job() as i64 - before as i64
     }
 
     /// Frees the grant's resources, and returns the change in the CPUs that the grant is using.
@@ -182,7 +198,7 @@ impl Slots {
 
     /// Begins or ends the loan of all the grant's resources, and returns the change in the CPUs that the grant is using.
     pub fn set_on_loan(&mut self, grant: &mut SlotGrant, is_on_loan: bool) -> i64 {
-        let (cpu_before, share) = (grant.cpu_in_use(), grant.resources.get(GPU).min(UNIT) as i64);
+        let (cpu_before, share) = (grant.cpu_of_job(), grant.resources.get(GPU).min(UNIT) as i64);
         self.used.subtract(&grant.in_use());
         (grant.is_on_loan, grant.has_been_on_loan) = (is_on_loan, true);
         self.used.add(&grant.in_use());
@@ -191,7 +207,7 @@ impl Slots {
             *used = used.strict_add_signed(if is_on_loan { -share } else { share });
             *lenders = if is_on_loan { *lenders + 1 } else { *lenders - 1 };
         }
-        grant.cpu_in_use() as i64 - cpu_before as i64
+        grant.cpu_of_job() as i64 - cpu_before as i64
     }
 
     pub fn check_invariants<'g>(&self, grants: impl Iterator<Item = &'g SlotGrant>) {

@@ -13,14 +13,17 @@ use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{ActorState, OwnerToOwner, RequestId};
+use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::protocol::timing::LATE_ANSWERS_WITHIN;
 use crate::{BUDGET, Map, Set};
 
-/// An async actor's calls may wait for each other, so this limit is far more than a round trip needs.
+/// An async actor's calls may wait for each other, so this limit is far more than a round trip needs. Like the next, it is
+/// for each concurrency group, because one group's calls may wait for a later call to another.
 const MOST_CALLS_IN_FLIGHT: usize = 1 << 16;
-/// A node keeps the arguments of queued calls in memory, so beyond this much an actor is sent only calls that could run.
-const MOST_ARGUMENT_BYTES_IN_FLIGHT: usize = 16 << 20;
+/// A node keeps the arguments and the small inputs of queued calls in memory, for every caller of each of its actors. So
+/// beyond this much an actor is sent only calls that could run.
+const MOST_BYTES_IN_FLIGHT: usize = 2 << 20;
 
 pub fn actor_died(actor: RecordId, reason: &str) -> Arc<Failure> {
     Arc::new(Failure::ActorDied { actor, reason: reason.to_owned(), cause: None })
@@ -85,10 +88,7 @@ pub struct CallQueue {
     /// While any call is unfinished, this process keeps a ref to the actor.
     unfinished: usize,
     in_flight: usize,
-    in_flight_by_group: Map<u16, u64>,
-    argument_bytes_in_flight: usize,
-    /// The concurrency group of the latest call, and the serial from which all calls have been in that group.
-    latest_group: (u16, u64),
+    groups: Map<u16, Group>,
     unsent: VecDeque<u64>,
     /// The calls that have left `unsent` while they wait for their inputs, so that later calls can pass them.
     set_aside: BTreeSet<u64>,
@@ -101,6 +101,24 @@ pub struct CallQueue {
     in_doubt: Vec<(u64, bool)>,
     /// When the actor was found not to be where the calls in flight were sent.
     interrupted_at: Option<Time>,
+}
+
+/// This process's calls to one of an actor's concurrency groups.
+#[derive(Debug, Default)]
+struct Group {
+    /// How many of the group's calls the actor runs at once.
+    concurrency: u64,
+    in_flight: usize,
+    bytes_in_flight: usize,
+    /// The calls that have left `unsent` while the group has no room, so that calls to other groups can pass them.
+    held_back: BTreeSet<u64>,
+}
+
+impl Group {
+    fn has_room(&self) -> bool {
+        let could_run = (self.in_flight as u64) < self.concurrency;
+        self.in_flight < MOST_CALLS_IN_FLIGHT && (could_run || self.bytes_in_flight < MOST_BYTES_IN_FLIGHT)
+    }
 }
 
 impl CallQueues {
@@ -132,7 +150,7 @@ impl CallQueues {
     /// The serials of the calls to an actor that is running, oldest first. Some of those calls may have finished.
     pub fn calls_to_running_actor(&self, actor: RecordId) -> impl Iterator<Item = u64> {
         let queue = self.by_actor.get(&actor).filter(|queue| queue.host().is_some());
-        queue.into_iter().flat_map(|queue| queue.sent.iter().chain(&queue.unsent)).copied()
+        queue.into_iter().flat_map(|queue| queue.sent.iter().chain(queue.held_back()).chain(&queue.unsent)).copied()
     }
 
     pub fn unfinished_count(&self, actor: RecordId) -> usize {
@@ -216,15 +234,21 @@ impl CallQueues {
             Some(blocker) => self.blockers.insert(actor, blocker),
             None => self.blockers.remove(&actor),
         };
-        let CallQueue { sent, in_doubt, set_aside, unsent, .. } = &self.by_actor[&actor];
-        to_advance.extend(sent.iter().chain(in_doubt.iter().map(|(serial, _)| serial)).chain(set_aside).chain(unsent));
+        let queue @ CallQueue { sent, in_doubt, set_aside, unsent, .. } = &self.by_actor[&actor];
+        to_advance.extend(sent.iter().chain(in_doubt.iter().map(|(serial, _)| serial)).chain(set_aside));
+        to_advance.extend(queue.held_back().chain(unsent));
     }
 
-    pub fn add_call(&mut self, ctx: &mut Context, objects: &mut Objects, actor: RecordId, serial: u64, group: u16) {
+    pub fn add_call(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        actor: RecordId,
+        serial: u64,
+        template: &Template,
+    ) {
         let queue = self.subscribe(ctx, objects, actor);
-        if queue.latest_group.0 != group {
-            queue.latest_group = (group, serial);
-        }
+        queue.groups.entry(template.concurrency_group).or_default().concurrency = template.concurrency;
         queue.unsent.push_back(serial);
         queue.unfinished += 1;
         if queue.unfinished == 1 {
@@ -235,6 +259,7 @@ impl CallQueues {
     pub fn on_call_finished(&mut self, ctx: &Context, objects: &mut Objects, actor: RecordId, serial: u64) {
         let queue = self.dirty_queue(actor);
         queue.set_aside.remove(&serial);
+        queue.groups.values_mut().for_each(|group| _ = group.held_back.remove(&serial));
         queue.unfinished -= 1;
         if queue.unfinished == 0 {
             queue.interrupted_at = None;
@@ -255,15 +280,27 @@ impl CallQueues {
         unsent.insert(unsent.partition_point(|&queued| queued < serial), serial);
     }
 
+    /// Returns every call that is set aside or held back to the unsent calls.
     pub fn requeue_calls_set_aside(&mut self, actor: RecordId) {
-        mem::take(&mut self.queue(actor).set_aside).into_iter().rev().for_each(|serial| self.requeue(actor, serial));
+        let queue = self.queue(actor);
+        let mut calls = mem::take(&mut queue.set_aside);
+        queue.groups.values_mut().for_each(|group| calls.append(&mut group.held_back));
+        calls.into_iter().rev().for_each(|serial| self.requeue(actor, serial));
     }
 
-    pub fn on_attempt_removed(&mut self, actor: RecordId, group: u16, argument_bytes: usize) {
+    /// `bytes` is what the attempt's node has to keep in memory for it.
+    pub fn on_attempt_sent(&mut self, actor: RecordId, group: u16, bytes: usize) {
+        let queue = self.queue(actor);
+        queue.in_flight += 1;
+        let group = queue.group(group);
+        (group.in_flight, group.bytes_in_flight) = (group.in_flight + 1, group.bytes_in_flight + bytes);
+    }
+
+    pub fn on_attempt_removed(&mut self, actor: RecordId, group: u16, bytes: usize) {
         let queue = self.dirty_queue(actor);
         queue.in_flight -= 1;
-        queue.in_flight_by_group.entry(group).and_modify(|count| *count -= 1);
-        queue.argument_bytes_in_flight -= argument_bytes;
+        let group = queue.group(group);
+        (group.in_flight, group.bytes_in_flight) = (group.in_flight - 1, group.bytes_in_flight - bytes);
     }
 
     /// The node says that the instance which this call was sent to has ended.
@@ -324,7 +361,8 @@ impl CallQueues {
             let expected = counts.remove(actor).unwrap_or_default();
             assert_eq!((queue.unfinished, queue.in_flight), expected, "the calls to {actor:?} are miscounted");
             assert!(queue.unsent.iter().is_sorted(), "the calls to {actor:?} are out of order");
-            assert!(queue.set_aside.iter().all(|&it| table.get(ctx.own_record(it)).is_some()), "a finished call waits");
+            let mut passed = queue.set_aside.iter().chain(queue.held_back());
+            assert!(passed.all(|&it| table.get(ctx.own_record(it)).is_some()), "a finished call waits");
         }
         assert!(counts.is_empty(), "a call has no queue");
     }
@@ -341,9 +379,7 @@ impl CallQueue {
             round,
             unfinished: 0,
             in_flight: 0,
-            in_flight_by_group: Map::default(),
-            argument_bytes_in_flight: 0,
-            latest_group: (0, 0),
+            groups: Map::default(),
             unsent: VecDeque::new(),
             set_aside: BTreeSet::new(),
             sent: VecDeque::new(),
@@ -426,12 +462,31 @@ impl CallQueue {
         self.unsent.front().copied()
     }
 
-    /// The limit never holds back a call to one concurrency group behind the calls to another, which may wait for it.
-    pub fn has_room_in_flight(&self, group: u16, concurrency: u64) -> bool {
-        let could_run = self.in_flight_by_group.get(&group).is_none_or(|&count| count < concurrency);
-        let has_room_for_bytes = could_run || self.argument_bytes_in_flight < MOST_ARGUMENT_BYTES_IN_FLIGHT;
-        (self.in_flight < MOST_CALLS_IN_FLIGHT && has_room_for_bytes)
-            || self.first_unsent() <= Some(self.latest_group.1)
+    /// Returns the first unsent call, after putting back in front of it an earlier call whose group has room again.
+    pub fn next_to_send(&mut self) -> Option<u64> {
+        let first_unsent = self.first_unsent().unwrap_or(u64::MAX);
+        let with_room = self.groups.values_mut().filter(|group| group.has_room());
+        let earlier = with_room.filter(|group| group.held_back.first().is_some_and(|&first| first < first_unsent));
+        let earliest = earlier.min_by_key(|group| group.held_back.first().copied());
+        earliest.and_then(|group| group.held_back.pop_first()).into_iter().for_each(|it| self.unsent.push_front(it));
+        self.first_unsent()
+    }
+
+    fn group(&mut self, group: u16) -> &mut Group {
+        self.groups.get_mut(&group).expect("a call has been added to the group")
+    }
+
+    fn held_back(&self) -> impl Iterator<Item = &u64> {
+        self.groups.values().flat_map(|group| &group.held_back)
+    }
+
+    pub fn has_room_in_flight(&self, group: u16) -> bool {
+        self.groups[&group].has_room()
+    }
+
+    pub fn hold_first_back(&mut self, group: u16) {
+        let first = self.unsent.pop_front();
+        self.group(group).held_back.extend(first);
     }
 
     pub fn skip_first(&mut self) {
@@ -442,11 +497,9 @@ impl CallQueue {
         self.set_aside.extend(self.unsent.pop_front());
     }
 
-    /// Counts the first unsent call as sent to this instance, and returns the round that it belongs to.
-    pub fn mark_first_sent(&mut self, epoch: Attempt, group: u16, argument_bytes: usize) -> u32 {
-        *self.in_flight_by_group.entry(group).or_default() += 1;
-        self.argument_bytes_in_flight += argument_bytes;
-        (self.sent_to, self.in_flight) = (Some(epoch), self.in_flight + 1);
+    /// Notes that the first unsent call is being sent to this instance, and returns the round that it belongs to.
+    pub fn mark_first_sent(&mut self, epoch: Attempt) -> u32 {
+        self.sent_to = Some(epoch);
         self.sent.extend(self.unsent.pop_front());
         self.round
     }

@@ -24,6 +24,8 @@ pub struct AttemptInFlight {
     pub attempt: Attempt,
     /// What the attempt counts for in `placement`, for as long as it takes up room there.
     pub room: Option<Room>,
+    /// The size of the arguments, and of the input list if that was sent for this attempt.
+    pub bytes: u32,
     /// Whether the node had not acknowledged the attempt when the node died or was given up on. It is false until then.
     pub is_unacknowledged: bool,
     /// Whether the attempt has fallen silent, so that a speculative attempt has been queued.
@@ -90,9 +92,10 @@ impl InFlight {
         self.speculative_attempts
     }
 
-    pub fn add(&mut self, serial: u64, attempt: Attempt, node: NodeId, room: Option<Room>) {
+    pub fn add(&mut self, serial: u64, attempt: Attempt, node: NodeId, room: Option<Room>, bytes: u32) {
         let yielded = Yielded::default();
-        let attempt = AttemptInFlight { node, attempt, room, is_unacknowledged: false, is_straggler: false, yielded };
+        let attempt =
+            AttemptInFlight { node, attempt, room, bytes, is_unacknowledged: false, is_straggler: false, yielded };
         self.by_task.entry(serial).or_default().push(attempt);
         *self.count_by_node.entry(node).or_default() += 1;
     }
