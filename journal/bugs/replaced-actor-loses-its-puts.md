@@ -1,24 +1,25 @@
-# An actor that is replaced after a silence loses what it owned
+# An actor that was replaced during a pause lost what it had put
 
 ## How it showed
 
-An actor with `max_restarts` put two values, and passed their refs to another actor. Its node was paused, or partitioned,
-until the actor had been restarted elsewhere. After the node came back, both values gave a final `OwnerDiedError`. The
-black-box check had excused this, by counting the replacement as the owner's death. The promises do not: an owner dies
-only by a crash, a kill or the loss of its machine, and a pause destroys nothing.
+An actor with `max_restarts` put two values and gave their refs to another actor. Its node was paused until it had been
+restarted elsewhere. When the node went on, both values were lost for good, although no process had crashed.
 
 ## The cause
 
-When its node is heard again, the old instance is ended without handing over its records.
+The owner told the old instance's node to kill it. It did the same to a constructor that it had stopped waiting for. The
+simulator's oracle excused the death of any actor's process.
 
 ## The fix
 
-None has been tried yet. The old instance could be halted, and then hand over as any retiring worker does.
+Only a user's `kill` kills an actor's process. Any other instance that must stop is halted, and exits when it has handed
+over. The oracle excuses only an actor that its program has killed or asked to exit.
 
 ## The cost
 
-None so far.
+`HaltActor` is a new message. A replaced instance keeps its memory until the tasks that it submitted have ended, and native
+code that it is running stops only when the process exits.
 
 ## The test
 
-`tests/known_issues/loss/replaced_actor_loses_its_puts.py`, with and without `--cut`.
+`test_an_actor_that_was_replaced_during_a_pause_hands_over_what_it_put` in `tests/faults/test_actor_faults.py`.

@@ -168,6 +168,7 @@ impl Node {
                 executor.recall_queued_tasks(ctx, owner, resources, constraint, most)
             }
             OwnerToNode::Cancel { attempt_id, force, children } => executor.cancel(ctx, attempt_id, force, children),
+            OwnerToNode::HaltActor { actor, epoch } => executor.halt_actor(ctx, actor, epoch),
             OwnerToNode::StopActor { actor, epoch, force } => executor.stop_actor(ctx, actor, epoch, force),
             OwnerToNode::CrashActor { actor, epoch } => executor.crash_actor(ctx, actor, epoch),
             OwnerToNode::ActorUnreferenced { actor, epoch, is_unreferenced } => {

@@ -92,6 +92,10 @@ impl Oracle {
         })
     }
 
+    pub(super) fn hosts_an_actor(&self, worker: OwnerId) -> bool {
+        self.actors.values().any(|actor| actor.instances.contains(&worker))
+    }
+
     pub fn hosts_a_killed_actor(&self, worker: OwnerId) -> bool {
         self.actors.values().any(|actor| actor.killed_by_program && actor.instances.contains(&worker))
     }

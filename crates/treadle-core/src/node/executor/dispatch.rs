@@ -123,7 +123,7 @@ impl Executor {
     fn host_actor(&mut self, ctx: &mut Context, constructor: AttemptId, worker: OwnerId) {
         let actor = constructor.record;
         if let Some(earlier_epoch) = self.actors.epoch_of(actor) {
-            self.stop_actor(ctx, actor, earlier_epoch, true);
+            self.halt_actor(ctx, actor, earlier_epoch);
         }
         self.workers.set_actor(worker, actor);
         self.actors.add(ctx, actor, constructor.attempt, worker);

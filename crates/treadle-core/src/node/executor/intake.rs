@@ -204,7 +204,7 @@ impl Executor {
     }
 
     /// Ends an actor at once, but lets its process hand over what it owns.
-    fn halt_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt) {
+    pub fn halt_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt) {
         let is_attached = |&worker: &OwnerId| self.workers.get(worker).is_some_and(|it| it.is_attached);
         let Some(worker) = self.actors.worker_of(actor, epoch).filter(is_attached) else {
             return self.stop_actor(ctx, actor, epoch, true);

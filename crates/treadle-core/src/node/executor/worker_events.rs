@@ -189,7 +189,7 @@ impl Executor {
         let worker = self.workers.get(id).filter(|worker| !worker.is_halted_before_kill);
         let stopped_task = worker.and_then(|worker| worker.killed_to_stop.as_ref()).map(|(task, _)| *task);
         if stopped_task.is_some_and(|task| self.results.tasks_awaiting_records_from(id).all(|other| other == task)) {
-            self.workers.kill(ctx, id);
+            self.workers.kill_after_handover(ctx, id);
         }
     }
 
@@ -373,10 +373,6 @@ impl Executor {
             ctx.memory.want(now, kill.bytes);
         }
         match kill.task {
-            Some(task) if self.workers.get(id).is_some_and(Worker::may_own_earlier_tasks_records) => {
-                self.workers.mark_killed_to_stop(id, task, self.failure_of(ctx, task, &kill));
-                self.workers.halt_before_killing(ctx, id);
-            }
             Some(task) => self.kill_worker_to_stop(ctx, id, task, self.failure_of(ctx, task, &kill)),
             None => self.workers.kill(ctx, id),
         }
@@ -421,8 +417,11 @@ impl Executor {
     /// otherwise fail through no fault of its own.
     pub(super) fn kill_worker_to_stop(&mut self, ctx: &mut Context, id: OwnerId, task: AttemptId, failure: Failure) {
         let owes_records = self.results.tasks_awaiting_records_from(id).any(|other| other != task);
-        if self.workers.mark_killed_to_stop(id, task, failure) && owes_records {
+        let is_first_reason = self.workers.mark_killed_to_stop(id, task, failure);
+        if is_first_reason && owes_records && !self.workers.get(id).is_some_and(Worker::may_own_earlier_tasks_records) {
             self.workers.set_deadline(id, Some(ctx.now() + SUSPECT_AFTER));
+        } else if is_first_reason {
+            self.workers.kill_after_handover(ctx, id);
         } else {
             self.workers.kill(ctx, id);
         }

@@ -74,7 +74,7 @@ pub(super) struct Worker {
     pub has_ended_a_task: bool,
     /// The kernel has killed the worker for lack of memory.
     pub is_killed_by_kernel: bool,
-    /// The worker has a moment in which to hand over its records, and is then killed for its memory.
+    /// The worker has a moment in which to hand over its records, and is then killed.
     pub is_halted_before_kill: bool,
     /// The worker has created a record, which would be lost if the worker were killed to stop some later task.
     owns_records: bool,
@@ -138,7 +138,7 @@ impl Worker {
     }
 
     pub fn may_own_earlier_tasks_records(&self) -> bool {
-        self.owns_records && self.has_ended_a_task && !self.is_frozen
+        self.owns_records && self.has_ended_a_task && !self.is_frozen && self.actor.is_none()
     }
 
     fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
@@ -437,9 +437,12 @@ impl WorkerPool {
         ctx.emit(Effect::KillWorker(id));
     }
 
-    /// Stops a worker's code at once, so that it grows no further. It exits when it has handed over its records, and is
-    /// killed if that takes long.
-    pub fn halt_before_killing(&mut self, ctx: &mut Context, id: OwnerId) {
+    /// Kills a worker, unless it may own what earlier tasks have created. Such a worker's code is stopped at once. It exits
+    /// when it has handed over its records, and is killed if that takes long.
+    pub fn kill_after_handover(&mut self, ctx: &mut Context, id: OwnerId) {
+        if !self.known(id).may_own_earlier_tasks_records() {
+            return self.kill(ctx, id);
+        }
         self.known(id).is_halted_before_kill = true;
         ctx.send_to_owner(id, NodeToOwner::Halt);
         self.retire(ctx, id, RetirePolicy::OutOfTime);

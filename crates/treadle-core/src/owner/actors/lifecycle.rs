@@ -126,6 +126,13 @@ impl Actors {
         restart: bool,
     ) {
         if !restart || tasks.get(id).is_none_or(|task| task.retries_left == 0) {
+            self.stop_instance(ctx, id, true);
+            for attempt in tasks.in_flight().of(id.serial) {
+                ctx.send_to_node(
+                    attempt.node,
+                    OwnerToNode::StopActor { actor: id, epoch: attempt.attempt, force: true },
+                );
+            }
             return self.end(ctx, objects, placement, tasks, id, actor_died(id, "it was killed by `kill`"));
         }
         // The next instance starts only once this one is known to have stopped.
@@ -187,7 +194,7 @@ impl Actors {
         if !self.is_alive(id) {
             return;
         }
-        self.stop_instance(ctx, id, true);
+        self.halt_instance(ctx, id);
         self.publish(ctx, id, ActorState::Dead(failure.clone()));
         objects.set_living_actor(id, false);
         if self.all[&id].is_named {
@@ -195,6 +202,13 @@ impl Actors {
         }
         tasks.end_constructor(ctx, objects, placement, id, failure);
         objects.mark_for_gc(id);
+    }
+
+    /// An instance on a silent node may still be alive, and may own objects that others need.
+    fn halt_instance(&mut self, ctx: &mut Context, id: RecordId) {
+        if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.instance.take()) {
+            ctx.send_to_node(node, OwnerToNode::HaltActor { actor: id, epoch });
+        }
     }
 
     fn stop_instance(&mut self, ctx: &mut Context, id: RecordId, force: bool) {
@@ -245,7 +259,7 @@ impl Actors {
     ) -> bool {
         let may_restart = tasks.take_retry(id);
         if may_restart {
-            self.stop_instance(ctx, id, true);
+            self.halt_instance(ctx, id);
             self.publish(ctx, id, ActorState::Starting);
             tasks.restart_constructor(ctx, objects, placement, id);
         } else {

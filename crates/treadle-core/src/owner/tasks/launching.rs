@@ -172,7 +172,7 @@ impl Tasks {
             self.superseded.add(node, attempt_id);
         }
         let stop = match task.template.kind {
-            Kind::Actor => OwnerToNode::StopActor { actor: attempt_id.record, epoch: attempt_id.attempt, force: true },
+            Kind::Actor => OwnerToNode::HaltActor { actor: attempt_id.record, epoch: attempt_id.attempt },
             Kind::Function | Kind::Method => {
                 OwnerToNode::Cancel { attempt_id, force: false, children: ChildPolicy::Unwanted }
             }

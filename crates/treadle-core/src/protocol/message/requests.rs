@@ -46,6 +46,9 @@ pub enum OwnerToNode {
     /// From an actor's owner to its node: ends this instance of the actor. With `force`, the node kills the process
     /// instead of asking it to exit.
     StopActor { actor: RecordId, epoch: Attempt, force: bool },
+    /// From an actor's owner to its node: ends this instance at once, although no user has asked for that. Its process
+    /// runs no more user code, and hands over what it owns.
+    HaltActor { actor: RecordId, epoch: Attempt },
     /// From an actor's owner to its node: kills the actor's process as if it had crashed. Once the process is gone, the
     /// node answers with `ActorEnded`, or with the failure of the actor's constructor.
     CrashActor { actor: RecordId, epoch: Attempt },
