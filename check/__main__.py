@@ -1,4 +1,4 @@
-"""The check's command line: `python -m check run | judge | drive | jobs | probe`. `make check-promises` calls `run`."""
+"""The check's command line: `python -m check run | judge | drive | jobs | hog | probe`. The Makefile calls `run`."""
 
 import argparse
 import asyncio
@@ -10,6 +10,7 @@ from pathlib import Path
 from check import recorder
 from check.cluster import Cluster
 from check.driver import drive
+from check.hog import run_hog
 from check.nemesis import Nemesis
 from check.probe import probe
 from check.report import report
@@ -54,7 +55,7 @@ def main() -> None:
     commands = parser.add_subparsers(dest="command", required=True)
     runner = commands.add_parser("run", help="record clusters on this machine under faults, and judge them")
     runner.add_argument("--clusters", type=int, default=1, help="how many side by side, each with the next seed")
-    runner.add_argument("--nodes", type=int, default=5, help="in each cluster, 4 or more")
+    runner.add_argument("--nodes", type=int, default=5, help="the machines in each cluster: 2, or 4 or more")
     runner.add_argument("--large-machine", type=int, default=3, metavar="NODES", help="the nodes on the third machine")
     runner.add_argument("--basic", action="store_true", help="only the basic load and faults: see PROMISES.md")
     runner.add_argument("--seconds", type=float, default=60, help="for how long faults are injected")
@@ -73,6 +74,8 @@ def main() -> None:
     jobs = commands.add_parser("jobs", help="run short jobs for the job history, of which the last one fails")
     jobs.add_argument("address")
     jobs.add_argument("count", type=int)
+    hog = commands.add_parser("hog", help="run a task on this host that grows until it is killed")
+    hog.add_argument("address")
     prober = commands.add_parser("probe", help="record when this host cannot reach each of the others")
     prober.add_argument("hosts", nargs="+", metavar="NAME[=ADDRESS]")
     options = parser.parse_args()
@@ -81,6 +84,8 @@ def main() -> None:
         drive(options.address, options.name, basic=options.basic, **roles)
     elif options.command == "jobs":
         run_short_jobs(options.address, options.count)
+    elif options.command == "hog":
+        run_hog(options.address)
     elif options.command == "probe":
         asyncio.run(probe({host.split("=")[0]: host.split("=")[-1] for host in options.hosts}))
     elif not (run(options) if options.command == "run" else report(options.folders)):

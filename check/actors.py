@@ -53,7 +53,9 @@ def call_may_fail(history: History, call: str, error: str, until: float) -> bool
         ):
             continue
         # A call that may be retried fails only if its caller or the actor's owner, which knows where it is, was hit.
-        endpoints = owners if actor["retries"] else owners | instances
+        # Their pause excuses nothing, since a process that is paused gives up on nobody.
+        awake = {each for each in owners if not history.pauses(fault, each)}
+        endpoints = awake if actor["retries"] else awake | instances
         if any(history.hits(fault, each) or history.isolates(fault, each) for each in endpoints):
             return True
         if are_partitioned(history, fault, owners | instances, until):

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from check.actors import call_may_fail, may_have_died, start_may_be_held_up
 from check.copies import can_be_recomputed, had_one_copy, may_all_be_on
 from check.history import DYING_S, HEAL_S, PAUSE_S, SKEW_S, Fault, History, Request, process_of
-from check.reachability import COPIES, LATE_HEAL, OWNER, out_of_reach
+from check.reachability import COPIES, LATE_HEAL, OWNER, is_felt_by, out_of_reach
 
 ALL_DESTROYED = "final (a): every copy may have been destroyed before a repair was due"
 ONE_COPY = "final (b): it had one copy, which may have been destroyed"
@@ -71,9 +71,9 @@ def ways_to_fail(history: History, name: str, request: Request) -> dict[str, str
 def _lost_its_only_run(history: History, request: Request, name: str) -> bool:
     """Whether the item belongs to a nondeterministic stream whose run died after its first item, and before this one.
 
-    No other run can continue such a stream, so it has no retry left. That allows the stream to be late, or to end with
-    GeneratorDivergedError once another run has been tried. It allows no other failure, no final loss, and no error for
-    an item that was saved.
+    No other run can continue such a stream, so it has no retry left. It may end with GeneratorDivergedError once
+    another run has been tried. An error that is not final is allowed only while the fault keeps the run out of reach,
+    as for any other source. Nothing allows another failure, a final loss, or an error for an item that was saved.
     """
     declared, until = history.objects[name], request.end
     is_late = request.tells_of_loss and not request.answer.get("is_final")
@@ -82,7 +82,10 @@ def _lost_its_only_run(history: History, request: Request, name: str) -> bool:
         return False
     began = history.made_at(declared["names"][0])
     faults = (each for each in history.harmful_faults if each.overlaps(began, until))
-    felt = (each for each in faults if each.destroys or each.start + PAUSE_S - SKEW_S <= until)
+    if is_late:
+        felt = [each for each in faults if is_felt_by(history, request, each)]
+    else:
+        felt = [each for each in faults if each.destroys or each.start + PAUSE_S - SKEW_S <= until]
     return any(_may_cost_a_retry(history, fault, name) for fault in felt)
 
 
@@ -96,14 +99,16 @@ def _may_cost_a_retry(history: History, fault: Fault, name: str) -> bool:
     if fault.harmless or fault.of_disks or fault.kind == "drain" or history.saved_at(name) < fault.start:
         return False
     owner = process_of(history.objects[name])
+    # An owner that is paused gives up on nobody.
+    hears_nobody = history.isolates(fault, owner) and not history.pauses(fault, owner)
     attempts = [each for each in history.attempts(name) if each["time"] < fault.end]
     # Until an attempt has started, the history does not say which worker was given it.
     if not any(each["time"] < fault.start for each in attempts):
-        return bool(fault.nodes) or not all(map(history.is_driver, fault.processes)) or history.isolates(fault, owner)
+        return bool(fault.nodes) or not all(map(history.is_driver, fault.processes)) or hears_nobody
     workers = set(map(process_of, attempts))
     if fault.sides:
         return any(host in fault.nodes for host, _ in workers)
-    return history.isolates(fault, owner) or any(history.hits(fault, worker) for worker in workers)
+    return hears_nobody or any(history.hits(fault, worker) for worker in workers)
 
 
 def _justify_failure(history: History, request: Request, name: str) -> str | None:
@@ -154,9 +159,11 @@ def _job_has_ended(history: History, request: Request) -> bool:
 
 
 def _reader_is_dying(history: History, request: Request) -> bool:
-    """A worker whose node was killed may see an error in the moment before it exits."""
+    """A worker whose node was killed may see an error in the moment before it exits, but no verdict on an object."""
     reader = process_of(request.ask)
-    return not history.is_driver(reader) and any(
+    if history.is_driver(reader) or request.answer.get("is_final"):
+        return False
+    return any(
         fault.crashes and history.hits(fault, reader) and fault.start - SKEW_S <= request.end <= fault.start + DYING_S
         for fault in history.harmful_faults
     )

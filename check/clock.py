@@ -1,6 +1,7 @@
-"""Sets a host's time of day wrong, while the history still records the true time."""
+"""Gives a host a time of day and an uptime of its own, while the history still records the true time."""
 
 import ctypes
+import functools
 import struct
 import subprocess
 import time
@@ -17,9 +18,13 @@ def now() -> float:
 
 
 class Clock:
-    """The clock of the processes that are started with this object's `environment`."""
+    """The clocks of the processes that are started with this object's `environment`, and through its `launcher`.
 
-    def __init__(self, file: Path) -> None:
+    Where that is possible, the host seems to have been up for `uptime_s`. Otherwise it has this machine's uptime.
+    """
+
+    def __init__(self, file: Path, uptime_s: int | None = None) -> None:
+        self.launcher = _with_uptime(uptime_s) if uptime_s is not None and _can_set_uptime() else []
         self._file = file
         file.write_bytes(bytes(8))
         library = file.with_name("wrong_clock.so")
@@ -31,3 +36,19 @@ class Clock:
     def set_wrong_by(self, seconds: int) -> None:
         with self._file.open("r+b") as file:
             file.write(struct.pack("q", seconds))
+
+
+def _with_uptime(seconds: int) -> list[str]:
+    monotonic, boottime = (seconds - int(time.clock_gettime(it)) for it in (time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME))
+    return ["unshare", "--time", f"--monotonic={monotonic}", f"--boottime={boottime}"]
+
+
+@functools.cache
+def _can_set_uptime() -> bool:
+    """It needs root, and a kernel that moves a process into its new time namespace when it executes a program."""
+    seconds = 1 << 30
+    try:
+        uptime = subprocess.run([*_with_uptime(seconds), "cat", "/proc/uptime"], capture_output=True, check=True).stdout
+    except (OSError, subprocess.CalledProcessError):
+        return False
+    return float(uptime.split()[0]) >= seconds

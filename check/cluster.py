@@ -4,6 +4,7 @@ Each simulated host has its own folder and clock and, where that is possible, it
 """
 
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -37,6 +38,10 @@ _MOST_PROBED = 16
 # The job history must hold more records than one message carries, and fewer than its limit of 2,000.
 _EARLY_JOBS = 1000
 _JOBS_S = 120
+# No two hosts agree on the time since they booted, and the first has only just done so.
+_UPTIMES_S = (0, 400 * 86400, 1800, 2 * 86400, 30, 50 * 86400, 7200)
+# The workers of one node may use this much memory, which is several times what the workloads need.
+_WORKER_MEMORY = "3GiB"
 # The forwarded driver's host lets nothing out but its connections to the forwarder.
 _FIREWALL = """
 table ip firewall {{
@@ -99,7 +104,7 @@ class Cluster(contextlib.ExitStack):
 
     Drivers run beside the first two nodes and on a host with no node. A driver that floods runs beside the last node.
     If there is a network, the third machine has several nodes, and one more driver can reach only a TCP forwarder to
-    the fourth.
+    the fourth. Of only two machines, the first is also the third, and the second the fourth and the last.
     """
 
     def __init__(
@@ -114,6 +119,7 @@ class Cluster(contextlib.ExitStack):
     ) -> None:
         super().__init__()
         self.history, self.is_basic = history, basic
+        self._uptimes_s = itertools.cycle(_UPTIMES_S)
         self._folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="check-", dir="/tmp")))
         self.network = self.enter_context(contextlib.closing(Network())) if networked else None
         self.nodes = [self._machine(f"n{index}") for index in range(nodes)]
@@ -121,15 +127,15 @@ class Cluster(contextlib.ExitStack):
             machine.disk = Disk(self._folder / f"{machine.name}-disk", _DISK_BYTES)
             self.callback(machine.disk.close)
         self.machines = [*self.nodes, self._machine("outside")]
-        self.clients = [*self.nodes[:2], *self.machines[-2:]]
+        self.clients = [*self.nodes[:2], *self.machines[max(2, nodes - 1) :]]
+        self.large, self._forwarded_to = self.nodes[2 % nodes], self.nodes[3 % nodes]
         self.forwarder: Forwarder | None = None
         if self.network:
-            large = self.nodes[2]
-            large.others = [replace(large, port=large.port + at) for at in range(1, large_machine)]
+            self.large.others = [replace(self.large, port=self.large.port + at) for at in range(1, large_machine)]
             self.forwarded = self._machine("forwarded")
             self.clients.append(self.forwarded)
             gateway = self.network.add_host()
-            self.forwarder = self.enter_context(Forwarder(self.nodes[3].address, gateway))
+            self.forwarder = self.enter_context(Forwarder(self._forwarded_to.address, gateway))
             assert self.forwarded.network_host
             self.forwarded.network_host.run("nft -f -", _FIREWALL.format(gateway=gateway.ip))
         self.is_large = nodes > _MOST_PROBED
@@ -160,6 +166,7 @@ class Cluster(contextlib.ExitStack):
         seeds = [f"--join={other.address}" for other in sorted(running, key=lambda other: other.name == machine.name)]
         options = [f"--listen={machine.ip}", f"--port={machine.port}", f"--dir={machine.node_folder}", *seeds[:1]]
         sizes = ["--cpus=2", "--gpus=0", "--object-store-memory=64MiB", f"--resources=host:{machine.name}=1"]
+        sizes += [] if self.is_basic else [f"--memory={_WORKER_MEMORY}"]
         machine.node = self.launch(machine, [_TREADLE, "node", *options, *sizes, f"--labels=host={machine.name}"])
         deadline = time.time() + _START_S
         while self.launch(machine, [_TREADLE, "status", "--brief", f"--address={machine.address}"], quiet=True).wait():
@@ -190,20 +197,34 @@ class Cluster(contextlib.ExitStack):
             message = f"`treadle jobs` failed on {machine.name} at {time.time():.2f}"
             recorder.append(self.history, "nemesis", "surprise", message=message)
 
+    def run_hog(self, machine: Machine) -> None:
+        """Runs a job whose task uses up the memory that this machine's workers may have."""
+        hog = self.launch(machine, [sys.executable, "-m", "check", "hog", machine.address])
+        signal_all(psutil.wait_procs([hog], timeout=_JOBS_S)[1], "kill")
+        if hog.wait():
+            message = f"The job that used up the memory of {machine.name} hung or failed at {time.time():.2f}"
+            recorder.append(self.history, "nemesis", "surprise", message=message)
+
     def _lists_as_alive(self, machine: Machine, nodes: Iterable[Machine]) -> bool:
-        """A node that was just killed may still be listed at its successor's address, so the pid must match too."""
+        """A node that was just killed may still be listed at its successor's address, so the pid must match too.
+
+        Such a row is a violation if it is the asked node's own predecessor, or if it makes every address look alive,
+        since an operator would then restart the next machine.
+        """
         rows = self._ask(machine, "status").get("nodes", [])
         alive = {(row["address"], row["pid"]) for row in rows if row["alive"] and row["state"] == "alive"}
-        own_pid = machine.node.pid if machine.node else None
-        predecessors = {pid for address, pid in alive if address == machine.address} - {own_pid}
-        if predecessors and not self.is_basic:
-            message = f"{machine.name} listed its dead predecessor as alive at {time.time():.2f}"
+        running = {each.address: each.node and each.node.pid for each in nodes}
+        are_alive = alive >= running.items()
+        seem_alive = {address for address, _ in alive} >= running.keys()
+        lists_predecessor = any(address == machine.address and pid != running[address] for address, pid in alive)
+        if lists_predecessor or seem_alive != are_alive:
+            message = f"{machine.name} listed a dead node as alive, in place of its successor, at {time.time():.2f}"
             recorder.append(self.history, "nemesis", "surprise", message=message)
-        return all(each.node and (each.address, each.node.pid) in alive for each in nodes)
+        return are_alive
 
     def _ask(self, machine: Machine, *arguments: str) -> dict[str, Any]:
         """Returns what a command printed on this machine, or nothing if it failed."""
-        command = [_TREADLE, *arguments, "--json", f"--address={machine.address}"]
+        command = [*machine.clock.launcher, _TREADLE, *arguments, "--json", f"--address={machine.address}"]
         with _on_its_host(machine):
             done = subprocess.run(command, env=self._environment(machine), capture_output=True, text=True)
         return dict(json.loads(done.stdout)) if done.returncode == 0 else {}
@@ -255,9 +276,9 @@ class Cluster(contextlib.ExitStack):
         machine.driver = self.launch_driver(machine, ["--flood"] if machine is self.nodes[-1] else [])
 
     def launch_driver(self, machine: Machine, options: Sequence[str]) -> psutil.Popen:
-        address = (machine if machine.node else self.nodes[2]).address
+        address = (machine if machine.node else self.large).address
         if self.forwarder and machine is self.forwarded:
-            address, options = self.forwarder.address, [*options, f"--via={self.nodes[3].name}"]
+            address, options = self.forwarder.address, [*options, f"--via={self._forwarded_to.name}"]
         options = [*options, "--basic"] if self.is_basic else options
         name = f"{machine.name}-{len(self._started)}"
         return self.launch(machine, [sys.executable, "-m", "check", "drive", address, name, *options])
@@ -286,7 +307,7 @@ class Cluster(contextlib.ExitStack):
         )
 
     def _machine(self, name: str) -> Machine:
-        clock = Clock(self._folder / f"{name}.clock")
+        clock = Clock(self._folder / f"{name}.clock", None if self.is_basic else next(self._uptimes_s))
         if self.network:
             return Machine(name, self._folder / name, self.network.add_host(), 7400, clock)
         with socket.create_server(("127.0.0.1", 0)) as probe:
@@ -304,7 +325,7 @@ class Cluster(contextlib.ExitStack):
         }
 
     def launch(self, machine: Machine, command: list[str], *, quiet: bool = False) -> psutil.Popen:
-        environment = self._environment(machine)
+        command, environment = [*machine.clock.launcher, *command], self._environment(machine)
         with _on_its_host(machine), open(os.devnull if quiet else self.history / f"{machine.name}.log", "a") as log:
             # The process gets its own session, because otherwise a frozen process gets SIGHUP when the shell exits.
             process = psutil.Popen(

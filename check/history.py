@@ -45,8 +45,8 @@ def process_of(event: Event) -> Process:
 class Fault:
     """One injected fault.
 
-    `kind` is kill, power, drain, freeze, cut (a partition), loss (of some packets), slow (a link), clock, or one of the
-    disk faults: full, stall or damage. Reads that fail for a while count as a stall.
+    `kind` is kill, power, drain, freeze, cut (a partition), loss (of some packets), slow (a link), clock, memory, or
+    one of the disk faults: full, stall or damage. Reads that fail for a while count as a stall.
 
     A kill, a freeze or a drain of a node spares its drivers, and a disk fault spares every process. A partition
     separates its `nodes`, or its `processes`, from all others. If it has two `sides`, it separates only those from each
@@ -72,7 +72,7 @@ class Fault:
     def harmless(self) -> bool:
         """Whether the fault must cause no error, because it destroys nothing and silences nothing for over 10 s."""
         is_short = self.end - self.start <= PAUSE_S + SKEW_S
-        return not self.destroys and (self.kind in ("full", "clock", "slow") or is_short)
+        return not self.destroys and (self.kind in ("full", "clock", "slow", "memory") or is_short)
 
     @property
     def destroys(self) -> bool:
@@ -276,21 +276,24 @@ class History:
         """Returns the earliest time at which a process that was running at the time `alive` may have died.
 
         A process may go on for a moment after that. Any earlier death was that of another process with the same pid.
-        Neither a drain nor the orderly exit of an actor is a death, since Treadle must first hand over what they own.
+        A drain, a retirement, an actor's orderly exit and its replacement after a silence are Treadle's own acts. None
+        is a death, since Treadle must first hand over what the process owns.
         """
         kills = (each for each in self.harmful_faults if each.crashes and self.hits(each, process))
         times = [each.start - SKEW_S for each in kills if alive < each.start + DYING_S]
-        ends = [end for end in self._ends.get(process, []) if alive < end + HEAL_S]
-        died = min([*times, *ends], default=math.inf)
-        # A process that a drain has ended is not there to be killed, nor to be given up on.
-        drains = self._drains_of(process, alive)
-        is_gone = any(each.stopped < died or (each.start < died and died in ends) for each in drains)
-        return math.inf if is_gone else died
+        exits = [each["time"] for each in self.events["bye"] if process_of(each) == process]
+        died = min([*times, *(each for each in exits if alive < each + HEAL_S)], default=math.inf)
+        # A process that a drain has ended is not there to be killed.
+        return math.inf if any(each.stopped < died for each in self._drains_of(process, alive)) else died
 
     def has_retired(self, process: Process, alive: float, time: float) -> bool:
-        """Whether Treadle itself may have ended the process by then: in a drain, or as an actor that was dropped."""
+        """Whether Treadle itself may have ended the process by then.
+
+        It does so in a drain, when memory is short, and to a worker that is idle or an actor that is no longer wanted.
+        """
         is_released = any(alive < each + HEAL_S and each < time for each in self._releases.get(process, []))
-        return is_released or any(each.start - SKEW_S < time for each in self._drains_of(process, alive))
+        shortages = (each for each in self._memory_shortages if alive < each.end and self.hits(each, process))
+        return is_released or any(each.start - SKEW_S < time for each in [*shortages, *self._drains_of(process, alive)])
 
     def has_ended(self, process: Process, alive: float, time: float) -> bool:
         return self.has_died(process, alive, time) or self.has_retired(process, alive, time)
@@ -340,7 +343,7 @@ class History:
         A driver leaves a node that is isolated or frozen, unless a forwarder leads it to that node alone. It may stay
         with a node that only loses packets.
         """
-        if fault.of_disks or fault.sides or fault.kind in ("clock", "slow"):
+        if fault.of_disks or fault.sides or fault.kind in ("clock", "slow", "memory"):
             return False
         if self._forwarded.get(process) in fault.nodes:
             return fault.end - fault.start > PAUSE_S
@@ -358,12 +361,20 @@ class History:
 
     @cached_property
     def _releases(self) -> dict[Process, list[float]]:
-        """When the last handle of the actor in each process was dropped."""
+        """When each worker was left idle for good, or its actor was replaced or lost its last handle."""
         times = defaultdict(list)
         for event in self.events["released"]:
             for birth in self.births[event["actor"]]:
                 times[process_of(birth)].append(event["time"])
+        for old, new in (pair for births in self.births.values() for pair in pairwise(births)):
+            times[process_of(old)].append(new["time"])
+        for event in self.events["idle"]:
+            times[process_of(event)].append(event["time"])
         return times
+
+    @cached_property
+    def _memory_shortages(self) -> list[Fault]:
+        return [fault for fault in self.faults if fault.kind == "memory"]
 
     @cached_property
     def _attempts(self) -> dict[str, list[Event]]:
@@ -386,17 +397,6 @@ class History:
     @cached_property
     def _last_read(self) -> dict[str, float]:
         return {name: event["time"] for event in self.events["answer"] for name in event.get("digests", [])}
-
-    @cached_property
-    def _ends(self) -> dict[Process, list[float]]:
-        """When each driver exited, and when each actor's process was replaced by another."""
-        ends = [(process_of(event), event["time"]) for event in self.events["bye"]]
-        for births in self.births.values():
-            ends += [(process_of(old), new["time"]) for old, new in pairwise(births)]
-        times = defaultdict(list)
-        for process, time in ends:
-            times[process].append(time)
-        return times
 
     @cached_property
     def _began(self) -> dict[str, float]:

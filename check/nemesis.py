@@ -26,6 +26,7 @@ from check.cluster import Cluster, Machine, signal_all
 from check.driver import EXIT_S
 from check.history import BOUND_S, HEAL_S, PAUSE_S, REPAIR_S
 from check.history_tail import HistoryTail
+from faultkit.disk import Disk
 from faultkit.processes import out_of_descriptors
 
 # A fault of this length outlasts the 30 s limit, so a waiter that is answered only when it ends is late.
@@ -40,6 +41,8 @@ _CATCH_UP_S = 60
 _SHORT_DRAIN_S = 5
 # The driver's load fills a link of this speed within a few seconds.
 _SLOW_MBIT_S, _CLOGGED_S = 2, 3
+_NEED_THREE_MACHINES = {"kill-two", "kill-unattended", "partial-partition", "targeted-partition"}
+_NEED_THREE_MACHINES |= {"restart-beside-degraded", "restart-beside-bad-disk"}
 _Fault = Callable[[float], None]
 # An impairment of a machine lasts until the function that it is given returns.
 _Impairment = Callable[[Machine, Callable[[], object]], None]
@@ -69,15 +72,15 @@ class Nemesis:
     def run(self, seconds: float, only: Sequence[str] = ()) -> None:
         self._await_drivers()
         until = time.time() + seconds
-        if not only or "kill-two" in only:
+        if self._is_wanted("kill-two", only):
             time.sleep(3)
             self._kill_nodes(2, True, 1)
             self._tail.await_waiters()
-        schedule = [entry for entry in self._first_schedule if not only or entry.name in only]
+        schedule = [entry for entry in self._first_schedule if self._is_wanted(entry.name, only)]
         while time.time() < until:
             time.sleep(self._rng.uniform(1, 3))
             schedule = [entry for entry in schedule if time.time() + entry.seconds < until]
-            schedule = schedule or [entry for entry in self._draw_schedule() if not only or entry.name in only]
+            schedule = schedule or [entry for entry in self._draw_schedule() if self._is_wanted(entry.name, only)]
             is_repaired = time.time() > self._repaired_at
             eligible = (entry for entry in schedule if is_repaired or not entry.destroys_copies)
             if (entry := next(eligible, None)) and time.time() + entry.seconds < until:
@@ -87,9 +90,12 @@ class Nemesis:
                 self._cluster.check_job_history(next(self._history_readers), 2)
         time.sleep(HEAL_S + 1)
         self._cluster.check_job_history(next(self._history_readers), 0)
-        if self._cluster.network and (not only or "targeted-partition" in only):
+        if self._cluster.network and self._is_wanted("targeted-partition", only):
             for _ in range(int(seconds // _TARGETED_PARTITION_EVERY_S)):
                 self._targeted_partition()
+
+    def _is_wanted(self, name: str, only: Sequence[str]) -> bool:
+        return (not only or name in only) and (len(self._cluster.nodes) > 2 or name not in _NEED_THREE_MACHINES)
 
     def _schedule_for(self, seed: int) -> list[_ScheduledFault]:
         """Returns a seed's first schedule.
@@ -116,7 +122,9 @@ class Nemesis:
         """Returns the faults that a basic run leaves out."""
         entries = [_ScheduledFault("drain-owner", self._drain_owner, 10, True)] * 2
         entries += [_ScheduledFault("hasty-restart", self._replace_each_in_turn, 10, True)]
+        entries += [_ScheduledFault("memory", self._use_up_memory, 12)] * 2
         if self._cluster.nodes[0].disk:
+            entries += [_ScheduledFault("dead-disk", self._kill_disk, _LONG_S + 7, True)]
             beside = partial(self._restart_beside, self._fail_reads_of)
             entries += [_ScheduledFault("restart-beside-bad-disk", beside, BOUND_S, True)]
             entries += [_ScheduledFault("read-errors", self._fail_reads, _LONG_S)]
@@ -124,7 +132,8 @@ class Nemesis:
             beside = partial(self._restart_beside, partial(self._lose_packets_of, "large"))
             entries += [_ScheduledFault("restart-beside-degraded", beside, BOUND_S, True)]
             entries += [_ScheduledFault("slow-driver", self._slow_driver, _LONG_S + 7)]
-            power_off = partial(self._power_off_machine, self._cluster.nodes[2])
+            entries += [_ScheduledFault("suspend", self._suspend, seconds) for seconds in (6, _LONG_S)]
+            power_off = partial(self._power_off_machine, self._cluster.large)
             entries += [_ScheduledFault("power-large", power_off, 3, True)]
         return entries
 
@@ -159,7 +168,7 @@ class Nemesis:
             _ScheduledFault("descriptors", self._exhaust_descriptors, 6),
         ]
         if self._cluster.nodes[0].disk:
-            counts = self._rng.sample(range(1, len(self._cluster.nodes) + 1), 3)
+            counts = self._rng.sample(range(1, len(self._cluster.nodes) + 1), min(3, len(self._cluster.nodes)))
             entries += [
                 _ScheduledFault("full", partial(self._fill_disks, count), self._rng.choice([6, 14])) for count in counts
             ]
@@ -352,6 +361,25 @@ class Nemesis:
             last()
             machine.disk.resume()
 
+    def _kill_disk(self, seconds: float) -> None:
+        """Makes a disk fail every read and refuse every write for good. Its machine is replaced only much later."""
+        machine = self._fullest()
+        assert machine.disk
+        with self._recorded("damage", "disk died", [machine]):
+            machine.disk.fail_reads()
+            _keep_full([machine.disk], seconds)
+            with self._recorded("kill", "1 with a dead disk replaced", [machine]) as fault:
+                self._cluster.kill_node(machine)
+                machine.disk.resume()
+                (machine.disk.path / "filler").unlink()
+                self._cluster.start_node(machine, empty=True)
+                self._await_catching_up([machine], fault)
+
+    def _use_up_memory(self, _seconds: float) -> None:
+        machine = self._rng.choice(self._cluster.nodes)
+        with self._recorded("memory", "another job used up a node's memory", [machine]):
+            self._cluster.run_hog(machine)
+
     def _exhaust_descriptors(self, seconds: float) -> None:
         machine = self._fullest()
         assert machine.node
@@ -427,15 +455,10 @@ class Nemesis:
         psutil.wait_procs(drivers, timeout=EXIT_S)
 
     def _fill_disks(self, count: int, seconds: float) -> None:
-        """Fills some disks, and keeps filling them, since a node makes room whenever it deletes a file."""
         machines = self._rng.sample(self._cluster.nodes, count)
         disks = [machine.disk for machine in machines if machine.disk]
         with self._recorded("full", f"{count} with a full disk", machines):
-            until = time.time() + seconds
-            while time.time() < until:
-                for disk in disks:
-                    disk.fill()
-                time.sleep(0.1)
+            _keep_full(disks, seconds)
             for disk in disks:
                 (disk.path / "filler").unlink()
 
@@ -487,13 +510,33 @@ class Nemesis:
         machines = self._rng.sample(self._cluster.machines, 3)
         with self._recorded("clock", "3 clocks set wrong", machines):
             for machine in machines:
-                machine.clock.set_wrong_by(self._rng.choice([-1, 1]) * self._rng.choice(_CLOCK_ERRORS_S))
+                self._set_clock_wrong(machine)
             time.sleep(seconds)
+
+    def _set_clock_wrong(self, machine: Machine) -> None:
+        machine.clock.set_wrong_by(self._rng.choice([-1, 1]) * self._rng.choice(_CLOCK_ERRORS_S))
 
     def _freeze_node(self, seconds: float) -> None:
         machine = self._rng.choice(self._cluster.nodes)
         with self._recorded("freeze", "node frozen", [machine]):
             _freeze(machine.node_processes(), seconds)
+
+    def _suspend(self, seconds: float) -> None:
+        """Suspends a whole machine with its driver. Its kernel answers nothing, and it wakes to another time of day."""
+        network = self._cluster.network
+        machine = self._rng.choice([each for each in self._cluster.machines if each.driver])
+        assert network
+        assert machine.network_host
+        assert machine.driver
+        processes, driver = [*machine.node_processes(), machine.driver], (machine.name, machine.driver.pid)
+        with self._recorded("freeze", "machine suspended", [machine], processes=[driver]):
+            network.unplug(machine.network_host)
+            signal_all(processes, "suspend")
+            time.sleep(seconds)
+            self._set_clock_wrong(machine)
+            network.plug_in(machine.network_host)
+            signal_all(processes, "resume")
+        time.sleep(HEAL_S)
 
     def _freeze_cluster(self, seconds: float) -> None:
         # The processes are listed first. Listing is slow, and would make a harmless pause look long enough for errors.
@@ -595,6 +638,15 @@ def _flipped_bit(path: Path) -> Iterator[None]:
         os.pwrite(file.fileno(), bytes(byte ^ 1 for byte in intact), middle)
         yield
         os.pwrite(file.fileno(), intact, middle)
+
+
+def _keep_full(disks: Sequence[Disk], seconds: float) -> None:
+    """Fills the disks again and again, since a node makes room whenever it deletes a file."""
+    until = time.time() + seconds
+    while time.time() < until:
+        for disk in disks:
+            disk.fill()
+        time.sleep(0.1)
 
 
 def _freeze(processes: Sequence[psutil.Process], seconds: float) -> None:

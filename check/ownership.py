@@ -47,6 +47,22 @@ def kept_refs(name: str, _rng: Random) -> None:
     revisit(begin, every_s=1.5, after_s=_KEPT_S)
 
 
+def idle_owners(name: str, _rng: Random) -> None:
+    """Keeps the refs that tasks passed on, while their workers stay idle until they are retired.
+
+    Each task has an environment of its own, so no later task can use its worker.
+    """
+    keeper = _Keeper.remote()  # type: ignore[attr-defined]
+
+    def begin(turn: int) -> Callable[[], None]:
+        key = f"{name}/{turn}"
+        environment = {"env_vars": {"CHECK_TURN": key}}
+        client.get([remotes.spawn(_pass_on_and_idle, f"{key}/task", keeper, key, runtime_env=environment)])
+        return lambda: _await(keeper.read.remote(key))
+
+    revisit(begin, every_s=5, after_s=_KEPT_S)
+
+
 def long_calls(name: str, _rng: Random) -> None:
     """Waits for one long call after another, so that the nemesis can kill an actor that its driver is waiting for."""
     actor = Handle.create(name, restarts=False, retries=False)
@@ -96,6 +112,11 @@ def _saved_puts(name: str) -> list[Named]:
 
 def _pass_on(name: str, keeper: Any, key: str) -> None:
     _await(keeper.keep.remote(key, _saved_puts(name)))
+
+
+def _pass_on_and_idle(name: str, keeper: Any, key: str) -> None:
+    _pass_on(name, keeper, key)
+    recorder.note("idle")
 
 
 def _passed_on_by_a_task(keeper: Any, name: str) -> Callable[[], None]:

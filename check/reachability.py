@@ -21,13 +21,16 @@ def out_of_reach(history: History, request: Request, name: str, source: str) -> 
 
     `source` is that object, or an object that its task needs.
     """
-    reader = process_of(request.ask)
     for fault in history.harmful_faults:
-        is_felt = fault.start + PAUSE_S - SKEW_S <= request.end
-        is_over = history.time_awake(reader, fault.end, request.end) > HEAL_S + SKEW_S
-        if is_felt and not is_over and (reason := kept_out_of_reach(history, request, name, source, fault)):
+        if is_felt_by(history, request, fault) and (reason := kept_out_of_reach(history, request, name, source, fault)):
             return reason
     return LATE_HEAL if _healed_late(history, request, name, source) else None
+
+
+def is_felt_by(history: History, request: Request, fault: Fault) -> bool:
+    """Whether the fault counted when the request ended."""
+    has_lasted = fault.start + PAUSE_S - SKEW_S <= request.end
+    return has_lasted and history.time_awake(process_of(request.ask), fault.end, request.end) <= HEAL_S + SKEW_S
 
 
 def kept_out_of_reach(history: History, request: Request, name: str, source: str, fault: Fault) -> str | None:

@@ -184,20 +184,42 @@ def calls_run_once(history: History) -> Findings:
 def one_instance(history: History) -> Findings:
     calls = history.grouped("called", "instance")
     for actor, births in history.births.items():
+        successors = [each for each in births if calls[each["instance"]] or not _woke_too_late(history, each, births)]
+        for old, new in pairwise(successors):
+            faults = (
+                each for each in history.harmful_faults if each.overlaps(old["time"], new["time"], lingering=HEAL_S)
+            )
+            if not any(_may_end_instance(history, fault, old) for fault in faults):
+                yield f"{actor} was started again at {new['time']:.2f}, though nothing had happened to it"
         for old, new in pairwise(births):
             if not history.actors[actor]["restarts"] and calls[old["instance"]]:
                 yield f"{actor} was started again at {new['time']:.2f}, with no restarts allowed"
             harmful_faults = [
                 each for each in history.harmful_faults if each.overlaps(old["time"], new["time"], lingering=HEAL_S)
             ]
-            if all(fault.of_disks for fault in harmful_faults):
-                yield f"{actor} was started again at {new['time']:.2f}, though nothing had failed"
             # A frozen process cannot avoid finishing the call that it had begun, so one late call is allowed.
             thawed = any(fault.kind == "freeze" and history.hits(fault, process_of(old)) for fault in harmful_faults)
             taken_over = min((call["time"] for call in calls[new["instance"]]), default=None)
             late = [call for call in calls[old["instance"]] if taken_over and call["time"] > taken_over + SKEW_S]
             if len(late) > thawed:
                 yield f"{actor} on {process_of(old)} ran {len(late)} calls after {process_of(new)} did at {taken_over}"
+
+
+def _woke_too_late(history: History, birth: Event, births: list[Event]) -> bool:
+    """Whether a silence held up this instance's constructor while the instance that replaced it was starting."""
+    return any(
+        fault.start < other["time"] < birth["time"] < fault.end + HEAL_S
+        for fault in history.harmful_faults
+        if not fault.destroys and (birth["host"] in fault.nodes or process_of(birth) in fault.processes)
+        for other in births
+    )
+
+
+def _may_end_instance(history: History, fault: Fault, birth: Event) -> bool:
+    """Whether the fault ended the actor's process, or may have got its node given up on."""
+    if fault.destroys:
+        return history.hits(fault, process_of(birth))
+    return not fault.of_disks and birth["host"] in fault.nodes
 
 
 def everything_recovers(history: History) -> Findings:

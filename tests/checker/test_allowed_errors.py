@@ -545,6 +545,26 @@ HEIRS: Cases = {
         lost_after(*REPLACED, kill(10, "n1"), of=LENT),
         lost_after(*REPLACED, fault("drain", 10, 40, "n1"), of=LENT),
     ),
+    "an owner is replaced because of a pause": (
+        lost_after(*REPLACED, kill(4, "n1"), of=LENT),
+        lost_after(*REPLACED, fault("freeze", 4, 40, "n1"), of=LENT),
+    ),
+    "an owner is replaced because of a partition": (
+        lost_after(*REPLACED, fault("cut", 4, 40, "n1"), of=LENT, at=30),
+        lost_after(*REPLACED, fault("cut", 4, 40, "n1"), of=LENT, at=50),
+    ),
+    "an idle owner is retired": (
+        lost_after(event("idle", 5, "n1"), kill(10, "n1"), of=LENT),
+        lost_after(event("idle", 5, "n1"), of=LENT),
+    ),
+    "an owner is ended because another job has used up the memory": (
+        lost_after(kill(10, "n1"), of=LENT),
+        lost_after(fault("memory", 10, 25, "n1"), of=LENT, at=22),
+    ),
+    "a dying worker is told of a final loss": (
+        [*PUT, kill(10, "n2"), *get(9, 10.5, "n2", error=LOST)],
+        [*PUT, kill(10, "n2"), *get(9, 10.5, "n2", error=LOST, is_final=True)],
+    ),
     "a worker sees an error during its node's drain": (
         [*PUT, kill(10, "n2"), *get(9, 10.5, "n2", error=LOST)],
         [*PUT, fault("drain", 10, 40, "n2"), *get(9, 10.5, "n2", error=LOST)],
@@ -576,6 +596,7 @@ def put_while_moving(moved: float, paused: float = 2, saved: float = 9) -> list[
 
 VARYING = [declare(X, streamed=True, varies=True), started(X, 1), made(X, "n1")]
 RETRIED, DIVERGED = [kill(10, "n1"), started(X, 12, "n2")], ["GeneratorDivergedError", "RayError"]
+POWER_CUT = fault("power", 10, 48, "n1")
 FURTHER_LOSSES: Cases = {
     "a driver moved before its put was saved": (
         lost_after(kill(30, "n2"), of=put_while_moving(6)),
@@ -606,22 +627,33 @@ FURTHER_LOSSES: Cases = {
         [*VARYING, *RETRIED, *get(20, 21, error=["NodeDiedError", "RayError"])],
     ),
     "a stream's saved item fails with its run": (
-        [*VARYING, kill(10, "n1"), *get(20, 21, error=LOST)],
-        [*VARYING, kill(10, "n1"), *get(11, 12, ready=[X]), *get(20, 21, error=LOST)],
+        [*VARYING, POWER_CUT, *get(20, 21, error=LOST)],
+        [*VARYING, POWER_CUT, *get(11, 12, ready=[X]), *get(20, 21, error=LOST)],
     ),
     "a slow link gives an error": (
         lost_after(fault("cut", 10, 48, "n0"), at=30),
         lost_after(fault("slow", 10, 48, "n0"), at=30),
     ),
     "a stream that could be repeated ends with its run": (
-        lost_after(kill(10, "n1"), of=VARYING),
-        lost_after(kill(10, "n1"), of=[declare(X, streamed=True, pure=True), *VARYING[1:]]),
+        lost_after(POWER_CUT, of=VARYING, at=30),
+        lost_after(POWER_CUT, of=[declare(X, streamed=True, pure=True), *VARYING[1:]], at=30),
     ),
     "a stream ends in a short pause": (
-        lost_after(fault("freeze", 10, 48, "n1"), of=VARYING),
-        lost_after(fault("freeze", 10, 19, "n1"), of=VARYING),
+        lost_after(fault("freeze", 10, 48, "n1"), of=VARYING, at=21),
+        lost_after(fault("freeze", 10, 19, "n1"), of=VARYING, at=21),
     ),
-    "a stream ends with another node": (lost_after(kill(10, "n1"), of=VARYING), lost_after(kill(10, "n2"), of=VARYING)),
+    "a stream ends with another node": (
+        lost_after(POWER_CUT, of=VARYING, at=30),
+        lost_after(fault("power", 10, 48, "n2"), of=VARYING, at=30),
+    ),
+    "a stream is late as soon as its run is silent": (
+        lost_after(POWER_CUT, of=VARYING, at=20),
+        lost_after(POWER_CUT, of=VARYING, at=12),
+    ),
+    "a stream is still late after the heal": (
+        lost_after(POWER_CUT, of=VARYING, at=51),
+        lost_after(POWER_CUT, of=VARYING, at=54),
+    ),
 }
 SLOW_LINK = fault("slow", 4, 50, "n0")
 SLOW_LINKS: Cases = {
@@ -707,10 +739,20 @@ PASSING_ERRORS: Cases = {
 PAUSED_DRIVER = [declare(INPUT), declare(X, pure=True, needs=[INPUT]), fault("freeze", 10, 30, processes=[DRIVER])]
 ONE_RETRY = [declare(X, pure=True, retries=1), started(X, 2), started(X, 20, "n2")]
 CRASHED = get(50, 51, error=["NodeDiedError", "RayError"])
+UNANSWERED = [event("actor", 0, actor="job/a", restarts=True, retries=False), declare(X, 9, actor="job/a"), BORN]
+UNAVAILABLE = get(9, 49, error=["ActorUnavailableError", "RayError"])
 RETRIES: Cases = {
     "a lost error becomes the outcome of a task that met it": (
         PAUSED_DRIVER + get(5, 31, error=LOST),
         PAUSED_DRIVER + get(5, 31, error=["RayTaskError", *LOST]),
+    ),
+    "its caller's pause fails a call": (
+        [*UNANSWERED, fault("freeze", 10, 48, "n1"), *UNAVAILABLE],
+        [*UNANSWERED, fault("freeze", 10, 48, processes=[DRIVER]), *UNAVAILABLE],
+    ),
+    "its owner's pause costs a retry": (
+        [*ONE_RETRY, kill(10, "n1"), fault("cut", 22, 45, "n0"), *CRASHED],
+        [*ONE_RETRY, kill(10, "n1"), fault("freeze", 22, 45, processes=[DRIVER]), *CRASHED],
     ),
     "a drain costs a retry": (
         [*ONE_RETRY, kill(10, "n1"), kill(30, "n2"), *CRASHED],
