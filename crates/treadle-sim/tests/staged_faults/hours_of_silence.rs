@@ -26,6 +26,17 @@ const SILENCES: [Silence; 4] = [Silence::Partition, Silence::MachinePause, Silen
 
 /// Keeps up the silence for over two hours. The driver tries to read the objects before and after the hour.
 fn endure(cluster: &mut Cluster, silence: Silence, worker: OwnerId, objects: &[ObjectId]) {
+    endure_with(cluster, silence, worker, objects, |_| {});
+}
+
+/// Calls `meanwhile` as soon as the silence has begun.
+fn endure_with(
+    cluster: &mut Cluster,
+    silence: Silence,
+    worker: OwnerId,
+    objects: &[ObjectId],
+    meanwhile: impl FnOnce(&mut Cluster),
+) {
     cluster.run_for(seconds(2));
     match silence {
         Silence::Partition => cluster.cut_off(SILENT),
@@ -33,6 +44,7 @@ fn endure(cluster: &mut Cluster, silence: Silence, worker: OwnerId, objects: &[O
         Silence::WorkerPause => cluster.paused.extend([Endpoint::from(worker)]),
         Silence::Suspension => cluster.now = cluster.now + 2 * FORGET_AFTER,
     }
+    meanwhile(cluster);
     for _ in 0..if matches!(silence, Silence::Suspension) { 0 } else { 3 } {
         cluster.run_for_long(FORGET_AFTER * 3 / 4);
         for &object in objects {
@@ -72,16 +84,26 @@ fn an_only_copy_outlasts_hours_of_silence() {
     }
 }
 
+fn lend_to_a_worker_through(silence: Silence) {
+    let mut cluster = Cluster::start(3);
+    let (_, borrower) = cluster.start_task(cluster.driver, 2);
+    lend_through(&mut cluster, borrower, silence);
+}
+
 fn lend_to_the_driver_through(silence: Silence) {
     let mut cluster = Cluster::start(3);
     let driver = cluster.driver;
-    let (_, worker) = cluster.start_task(driver, SILENT);
+    lend_through(&mut cluster, driver, silence);
+}
+
+fn lend_through(cluster: &mut Cluster, borrower: OwnerId, silence: Silence) {
+    let (_, worker) = cluster.start_task(cluster.driver, SILENT);
     let objects = [SMALL, LARGE].map(|bytes| cluster.put(worker, bytes));
-    cluster.owner(driver).acquire(&objects.map(ObjectId::span), Default::default());
+    cluster.owner(borrower).acquire(&objects.map(ObjectId::span), Default::default());
     cluster.run_for(seconds(1));
     objects.iter().for_each(|object| cluster.owner(worker).release(object.span()));
-    endure(&mut cluster, silence, worker, &objects);
-    assert_readable(&mut cluster, silence, driver, &objects);
+    endure(cluster, silence, worker, if borrower.is_driver() { &objects } else { &[] });
+    assert_readable(cluster, silence, borrower, &objects);
 }
 
 fn return_to_the_driver_through(silence: Silence) {
@@ -98,6 +120,7 @@ fn return_to_the_driver_through(silence: Silence) {
 #[test]
 fn what_a_worker_has_lent_or_returned_outlasts_a_pause_of_hours() {
     for silence in [Silence::MachinePause, Silence::WorkerPause, Silence::Suspension] {
+        lend_to_a_worker_through(silence);
         lend_to_the_driver_through(silence);
         return_to_the_driver_through(silence);
     }
@@ -148,4 +171,48 @@ fn a_job_outlasts_hours_for_which_its_drivers_whole_machine_is_suspended() {
     cluster.heal();
     cluster.run_for(seconds(5));
     assert_readable(&mut cluster, Silence::MachinePause, driver, &[task.object(0), put]);
+}
+
+#[test]
+fn a_task_that_waits_for_an_only_copy_runs_after_hours_of_silence() {
+    for silence in SILENCES {
+        let mut cluster = Cluster::start(3);
+        let driver = cluster.driver;
+        let template = Template { retries: 0, second_copy: false, ..cluster.template(SILENT, Returns::Fixed(1)) };
+        let input = cluster.submit(driver, template);
+        let worker = cluster.start_attempt(input);
+        cluster.finish(worker, input, Ending::Returned(output(input, 1, LARGE, &[])));
+        let mut waiting = None;
+        endure_with(&mut cluster, silence, worker, &[], |cluster| {
+            let template = Template { retries: 0, ..cluster.template(2, Returns::Fixed(1)) };
+            let first = cluster.submit_with_arguments(driver, template.clone(), &[input.object(0)], &[]);
+            let second = cluster.submit_with_arguments(driver, template, &[first.object(0)], &[]);
+            [input, first].iter().for_each(|task| cluster.owner(driver).release(task.object(0).span()));
+            waiting = Some([first, second]);
+        });
+        let tasks = waiting.expect("they were submitted");
+        for task in tasks {
+            let worker = cluster.start_attempt(task);
+            cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
+        }
+        assert_readable(&mut cluster, silence, driver, &[tasks[1].object(0)]);
+    }
+}
+
+#[test]
+fn a_job_outlasts_a_pause_of_its_driver_that_is_just_under_an_hour() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let (_, worker) = cluster.start_task(driver, 2);
+    let objects = [cluster.put(driver, LARGE), cluster.put(worker, LARGE)];
+    cluster.owner(driver).acquire(&[objects[1].span()], Default::default());
+    cluster.run_for(seconds(2));
+    cluster.owner(worker).release(objects[1].span());
+    for _ in 0..2 {
+        cluster.paused.insert(driver.into());
+        cluster.run_for_long(FORGET_AFTER - seconds(30));
+        cluster.paused.clear();
+        cluster.run_for(seconds(5));
+    }
+    assert_readable(&mut cluster, Silence::WorkerPause, driver, &objects);
 }
