@@ -11,6 +11,7 @@ import treadle
 from faultkit import Fleet
 from support import MIB
 from support.control_groups import MemoryGroups
+from support.needs import need
 from treadle.exceptions import OutOfDiskError, OutOfMemoryError
 
 pytestmark = [pytest.mark.treadle_only("starts Treadle's own nodes"), pytest.mark.disruptive]
@@ -212,3 +213,17 @@ def test_the_kernel_kills_a_worker_before_its_zygote_and_that_before_the_node():
         treadle.shutdown()
     assert worker == 1000
     assert zygote >= 800
+
+
+def test_a_small_node_relays_a_value_that_is_larger_than_its_memory():
+    need(networked=True)
+    with MemoryGroups() as groups, Fleet(networked=True, object_store_memory="2GiB") as fleet:
+        with groups.new(LIMIT):
+            [relay] = fleet.start(1, object_store_memory="100MiB")
+        [holder], [reader] = fleet.start(1, resources="holder=1"), fleet.start(1, resources="reader=1")
+        with treadle.init(address=relay.address):
+            large = saved(make.options(resources={"holder": 1}, copies=1).remote(7, 700 * MIB))
+            fleet.network.cut([reader.host], [holder.host])
+            assert treadle.get(total.options(resources={"reader": 1}).remote(large), timeout=60) == 7
+            assert relay.is_running()
+            assert relay.metrics()["relayed_bytes_total"] >= 700 * MIB

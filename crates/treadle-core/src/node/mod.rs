@@ -64,6 +64,7 @@ use crate::protocol::job::JobStats;
 use crate::protocol::member::{Member, MemberState, MemberStatus};
 use crate::protocol::report::NodeReport;
 use crate::protocol::time::Time;
+use crate::protocol::wire::Allocator;
 
 #[derive(Debug)]
 pub struct Node {
@@ -104,6 +105,12 @@ impl Node {
     /// Gives clusters of more than `nodes` a grid of several rows, so that a small simulation can exercise relays.
     pub fn with_one_row_up_to(mut self, nodes: usize) -> Self {
         self.cluster.set_one_row_up_to(nodes);
+        self
+    }
+
+    /// Chooses the memory in which a value that arrives in fragments is joined. By default that is the heap.
+    pub fn with_allocator(mut self, allocator: Allocator) -> Self {
+        self.router.set_allocator(allocator);
         self
     }
 

@@ -11,7 +11,7 @@ use crate::protocol::job::DriverReport;
 use crate::protocol::member::Health;
 use crate::protocol::message::Message;
 use crate::protocol::time::Time;
-use crate::protocol::wire::Blob;
+use crate::protocol::wire::{Blob, Blobs};
 
 /// The size of a test of whether a link or a path carries large transfers. It is many packets even with jumbo frames.
 pub(crate) const TEST_TRANSFER_BYTES: usize = 128 << 10;
@@ -123,6 +123,7 @@ pub struct SourceRouted {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SourceRoutedBody {
     Frame(RoutedFrame),
+    Fragment(Fragment),
     Probe(Probe),
     /// Tests the path. The destination sends the check back in a `CheckReply`.
     Check(PathCheck),
@@ -131,6 +132,19 @@ pub enum SourceRoutedBody {
     CreditRequest(Credit),
     /// Each relay that has no room sets the bytes to zero as the reply passes.
     CreditReply(Credit),
+}
+
+/// A part of the encoding of a frame that is too large for a relay to hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fragment {
+    pub lane: Lane,
+    /// The sender numbers the frames that it cuts, and the fragments within each frame.
+    pub serial: u64,
+    pub index: u64,
+    /// The first fragment has the lengths of the encoding's head and of each of its attachments.
+    pub lengths: Vec<u64>,
+    /// The next bytes. No slice lies in two attachments.
+    pub bytes: Blobs,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +179,17 @@ impl From<RoutedFrame> for Frame {
         match routed_frame {
             RoutedFrame::Packet(packet) => Self::Packet(packet),
             RoutedFrame::OwnerDied { owner, to } => Self::OwnerDied { owner, to },
+        }
+    }
+}
+
+impl SourceRoutedBody {
+    /// The bytes of data that a relay holds for this body.
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Self::Frame(frame) => frame.weight(),
+            Self::Fragment(fragment) => fragment.bytes.bytes(),
+            _ => 0,
         }
     }
 }
@@ -212,6 +237,7 @@ impl Frame {
             Self::TestTransfer { lane, .. } => *lane,
             Self::SourceRouted(routed) => match &routed.body {
                 SourceRoutedBody::Frame(frame) => frame.lane(),
+                SourceRoutedBody::Fragment(fragment) => fragment.lane,
                 SourceRoutedBody::CreditRequest(request) => request.lane,
                 _ => Lane::Main,
             },
@@ -240,9 +266,10 @@ impl Frame {
             Self::Packet(packet) | Self::Relay { routed_frame: RoutedFrame::Packet(packet), .. } => {
                 packet.messages.is_some()
             }
-            Self::SourceRouted(routed) => {
-                matches!(&routed.body, SourceRoutedBody::Frame(RoutedFrame::Packet(packet)) if packet.messages.is_some())
-            }
+            Self::SourceRouted(routed) => match &routed.body {
+                SourceRoutedBody::Frame(RoutedFrame::Packet(packet)) => packet.messages.is_some(),
+                body => matches!(body, SourceRoutedBody::Fragment(_)),
+            },
             _ => matches!(self, Self::TestTransfer { .. }),
         }
     }

@@ -3,7 +3,7 @@
 
 use std::cell::RefCell;
 use std::fmt;
-use std::ops::Deref;
+use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use serde::de::{DeserializeOwned, Error as _};
@@ -17,6 +17,20 @@ pub const SHARE_FROM_BYTES: usize = 1 << 20;
 
 /// Slices that are sent back to back, and received as one buffer.
 pub type Attachment = SmallVec<[Bytes; 1]>;
+
+/// Memory that is filled with an attachment, and is then frozen.
+pub trait Buffer: DerefMut<Target = [u8]> + fmt::Debug + Send + Sync {
+    fn freeze(self: Box<Self>) -> Bytes;
+}
+
+/// Returns a buffer of exactly this length, or `None` if there is no memory for it.
+pub type Allocator = fn(usize) -> Option<Box<dyn Buffer>>;
+
+impl Buffer for Vec<u8> {
+    fn freeze(self: Box<Self>) -> Bytes {
+        (*self).into()
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Encoded {

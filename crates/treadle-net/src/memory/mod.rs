@@ -19,7 +19,7 @@ use std::{io, slice};
 use bytes::Bytes;
 use rustix::mm::Advice;
 use rustix::param::page_size;
-use treadle_core::protocol::wire::SHARE_FROM_BYTES;
+use treadle_core::protocol::wire::{self, SHARE_FROM_BYTES};
 
 pub(crate) use arena::PeerArena;
 pub use arena::SharedArena;
@@ -141,6 +141,12 @@ impl Buffer {
             Backing::Shared(memfd) => memfd.freeze().slice(..self.len),
             _ => Bytes::from_owner(self),
         }
+    }
+}
+
+impl wire::Buffer for Buffer {
+    fn freeze(self: Box<Self>) -> Bytes {
+        Buffer::freeze(*self)
     }
 }
 

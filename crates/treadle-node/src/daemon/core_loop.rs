@@ -12,6 +12,7 @@ use treadle_core::node::{Effect, Event, JobRecordCopies, Node};
 use treadle_core::protocol::ids::{Endpoint, JobId};
 use treadle_core::protocol::resources::UNIT;
 use treadle_core::protocol::time::Time;
+use treadle_net::memory::Buffer;
 use treadle_net::{now, random};
 
 use super::admin::{NodeStatus, Reply, Request};
@@ -60,7 +61,8 @@ impl CoreLoop {
         heartbeat_targets: HeartbeatTargets,
     ) -> Result<(Self, oneshot::Receiver<()>), Error> {
         let (joined, has_joined) = oneshot::channel();
-        let mut node = Node::new(context.member.clone(), u64::from_le_bytes(random()), now());
+        let mut node = Node::new(context.member.clone(), u64::from_le_bytes(random()), now())
+            .with_allocator(|len| Some(Box::new(Buffer::shared(len).ok()?)));
         if !config.join.is_empty() {
             node.look_for_cluster();
         }

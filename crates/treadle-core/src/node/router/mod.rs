@@ -42,6 +42,7 @@ use crate::protocol::member::Member;
 use crate::protocol::resources::UNIT;
 use crate::protocol::time::Time;
 use crate::protocol::timing::TICK;
+use crate::protocol::wire::Allocator;
 use crate::{Map, Set};
 
 #[derive(Debug)]
@@ -71,6 +72,10 @@ impl Router {
         let (fallback, fan_out) =
             (FallbackPaths::new(me.id, me.id.bits()), FanOut::new((me.resources.cpu / UNIT) as u32));
         Self { routes, fallback, relay, fan_out, batcher, contacts, events }
+    }
+
+    pub fn set_allocator(&mut self, allocator: Allocator) {
+        self.fallback.set_allocator(allocator);
     }
 
     pub fn next_event(&mut self) -> Option<RouterEvent> {
@@ -146,6 +151,9 @@ impl Router {
         if self.fallback.is_relayed(node) {
             self.fallback.send(ctx.now(), node, routed_frame);
             return self.flush_fallback(ctx, peers);
+        }
+        if peers.uses_relays() {
+            self.routes.keep_direct_if_large(ctx.now(), node, &routed_frame);
         }
         let relay = self.watched_relay_to(ctx, peers, node);
         if let (Some(_), RoutedFrame::Packet(Packet { from: Endpoint::Owner(owner), to, messages: Some(_), .. })) =

@@ -9,7 +9,7 @@
 use crate::Map;
 use crate::node::cluster::{Peers, Relays};
 use crate::node::context::Context;
-use crate::protocol::frame::{Packet, RelayStatus};
+use crate::protocol::frame::{Packet, RelayStatus, RoutedFrame};
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::Message;
@@ -68,6 +68,13 @@ impl RouteTable {
     /// size.
     pub fn keep_direct(&mut self, now: Time, node: NodeId) {
         self.route(now, node).direct_until = now + KEEP_ROUTE_FOR;
+    }
+
+    /// A relay of the grid gives no credit, so it is never sent a large frame, whoever that frame is from.
+    pub fn keep_direct_if_large(&mut self, now: Time, node: NodeId, frame: &RoutedFrame) {
+        if frame.weight() >= LARGE_PACKET_BYTES {
+            self.keep_direct(now, node);
+        }
     }
 
     pub fn add_relayed_load(&mut self, now: Time, node: NodeId, bytes: usize) {

@@ -11,26 +11,26 @@
 use std::collections::VecDeque;
 
 use crate::Map;
-use crate::protocol::frame::{Credit, Lane, RoutedFrame};
+use crate::protocol::frame::{Credit, Lane, SourceRoutedBody as Body};
 use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{HEARTBEAT_INTERVAL, TICK, UNACKNOWLEDGED_LIMIT};
 
 pub(super) const RELAY_LIMIT_BYTES: u64 = 32 << 20;
-/// A flow asks for no more than this at a time, unless its next frame is larger.
-const GRANT_BYTES: u64 = 4 << 20;
+/// A flow asks for no more than this at a time. A larger frame must be cut into fragments.
+pub(super) const GRANT_BYTES: u64 = 4 << 20;
 /// A flow may always have this much under way, so that small messages do not wait for a round trip.
 const UNRESERVED_BYTES: u64 = 64 << 10;
 /// What a frame is charged on top of its messages.
 const FRAME_BYTES: u64 = 64;
 /// The channels' own windows keep a queue far shorter than this. Beyond it frames are dropped, as on a link that is stuck.
-const MOST_QUEUED_FRAMES: usize = 1 << 16;
+const MOST_QUEUED_FRAMES: usize = 1 << 20;
 
 /// The sender's end of one lane of one path.
 #[derive(Debug, Default)]
 pub(super) struct SendWindow {
     /// The frames that wait for credit, each with its charge.
-    queue: VecDeque<(RoutedFrame, u64)>,
+    queue: VecDeque<(Body, u64)>,
     /// The charges of all the frames that have been sent.
     sent: u64,
     /// How much of `sent` is known to have left the relays.
@@ -43,7 +43,7 @@ pub(super) struct SendWindow {
 }
 
 impl SendWindow {
-    pub fn push(&mut self, frame: RoutedFrame) {
+    pub fn push(&mut self, frame: Body) {
         if self.queue.len() < MOST_QUEUED_FRAMES {
             let charge = FRAME_BYTES + frame.weight() as u64;
             self.queue.push_back((frame, charge));
@@ -51,7 +51,7 @@ impl SendWindow {
     }
 
     /// The next frame, if it may be sent now.
-    pub fn pop(&mut self) -> Option<RoutedFrame> {
+    pub fn pop(&mut self) -> Option<Body> {
         let room = self.limit().saturating_sub(self.sent);
         let (frame, charge) = self.queue.pop_front_if(|(_, charge)| *charge <= room)?;
         self.sent += charge;

@@ -12,19 +12,22 @@
 //! - A node that is slow or dead gets no fallback path, because a path is used only after it has carried a full-size
 //!   transfer both ways while the preferred path stayed silent. A node that suspects the destination passes on no search.
 //! - A fallback path is given up as soon as the preferred path answers again.
-//! - Relays hold a bounded number of bytes (`credit`), and each tick starts a bounded number of searches.
+//! - Relays hold a bounded number of bytes (`credit`), however large a value is (`fragments`).
+//! - Each tick starts a bounded number of searches.
 //!
 //! It leaves to its caller the decision that a path is failing, and it leaves to the cluster component the steering of
 //! new work and replicas away from the nodes that can be reached only through relays.
 
 mod credit;
+mod fragments;
 mod search;
 #[cfg(test)]
 mod tests;
 
 use std::mem;
 
-use self::credit::{Flow, RelayCredit, SendWindow};
+use self::credit::{Flow, GRANT_BYTES, RelayCredit, SendWindow};
+use self::fragments::Reassembly;
 use self::search::{Search, Step};
 use crate::node::cluster::Relays;
 use crate::protocol::frame::{
@@ -33,6 +36,7 @@ use crate::protocol::frame::{
 use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{HEARTBEAT_INTERVAL, KEEP_SUGGESTION_FOR, PATH_ANSWERS_WITHIN, WATCH_FOR};
+use crate::protocol::wire::Allocator;
 use crate::{Map, Set};
 
 /// A task's node may need its submitter's node and then its input's owner's node, with a relay of the grid on each leg.
@@ -90,6 +94,8 @@ pub(crate) struct FallbackPaths {
     heard_at: Map<NodeId, Time>,
     /// What this node has promised to hold as a relay of other nodes' paths.
     credit: RelayCredit,
+    reassembly: Reassembly,
+    frames_cut: u64,
     /// The frames that the caller has yet to send, each with the node whose link it leaves on.
     output: Vec<(NodeId, SourceRouted)>,
     /// The destinations whose path has changed since `take_changes` was last called.
@@ -110,7 +116,25 @@ impl FallbackPaths {
     pub fn new(me: NodeId, seed: u64) -> Self {
         let (in_use, searches, suggestions, heard_at, credit, output, changes) = Default::default();
         let rng = fastrand::Rng::with_seed(seed);
-        Self { me, rng, in_use, searches, suggestions, heard_at, credit, output, changes, bytes_relayed: 0 }
+        let (reassembly, frames_cut, bytes_relayed) = Default::default();
+        Self {
+            me,
+            rng,
+            in_use,
+            searches,
+            suggestions,
+            heard_at,
+            credit,
+            reassembly,
+            frames_cut,
+            output,
+            changes,
+            bytes_relayed,
+        }
+    }
+
+    pub fn set_allocator(&mut self, allocator: Allocator) {
+        self.reassembly.set_allocator(allocator);
     }
 
     /// The relays of the fallback path to `node`, or `None` if the preferred path is in use.
@@ -126,10 +150,14 @@ impl FallbackPaths {
     /// Sends a frame over the fallback path to `node` as soon as its relays have room. Frames of one lane keep their order.
     pub fn send(&mut self, now: Time, node: NodeId, frame: RoutedFrame) {
         let lane = frame.lane();
-        if let Some(path) = self.in_use.get_mut(&node) {
-            path.windows[lane as usize].push(frame);
-            self.flush(now, node, lane);
+        let Some(window) = self.in_use.get_mut(&node).map(|path| &mut path.windows[lane as usize]) else { return };
+        if frame.weight() as u64 <= GRANT_BYTES {
+            window.push(Body::Frame(frame));
+        } else {
+            self.frames_cut += 1;
+            fragments::cut(&frame, self.frames_cut).into_iter().for_each(|it| window.push(Body::Fragment(it)));
         }
+        self.flush(now, node, lane);
     }
 
     /// A probe is small and is never sent again, so it does not wait for credit.
@@ -155,6 +183,7 @@ impl FallbackPaths {
         let way_back: Relays = frame.path[1..place].iter().rev().copied().collect();
         match frame.body {
             Body::Frame(frame) => return Some(Arrival::Frame(frame)),
+            Body::Fragment(fragment) => return self.reassembly.add(now, origin, fragment).map(Arrival::Frame),
             Body::Probe(probe) => return Some(Arrival::Probe(probe)),
             Body::Check(check) => {
                 if matches!(check.purpose, CheckPurpose::Search { .. }) {
@@ -198,7 +227,7 @@ impl FallbackPaths {
     fn flush(&mut self, now: Time, node: NodeId, lane: Lane) {
         let Some(path) = self.in_use.get_mut(&node) else { return };
         let (window, relays) = (&mut path.windows[lane as usize], path.relays.clone());
-        let mut bodies: Vec<Body> = std::iter::from_fn(|| window.pop()).map(Body::Frame).collect();
+        let mut bodies: Vec<Body> = std::iter::from_fn(|| window.pop()).collect();
         bodies.extend(window.take_request(now, lane).map(Body::CreditRequest));
         bodies.into_iter().for_each(|body| self.originate(node, &relays, body));
     }
@@ -223,7 +252,7 @@ impl FallbackPaths {
             Body::CreditReply(grant) => {
                 self.credit.reserve(now, Flow { from: last, to: first, lane: grant.lane }, grant)
             }
-            Body::Frame(carried) => self.bytes_relayed += carried.weight() as u64,
+            carried @ (Body::Frame(_) | Body::Fragment(_)) => self.bytes_relayed += carried.weight() as u64,
             Body::Probe(_) | Body::Check(_) | Body::CheckReply(_) => {}
         }
         let next = frame.path[place + 1];
@@ -266,6 +295,7 @@ impl FallbackPaths {
             !suggestions.is_empty()
         });
         self.credit.tick(now);
+        self.reassembly.tick(now);
 
         let can_be_helped = |node: NodeId| view.is_member(node) && !view.is_either_end_lossy(node);
         self.changes.extend(self.in_use.extract_if(|&node, _| !can_be_helped(node)).map(|(node, _)| node));
@@ -294,7 +324,7 @@ impl FallbackPaths {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.in_use.is_empty() && self.searches.is_empty()
+        self.in_use.is_empty() && self.searches.is_empty() && self.reassembly.is_empty()
     }
 
     /// The relay that this node should announce as its gateway, if it reaches three quarters of its peers only through
@@ -430,6 +460,7 @@ impl FallbackPaths {
         let is_preferred = relays == view.preferred_path(node);
         let is_known = is_preferred || self.relays_to(node) == Some(&relays);
         if is_preferred && self.in_use.remove(&node).is_some() {
+            self.reassembly.forget(node);
             self.changes.push(node);
         }
         let is_needed = !is_known && self.searches.get(&node).is_some_and(|search| !search.is_round_moot());
