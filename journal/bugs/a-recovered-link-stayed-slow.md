@@ -14,17 +14,17 @@ and keeps to the rate that it had for 48 round trips. `ss` showed megabytes unse
 ## The fix
 
 When a link has had data unsent for a second, has lost nothing and has nothing in flight, the node makes BBR start afresh
-(`treadle-net/src/link/progress.rs`). It does so for its links to nodes and to drivers. Other algorithms are left alone.
+(`treadle-net/src/link/progress.rs`). It does so for its links to nodes and to drivers, and a remote driver does the
+same for what it sends. Other algorithms are left alone.
 
 ## The cost
 
-On a link that really is slow, BBR overshoots again every few seconds, as other algorithms do. What a remote driver sends
-is not covered, so its `put` may still be slow for some seconds after its link has recovered.
+On a link that really is slow, BBR overshoots again every few seconds, as other algorithms do.
 
 ## The test
 
 `test_a_read_is_at_full_speed_again_soon_after_its_slow_link_has_recovered` in `tests/faults/test_slow_machines.py`.
 Without the fix it failed two runs of three, and it can fail only where the machine uses BBR.
 
-One case is still open: the puts of eight remote drivers ended up to 22 s after their link had recovered.
-`tests/known_issues/hang/put_stays_slow_after_its_link_recovers.py` shows it, and is expected to fail.
+`test_puts_are_at_full_speed_again_soon_after_their_slow_link_has_recovered` in `tests/faults/test_slow_driver_link.py` is
+the same for twelve remote drivers, whose puts had ended up to 22 s late.

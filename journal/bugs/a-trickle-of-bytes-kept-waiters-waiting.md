@@ -20,23 +20,14 @@ The driver's own upload of more than 3.5 MB explains a lag, which then ends only
 
 Giving up on such a link was rejected, because each move would begin a slow but healthy transfer again.
 
-One bug is still open, and is newer than the one above: a large read over a slow link with no fault and no proxy now and then gives the
-driver's other waiters an error that is not final. At 1 Mbit/s, 7 of 14 reads of 8 MB had not ended after 115 s, though
-such a read takes 64 s. No fix has been tried.
-
 ## The cost
 
 The protocol is unchanged. A healthy link behind a proxy that buffers more than 15 s of data now gives transient errors to
 the waiters for pending objects. Below 1 Mbit/s, such a link can also fail a read of under 3.5 MB each time it is tried.
 
-The driver cannot tell a lossy link from a slow one. So a larger read still has no deadline while its bytes arrive, and
-neither have the waiters for pending objects during a larger upload. Nor has a small read that is queued behind a larger
-read, or behind any transfer while round trips stay under 15 s: with 30% of packets lost, such reads have taken 56 s.
-Failing the reads behind a larger one was tried, and gave an error that the simulator does not allow.
-`tests/known_issues/hang/reads_wait_behind_large_transfers_on_a_lossy_link.py` shows that.
+A larger read has no deadline while its bytes arrive, unless [the link is lossy](lossy-driver-link-delays-answers.md).
 
 ## The test
 
 `tests/faults/test_lagging_driver_link.py`, and `neither_bytes_nor_old_answers_hide_that_a_link_lags` in
 `crates/treadle-core/src/owner/session/tests.rs`.
-`tests/known_issues/promise/large_read_on_a_slow_link_fails_other_waiters.py` shows the needless error.

@@ -1,5 +1,8 @@
 """A large value that crosses a remote driver's link holds up neither the news of a loss nor the job's other work."""
 
+import contextlib
+import time
+
 import pytest
 
 from faultkit import Fleet
@@ -78,3 +81,66 @@ def test_a_remote_driver_holds_a_large_array_only_once():
         program = READER.format(address=node.address)
         with fleet.network.add_host().entered(), driver(program, fleet.remote_environment()) as reader:
             assert reader.hear() == "copied: False right: True"
+
+
+READ_BESIDE_A_WAITER = """
+import os, pathlib, time, treadle
+
+@treadle.remote
+def wait_for(signal):
+    while not signal.exists():
+        time.sleep(0.1)
+    return "finished"
+
+treadle.init(address={address!r})
+signal, value = pathlib.Path({folder!r}, "go"), treadle.remote(lambda: os.urandom(8_000_000)).remote()
+treadle.wait([value], fetch_local=False)
+waiter = wait_for.remote(signal).future()
+say("ready")
+input()
+say(len(treadle.get(value, timeout=110)))
+time.sleep(8)  # An error for the waiter could come some seconds after the read has ended.
+signal.touch()
+say(waiter.result(timeout=30))
+"""
+
+
+def test_a_large_read_at_one_megabit_ends_and_fails_no_other_waiter():
+    """The read takes 64 s. The queue overflows, so TCP holds back all bytes for seconds while it repairs a loss."""
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        (node, _), laptop = fleet.start(2), fleet.network.add_host()
+        program = READ_BESIDE_A_WAITER.format(address=node.address, folder=str(fleet.folder))
+        with laptop.entered(), driver(program, fleet.remote_environment()) as reader:
+            assert reader.hear() == "ready"
+            fleet.network.throttle(laptop, mbit_s=1)
+            reader.resume()
+            assert [reader.hear(), reader.hear()] == ["8000000", "finished"]
+
+
+WRITER = """
+import os, time
+treadle.init({address!r})
+value = os.urandom(8 << 20)
+say("ready")
+input()
+treadle.wait([treadle.put(value)], timeout=60, fetch_local=False)
+say(time.monotonic())
+"""
+
+
+def test_puts_are_at_full_speed_again_soon_after_their_slow_link_has_recovered():
+    """The drivers overflow the slow link's queue, and BBR then keeps each of them to the rate that it had."""
+    need(networked=True)
+    with Fleet(networked=True) as fleet, contextlib.ExitStack() as stack:
+        [node] = fleet.start()
+        program = WRITER.format(address=node.address)
+        writers = [stack.enter_context(driver(program, fleet.remote_environment())) for _ in range(12)]
+        assert [writer.hear() for writer in writers] == ["ready"] * 12
+        fleet.network.throttle(node.host, mbit_s=4)
+        for writer in writers:
+            writer.resume()
+        time.sleep(12)
+        fleet.network.unthrottle(node.host)
+        recovered_at = time.monotonic()
+        assert max(float(writer.hear()) for writer in writers) - recovered_at <= 5

@@ -1,5 +1,6 @@
 """A slow machine does not set a job's time, and a task that is merely long does not run twice."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -102,3 +103,17 @@ def test_a_read_is_at_full_speed_again_soon_after_its_slow_link_has_recovered():
         fleet.network.unthrottle(reader.host)
         assert not wait(reads, timeout=5).not_done
         assert [read.result() for read in reads] == [seeded_bytes(size, size)] * len(refs)
+
+
+def test_a_node_whose_link_is_very_slow_and_full_is_not_given_up_on():
+    """The probes wait behind the transfers. The tasks have no retry, so they fail if their node is given up on."""
+    with connected_fleet(3, networked=True) as fleet:
+        *others, slow = fleet.members
+        makers = [slow] * 2 + others * 19
+        fleet.network.throttle(slow.host, mbit_s=1)
+        refs = [pinned(make, node).options(max_retries=0).remote(MIB) for node in makers]
+        with contextlib.suppress(treadle.exceptions.GetTimeoutError):
+            treadle.get(refs, timeout=35)
+        fleet.network.unthrottle(slow.host)
+        assert treadle.get(refs, timeout=60) == [seeded_bytes(MIB, MIB)] * len(refs)
+        assert fleet.total("peers_given_up_total") == 0

@@ -1,39 +1,56 @@
 //! A thread that proxies between a Unix socket and a TLS link, for a process that has no node on its machine.
 
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
+use treadle_core::protocol::link_quality::DriverLinkSample;
+use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 
 use crate::error::{Error, Result};
 use crate::framing::FRAGMENT_BYTES;
-use crate::handshake::{Duplex, Hello, Welcome};
+use crate::handshake::{self, Duplex, Hello, Welcome};
 use crate::key::ClusterKey;
-use crate::link::dial_tls;
+use crate::link::{DriverLinkMeter, start_tls};
 use crate::{socket, tls};
 
 const BUFFER_BYTES: usize = 256 << 10;
+/// Further samples are dropped while this many have not been taken.
+const MOST_UNTAKEN_SAMPLES: usize = 4;
+/// The handshake that follows TLS takes up to this many round trips, because its identities are padded.
+const HANDSHAKE_ROUND_TRIPS: u32 = 4;
+
+pub(crate) type Samples = mpsc::Receiver<DriverLinkSample>;
 
 /// Dials the node and starts the thread. The thread ends, and closes the Unix socket, when either side closes or the
 /// TLS link breaks.
-pub(crate) fn open(address: &str, key: ClusterKey, hello: Hello, timeout: Duration) -> Result<(UnixStream, Welcome)> {
+pub(crate) fn open(
+    address: &str,
+    key: ClusterKey,
+    hello: Hello,
+    timeout: Duration,
+) -> Result<(UnixStream, Welcome, Samples)> {
     let (near, far) = UnixStream::pair()?;
     socket::prepare_unix(&near)?;
     socket::prepare_unix(&far)?;
     // Whatever lies between the process's writer and the network can no longer be overtaken, so it is kept short.
     sockopt::set_socket_send_buffer_size(&near, FRAGMENT_BYTES)?;
     far.set_nonblocking(true)?;
-    let (report, outcome) = mpsc::sync_channel(1);
+    let ((report, outcome), (sampled, samples)) = (mpsc::sync_channel(1), mpsc::sync_channel(MOST_UNTAKEN_SAMPLES));
     let address = address.to_owned();
     let bridge = async move {
-        let connector = tls::connector();
-        let dialled = tokio::time::timeout(timeout, dial_tls(&connector, &key, &address, &hello)).await;
-        match dialled.unwrap_or_else(|_| Err(Error::Unreachable { address, cause: io::ErrorKind::TimedOut.into() })) {
+        match dial(&address, &key, &hello, timeout).await {
             Ok((stream, welcome)) => {
-                socket::limit_unsent(stream.get_ref().0, FRAGMENT_BYTES);
+                let socket = stream.get_ref().0.as_fd();
+                socket::limit_unsent(socket);
+                // The task ends with this thread's runtime.
+                let _sampling = socket.try_clone_to_owned().map(|socket| tokio::spawn(sample(socket, sampled)));
                 let _ = report.send(Ok(welcome));
                 // Whatever ends the relay, the local process sees its socket close.
                 let _ = relay(far, stream).await;
@@ -43,7 +60,36 @@ pub(crate) fn open(address: &str, key: ClusterKey, hello: Hello, timeout: Durati
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     thread::Builder::new().name("treadle-bridge".into()).spawn(move || runtime.block_on(bridge))?;
-    Ok((near, outcome.recv().map_err(|_| Error::Closed)??))
+    Ok((near, outcome.recv().map_err(|_| Error::Closed)??, samples))
+}
+
+/// A node has `timeout` for each answer, and not for all of them, so that a short timeout can find a node that is far away.
+async fn dial(
+    address: &str,
+    key: &ClusterKey,
+    hello: &Hello,
+    timeout: Duration,
+) -> Result<(TlsStream<TcpStream>, Welcome)> {
+    let unreachable = |cause| Error::Unreachable { address: address.to_owned(), cause };
+    let timed_out = |_| unreachable(io::ErrorKind::TimedOut.into());
+    let socket = tokio::time::timeout(timeout, socket::dial(address)).await.map_err(timed_out)?.map_err(unreachable)?;
+    let (connector, began) = (tls::connector(), Instant::now());
+    let (mut stream, binding) =
+        tokio::time::timeout(timeout, start_tls(&connector, socket)).await.map_err(timed_out)??;
+    let timeout = timeout + began.elapsed() * HANDSHAKE_ROUND_TRIPS;
+    let welcome = tokio::time::timeout(timeout, handshake::call(&mut stream, key, &binding, hello))
+        .await
+        .map_err(timed_out)??;
+    Ok((stream, welcome))
+}
+
+/// Sampling also makes the kernel measure the path again, after the path has been slow.
+async fn sample(socket: OwnedFd, sampled: mpsc::SyncSender<DriverLinkSample>) {
+    let mut meter = DriverLinkMeter::default();
+    while let Some(sample) = meter.sample(socket.as_fd(), LINK_SAMPLE_PERIOD) {
+        let _ = sampled.try_send(sample);
+        tokio::time::sleep(LINK_SAMPLE_PERIOD).await;
+    }
 }
 
 async fn relay(local: UnixStream, mut remote: impl Duplex) -> io::Result<()> {

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use treadle_core::protocol::frame::Lane;
+use treadle_core::protocol::link_quality::DriverLinkSample;
 
 use crate::discovery::{AUTO, DiscoveryError, Entry, Home, Target};
 use crate::error::{Error, Result};
@@ -86,10 +87,11 @@ pub fn connect_with_key(address: &str, key: &ClusterKey, hello: Hello, timeout: 
 
 /// Connects to the node at `HOST:PORT`, through a thread that does the encrypting.
 pub fn connect_tls(address: &str, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
-    let (stream, welcome) = bridge::open(address, key.clone(), hello, timeout)?;
+    let (stream, welcome, samples) = bridge::open(address, key.clone(), hello, timeout)?;
     let mut writer = FrameWriter::default();
     writer.interleave_lanes();
     let mut connection = Connection { is_remote: true, ..Connection::new(stream, welcome, writer)? };
+    connection.sender.samples = Some(samples);
     // A large value goes into a memory file, from which it can be decoded without a second copy.
     connection.receiver.reader = FrameReader::for_a_store();
     Ok(connection)
@@ -110,7 +112,7 @@ impl Connection {
     fn new(stream: UnixStream, welcome: Welcome, writer: FrameWriter) -> Result<Self> {
         stream.set_nonblocking(true)?;
         let socket = Arc::new(stream);
-        let sender = Sender { socket: socket.clone(), writer };
+        let sender = Sender { socket: socket.clone(), writer, samples: None };
         Ok(Self { welcome, sender, receiver: Receiver { socket, reader: FrameReader::default() }, is_remote: false })
     }
 
@@ -134,9 +136,15 @@ impl Connection {
 pub struct Sender {
     socket: Arc<UnixStream>,
     writer: FrameWriter,
+    samples: Option<bridge::Samples>,
 }
 
 impl Sender {
+    /// Returns the oldest measurement of the link that has not been taken. Only a network connection is measured.
+    pub fn take_sample(&mut self) -> Option<DriverLinkSample> {
+        self.samples.as_ref()?.try_recv().ok()
+    }
+
     /// Queues a frame. Nothing is written until [`Self::flush`] is called.
     pub fn queue<T: Serialize>(&mut self, frame: &T) {
         self.writer.queue(frame);

@@ -1,8 +1,8 @@
 //! Tests handshakes and frames over real sockets, against a server that echoes.
 
 use std::future::poll_fn;
-use std::io::{Read, Write};
-use std::net::Shutdown;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -257,4 +257,25 @@ fn strangers_get_nothing_whatever_they_say() {
         let _ = tcp.write_all(&[&[22, 3, 1, 0, rest.len() as u8], &rest[..]].concat());
     });
     assert!(server.connect_both_ways(&server.key).iter().all(Result::is_ok));
+}
+
+#[test]
+fn a_node_that_is_far_away_is_reached_although_the_whole_handshake_takes_longer_than_the_timeout() {
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    let (server, proxy) = (Server::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (address, target) = (proxy.local_addr().unwrap().to_string(), server.address.clone());
+    thread::spawn(move || {
+        let (mut caller, mut node) = (proxy.accept()?.0, TcpStream::connect(target)?);
+        let mut upstream = (caller.try_clone()?, node.try_clone()?);
+        thread::spawn(move || io::copy(&mut upstream.0, &mut upstream.1));
+        // The node answers three times, and each answer takes half of the timeout.
+        let mut answer = vec![0; 1 << 16];
+        while node.peek(&mut answer)? > 0 {
+            thread::sleep(TIMEOUT / 2);
+            let length = node.read(&mut answer)?;
+            caller.write_all(&answer[..length])?;
+        }
+        io::Result::Ok(())
+    });
+    connect_tls(&address, &server.key, Hello::Admin, TIMEOUT).unwrap();
 }

@@ -40,6 +40,9 @@ pub enum Event {
     /// The shell has sampled the link to a node. It reports every bad sample, and reports good samples while a test
     /// transfer is under way.
     LinkSample { node: NodeId, lane: Lane, sample: LinkSample },
+    /// A long transfer over a direct link to this node, in either direction, has moved on. The shell says so a few times a
+    /// second at most.
+    TransferProgress(NodeId),
     /// A speed test has ended. `burned` is the CPU time that the test itself used.
     SpeedMeasured { speed: Speed, burned: Duration },
     /// A worker that this node started, or a driver, now has a link to this node. `moves` counts a driver's earlier

@@ -28,6 +28,7 @@ impl Node {
             Event::Heartbeats(round_trips) => cluster.on_heartbeats(ctx, round_trips),
             Event::StallNotice(node, notice) => cluster.on_stall_notice(ctx, node, notice),
             Event::LinkSample { node, lane, sample } => cluster.on_link_sample(ctx, node, lane, &sample),
+            Event::TransferProgress(node) => cluster.on_transfer_progress(ctx, node),
             Event::SpeedMeasured { speed, burned } => cluster.on_speed_measured(ctx, speed, burned),
             Event::Attached { owner, moves } => cluster.on_attached(ctx, owner, moves),
             Event::MidFrame(owner) => cluster.on_partial_frame(ctx, owner),
@@ -116,7 +117,8 @@ impl Node {
             (Frame::TestTransfer { lane, echo, .. }, Endpoint::Node(node)) => {
                 cluster.on_test_transfer(node, lane, echo)
             }
-            (Frame::WatchRequest { watching }, Endpoint::Owner(owner)) => {
+            (Frame::WatchRequest { watching, is_link_lossy }, Endpoint::Owner(owner)) => {
+                cluster.set_link_lossy(ctx, owner, is_link_lossy);
                 cluster.on_watch_request(ctx, owner, watching)
             }
             (Frame::KeepAlive, Endpoint::Owner(_)) => cluster.on_round_trip(ctx, link),
@@ -237,6 +239,7 @@ impl Node {
                 }
             }
             OwnerToNode::Demand(demand) => sharing.declare_demand(ctx, cluster, demand),
+            OwnerToNode::Echoed(sent_at) => cluster.on_echoed(ctx, owner, sent_at),
             OwnerToNode::RecallMember(member) => cluster.on_member_recalled(ctx, member),
             OwnerToNode::SubscribeToMembership => cluster.subscribe_to_membership(ctx, owner),
 

@@ -9,6 +9,7 @@ use super::session::{HealthChanges, Inbound};
 use super::types::{Answer, Effect};
 use crate::protocol::frame::{Frame, HealthReport};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::link_quality::DriverLinkSample;
 use crate::protocol::member::{Health, Member, MemberState};
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToNode, OwnerToOwner, TaskOutput,
@@ -20,7 +21,15 @@ impl Owner {
     pub fn handle(&mut self, now: Time, frame: Frame) {
         let Self { ctx, session, .. } = self;
         session.advance_clock(ctx, now);
-        session.acknowledge_bytes(ctx, matches!(frame, Frame::Ping));
+        match &frame {
+            Frame::Ping => session.acknowledge_bytes(ctx, true),
+            Frame::Packet(packet) => {
+                let is_ping = ctx.is_driver() && packet.flags.probe && packet.from == ctx.node().id.into();
+                session.acknowledge_bytes(ctx, is_ping);
+            }
+            // The other frames may have overtaken the packets, so they do not show that any packet gets through.
+            _ => {}
+        }
         let is_answer = matches!(frame, Frame::HealthReport(_) | Frame::KeepAlive);
         if matches!(frame, Frame::HealthReport(_)) {
             session.on_watch_request_answered(ctx);
@@ -56,6 +65,13 @@ impl Owner {
         session.advance_clock(ctx, now);
         session.on_sign_of_life(ctx, true);
         session.acknowledge_bytes(ctx, false);
+    }
+
+    /// Takes in what the kernel has measured of a remote driver's link.
+    pub fn link_sampled(&mut self, now: Time, sample: DriverLinkSample) {
+        let Self { ctx, session, .. } = self;
+        session.advance_clock(ctx, now);
+        session.on_link_sampled(ctx, sample);
     }
 
     /// Says whether this driver's link is a network connection. Call it before [`Self::reattached`] too.
@@ -127,6 +143,7 @@ impl Owner {
             QueuedTasksRecalled { resources, constraint, more } => {
                 placement.on_tasks_recalled(node, resources, *constraint, more)
             }
+            Echo(sent_at) => ctx.send_to_node(node, OwnerToNode::Echoed(sent_at)),
             PreferLocalNode => placement.prefer_own_node(),
             // Only the node that a driver is attached to now speaks for the cluster.
             NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}

@@ -31,14 +31,16 @@ pub enum Frame {
     /// process that receives its own id here has been declared dead.
     OwnerDied { owner: OwnerId, to: Endpoint },
     /// From a process to its node, once in each heartbeat interval while the process depends on any peer: asks the
-    /// node's failure detector to watch these endpoints. Answered by `HealthReport`.
-    WatchRequest { watching: Vec<Endpoint> },
+    /// node's failure detector to watch these endpoints. Answered by `HealthReport`, and also by an `Echo` while a
+    /// remote driver finds that packet loss nearly stops its link.
+    WatchRequest { watching: Vec<Endpoint>, is_link_lossy: bool },
     /// From a node to one of its processes, in answer to `WatchRequest`. Endpoints that are not listed are healthy.
     HealthReport(HealthReport),
     /// From a node to one of its processes, unasked, when the last report has become out of date. Unlike
     /// `HealthReport`, it does not show that the node can hear the process.
     HealthChanged(HealthReport),
-    /// From a node to one of its processes that has sent nothing for a while. Answered by `KeepAlive`.
+    /// From a node to one of its workers that has sent nothing for a while. Answered by `KeepAlive`. A driver is sent its
+    /// channel's probe instead, which cannot overtake other packets.
     Ping,
     /// Between a process and its node, in either direction, at most once in each heartbeat interval: says that the
     /// other side's bytes are arriving. On a slow link or a starved machine, a ping or its answer can be stuck behind a

@@ -10,6 +10,8 @@ use std::time::Duration;
 const LOSSY_FROM_ONE_IN: u32 = 6;
 /// With fewer segments than this in a round trip, TCP cannot repair a loss without waiting for a timer.
 const COLLAPSED_WINDOW_SEGMENTS: u32 = 4;
+/// Where round trips are very short, even so few segments can make a link that is faster than this.
+const SLOW_BELOW_BYTES_PER_SECOND: f64 = 2e6;
 /// Packets that wait this long in a queue show that the link is full, and that this is why others are dropped.
 const CONGESTED_FROM_QUEUEING: Duration = Duration::from_millis(25);
 /// It takes this many samples of a link that may be congested to say as much as one sample of another link.
@@ -54,6 +56,11 @@ impl LinkSample {
         self.busy >= self.period / 2 && (is_stalled || (self.is_lossy() && has_collapsed))
     }
 
+    /// Whether a transfer that is still under way has moved on.
+    pub fn shows_progress(&self) -> bool {
+        self.has_backlog && self.delivered_bytes > 0
+    }
+
     /// Whether the link is shown to work. A sample may be neither good nor bad: one in which nothing was due, or in
     /// which many packets were lost but happened to be repaired quickly.
     pub fn is_good(&self) -> bool {
@@ -74,6 +81,58 @@ impl LinkSample {
         let retransmitted = self.retransmitted_segments;
         let are_many = retransmitted > 0 && retransmitted.saturating_mul(LOSSY_FROM_ONE_IN) >= self.sent_segments;
         are_many && self.queueing < CONGESTED_FROM_QUEUEING
+    }
+}
+
+/// What a remote driver's kernel saw of the driver's link during one period. A driver has no heartbeats, and its node may be
+/// behind a forwarder, so this one end must judge both directions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DriverLinkSample {
+    pub period: Duration,
+    /// The bytes that were delivered, and the TCP segments that were sent or received.
+    pub bytes: u64,
+    pub sent: Segments,
+    pub received: Segments,
+    pub shortest_round_trip: Duration,
+    /// Segments that were sent have arrived, and wait at the far end for one that was lost.
+    pub has_delivered_past_a_gap: bool,
+}
+
+/// The TCP segments of one direction of a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Segments {
+    pub all: u32,
+    /// How many were retransmitted, or arrived behind a gap.
+    pub after_a_loss: u32,
+    /// The round trip that the segments of this direction have lately had.
+    pub round_trip: Duration,
+}
+
+impl Segments {
+    fn followed_by(self, later: Self) -> Self {
+        let (all, after_a_loss) = (self.all + later.all, self.after_a_loss + later.after_a_loss);
+        Self { all, after_a_loss, ..later }
+    }
+}
+
+impl DriverLinkSample {
+    pub fn followed_by(self, later: Self) -> Self {
+        let (sent, received) = (self.sent.followed_by(later.sent), self.received.followed_by(later.received));
+        Self { period: self.period + later.period, bytes: self.bytes + later.bytes, sent, received, ..later }
+    }
+
+    /// Whether packet loss has brought the link nearly to a stop. As for a link between nodes, the losses of a full queue
+    /// do not count, and neither do those that TCP repairs without slowing down.
+    pub fn is_lossy(&self) -> bool {
+        let loses_many = |segments: Segments| {
+            segments.after_a_loss > 1
+                && segments.after_a_loss.saturating_mul(LOSSY_FROM_ONE_IN) >= segments.all
+                && segments.round_trip < self.shortest_round_trip + CONGESTED_FROM_QUEUEING
+                && segments.round_trip * segments.all < self.period * COLLAPSED_WINDOW_SEGMENTS
+        };
+        // One loss puts many segments behind a gap, so those count only if the link is slow too.
+        let is_slow = (self.bytes as f64) < self.period.as_secs_f64() * SLOW_BELOW_BYTES_PER_SECOND;
+        loses_many(self.sent) || (is_slow && loses_many(self.received))
     }
 }
 
@@ -124,6 +183,20 @@ mod tests {
     fn losses_that_were_repaired_quickly_prove_nothing() {
         let lucky = LinkSample { busy: Duration::from_millis(1), ..measured(128, 6, 21, 400) };
         assert!(!lucky.is_bad() && !lucky.is_good());
+    }
+
+    #[test]
+    fn a_drivers_link_is_lossy_only_if_losses_and_not_a_queue_make_it_slow() {
+        let is_lossy = |kib: u64, after_a_loss, all, round_trip_millis, shortest_micros| {
+            let received = Segments { all, after_a_loss, round_trip: Duration::from_millis(round_trip_millis) };
+            let (period, shortest_round_trip) = (Duration::from_secs(2), Duration::from_micros(shortest_micros));
+            DriverLinkSample { period, bytes: kib << 10, received, shortest_round_trip, ..Default::default() }
+                .is_lossy()
+        };
+        assert!(is_lossy(760, 47, 96, 1, 15), "30% of packets are lost");
+        assert!(!is_lossy(7500, 472, 942, 1, 15), "15% are lost, but the link is fast");
+        assert!(!is_lossy(260, 22, 30, 919, 15), "the queue of a 1 Mbit link overflows");
+        assert!(!is_lossy(2000, 700, 1400, 50, 50_000), "a long path loses a few packets of large windows");
     }
 
     #[test]

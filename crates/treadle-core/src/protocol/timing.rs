@@ -273,11 +273,15 @@ const _: () = assert!(fit_within(
 pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
 /// How often a node works out which drivers and nodes are silent, and for how long they have been.
 pub const REVIEW_SILENCES_EVERY: Duration = Duration::from_secs(2);
+/// A remote driver judges the packet loss of its link over periods of this length.
+pub const JUDGE_DRIVER_LINK_OVER: Duration = Duration::from_secs(2);
+/// How long that link counts as lossy after the last sign of it. Heavy loss silences a link for seconds, and then gives no sign.
+pub const LOSSY_LINK_BELIEVED_FOR: Duration = UNACKNOWLEDGED_LIMIT;
 /// How often a driver that needs another node is offered candidates.
 pub const FAILOVER_RETRY_EVERY: Duration = Duration::from_secs(1);
 /// How long a driver stays at an isolated node, after it has found that it fares no better at another node.
 pub const STAY_AFTER_FAILED_MOVE: Duration = Duration::from_secs(60);
-/// How long a driver waits for one candidate to answer.
+/// How long a driver waits for each answer of a candidate.
 pub const FAILOVER_DIAL_LIMIT: Duration = Duration::from_secs(1);
 // A driver whose machine is powered off has moved within 6 s, though it first tries another node of that machine.
 const _: () = assert!(fit_within(

@@ -9,7 +9,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::{Encrypted, Link, LinkSocket};
 use crate::error::{Error, Result};
-use crate::handshake::{self, Hello, UNBOUND, Welcome};
+use crate::handshake::{self, Binding, Hello, UNBOUND, Welcome};
 use crate::key::ClusterKey;
 use crate::{socket, tls};
 
@@ -41,7 +41,10 @@ impl Connector {
     }
 
     pub async fn dial(&self, address: &str, hello: &Hello) -> Result<(Link, Welcome)> {
-        let (stream, welcome) = dial_tls(&self.connector, &self.key, address, hello).await?;
+        let socket =
+            socket::dial(address).await.map_err(|cause| Error::Unreachable { address: address.into(), cause })?;
+        let (mut stream, binding) = start_tls(&self.connector, socket).await?;
+        let welcome = handshake::call(&mut stream, &self.key, &binding, hello).await?;
         let (socket, session) = stream.into_inner();
         Ok((Link::new(LinkSocket::Tls(Encrypted::new(socket, session.into()))), welcome))
     }
@@ -76,17 +79,13 @@ impl AuthenticatedCaller {
     }
 }
 
-pub(crate) async fn dial_tls(
+pub(crate) async fn start_tls(
     connector: &TlsConnector,
-    key: &ClusterKey,
-    address: &str,
-    hello: &Hello,
-) -> Result<(client::TlsStream<TcpStream>, Welcome)> {
-    let socket = socket::dial(address).await.map_err(|cause| Error::Unreachable { address: address.into(), cause })?;
-    let mut stream = connector.connect(tls::server_name(), socket).await.map_err(tls_failure)?;
+    socket: TcpStream,
+) -> Result<(client::TlsStream<TcpStream>, Binding)> {
+    let stream = connector.connect(tls::server_name(), socket).await.map_err(tls_failure)?;
     let binding = tls::binding(stream.get_ref().1)?;
-    let welcome = handshake::call(&mut stream, key, &binding, hello).await?;
-    Ok((stream, welcome))
+    Ok((stream, binding))
 }
 
 fn tls_failure(error: io::Error) -> Error {

@@ -18,13 +18,14 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::{JoinHandle, spawn_blocking};
 use treadle_core::protocol::frame::Lane;
 
-pub(crate) use connector::dial_tls;
+pub(crate) use connector::start_tls;
 pub use connector::{AuthenticatedCaller, Connector};
+pub(crate) use progress::DriverLinkMeter;
 pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;
 use crate::error::Result;
-use crate::framing::{FRAGMENT_BYTES, FrameReader, FrameWriter, Received};
+use crate::framing::{FrameReader, FrameWriter, Received};
 use crate::memory::Buffer;
 use crate::socket;
 
@@ -83,7 +84,7 @@ impl Link {
     /// Makes the lanes take turns, if this link crosses a network. This is for a link that carries both lanes.
     pub fn interleave_lanes(&mut self) {
         if let LinkSocket::Tls(tls) = &self.socket_kind {
-            socket::limit_unsent(&tls.socket, FRAGMENT_BYTES);
+            socket::limit_unsent(&tls.socket);
             self.writer.interleave_lanes();
         }
     }

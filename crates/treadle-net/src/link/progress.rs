@@ -7,7 +7,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
 use rustix::net::sockopt;
-use treadle_core::protocol::link_quality::LinkSample;
+use treadle_core::protocol::link_quality::{DriverLinkSample, LinkSample, Segments};
 
 /// A path is measured again once it has had data waiting for this long, and has lost none. A link that has recovered
 /// must be back at full speed well within the five seconds that are promised.
@@ -64,6 +64,45 @@ impl ProgressMeter {
             // the packet again.
             is_timing_out: info.tcpi_retransmits > 0 || info.tcpi_probes > 0,
             has_backlog: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+        })
+    }
+}
+
+/// Measures both directions of a remote driver's link.
+#[derive(Debug, Default)]
+pub(crate) struct DriverLinkMeter {
+    sending: ProgressMeter,
+    received_bytes: u64,
+    received_segments: u32,
+    out_of_order_segments: u32,
+    delivered_segments: u32,
+}
+
+impl DriverLinkMeter {
+    /// Works like [`ProgressMeter::sample`]. The counters that an older kernel lacks stay at zero.
+    pub fn sample(&mut self, socket: BorrowedFd<'_>, period: Duration) -> Option<DriverLinkSample> {
+        let (sending, (info, _)) = (self.sending.sample(socket, period)?, tcp_info(socket)?);
+        let growth = |counter: &mut u32, now: u32| now.wrapping_sub(mem::replace(counter, now));
+        // A lost acknowledgement makes one round trip very long, which raises the deviation too. A queue makes all of them long.
+        let round_trip = Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_rttvar / 2).into());
+        let received_bytes = info.tcpi_bytes_received;
+        let has_delivered = growth(&mut self.delivered_segments, info.tcpi_delivered) > 0;
+        Some(DriverLinkSample {
+            period,
+            bytes: sending.delivered_bytes
+                + received_bytes.saturating_sub(mem::replace(&mut self.received_bytes, received_bytes)),
+            sent: Segments { all: sending.sent_segments, after_a_loss: sending.retransmitted_segments, round_trip },
+            received: Segments {
+                all: growth(&mut self.received_segments, info.tcpi_data_segs_in),
+                after_a_loss: growth(&mut self.out_of_order_segments, info.tcpi_rcv_ooopack),
+                // The kernel times only full-size segments as they arrive.
+                round_trip: match Duration::from_micros(info.tcpi_rcv_rtt.into()) {
+                    Duration::ZERO => round_trip,
+                    timed => timed,
+                },
+            },
+            shortest_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+            has_delivered_past_a_gap: has_delivered && info.tcpi_sacked > 0,
         })
     }
 }

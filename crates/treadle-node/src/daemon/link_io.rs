@@ -10,7 +10,7 @@ use rustix::net::{Shutdown, shutdown};
 use tokio::sync::mpsc;
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::Frame;
-use treadle_core::protocol::ids::{Endpoint, OwnerId};
+use treadle_core::protocol::ids::Endpoint;
 use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 use treadle_net::{Error, Link};
 
@@ -59,9 +59,9 @@ pub struct LinkIo {
     endpoint: Endpoint,
     inbox: Inbox,
     received: Vec<Frame>,
-    /// Set when the core must be told that this driver is partway through sending a frame. `mid_frame_at` is when the
-    /// core was last told so.
-    mid_frame: Option<OwnerId>,
+    /// Set when the core must be told that this driver or node is partway through sending a frame. `mid_frame_at` is when
+    /// the core was last told so.
+    mid_frame: Option<Event>,
     mid_frame_at: Instant,
     /// Only a link that sends frames to another node or to a driver has a sampler. `sample` is a sample that the core
     /// has not yet been given.
@@ -117,8 +117,8 @@ impl LinkIo {
             if !self.received.is_empty() {
                 self.inbox.send_with(|| Input::Frames(self.endpoint, mem::take(&mut self.received))).await;
             }
-            if let Some(driver) = self.mid_frame.take() {
-                self.inbox.send(Event::MidFrame(driver)).await;
+            if let Some(mid_frame) = self.mid_frame.take() {
+                self.inbox.send(mid_frame).await;
             }
             if let Some(sample) = self.sample.take() {
                 self.inbox.send(sample).await;
@@ -211,12 +211,12 @@ impl LinkIo {
                 tracing::warn!(endpoint = ?self.endpoint, %error, "closing a link");
             }
             self.ending = Some(Err(self.send_failure.take().unwrap_or(error)));
-        } else if let Endpoint::Owner(owner) = self.endpoint
-            && owner.is_driver()
-            && self.link.is_mid_frame()
-            && self.mid_frame_at.elapsed() >= HEARTBEAT_INTERVAL
-        {
-            (self.mid_frame, self.mid_frame_at) = (Some(owner), Instant::now());
+        } else if self.link.is_mid_frame() && self.mid_frame_at.elapsed() >= HEARTBEAT_INTERVAL {
+            self.mid_frame_at = Instant::now();
+            self.mid_frame = match self.endpoint {
+                Endpoint::Owner(owner) => owner.is_driver().then_some(Event::MidFrame(owner)),
+                Endpoint::Node(node) => Some(Event::TransferProgress(node)),
+            };
         }
         true
     }

@@ -1,8 +1,8 @@
 //! Decides when the progress of a link is sampled, and which samples the core is given.
 //!
 //! A link is sampled only while it has data to deliver. The core is given bad samples, and all samples while a test
-//! transfer is under way, so a healthy link never wakes the core loop. A driver's link is sampled only so that its
-//! meter can make the kernel measure the path again.
+//! transfer is under way. Otherwise it hears only of a long transfer's progress. A driver's link is sampled only so that
+//! its meter can make the kernel measure the path again.
 
 use std::os::fd::AsFd;
 use std::pin::Pin;
@@ -55,8 +55,10 @@ impl LinkSampler {
             if sample.has_backlog {
                 self.start_period();
             }
-            if is_wanted && let Some((node, lane)) = self.peer {
-                return Poll::Ready(Event::LinkSample { node, lane, sample });
+            match self.peer {
+                Some((node, lane)) if is_wanted => return Poll::Ready(Event::LinkSample { node, lane, sample }),
+                Some((node, _)) if sample.shows_progress() => return Poll::Ready(Event::TransferProgress(node)),
+                _ => {}
             }
         }
         Poll::Pending

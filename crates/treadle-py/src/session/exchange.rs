@@ -79,6 +79,9 @@ impl Session {
         if must_exit_here {
             state.owner.leave();
         }
+        while let Some(sample) = outbound.take_sample() {
+            state.owner.link_sampled(now, sample);
+        }
         let due = state.owner.poll(now, &mut effects);
         let woken: Vec<_> = effects.iter().filter_map(|effect| state.record_effect(effect)).collect();
         let woken: Vec<_> = woken.into_iter().flat_map(|key| state.blocked_threads.take(key)).collect();

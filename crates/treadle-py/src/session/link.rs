@@ -17,6 +17,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{self, EventfdFlags, PollFd, PollFlags};
 use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::link_quality::DriverLinkSample;
 use treadle_net::{Receiver, Sender, Spin};
 
 use crate::clock::{self, Alarm};
@@ -46,7 +47,6 @@ pub struct Link {
 pub struct Outbound {
     sender: Sender,
     /// Whether a write has failed or the link has been closed, after which frames are dropped.
-    /// Whether a leader is watching the socket.
     failed: bool,
 }
 
@@ -55,12 +55,17 @@ pub struct Outbound {
 struct Registration {
     /// `None` while the link is broken.
     socket: Option<Arc<UnixStream>>,
+    /// Whether a leader is watching the socket.
     has_leader: bool,
     /// Whether the socket has refused some of the queued bytes, so that the background thread must wait to write them.
     is_write_blocked: bool,
 }
 
 impl Outbound {
+    pub fn take_sample(&mut self) -> Option<DriverLinkSample> {
+        self.sender.take_sample()
+    }
+
     /// Queues a frame to be written. Returns false if the link is broken, in which case the frame is dropped.
     pub fn queue(&mut self, frame: &Frame) -> bool {
         if !self.failed {

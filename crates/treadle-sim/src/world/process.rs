@@ -10,10 +10,11 @@ use treadle_core::owner::{Effect, Owner, Permit, Status};
 use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use treadle_core::protocol::link_quality::{DriverLinkSample, Segments};
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::task::Job;
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
+use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, LINK_SAMPLE_PERIOD};
 
 use super::links::Wire;
 use super::topology::Drops;
@@ -37,6 +38,7 @@ pub struct Process {
     polls: u64,
     /// When a frame last reached this process. The process knows of no node that started later.
     heard_at: Time,
+    link_sampled_at: Time,
     /// A driver can make no new link before this time.
     pub offline_until: Time,
 }
@@ -87,6 +89,7 @@ impl World {
             moves: 0,
             polls: 0,
             heard_at: self.now(),
+            link_sampled_at: Time(0),
             offline_until: Time(0),
         };
         self.processes.insert(id, process);
@@ -121,10 +124,11 @@ impl World {
     /// its effects.
     pub(super) fn owner_turn(&mut self, id: OwnerId) {
         let now = self.now();
-        let Some(process) = self.processes.get_mut(&id) else { return };
-        if !process.wake_timer.fires(now) {
+        if !self.processes.get_mut(&id).is_some_and(|process| process.wake_timer.fires(now)) {
             return;
         }
+        self.sample_lossy_link(id);
+        let process = self.processes.get_mut(&id).expect("it is taking its turn");
         let Process { owner, permit, python, inbox, polls, .. } = process;
         let local = now + self.topology.uptime(process.site);
         let batch = Self::draw_batch(&mut self.rng, inbox.len());
@@ -160,6 +164,23 @@ impl World {
         self.check_nothing_was_freed_early(id);
         if self.oracle.stats.steps > steps_before {
             self.maybe_schedule_fault();
+        }
+    }
+
+    /// Tells a driver what its kernel would count, while its link loses packets at random.
+    fn sample_lossy_link(&mut self, id: OwnerId) {
+        let (now, process) = (self.now(), &self.processes[&id]);
+        let (here, there) = (process.site, self.site_of(process.owner.node().id.into()));
+        let drops = |from, to| self.topology.drops(Drops::RandomPackets, now, from, to);
+        if here != there
+            && now - process.link_sampled_at >= LINK_SAMPLE_PERIOD
+            && (drops(here, there) || drops(there, here))
+        {
+            let sent = Segments { all: 3, after_a_loss: 1, round_trip: Duration::ZERO };
+            let process = self.processes.get_mut(&id).expect("it was just seen");
+            process.link_sampled_at = now;
+            let sample = DriverLinkSample { period: LINK_SAMPLE_PERIOD, sent, ..DriverLinkSample::default() };
+            process.owner.link_sampled(now + self.topology.uptime(here), sample);
         }
     }
 

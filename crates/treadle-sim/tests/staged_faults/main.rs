@@ -8,6 +8,7 @@ mod damaged_replicas;
 mod deadlines;
 mod dying_workers;
 mod hours_of_silence;
+mod lossy_driver_links;
 mod overlapping_faults;
 mod partitions;
 mod passing_errors;

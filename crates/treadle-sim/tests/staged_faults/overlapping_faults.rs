@@ -220,10 +220,7 @@ fn a_driver_does_not_cross_a_partition_because_its_link_is_silent_for_a_few_seco
     assert!(cluster.requests_to_move > 0);
 }
 
-/// This is a known issue. A driver's link is judged by its health reports alone, which under heavy packet loss can keep
-/// arriving while a message waits for much longer than the promised limit.
 #[test]
-#[should_panic(expected = "nothing was found")]
 fn a_request_to_a_driver_whose_link_delivers_nothing_but_health_reports_fails_in_time() {
     let mut cluster = Cluster::start(2);
     let driver = cluster.driver;

@@ -95,7 +95,7 @@ impl Expiry {
     /// node that is catching up knows of it if this node falls silent.
     pub fn changed_states_of_local_drivers(ctx: &Context, peers: &Peers) -> Vec<DriverState> {
         let changed_state = |(owner, moves)| {
-            let is_silent = peers.health(ctx, owner) >= Health::GivenUp;
+            let is_silent = peers.health(ctx, owner) >= Health::GivenUp && !peers.detector.is_heard(ctx.now(), owner);
             let status = if is_silent { DriverStatus::SilentAt(ctx.me()) } else { DriverStatus::At(ctx.me()) };
             let known = peers.membership.driver_state(owner);
             let incarnation = known.map_or(0, |known| known.incarnation) + 1;

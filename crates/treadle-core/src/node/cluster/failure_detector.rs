@@ -6,7 +6,8 @@
 //! The detector guarantees three things:
 //!
 //! - An endpoint is `GivenUp` exactly `GIVE_UP_AFTER` after its last round trip over the route that messages take.
-//!   Nothing extends that time. Only a round trip counts, so both sides notice a partition in either direction.
+//!   Nothing extends that time. Only a round trip counts, so both sides notice a partition in either direction. A
+//!   heartbeat counts as one only while a transfer over that route is making progress.
 //! - An endpoint is `Suspect` sooner, which is only a reason to steer work elsewhere. Heartbeats, a relay's heartbeats
 //!   and poor local health all delay suspicion, but never beyond `SUSPECT_AT_THE_LATEST`.
 //! - Silence never makes an endpoint `Dead`. A silent endpoint stays watched until it answers or the caller forgets it.
@@ -315,6 +316,27 @@ impl FailureDetector {
         }
     }
 
+    pub fn set_link_lossy(&mut self, now: Time, process: OwnerId, is_lossy: bool) {
+        self.local_processes.set_link_lossy(now, process, is_lossy);
+    }
+
+    /// Call this when one of this node's drivers has answered a message that was sent at this time.
+    pub fn echoed(&mut self, now: Time, driver: OwnerId, sent_at: Time) {
+        self.local_processes.echoed(driver, sent_at);
+        self.round_trip(now, driver.into());
+    }
+
+    /// On a slow link a probe can wait behind data for longer than any limit. A stream moves only while both machines hear
+    /// each other, and a node answers heartbeats only while it runs, so the two together count as a round trip. They say
+    /// nothing of the node's processes.
+    pub fn transfer_progressed(&mut self, now: Time, node: NodeId) {
+        let is_direct = |it: &&WatchedNode| it.relay.is_none() && !it.is_on_fallback_path && !it.refused;
+        let heartbeat_at = self.nodes.get(&node).filter(is_direct).and_then(|watched| watched.heartbeat_at);
+        if let Some(at) = heartbeat_at {
+            self.update_node(now, node, |watched| watched.last_good = watched.last_good.max(at));
+        }
+    }
+
     pub fn heartbeat(&mut self, now: Time, node: NodeId) {
         self.update_node(now, node, |watched| watched.heartbeat_at = Some(now));
     }
@@ -408,6 +430,11 @@ impl FailureDetector {
     /// An endpoint that is not watched counts as healthy.
     pub fn health(&self, endpoint: Endpoint) -> Health {
         self.state(endpoint).map_or(Health::Healthy, |(health, _)| health)
+    }
+
+    /// Returns whether anything has lately come from one of this node's own processes, whatever its health.
+    pub fn is_heard(&self, now: Time, process: OwnerId) -> bool {
+        self.local_processes.is_heard(now, process)
     }
 
     /// Returns the time of the endpoint's last round trip, which may be up to `PROBE_EVERY` before the endpoint failed.

@@ -566,6 +566,21 @@ impl Cluster {
         self.peers.detector.round_trip(ctx.now(), endpoint);
     }
 
+    pub fn set_link_lossy(&mut self, ctx: &mut Context, process: OwnerId, is_lossy: bool) {
+        self.peers.detector.set_link_lossy(ctx.now(), process, is_lossy);
+        if is_lossy {
+            ctx.send_to_owner(process, NodeToOwner::Echo(ctx.now()));
+        }
+    }
+
+    pub fn on_echoed(&mut self, ctx: &Context, driver: OwnerId, sent_at: Time) {
+        self.peers.detector.echoed(ctx.now(), driver, sent_at);
+    }
+
+    pub fn on_transfer_progress(&mut self, ctx: &Context, node: NodeId) {
+        self.peers.detector.transfer_progressed(ctx.now(), node);
+    }
+
     pub fn on_heartbeats(&mut self, ctx: &Context, round_trips: Vec<(NodeId, Duration)>) {
         for (node, round_trip) in round_trips {
             self.peers.detector.heartbeat(ctx.now(), node);
@@ -622,7 +637,13 @@ impl Cluster {
     /// Judges every watched endpoint, pings local processes, and returns the probes that the router must send.
     pub fn run_failure_detector(&mut self, ctx: &mut Context, is_idle_worker: impl Fn(OwnerId) -> bool) -> Vec<Probe> {
         let due = self.peers.detector.tick(ctx.now(), ctx.real_now(), is_idle_worker);
-        due.pings.into_iter().for_each(|owner| self.peers.processes.send(ctx, owner, Frame::Ping));
+        for owner in due.pings {
+            if !owner.is_driver() {
+                self.peers.processes.send(ctx, owner, Frame::Ping);
+            } else if self.peers.processes.is_attached(owner) {
+                ctx.transport.probe(ctx.now(), owner.into());
+            }
+        }
         due.probes
             .into_iter()
             .map(|(to, owners)| Probe { from: ctx.me(), to, body: ProbeBody::Request(owners) })
@@ -717,6 +738,9 @@ impl Cluster {
 impl Cluster {
     pub fn on_link_sample(&mut self, ctx: &Context, node: NodeId, lane: Lane, sample: &LinkSample) {
         if self.peers.is_addressable(ctx, node) {
+            if sample.shows_progress() && !sample.is_bad() {
+                self.on_transfer_progress(ctx, node);
+            }
             self.peers.transfer_monitor.on_sample(ctx.now(), node, lane, sample);
             self.send_due_link_tests(ctx);
         }

@@ -16,7 +16,7 @@ use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, SMALL_READ_DEADLINE};
+use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, LOSS_DEADLINE, SMALL_READ_DEADLINE};
 use crate::protocol::wire::Blobs;
 
 /// A read within both of these limits takes a few seconds at most on any link that works.
@@ -29,6 +29,9 @@ pub(super) struct Gets {
     unanswered: Map<OperationId, Get>,
     /// The reads that the node has been asked for. An entry lasts until the node answers, even if its caller has gone.
     reads: Map<RequestId, Read>,
+    /// The reads that go on although their gets were overdue, each with the objects that it is reading. A get that is tried
+    /// again takes its read over, so that a value of any size can still cross a bad link.
+    overdue_reads: Map<RequestId, Vec<ObjectId>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +56,7 @@ struct Get {
     unfired_watchers: usize,
     state: GetState,
     outage: Outage,
+    began_at: Time,
 }
 
 #[derive(Debug)]
@@ -122,6 +126,13 @@ impl Get {
         Some(self.first_being_read()?.0)
     }
 
+    /// Returns the object to report as lost, if the get is reading over a link that has long been lossy, and is overdue.
+    fn check_read_under_loss(&self, ctx: &Context) -> Option<ObjectId> {
+        ctx.cluster().link_lossy_for().filter(|&duration| duration >= LOSS_DEADLINE)?;
+        let (object, _) = self.first_being_read()?;
+        (ctx.now() - self.began_at >= SMALL_READ_DEADLINE).then_some(object)
+    }
+
     fn is_reading_more_than(&self, objects: &Objects, bytes: u64) -> bool {
         let stored = self.spans.iter().filter_map(|span| objects.get(span.record)?.locations());
         matches!(self.state, GetState::Reading { .. })
@@ -131,9 +142,14 @@ impl Get {
 
     /// The first object that the node has been asked for, and when it was asked.
     fn first_being_read(&self) -> Option<(ObjectId, Time)> {
-        let GetState::Reading { pieces, since, .. } = &self.state else { return None };
-        let position = pieces.iter().position(Bytes::is_empty)?;
-        Some((self.spans.iter().flat_map(|span| span.objects()).nth(position)?, *since))
+        let GetState::Reading { since, .. } = self.state else { return None };
+        Some((self.being_read().next()?, since))
+    }
+
+    fn being_read(&self) -> impl Iterator<Item = ObjectId> {
+        let pieces = if let GetState::Reading { pieces, .. } = &self.state { &pieces[..] } else { &[] };
+        let objects = self.spans.iter().flat_map(|span| span.objects());
+        objects.zip(pieces).filter(|(_, piece)| piece.is_empty()).map(|(object, _)| object)
     }
 }
 
@@ -184,7 +200,14 @@ impl Gets {
             step => step,
         };
         let (operation, verify, outage) = (ctx.open_operation(), retry.is_some(), retry.unwrap_or_default());
-        let get = Get { spans: spans.to_vec(), verify, unfired_watchers: 0, state: GetState::Waiting, outage };
+        let get = Get {
+            spans: spans.to_vec(),
+            verify,
+            unfired_watchers: 0,
+            state: GetState::Waiting,
+            outage,
+            began_at: ctx.now(),
+        };
         self.unanswered.insert(operation, get);
         self.take_step(ctx, objects, operation, step);
         Step::Pending(operation)
@@ -202,7 +225,7 @@ impl Gets {
     }
 
     pub fn is_read_wanted(&self, ctx: &Context, id: RequestId) -> bool {
-        self.reads.get(&id).is_some_and(|read| ctx.is_open(read.operation))
+        self.reads.get(&id).is_some_and(|read| ctx.is_open(read.operation)) || self.overdue_reads.contains_key(&id)
     }
 
     pub fn oldest_read(&self) -> Option<Time> {
@@ -253,11 +276,14 @@ impl Gets {
                 spans.into_iter().for_each(|span| objects.watch(ctx, span.record, Watcher::Operation(operation, 1)));
             }
             NextStep::Read(pieces, wanted) => {
-                let id = ctx.new_request();
+                let earlier = self.overdue_reads.extract_if(|_, objects| !get.verify && *objects == wanted).next();
+                let id = earlier.map(|(id, _)| id).unwrap_or_else(|| {
+                    let (id, input_indices) = (ctx.new_request(), InputIndices::of(wanted.iter().map(|it| it.index)));
+                    let sources = Sources(wanted.iter().map(|it| (it.record, objects.outcome_of(it.record))).collect());
+                    ctx.send_to_own_node(OwnerToNode::Read { id, sources, input_indices, verify: get.verify });
+                    id
+                });
                 get.state = GetState::Reading { id, pieces, since: ctx.now() };
-                let input_indices = InputIndices::of(wanted.iter().map(|object| object.index));
-                let sources = Sources(wanted.iter().map(|it| (it.record, objects.outcome_of(it.record))).collect());
-                ctx.send_to_own_node(OwnerToNode::Read { id, sources, input_indices, verify: get.verify });
                 self.reads.insert(id, Read { operation, inputs_of: None });
                 if ctx.has_no_node() {
                     self.answer(ctx, operation, lost_answer(wanted[0], Loss::Unreachable));
@@ -273,6 +299,7 @@ impl Gets {
         id: RequestId,
         result: Result<Blobs, ReadMiss>,
     ) -> Option<RereadResult> {
+        self.overdue_reads.remove(&id);
         let Read { operation, inputs_of } = self.reads.remove(&id)?;
         if let Some(task) = inputs_of {
             let unreadable = result.as_ref().err().map(|miss| miss.object);
@@ -315,16 +342,21 @@ impl Gets {
         waiting.for_each(|get| get.count_wait(ctx, objects));
     }
 
-    /// A large read may take any time on a slow link, and so may the reads that are queued behind it.
+    /// A large read may take any time on a link that is only slow, and so may the reads that are queued behind it.
     pub fn fail_overdue_reads(&mut self, ctx: &mut Context, objects: &Objects) {
         let check = |(&operation, get): (&OperationId, &mut Get)| Some((operation, get.check_read(ctx)?));
-        let overdue: Vec<_> = self.unanswered.iter_mut().filter_map(check).collect();
+        let mut overdue: Vec<_> = self.unanswered.iter_mut().filter_map(check).collect();
         let bytes = if ctx.cluster().is_link_lagging() { BYTES_WITHIN_DEADLINE } else { SMALL_READ_BYTES };
-        if overdue.is_empty() || self.unanswered.values().any(|get| get.is_reading_more_than(objects, bytes)) {
-            return;
+        if !overdue.is_empty() && self.unanswered.values().any(|get| get.is_reading_more_than(objects, bytes)) {
+            overdue.clear();
         }
+        let check = |(&operation, get): (&OperationId, &Get)| Some((operation, get.check_read_under_loss(ctx)?));
+        overdue.extend(self.unanswered.iter().filter_map(check));
         for (operation, object) in overdue {
-            self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
+            if let Some(get @ Get { state: GetState::Reading { id, .. }, .. }) = self.unanswered.get(&operation) {
+                self.overdue_reads.insert(*id, get.being_read().collect());
+                self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
+            }
         }
     }
 
@@ -344,6 +376,7 @@ impl Gets {
     /// Repeats every read at a driver's new node. An abandoned read counts as a miss. Otherwise a driver whose own machine
     /// loses packets could move from node to node for ever, and begin its wait again each time.
     pub fn read_again(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.overdue_reads.clear();
         for Read { operation, .. } in mem::take(&mut self.reads).into_values() {
             let Some(get) = self.unanswered.get_mut(&operation) else { continue };
             let abandoned = get.first_being_read();

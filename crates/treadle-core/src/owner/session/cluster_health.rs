@@ -41,6 +41,7 @@ pub struct ClusterHealth {
     /// Since when this process's node has owed it an answer.
     own_node_silent_since: Option<Time>,
     lag: Lag,
+    link_lossy_for: Option<Duration>,
     member_states: Map<NodeId, MemberState>,
     has_membership: bool,
     /// A driver that has moved may know of nodes that its present node has never heard of.
@@ -73,6 +74,7 @@ impl ClusterHealth {
             own_node_health: Health::Healthy,
             own_node_silent_since: None,
             lag: Lag::None,
+            link_lossy_for: None,
             has_membership: false,
             has_moved: false,
             unhealthy: Map::default(),
@@ -202,6 +204,15 @@ impl ClusterHealth {
     /// Whether a remote driver's round trips to its node take too long for promise 4, although bytes may be arriving.
     pub fn is_link_lagging(&self) -> bool {
         self.lag != Lag::None
+    }
+
+    /// For how long packet loss has nearly stopped a remote driver's link, if it is doing so now.
+    pub fn link_lossy_for(&self) -> Option<Duration> {
+        self.link_lossy_for
+    }
+
+    pub(super) fn set_link_lossy_for(&mut self, duration: Option<Duration>) {
+        self.link_lossy_for = duration;
     }
 
     pub(super) fn lag(&self) -> Lag {

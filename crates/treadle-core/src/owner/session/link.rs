@@ -25,6 +25,8 @@ pub(super) struct Link {
     is_broken: bool,
     /// Whether the node was degraded when it last asked its drivers to move.
     is_node_degraded: bool,
+    /// Whether the node's latest health report says that the node has given up on this process.
+    is_given_up_on: bool,
     /// The cluster has ended this driver's job, so no node will accept the driver.
     has_job_ended: bool,
     /// The driver has asked for its job to end.
@@ -58,12 +60,18 @@ impl Link {
     }
 
     /// Bytes that arrive show that the link is alive, but not that they are recent, since a proxy may have buffered them.
-    pub fn lag(&self, now: Time) -> Lag {
+    /// Health reports also overtake other messages, so on a lossy link the node times those, and gives up on the driver.
+    pub fn lag(&self, now: Time, is_lossy: bool) -> Lag {
         match self.round_trips.front().filter(|&&sent_at| now - sent_at >= GIVE_UP_AFTER) {
+            _ if is_lossy && self.is_given_up_on => Lag::Unexplained,
             None => Lag::None,
-            Some(_) if now - self.lag_excused_until < GIVE_UP_AFTER => Lag::BehindUpload,
+            Some(_) if !is_lossy && now - self.lag_excused_until < GIVE_UP_AFTER => Lag::BehindUpload,
             Some(_) => Lag::Unexplained,
         }
+    }
+
+    pub fn set_given_up_on(&mut self, is_given_up_on: bool) {
+        self.is_given_up_on = is_given_up_on;
     }
 
     pub fn begin_round_trip(&mut self, now: Time) {

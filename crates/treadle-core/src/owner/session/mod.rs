@@ -23,6 +23,7 @@ mod inbound;
 mod link;
 mod operations;
 mod outbox;
+mod packet_loss;
 #[cfg(test)]
 mod testing;
 #[cfg(test)]
@@ -37,10 +38,12 @@ pub use self::inbound::Inbound;
 use self::inbound::InboundQueue;
 use self::link::{Lag, Link};
 pub use self::outbox::OutgoingTask;
+use self::packet_loss::PacketLoss;
 use super::types::Effect;
 use crate::Set;
 use crate::protocol::frame::{Frame, HealthReport, Packet};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::link_quality::DriverLinkSample;
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::message::{Message, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::Job;
@@ -50,13 +53,19 @@ use crate::protocol::wire::Blob;
 #[derive(Debug)]
 pub struct Session {
     link: Link,
+    packet_loss: PacketLoss,
     failover: Failover,
     inbound: InboundQueue,
 }
 
 impl Session {
     pub fn new(node: Arc<Member>) -> Self {
-        Self { link: Link::default(), failover: Failover::new(node), inbound: InboundQueue::default() }
+        Self {
+            link: Link::default(),
+            packet_loss: PacketLoss::default(),
+            failover: Failover::new(node),
+            inbound: InboundQueue::default(),
+        }
     }
 
     pub fn advance_clock(&mut self, ctx: &mut Context, now: Time) {
@@ -141,6 +150,8 @@ impl Session {
 
     /// Replaces the list of unhealthy endpoints. Returns the endpoints whose health has changed.
     pub fn set_unhealthy(&mut self, ctx: &mut Context, report: HealthReport) -> Vec<Endpoint> {
+        self.link
+            .set_given_up_on(report.iter().any(|it| it.endpoint == ctx.id().into() && it.health == Health::GivenUp));
         let changed = ctx.cluster.set_unhealthy(ctx.now, report);
         for &recovered in changed.iter().filter(|&&endpoint| !ctx.cluster.is_reported_unhealthy(endpoint)) {
             ctx.outbox.transport_mut().forget_probes(recovered);
@@ -183,9 +194,26 @@ impl Session {
         }
     }
 
+    /// While TCP repairs a loss, no byte behind the gap reaches either process, although the link may be working at full
+    /// speed. On a slow link that takes seconds, and a move would only begin the transfer again.
+    pub fn on_link_sampled(&mut self, ctx: &mut Context, sample: DriverLinkSample) {
+        self.packet_loss.add(ctx.now, sample);
+        if sample.received.after_a_loss > 0 {
+            self.on_sign_of_life(ctx, true);
+            self.acknowledge_bytes(ctx, false);
+        } else if sample.has_delivered_past_a_gap {
+            // The kernel of a node that is paused takes in bytes too.
+            self.on_sign_of_life(ctx, false);
+        }
+    }
+
+    fn lag(&self, now: Time) -> Lag {
+        self.link.lag(now, self.packet_loss.lossy_for(now).is_some())
+    }
+
     pub fn on_watch_request_answered(&mut self, ctx: &mut Context) {
         self.link.end_round_trip();
-        if self.link.lag(ctx.now) == Lag::None {
+        if self.lag(ctx.now) == Lag::None {
             ctx.cluster.set_lag(Lag::None);
         }
     }
@@ -244,7 +272,11 @@ impl Session {
     pub fn tick(&mut self, ctx: &mut Context) -> bool {
         ctx.cluster.tick(ctx.now);
         self.judge_link(ctx);
-        ctx.cluster.set_lag(self.link.lag(ctx.now));
+        ctx.cluster.set_lag(self.lag(ctx.now));
+        if self.link.health(ctx.now) != Health::Healthy {
+            self.packet_loss.on_silence(ctx.now);
+        }
+        ctx.cluster.set_link_lossy_for(self.packet_loss.lossy_for(ctx.now));
         self.link.is_watch_request_due(ctx.now)
     }
 
@@ -270,7 +302,9 @@ impl Session {
             if ctx.is_remote {
                 self.link.begin_round_trip(ctx.now);
             }
-            ctx.emit(Effect::Send(Frame::WatchRequest { watching: watching.into_iter().collect() }));
+            let (watching, is_link_lossy) =
+                (watching.into_iter().collect(), self.packet_loss.lossy_for(ctx.now).is_some());
+            ctx.emit(Effect::Send(Frame::WatchRequest { watching, is_link_lossy }));
         }
     }
 

@@ -103,6 +103,8 @@ pub enum NodeToOwner {
     /// To a driver, before its first `Membership`: says that this node has no more drivers than CPUs, so the driver
     /// should start its tasks here.
     PreferLocalNode,
+    /// To a driver whose link is lossy, to find out how long messages wait. It has the node's time. Answered by `Echoed`.
+    Echo(Time),
     /// Answers `SubscribeToMembership`, first with every node's state and then with the states that have changed.
     Membership(Vec<MemberState>),
     /// Answers `Demand`, with the nodes that the process's job is to work on.

@@ -117,6 +117,8 @@ pub enum OwnerToNode {
     /// From a driver: names a node that it knew earlier, and whose address another node now has. If every node has been
     /// restarted, only the driver remembers the old one, and no node would otherwise prove it dead.
     RecallMember(Arc<Member>),
+    /// Answers `Echo`.
+    Echoed(Time),
     /// Says how much of the cluster the process could use. Answered by `NodeSet`, at once and whenever the set changes,
     /// until the demand is withdrawn.
     Demand(super::Demand),

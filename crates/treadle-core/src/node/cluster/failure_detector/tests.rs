@@ -188,3 +188,19 @@ fn a_process_that_froze_with_its_node_is_not_counted_afresh_when_only_the_node_w
     fixture.frozen = Some((driver, woke_at));
     assert!(fixture.time_until(driver, Health::GivenUp) <= PROBE_EVERY);
 }
+
+#[test]
+fn a_transfer_that_holds_up_the_probes_keeps_a_node_healthy_only_while_the_node_answers_heartbeats() {
+    let mut fixture = Fixture::watching([node(1).into()]);
+    let transfer_for = |fixture: &mut Fixture, duration: Duration| {
+        for _ in 0..duration.as_micros() / TICK.as_micros() {
+            fixture.detector.transfer_progressed(fixture.now, node(1));
+            fixture.run_for(TICK);
+        }
+        fixture.detector.health(node(1).into())
+    };
+    fixture.replying.clear();
+    assert_eq!(transfer_for(&mut fixture, 4 * GIVE_UP_AFTER), Health::Healthy);
+    fixture.sending_heartbeats.clear();
+    assert_eq!(transfer_for(&mut fixture, GIVE_UP_AFTER), Health::GivenUp);
+}

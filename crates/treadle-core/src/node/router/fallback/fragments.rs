@@ -139,14 +139,16 @@ mod tests {
     use crate::protocol::frame::Packet;
     use crate::protocol::message::{FetchStatus, Message, NodeToNode, RequestId};
 
-    const SENDER: NodeId = NodeId::from_bits(1);
+    fn sender() -> NodeId {
+        NodeId::from_bits(1)
+    }
 
     fn frame() -> RoutedFrame {
         let piece = |len: usize| (0..len).map(|at| (at % 251) as u8).collect();
         let pieces =
             Blobs([0, 5, 3 * FRAGMENT_BYTES + 1, 9000, FRAGMENT_BYTES, 2 * FRAGMENT_BYTES, 7].map(piece).into());
         let message = Message::NodeToNode(NodeToNode::Fetched { id: RequestId(0), pieces, status: FetchStatus::Whole });
-        let (from, to, messages) = (SENDER.into(), SENDER.into(), Some(Arc::new(vec![message])));
+        let (from, to, messages) = (sender().into(), sender().into(), Some(Arc::new(vec![message])));
         let flags = Default::default();
         RoutedFrame::Packet(Packet { from, to, lane: Lane::Bulk, sequence: 0, acknowledged: 0, flags, messages })
     }
@@ -154,7 +156,7 @@ mod tests {
     /// Returns how many frames the fragments make. Each must be exact.
     fn joined(reassembly: &mut Reassembly, fragments: impl IntoIterator<Item = Fragment>) -> usize {
         let over_a_link = |fragment| wire::from_bytes(&wire::to_bytes(&fragment)).unwrap();
-        let frames = fragments.into_iter().filter_map(|it| reassembly.add(Time(0), SENDER, over_a_link(it)));
+        let frames = fragments.into_iter().filter_map(|it| reassembly.add(Time(0), sender(), over_a_link(it)));
         frames.inspect(|joined| assert!(wire::to_bytes(joined) == wire::to_bytes(&frame()))).count()
     }
 

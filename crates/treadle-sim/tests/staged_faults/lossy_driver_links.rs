@@ -1,0 +1,91 @@
+//! A remote driver's kernel reports heavy packet loss, while health reports still get through.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use treadle_core::owner::Answer;
+use treadle_core::protocol::frame::{Frame, Lane, Packet};
+use treadle_core::protocol::ids::OwnerId;
+use treadle_core::protocol::link_quality::{DriverLinkSample, Segments};
+use treadle_core::protocol::message::{Message, OwnerToNode};
+use treadle_core::protocol::timing::{FORGET_AFTER, LINK_SAMPLE_PERIOD, PROMISED_LIMIT};
+
+use crate::cluster::{Cluster, Get, SMALL, seconds};
+
+const HUGE: usize = 9 << 20;
+
+fn cluster_with_remote_driver() -> Cluster {
+    let mut cluster = Cluster::start(2);
+    let driver = cluster.driver;
+    cluster.owner(driver).set_remote(true);
+    cluster
+}
+
+/// Runs the cluster while a frame trickles to the driver, and returns the get's answer if that comes within the time.
+fn trickle(cluster: &mut Cluster, get: &Get, lost_of_three: u32, duration: Duration) -> Option<Answer> {
+    let (driver, end) = (cluster.driver, cluster.now + duration);
+    let &Get::Waiting(reader, operation) = get else { panic!("the get must wait for the link") };
+    while cluster.now < end {
+        let (now, sent) = (cluster.now, Segments { all: 3, after_a_loss: lost_of_three, ..Segments::default() });
+        let sample = DriverLinkSample { period: LINK_SAMPLE_PERIOD, sent, ..DriverLinkSample::default() };
+        cluster.owner(driver).link_sampled(now, sample);
+        cluster.owner(driver).mid_frame(now);
+        cluster.run_for(LINK_SAMPLE_PERIOD);
+        if let Some(answer) = cluster.owner(reader).take_answer(operation) {
+            return Some(answer);
+        }
+    }
+    None
+}
+
+fn is_transient(answer: Option<Answer>) -> bool {
+    matches!(answer, Some(Answer::Failed(_, failure)) if failure.is_transient())
+}
+
+fn hold_up_packets_to(cluster: &mut Cluster, driver: OwnerId, lane: Lane) {
+    cluster.loses =
+        Box::new(move |_, to, frame| to == driver.into() && matches!(frame, Frame::Packet(it) if it.lane == lane));
+}
+
+#[test]
+fn a_large_read_waits_for_a_slow_link_but_fails_in_time_on_a_lossy_one_and_goes_on_when_it_is_tried_again() {
+    let mut cluster = cluster_with_remote_driver();
+    let driver = cluster.driver;
+    let object = cluster.put(driver, HUGE);
+    cluster.run_for(seconds(1));
+    hold_up_packets_to(&mut cluster, driver, Lane::Bulk);
+    let get = cluster.start_get(driver, object);
+    assert!(trickle(&mut cluster, &get, 0, 3 * PROMISED_LIMIT).is_none());
+    assert!(is_transient(trickle(&mut cluster, &get, 1, PROMISED_LIMIT)));
+
+    let is_read_again = Rc::new(Cell::new(false));
+    let seen = is_read_again.clone();
+    cluster.loses = Box::new(move |_, _, frame| {
+        if let Frame::Packet(Packet { messages: Some(messages), .. }) = frame {
+            seen.set(
+                seen.get() || messages.iter().any(|it| matches!(it, Message::OwnerToNode(OwnerToNode::Read { .. }))),
+            );
+        }
+        false
+    });
+    assert_eq!(cluster.get(driver, object), Ok(()));
+    assert!(!is_read_again.get());
+}
+
+#[test]
+fn a_workers_read_from_a_driver_on_a_lossy_link_fails_in_time_and_the_job_outlives_an_hour_of_that() {
+    let mut cluster = cluster_with_remote_driver();
+    let driver = cluster.driver;
+    let ((_, worker), object) = (cluster.start_task(driver, 1), cluster.put(driver, SMALL));
+    hold_up_packets_to(&mut cluster, driver, Lane::Main);
+    cluster.owner(worker).acquire(&[object.span()], Default::default());
+    let get = cluster.start_get(worker, object);
+    assert!(trickle(&mut cluster, &get, 0, 3 * PROMISED_LIMIT).is_none());
+    assert!(is_transient(trickle(&mut cluster, &get, 1, PROMISED_LIMIT)));
+
+    trickle(&mut cluster, &get, 1, FORGET_AFTER + seconds(60));
+    cluster.heal();
+    trickle(&mut cluster, &get, 0, seconds(5));
+    assert_eq!(cluster.get(worker, object), Ok(()));
+}
