@@ -29,7 +29,7 @@ or strings takes several times as long to return. Arrays, tables, arguments and 
 with two equal strings no longer takes the fastest path.
 
 Members whose fingerprints are equal keep their own order. Those are instances that are alike for six links, or that
-differ only in an array.
+differ only in a large array.
 
 ## The test
 

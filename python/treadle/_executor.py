@@ -13,8 +13,7 @@ from treadle._native import ObjectRef
 from treadle._objects import futures
 from treadle._options import TaskOptions
 from treadle._remote import remote
-from treadle._serialization.imports import loads
-from treadle._serialization.pickling import dumps
+from treadle._serialization.pickling import Copied
 from treadle._session.cluster_info import cluster_resources
 from treadle.exceptions import RayError
 
@@ -22,23 +21,13 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-class _Copied:
-    """Wraps a value so that it is unpickled as a private copy. Code written for executors expects writable arrays."""
-
-    def __init__(self, value: object) -> None:
-        self._value = value
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return loads, (dumps(self._value),)
-
-
 def _by_value(argument: object) -> object:
-    return argument if isinstance(argument, ObjectRef) else _Copied(argument)
+    return argument if isinstance(argument, ObjectRef) else Copied(argument)
 
 
 @remote
 def _call(function: Callable[..., object], /, *args: object, **kwargs: object) -> object:
-    return _Copied(function(*args, **kwargs))
+    return Copied(function(*args, **kwargs))
 
 
 class _Future(futures.Future[T]):
@@ -96,7 +85,7 @@ class Executor(concurrent.futures.Executor):
             if not self._is_open:
                 raise RuntimeError("cannot schedule new futures after shutdown")
             named = {name: _by_value(argument) for name, argument in kwargs.items()}
-            future.follow(task.remote(_Copied(fn), *map(_by_value, args), **named))
+            future.follow(task.remote(Copied(fn), *map(_by_value, args), **named))
             self._unfinished[future] = None
         except BaseException:
             future.cancel()

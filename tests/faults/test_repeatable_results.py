@@ -22,6 +22,7 @@ if ON_RAY:
 
 from drills.waiters import PROMISE_S
 from support.fleets import connected_fleet
+from treadle._serialization.pickling import Copied
 
 NUMBERS = range(200)
 
@@ -33,6 +34,11 @@ class Tags(set):
 class Town:
     def __init__(self, number):
         self.name, self.neighbours = f"town {number}", set()
+
+
+class Point:
+    def __init__(self, number):
+        self.position = np.full(3, number)
 
 
 def towns():
@@ -111,6 +117,8 @@ def makers(row_class):
         "dates with None": lambda _: {(datetime.date.fromordinal(number + 1), None) for number in NUMBERS},
         "a subclass of set": lambda _: Tags((number, None) for number in NUMBERS),
         "a graph of instances": lambda _: towns(),
+        "instances that differ in an array": lambda _: {Point(number) for number in NUMBERS},
+        "an executor's result": lambda _: Copied({(number, None) for number in NUMBERS}),
         "a script's class": rows,
         "classes made by the task": lambda _: classes_made_by_the_task(),
         "a few equal strings": lambda is_first: equal_strings(4, is_first),
@@ -154,6 +162,16 @@ def test_the_sets_of_a_result_keep_their_members_their_sharing_and_their_cycles(
     assert type(tags) is Tags and tags == {1, None} and tags.note == "kept"
     assert len(town.neighbours) == 20 and all(other.neighbours == town.neighbours for other in town.neighbours)
     assert [*map(type, empty)] == [set, frozenset]
+
+
+@pytest.mark.usefixtures("job")
+def test_a_set_may_have_members_that_refuse_comparison():
+    def make():
+        import pandas as pd
+
+        return {pd.NA, pd.NaT, pd.Timestamp(1), np.float64(2), np.dtype(int), os, (pd.NA, "a")}
+
+    assert treadle.get(treadle.remote(make).remote()) == make()
 
 
 @pytest.mark.usefixtures("job")

@@ -144,6 +144,17 @@ def test_a_bags_groups_stay_whole_where_a_keys_order_depends_on_addresses(enable
     assert [len(members) for _, members in bag.groupby(frozenset).compute()] == [60] * 10
 
 
+@pytest.mark.parametrize("key", [frozenset, lambda members: (1, frozenset(members))], ids=["alone", "in a tuple"])
+def test_a_frames_equal_frozen_sets_are_shuffled_together(enabled, key):
+    """These members collide in a set's table, so equal sets list them in different orders."""
+    baskets = [key(order) for order in itertools.permutations([0, 8, 16, 24])] * 5
+    with dask.config.set({"dataframe.convert-string": False}):
+        frame = dd.from_pandas(pd.DataFrame({"row": range(len(baskets)), "name": "x"}, dtype=object), npartitions=12)
+        frame["basket"] = frame.row.map(lambda row: baskets[row], meta=("basket", object))
+        for columns in ("basket", ["name", "basket"]):
+            assert sorted(frame.shuffle(columns).map_partitions(len).compute()) == [0] * 11 + [len(baskets)]
+
+
 def test_a_join_is_three_tasks_for_each_partition_even_without_enabling(job):
     left, right = dd.from_pandas(sales(), npartitions=40), dd.from_pandas(sales(seed=1), npartitions=40)
     joined = left.merge(right, on="row")

@@ -41,6 +41,18 @@ def test_a_memmap_can_be_read_and_a_write_to_it_raises(parallel, tmp_path, items
         assert parallel(joblib.delayed(np.max)(array) for _ in range(2)) == [7, 7]
 
 
+@pytest.mark.parametrize("items", [4, 1 << 18])
+def test_a_write_to_a_frame_that_is_a_view_of_a_memmap_raises(parallel, tmp_path, items):
+    import pandas as pd
+
+    output = np.memmap(tmp_path / "file", dtype=int, shape=items, mode="w+")
+    output[:] = 7
+    for frame in (pd.DataFrame(output.reshape(-1, 1), copy=False), pd.Series(np.asarray(output), copy=False)):
+        with pytest.raises(ValueError, match="read-only"):
+            parallel(joblib.delayed(lambda rows, row: write(rows.iloc, row))(frame, row) for row in range(2))
+        assert parallel(joblib.delayed(np.max)(frame) for _ in range(2)) == [7, 7]
+
+
 def test_the_arrays_of_a_stream_are_freed_while_it_goes_on(parallel):
     made, alive_at_end = [], []
 

@@ -6,6 +6,7 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 |---|---|
 | `nodes` | The kinds of node that Treadle adds to Dask's graphs. |
 | `shuffle` | Makes Dask build a data frame's shuffle out of those nodes. |
+| `hashing` | Makes equal frozen sets go to the same partition of a shuffle. |
 | `pieces` | Cuts a partition into the pieces of a shuffle, and concatenates them again. |
 | `writers` | Finds the nodes that write files or arrays, and makes them safe to run on a cluster. |
 | `staging` | Keeps the files of a task's attempts apart, and moves those of the accepted one into place. |

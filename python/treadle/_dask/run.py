@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import functools
 import itertools
+import sys
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Sequence
 from typing import Any
@@ -23,6 +24,7 @@ from treadle._dask.nodes import InDriver, Key, Persisted, Write
 from treadle._dask.plan import Stage, Transposition
 from treadle._dask.staging import Staging, collecting
 from treadle._native import ObjectRef
+from treadle._serialization.imports import import_module
 
 Step = Stage | Transposition
 
@@ -150,6 +152,8 @@ def _function_for(name: str, returns: int) -> Any:
 
 
 def _execute(stage: Stage, column_lengths: list[int], *arguments: Any) -> Any:
+    if "dask.dataframe" in sys.modules:
+        import_module("treadle._dask.hashing")
     remaining = iter(arguments)
     values: dict[Key, Any] = {}
     for (exchange, index), length in zip(stage.columns, column_lengths, strict=True):

@@ -10,6 +10,7 @@ A task's result has a pickler of its own, because a rerun is accepted only if it
 
 from __future__ import annotations
 
+import contextlib
 import copyreg
 import pickle
 import sys
@@ -21,7 +22,7 @@ import cloudpickle
 
 from treadle._native import ObjectRef
 from treadle._serialization import code, sets, tables
-from treadle._serialization.imports import import_module
+from treadle._serialization.imports import import_module, loads
 from treadle.exceptions import SerializationError
 
 T = TypeVar("T")
@@ -117,6 +118,16 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return NotImplemented
 
 
+class Copied:
+    """Wraps a value so that it is unpickled as a private copy. Code written for executors expects writable arrays."""
+
+    def __init__(self, value: object) -> None:
+        self.value = value
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return loads, (dumps(self.value),)
+
+
 class _OrderedSet:
     """Is unpickled as the set that it was made from."""
 
@@ -137,12 +148,12 @@ class _ResultPickler(_Pickler):
     Only `imports.loads` can read them, because `persistent_id` is the one hook that is called for strings and sets.
     """
 
-    def __init__(self) -> None:
-        self.result_name = ""
+    def __init__(self, result_name: str = "", out_of_band: bool = True) -> None:
+        self.result_name = result_name
         self._definitions = 0
         self._strings: dict[str, str] = {}
         self._sets: dict[int, _OrderedSet] = {}
-        super().__init__(out_of_band=True)
+        super().__init__(out_of_band)
 
     def _forget(self) -> None:
         super()._forget()
@@ -172,6 +183,8 @@ class _ResultPickler(_Pickler):
         kind: Any = type(obj)
         if kind is _OrderedSet:
             return obj.reduce()
+        if kind is Copied:
+            return loads, (_ResultPickler(self.result_name, out_of_band=False).parts(obj.value)[0],)
         if kind is FunctionType or kind is TypeVar or issubclass(kind, type):
             return self._reduce_definition(obj)
         if (reduced := super().reducer_override(obj)) is not NotImplemented or kind in copyreg.dispatch_table:
@@ -209,8 +222,7 @@ class PickledClass(_ResultPickler):
         has_reducer = kind in serializers or kind in cloudpickle.Pickler.dispatch_table
         if reduces_itself or has_reducer or issubclass(kind, type | FunctionType) or _is_importable(kind):
             return None
-        pickled = PickledClass()
-        pickled.result_name = f"{result_name}.class"
+        pickled = PickledClass(f"{result_name}.class")
         try:
             pickled.parts(kind)
         except SerializationError:
@@ -258,7 +270,8 @@ def _is_importable(definition: type | FunctionType) -> bool:
     """Whether cloudpickle is sure to pickle this class or function by its name. False leaves the choice to it."""
     module = getattr(definition, "__module__", None)
     if isinstance(module, str) and module not in sys.modules and code.is_imported_on_use(module):
-        import_module(module)  # Cloudpickle would otherwise send a copy of a class such as `numpy.rec.recarray`.
+        with contextlib.suppress(ImportError):
+            import_module(module)  # Cloudpickle would otherwise send a copy of a class such as `numpy.rec.recarray`.
     return (
         isinstance(module, str)
         and module != "__main__"

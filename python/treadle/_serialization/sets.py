@@ -7,15 +7,17 @@ they are sorted by a fingerprint of their contents, which is taken without runni
 
 from __future__ import annotations
 
+import contextlib
 from collections.abc import Collection
 from itertools import islice
-from types import BuiltinFunctionType, FunctionType, WrapperDescriptorType
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType, WrapperDescriptorType
 from typing import Any
 
 # A member may refer to a whole graph of objects. A fingerprint follows only this many mutable links, and reads only
-# this many items of each list or dict.
+# this many items of each list or dict, and only arrays of plain numbers up to this size.
 _DEPTH = 6
 _BREADTH = 256
+_MOST_BYTES = 1 << 20
 _COMPARABLE = ({str}, {int}, {bytes})
 
 
@@ -39,13 +41,21 @@ class _Fingerprints:
             # Numbers' own hashes often collide, as those of -1 and -2 do.
             return hash((0, value.hex() if kind is float else hex(value) if kind is int else ""))
         if (key := (id(value), depth)) not in self._known:
-            self._known[key] = hash((kind.__name__, *self._contents(value, depth))), value
+            try:
+                contents = self._contents(value, depth)
+            except Exception:  # Some values refuse to be hashed or compared, as `pandas.NA` does.
+                contents = []
+            self._known[key] = hash((kind.__name__, *contents)), value
         return self._known[key][0]
 
     def _contents(self, value: Any, depth: int) -> list[object]:
         kind: Any = type(value)
         if issubclass(kind, type | FunctionType | BuiltinFunctionType):
             return [str(value.__module__), value.__qualname__]
+        if issubclass(kind, ModuleType):
+            return [value.__name__]
+        if kind is MethodType:
+            return [self.of(value.__func__, depth), self.of(value.__self__, depth)]
         if issubclass(kind, tuple):
             return [self.of(item, depth) for item in tuple.__iter__(value)]
         if issubclass(kind, frozenset):
@@ -59,4 +69,7 @@ class _Fingerprints:
         if issubclass(kind, list | dict):
             items = list.__iter__(value) if issubclass(kind, list) else iter(dict.items(value))
             return [self.of(item, depth - 1) for item in islice(items, _BREADTH)]
+        with contextlib.suppress(TypeError), memoryview(value) as items:
+            if items.nbytes <= _MOST_BYTES and len(items.format) == 1 and items.format not in "OPg":
+                return [items.tobytes()]
         return [self.of(object.__getstate__(value), depth)]

@@ -17,8 +17,9 @@ class _Watcher:
 
     def find_spec(self, *_request: object, **_options: object) -> None:
         for name in () if self._is_done else _NUMPY_CORES:
-            if array_api := getattr(sys.modules.get(name), "__dict__", {}).get("_ARRAY_API"):
-                _native.zero_new_arrays(array_api)
+            core = getattr(sys.modules.get(name), "__dict__", {})
+            if "_ARRAY_API" in core and not getattr(core.get("__spec__"), "_initializing", False):
+                _native.zero_new_arrays(core["_ARRAY_API"])
                 self._is_done = True
 
 

@@ -31,19 +31,21 @@ class _Shared:
     """Stores a value once with `put`, and is unpickled as that value."""
 
     def __init__(self, value: Any, on_freed: Callable[[object], object]) -> None:
-        self._is_view_of_a_file = _is_view_of_a_file(value)
+        self._file_views = _file_views_in(value)
         self._ref = treadle.put(value)
         self.original = weakref.ref(value, on_freed)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _get_read_only if self._is_view_of_a_file else treadle.get, (self._ref,)
+        return _get_read_only, (self._ref, self._file_views)
 
 
 class _BatchPickler(_Pickler):
-    """Treats any array that is a view of a `numpy.memmap` as it does the memmap, as joblib's own backends do."""
+    """Treats an array or a frame that is a view of a `numpy.memmap` as it does the memmap, like joblib's backends."""
 
     def reducer_override(self, obj: Any) -> Any:
-        return (_read_only, (obj.copy("A"),)) if _is_view_of_a_file(obj) else super().reducer_override(obj)
+        if file_views := _file_views_in(obj):
+            return _read_only, (obj.copy() if _is_frame(obj) else obj.copy("A"), file_views)
+        return super().reducer_override(obj)
 
 
 class _Batch:
@@ -149,13 +151,31 @@ def _is_view_of_a_file(value: Any) -> bool:
     return isinstance(value, numpy.memmap) and value.mode not in ("c", None)
 
 
-def _read_only(array: Any) -> Any:
-    array.flags.writeable = False
-    return array
+def _is_frame(value: Any) -> bool:
+    pandas = sys.modules.get("pandas")
+    return isinstance(value, (getattr(pandas, "DataFrame", ()), getattr(pandas, "Series", ())))
 
 
-def _get_read_only(ref: treadle.ObjectRef[Any]) -> Any:
-    return _read_only(treadle.get(ref))
+def _file_views_in(value: Any) -> set[int]:
+    """Returns the positions of a frame's columns that are views of a file. An array is its own only column."""
+    if not _is_frame(value):
+        return {0} if _is_view_of_a_file(value) else set()
+    blocks = (block for block in value._mgr.blocks if _is_view_of_a_file(block.values))
+    return {position for block in blocks for position in (block.mgr_locs if value.ndim == 2 else [0])}
+
+
+def _read_only(value: Any, file_views: set[int]) -> Any:
+    if _is_frame(value):
+        for block in value._mgr.blocks:
+            if not file_views.isdisjoint(block.mgr_locs if value.ndim == 2 else [0]):
+                block.values.flags.writeable = False
+    elif file_views:
+        value.flags.writeable = False
+    return value
+
+
+def _get_read_only(ref: treadle.ObjectRef[Any], file_views: set[int]) -> Any:
+    return _read_only(treadle.get(ref), file_views) if file_views else treadle.get(ref)
 
 
 def register_treadle() -> None:
