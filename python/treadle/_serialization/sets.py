@@ -69,7 +69,7 @@ class _Fingerprints:
         if issubclass(kind, list | dict):
             items = list.__iter__(value) if issubclass(kind, list) else iter(dict.items(value))
             return [self.of(item, depth - 1) for item in islice(items, _BREADTH)]
-        with contextlib.suppress(TypeError), memoryview(value) as items:
-            if items.nbytes <= _MOST_BYTES and len(items.format) == 1 and items.format not in "OPg":
-                return [items.tobytes()]
+        with contextlib.suppress(TypeError), memoryview(value) as view:
+            if view.nbytes <= _MOST_BYTES and len(view.format) == 1 and view.format not in "OPg":
+                return [view.tobytes()]
         return [self.of(object.__getstate__(value), depth)]
