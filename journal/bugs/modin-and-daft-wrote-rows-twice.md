@@ -27,4 +27,4 @@ Daft saves the whole result in the store before it writes any, and makes fewer f
 ## The test
 
 `check/libraries/test_writers_under_faults.py` uses the published libraries.
-`test_modins_writers_write_in_the_calling_process` in `tests/libraries/test_as_ray.py` uses a stand-in.
+The last two tests of `tests/libraries/test_as_ray.py` use stand-ins, and so run with the other tests.

@@ -24,8 +24,9 @@ cache and the lazy modules. The C pickler calls only `persistent_id` for strings
 
 ## The cost
 
-The stored form of a pickled result has changed. Python code now runs for each object in it, so a long list of numbers
-or strings takes several times as long to return. Arrays, tables, arguments and `put` are not affected. A small result
+The stored form of a pickled result has changed. Python code now runs for each object in it, so a million strings take
+twice as long to return, and many small sets five times. A chain of objects that are linked by sets reaches Python's
+limit of recursion after 160 to 190 links, and not 240. Arrays, tables, arguments and `put` are not affected. A small result
 with two equal strings no longer takes the fastest path.
 
 Members whose fingerprints are equal keep their own order. Those are instances that are alike for six links, or that

@@ -334,3 +334,19 @@ def test_an_exception_that_loses_its_bulk_prints_as_it_did():
             treadle.get(task.remote())
         assert str(caught.value.cause) == "batch seven is bad"
         assert repr(caught.value.cause) == "BadBatchError(2 fields)"
+
+
+@pytest.mark.treadle_only("the limit is Treadle's own")
+def test_a_bulky_exception_that_refers_to_itself_keeps_its_class():
+    size = bytes_too_many_to_send()
+
+    @treadle.remote
+    def fail():
+        error = KeyError("bad rows")
+        error.inner = ValueError(7)
+        error.rows, error.inner.outer = bytes(size), error
+        raise error
+
+    with pytest.raises(KeyError, match="left out") as caught:
+        treadle.get(fail.remote())
+    assert caught.value.inner.args == (7,)

@@ -124,3 +124,48 @@ def test_modins_writers_write_in_the_calling_process(run, tmp_path):
         print(written)
     """)
     assert printed == ["[(0, 'first'), (1, 'second')]"]
+
+
+def test_dafts_writers_write_in_the_calling_process_although_daft_was_imported_first(run, tmp_path):
+    stand_ins = {
+        "logical/builder": """
+            class LogicalPlanBuilder:
+                def __init__(self, source):
+                    self.source, self._builder = source, self
+                write_tabular = write_datasink = lambda self, to: LogicalPlanBuilder((self, to))
+                schema = lambda self: None
+        """,
+        "io/_generator": """
+            from daft.logical.builder import LogicalPlanBuilder
+            read_generator = lambda readers, schema: LogicalPlanBuilder(list(readers))
+        """,
+        "runners/native_runner": """
+            class NativeRunner:
+                value = "written here"
+                def run(self, builder):
+                    query, to = builder.source
+                    to += [batch for read in query.source for batch in read()]
+                    return self, None
+        """,
+        "runners/ray_runner": """
+            class RayRunner:
+                run = lambda self, builder: "run on the cluster"
+                run_iter = lambda self, builder: [self, self]
+                micropartition = lambda self: self
+                get_record_batches = lambda self: ["rows"]
+                put_partition_set_into_cache = lambda self, partitions: partitions
+        """,
+    }
+    for name, source in stand_ins.items():
+        (module := tmp_path / f"daft/{name}.py").parent.mkdir(parents=True, exist_ok=True)
+        module.write_text(textwrap.dedent(source))
+    printed = run("""
+        from daft.logical.builder import LogicalPlanBuilder
+        treadle.install_as_ray()
+        query = LogicalPlanBuilder(None)
+        write = query.write_tabular(written := [])
+        from daft.runners.ray_runner import RayRunner
+
+        print(RayRunner().run(query), RayRunner().run(write), written, sep="\\n")
+    """)
+    assert printed == ["run on the cluster", "('written here', None)", "['rows', 'rows']"]

@@ -133,7 +133,7 @@ def _is_too_large(size: int) -> bool:
 def _pickle_without_bulk(cause: BaseException) -> bytes:
     for part_bytes, most_parts in _CUTS:
         with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
-            pickled = dumps(_CutDown(cause, part_bytes, most_parts))
+            pickled = dumps(_CutDown(cause, part_bytes, most_parts, set()))
             if len(pickled) <= _BYTES_ALWAYS_SENT:
                 return pickled
     return pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which is too large to be sent."))
@@ -173,8 +173,9 @@ class _WithoutInit:
 class _CutDown(_WithoutInit):
     """Pickles an exception with a note in place of each large part. Of very many parts, it keeps the outermost."""
 
-    def __init__(self, error: BaseException, part_bytes: int, most_parts: int) -> None:
+    def __init__(self, error: BaseException, part_bytes: int, most_parts: int, seen: set[int]) -> None:
         super().__init__(error)
+        self._seen = seen | {id(error)}  # These are the exceptions that this one is inside, and may refer back to.
         self._part_bytes, self._most_parts = part_bytes, most_parts
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -197,8 +198,8 @@ class _CutDown(_WithoutInit):
         with contextlib.suppress(Exception):  # A class's own pickle may have left out a part that cannot be pickled.
             if len(dumps(value)) <= self._part_bytes:
                 return value
-        if isinstance(value, BaseException):
-            return _CutDown(value, self._part_bytes, self._most_parts)
+        if isinstance(value, BaseException) and id(value) not in self._seen:
+            return _CutDown(value, self._part_bytes, self._most_parts, self._seen)
         if type(value) in (list, tuple) and all(isinstance(member, BaseException) for member in value):
             return type(value)(map(self._reduced, self._few(value)))
         return _LEFT_OUT.encode() if isinstance(value, bytes) else _LEFT_OUT

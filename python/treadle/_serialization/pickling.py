@@ -138,7 +138,7 @@ class _OrderedSet:
         # The members may refer back to the set. So a set is filled after it has been made, and the pickler finds its
         # way back to a frozen set through a new tuple.
         if type(self._original) is set:
-            return set, (), self._members, None, None, set.update
+            return set, (), tuple(self._members), None, None, set.update
         return frozenset, (tuple(self._members),)
 
 

@@ -14,17 +14,16 @@ import uuid
 from collections.abc import Callable, Iterator
 from typing import Any
 
-MODULE = "daft.runners.ray_runner"
-
 # The saved partitions of each write that is under way. Daft may pickle a source, which would keep its refs for good.
 _inputs: dict[str, list[Any]] = {}
 
 
-def adapt(module: Any) -> None:
-    from daft.logical.builder import LogicalPlanBuilder
-
+def _adapt_builder(module: Any) -> None:
     for name in ("write_tabular", "write_datasink"):
-        setattr(LogicalPlanBuilder, name, _remembering_its_input(getattr(LogicalPlanBuilder, name)))
+        setattr(module.LogicalPlanBuilder, name, _remembering_its_input(getattr(module.LogicalPlanBuilder, name)))
+
+
+def _adapt_runner(module: Any) -> None:
     run_on_cluster = module.RayRunner.run
 
     def run(runner: Any, builder: Any) -> Any:
@@ -59,3 +58,6 @@ def _write_here(runner: Any, query: Any, add_write: Callable[[Any], Any]) -> Any
 
 def _read(key: str, number: int) -> Iterator[Any]:
     yield from _inputs[key][number].micropartition().get_record_batches()
+
+
+ADAPTERS = {"daft.logical.builder": _adapt_builder, "daft.runners.ray_runner": _adapt_runner}

@@ -11,11 +11,10 @@ from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any
 
-MODULE = "modin.core.execution.ray.implementations.pandas_on_ray.io.io"
 _WRITERS = ("to_csv", "to_parquet", "to_sql", "to_json_glob", "to_parquet_glob", "to_pickle_glob", "to_xml_glob")
 
 
-def adapt(module: Any) -> None:
+def _adapt_io(module: Any) -> None:
     module.SignalActor = _NoSignals()
     for name in _WRITERS:
         setattr(module.PandasOnRayIO, name, staticmethod(_writing_here(getattr(module.PandasOnRayIO, name))))
@@ -64,3 +63,6 @@ class _NoSignals:
 
     options = remote = _itself
     send = wait = property(_itself)
+
+
+ADAPTERS = {"modin.core.execution.ray.implementations.pandas_on_ray.io.io": _adapt_io}

@@ -26,8 +26,8 @@ from treadle.exceptions import UnsupportedError
 # Libraries refuse an old Ray, or call it in older ways, so this names a release whose Core API Treadle follows.
 _RAY_VERSION = "2.61.0"
 _DRIVER_MODE, _WORKER_MODE = 0, 1
-# Each of these modules imports Ray, so none of them can have been imported before the alias was installed.
-_ADAPTERS = {writers.MODULE: writers.adapt for writers in (daft_writers, modin_writers)}
+# Each function is called with the module of that name, once it has been imported.
+_ADAPTERS = daft_writers.ADAPTERS | modin_writers.ADAPTERS
 
 
 def install() -> None:
@@ -37,6 +37,8 @@ def install() -> None:
     if "ray" in sys.modules:
         raise RuntimeError("Ray has already been imported. Call install_as_ray() before anything imports it.")
     sys.meta_path.insert(0, _Importer())
+    for name in _ADAPTERS.keys() & sys.modules.keys():
+        _ADAPTERS[name](sys.modules[name])
 
 
 def _init(*args: Any, _redis_password: object = None, **keywords: Any) -> treadle.Context:
