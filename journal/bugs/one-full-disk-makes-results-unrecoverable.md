@@ -1,29 +1,28 @@
-# One full disk makes results unrecoverable
+# One full disk made results unrecoverable
 
 ## How it showed
 
-In [the black-box check](../runs/check-after-the-fixes.md), the disks of two machines of five were full for 14 s, and a
-machine lost power 11 s later. Deterministic results whose only copies it had were lost for good. In another run no disk
-was full, but a node was out of file descriptors for 6 s. Results behind a later partition were not computed again.
+The black-box check lost 55 deterministic results for good. Their tasks had been forgotten while one or two disks of five
+were full. In another run no disk was full, but a node was out of file descriptors for 6 s.
 
 ## The cause
 
-A node whose spills are refused sends `DiskFull` to the processes that keep lineage, and it takes a lack of descriptors
-for a full disk too. Once that is urgent, the owner forgot every task that keeps an object alive, and
-every inherited task. It did not ask whether that freed anything on this disk, or whether other disks had room.
+A node whose spills failed, for whatever reason, at once asked the processes that keep lineage to give it up. Nobody asked
+whether other disks had room. The driver then forgot every inherited task, wherever its inputs were.
 
 ## The fix
 
-It is partly fixed. `Tasks::make_room_on_disk` now forgets only those of the owner's own tasks that may keep something on
-that node. It still forgets every inherited task, and still does not ask whether other disks have room. What is left to try
-is to ask for room only when a commit is about to fail for want of it.
+Only a write that finds no space makes a disk full, and a full disk alone asks for nothing. A commit or a repair first
+tries every other node. Only then does it ask the full nodes to make room, and try them once more. Their keepers give up
+the tasks, their own or inherited, that may keep something on those nodes.
 
 ## The cost
 
-A brief fault on one node leaves such results with only their copies. If those are all lost, so is the result.
+When every disk is full, a replica is sent to the full nodes twice, and each such commit can take 2 s longer. The protocol
+has the new message `MakeRoom` and the new answer `NoRoomUnlessMade`.
 
 ## The test
 
-`test_a_full_disk_costs_no_lineage_that_keeps_nothing_on_it` in `tests/faults/test_lineage.py` shows the part that is fixed.
-`tests/known_issues/loss/one_full_disk_makes_results_unrecoverable.py` is expected to fail, with and without
-`--descriptors`. It does not cover inherited tasks.
+`test_one_node_that_cannot_spill_costs_no_lineage_while_others_have_room`, and
+`test_what_is_kept_only_for_reruns_gives_way_when_every_disk_is_full` for the other side. The simulator's oracle now excuses
+forgotten lineage only if a replica may have had no other disk to go to.

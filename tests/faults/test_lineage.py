@@ -1,5 +1,6 @@
 """A deterministic task's result is computed again, whatever its arguments were and whichever process submitted it."""
 
+import contextlib
 import os
 import random
 import signal
@@ -20,6 +21,7 @@ if ON_RAY:
 
 from drills.waiters import pinned
 from faultkit import Fleet
+from faultkit.processes import out_of_descriptors
 from support.fleets import connected_fleet
 
 
@@ -189,6 +191,48 @@ def test_what_is_kept_only_for_reruns_gives_way_when_the_disk_is_full():
             for _ in range(25):
                 results.append(shorten.remote(os.urandom(4 * MIB)))
                 treadle.get(results[-1])
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_what_is_kept_only_for_reruns_gives_way_when_every_disk_is_full(copies):
+    need(disk=True)
+    with Fleet(object_store_memory="16MiB") as fleet:
+        nodes = [fleet.start(dir=fleet.add_disk(size * MIB).path / "node")[0] for size in (24, 48)]
+        with treadle.init(address=nodes[copies - 1].address):
+            shorten, results = treadle.remote(copies=copies)(lambda data: data[: 50 * KIB]), []
+            for _ in range(25):
+                results.append(shorten.remote(os.urandom(4 * MIB)))
+                treadle.get(results[-1])
+
+
+@contextlib.contextmanager
+def filled(disk):
+    disk.fill()
+    yield
+    (disk.path / "filler").unlink()
+
+
+@pytest.mark.parametrize("fault", ["a full disk", "no descriptors"])
+def test_one_node_that_cannot_spill_costs_no_lineage_while_others_have_room(fault):
+    need(disk=True)
+    with connected_fleet(2) as fleet:
+        disk = fleet.add_disk(200 * MIB)
+        [doomed], [full] = fleet.start(), fleet.start(dir=disk.path / "node", object_store_memory="4MiB")
+        fill, there = preferring(full, treadle.remote(copies=1)(lambda size: bytes(size))), preferring(doomed)
+        others = [fill.remote(2 * MIB)]
+        treadle.wait(others, fetch_local=False)
+        # A put's first copy is on the node of the process that made it.
+        parent = pinned(treadle.remote(max_calls=1)(lambda: (os.getpid(), there.remote(LARGE))), full)
+        pid, inherited = treadle.get(parent.remote())
+        results = [inherited, *(there.remote(treadle.put(LARGE)) for _ in range(20))]
+        treadle.wait(results, num_returns=len(results), fetch_local=False)
+        eventually(lambda: is_gone(pid))
+        with filled(disk) if fault == "a full disk" else out_of_descriptors(full.pid):
+            for _ in range(16):
+                others.append(fill.remote(2 * MIB))
+                time.sleep(0.5)
+        fleet.kill(doomed)
+        assert get_eventually(results) == [noise(LARGE)] * len(results)
 
 
 def test_a_full_disk_costs_no_lineage_that_keeps_nothing_on_it():

@@ -298,6 +298,8 @@ pub type IoResult = Result<Bytes, IoError>;
 pub enum IoError {
     /// A spill file is missing, or is shorter than it was written. The bytes that were asked for are lost.
     Damaged,
-    /// Any other error, such as a lack of descriptors, memory or space, or an `EIO`. It says nothing about the replica.
+    /// A write has found no space on the disk.
+    Full,
+    /// Any other error, such as a lack of descriptors or memory, or an `EIO`. It says nothing about the replica.
     Transient,
 }

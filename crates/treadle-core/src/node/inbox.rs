@@ -269,6 +269,7 @@ impl Node {
             NodeToNode::Speed(speed) => cluster.on_speed_answered(ctx, node, speed),
 
             NodeToNode::OfferPush { id, bytes } => self.invitations.on_offer(ctx, Offer::Push(node, id), bytes),
+            NodeToNode::MakeRoom(attempt_id) => store.on_no_room_anywhere(ctx, attempt_id),
             NodeToNode::InvitePush(id) => replicator.on_push_invited(ctx, store, node, id),
             NodeToNode::WithdrawPush(id) => _ = self.invitations.close(Offer::Push(node, id)),
             NodeToNode::Push { id, attempt_id, job, indices, segment, origin } => {

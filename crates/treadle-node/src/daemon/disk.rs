@@ -42,7 +42,7 @@ impl Disk {
             IoJob::Spill { file, extents, caching } => {
                 let written = match (&extents[..], caching) {
                     ([Extent::Memory(bytes)], Caching::Only(cached)) => {
-                        direct_io::write(&self.path(file), bytes, cached, STEP_BYTES, on_progress).map_err(transient)
+                        direct_io::write(&self.path(file), bytes, cached, STEP_BYTES, on_progress).map_err(failed_write)
                     }
                     _ => self.write(file, &extents, on_progress),
                 };
@@ -61,10 +61,10 @@ impl Disk {
     }
 
     fn write(&self, file: FileId, extents: &[Extent], on_progress: &dyn Fn()) -> Result<(), IoError> {
-        let mut out = File::create(self.path(file)).map_err(transient)?;
+        let mut out = File::create(self.path(file)).map_err(failed_write)?;
         for step in extents.iter().flat_map(steps) {
             let bytes = if let Extent::Memory(bytes) = step { bytes } else { self.pack(vec![step], on_progress)? };
-            out.write_all(&bytes).map_err(transient)?;
+            out.write_all(&bytes).map_err(failed_write)?;
             on_progress();
         }
         Ok(())
@@ -190,6 +190,12 @@ fn length(extent: &Extent) -> usize {
 fn transient(error: io::Error) -> IoError {
     tracing::warn!(%error, "the store could not write or read, and will try again");
     IoError::Transient
+}
+
+fn failed_write(error: io::Error) -> IoError {
+    let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+    let otherwise = transient(error);
+    if is_full { IoError::Full } else { otherwise }
 }
 
 #[cfg(test)]

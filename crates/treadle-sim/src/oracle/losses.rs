@@ -237,9 +237,10 @@ impl Oracle {
     }
 
     /// Whether the task, and every task in its lineage, may be run again and is known to give the same bytes. A put or
-    /// another process's object in that lineage must be kept, unless a fault has destroyed it or a disk has been full.
+    /// another process's object in that lineage must be kept, unless a fault has destroyed it or a disk has been full
+    /// while a replica may have had nowhere else to go.
     fn can_surely_be_recomputed(&self, record: RecordId) -> bool {
-        let may_keep = !self.outages.iter().any(|(_, outage)| outage.is_disk_fault());
+        let may_keep = !self.may_have_lacked_room();
         let is_kept = |object: ObjectId| {
             let is_foreign = object.record.owner != record.owner;
             let is_intact = !self.was_destroyed(object) && self.is_alive(object.record.owner.into());

@@ -49,7 +49,7 @@ impl Disk {
             {
                 vec![Err(IoError::Transient)]
             }
-            IoJob::Spill { .. } if now < self.full_until => vec![Err(IoError::Transient)],
+            IoJob::Spill { .. } if now < self.full_until => vec![Err(IoError::Full)],
             IoJob::Spill { file, extents, .. } => vec![self.pack(&extents).map(|data| {
                 assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");
                 Bytes::new()

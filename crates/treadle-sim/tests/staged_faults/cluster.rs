@@ -321,7 +321,7 @@ impl Cluster {
         match job {
             IoJob::Load(extents) => extents.iter().map(read).collect(),
             IoJob::Pack(extents) => vec![pack(&extents)],
-            IoJob::Spill { .. } if self.node_with_full_disk == Some(node) => vec![Err(IoError::Transient)],
+            IoJob::Spill { .. } if self.node_with_full_disk == Some(node) => vec![Err(IoError::Full)],
             IoJob::Spill { file, extents, .. } => {
                 let bytes = pack(&extents);
                 vec![bytes.map(|bytes| self.files.insert((node, file), bytes).unwrap_or_default())]

@@ -296,7 +296,7 @@ impl Puller {
     ) {
         match store.check_piece(ctx, (request.attempt_id, request.index), request.file, request.verify, result) {
             Ok(bytes) => return self.finish(ctx, &request, Ok(bytes)),
-            Err(IoError::Transient) => request.note_unavailable(ctx.me(), last_good),
+            Err(IoError::Transient | IoError::Full) => request.note_unavailable(ctx.me(), last_good),
             Err(IoError::Damaged) => {}
         }
         self.try_next_source(ctx, peers, store, request);

@@ -145,7 +145,9 @@ impl Server {
         for ((position, loaded, file), result) in mem::take(&mut reply.extents).into_iter().zip(results) {
             match store.check_piece(ctx, loaded, Some(file), reply.verify, result) {
                 Ok(bytes) => reply.pieces[position] = bytes,
-                Err(IoError::Transient) => reply.status = FetchStatus::Unavailable(store.disk_unreadable_for(ctx)),
+                Err(IoError::Transient | IoError::Full) => {
+                    reply.status = FetchStatus::Unavailable(store.disk_unreadable_for(ctx))
+                }
                 Err(IoError::Damaged) => {}
             }
         }

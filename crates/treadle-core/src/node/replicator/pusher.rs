@@ -86,6 +86,8 @@ struct Push {
     /// The nodes that have had no room for the replica, or have received it damaged, and when the first said so.
     refused_by: Vec<NodeId>,
     first_refused_at: Option<Time>,
+    /// The refusers that could make room at the cost of lineage. It is `None` once they have been asked to.
+    could_make_room: Option<Vec<NodeId>>,
     /// The nodes whose disks were stalled, each with when to try it again.
     stalled: Vec<(NodeId, Time)>,
     /// The push has been withdrawn from a slow node. That is done only once.
@@ -206,6 +208,7 @@ impl Pusher {
         match self.next_step(ctx, peers, store, &push) {
             NextStep::SendTo(node) => self.send(ctx, peers, store, push, Some(node)),
             NextStep::Wait => self.send(ctx, peers, store, push, None),
+            NextStep::GiveUp if push.ask_for_room(ctx, store) => self.try_next_target(ctx, peers, store, push),
             NextStep::GiveUp => self.end(push, None),
         }
     }
@@ -305,9 +308,12 @@ impl Pusher {
                 self.targets.forget_refusals_by(node);
                 return self.end(push, Some(node));
             }
-            PushResult::NoRoom | PushResult::Damaged => {
+            PushResult::NoRoom | PushResult::NoRoomUnlessMade | PushResult::Damaged => {
                 self.targets.note_refusal(ctx.now(), node);
-                push.except.extend((result == PushResult::NoRoom).then_some(node));
+                push.except.extend((result != PushResult::Damaged).then_some(node));
+                if let Some(nodes) = &mut push.could_make_room {
+                    nodes.extend((result == PushResult::NoRoomUnlessMade).then_some(node));
+                }
                 push.refused_by.push(node);
                 push.first_refused_at.get_or_insert(ctx.now());
             }
@@ -369,7 +375,31 @@ enum NextStep {
 impl Push {
     fn new(replica: Replica, reason: PushReason, origin: PushOrigin, except: Holders) -> Self {
         let (lacking, refused_by, first_refused_at, stalled) = Default::default();
-        Self { replica, reason, origin, except, lacking, refused_by, first_refused_at, stalled, is_hedged: false }
+        let (could_make_room, is_hedged) = (Some(Vec::new()), false);
+        Self {
+            replica,
+            reason,
+            origin,
+            except,
+            lacking,
+            refused_by,
+            first_refused_at,
+            could_make_room,
+            stalled,
+            is_hedged,
+        }
+    }
+
+    /// No node is left to try. Asks the full nodes that can to make room, and returns whether any is worth trying again.
+    fn ask_for_room(&mut self, ctx: &mut Context, store: &Store) -> bool {
+        let attempt_id = self.replica.stripe.attempt_id;
+        let is_needed = self.is_required() || matches!(self.reason, PushReason::Repair(_));
+        let nodes = self.could_make_room.take().filter(|_| is_needed && !store.is_abandoned(ctx, attempt_id));
+        let nodes = nodes.unwrap_or_default();
+        nodes.iter().for_each(|&node| ctx.send_to_node(node, NodeToNode::MakeRoom(attempt_id)));
+        self.except.retain(|node| !nodes.contains(node));
+        self.refused_by.retain(|node| !nodes.contains(node));
+        !nodes.is_empty()
     }
 
     fn send_bytes(&self, ctx: &mut Context, store: &Store, to: NodeId, id: RequestId) {

@@ -68,6 +68,7 @@ impl Receiver {
             // counted on.
             Admission::Admitted if peers.is_leaving() => PushResult::Declined,
             Admission::Admitted => PushResult::Stored,
+            Admission::Full if store.may_make_room() => PushResult::NoRoomUnlessMade,
             Admission::Full => PushResult::NoRoom,
             Admission::Stalled => PushResult::Stalled,
         };

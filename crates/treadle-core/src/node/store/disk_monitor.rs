@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::node::event::IoJobId;
+use crate::node::event::{IoError, IoJobId};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, RETRY_SPILL_AFTER};
 use crate::{Map, Set};
@@ -24,9 +24,9 @@ pub(super) struct DiskMonitor {
     writes: Set<IoJobId>,
     /// When a write last made progress, or was started while no other write was running.
     write_progress_at: Time,
-    write_failed_at: Option<Time>,
-    /// When the latest run of failed writes began, unless a write has succeeded since.
-    full_since: Option<Time>,
+    next_write_at: Time,
+    /// When the latest write ended, if it found no space.
+    found_full_at: Option<Time>,
 }
 
 impl DiskMonitor {
@@ -53,14 +53,15 @@ impl DiskMonitor {
         }
     }
 
-    pub fn ended(&mut self, now: Time, id: IoJobId, has_failed: bool) {
+    pub fn ended(&mut self, now: Time, id: IoJobId, error: Option<IoError>) {
         if self.reads.remove(&id).is_some() {
-            if has_failed { self.are_reads_failing = true } else { self.note_readable(now) }
+            if error.is_some() { self.are_reads_failing = true } else { self.note_readable(now) }
         } else if self.writes.remove(&id) {
             self.write_progress_at = now;
-            let continues_run = self.write_failed_at.is_some_and(|at| now - at <= 2 * RETRY_SPILL_AFTER);
-            self.full_since = has_failed.then(|| self.full_since.filter(|_| continues_run).unwrap_or(now));
-            self.write_failed_at = if has_failed { Some(now) } else { self.write_failed_at };
+            self.found_full_at = (error == Some(IoError::Full)).then_some(now);
+            if error.is_some() {
+                self.postpone_writes(now);
+            }
         }
     }
 
@@ -103,12 +104,16 @@ impl DiskMonitor {
 
     /// Returns false for a moment after a write has failed, so that a full disk is not tried in a loop.
     pub fn may_write(&self, now: Time) -> bool {
-        self.write_failed_at.is_none_or(|at| now - at >= RETRY_SPILL_AFTER)
+        now >= self.next_write_at
     }
 
-    /// Returns for how long writes had been failing when the latest one failed, if that was just now.
-    pub fn full_for(&self, now: Time) -> Option<Duration> {
-        self.write_failed_at.filter(|_| !self.may_write(now)).map(|at| at - self.full_since.unwrap_or(at))
+    pub fn postpone_writes(&mut self, now: Time) {
+        self.next_write_at = now + RETRY_SPILL_AFTER;
+    }
+
+    /// Returns when the latest write ended, if it found no space.
+    pub fn found_full_at(&self) -> Option<Time> {
+        self.found_full_at
     }
 
     /// Returns whether it is futile to wait for spills to make room in memory.
@@ -150,7 +155,7 @@ mod tests {
         let mut disk = DiskMonitor::default();
         disk.read_started(at(0), FIRST);
         disk.read_started(at(1), SECOND);
-        disk.ended(at(1), SECOND, false);
+        disk.ended(at(1), SECOND, None);
         assert!(disk.stalled_reads(at(10)).eq([FIRST]));
         assert_eq!(disk.unreadable_for(at(10)), Duration::ZERO);
     }
@@ -161,7 +166,7 @@ mod tests {
         disk.note_readable(at(1));
         for second in 2..=9 {
             disk.read_started(at(second), FIRST);
-            disk.ended(at(second), FIRST, true);
+            disk.ended(at(second), FIRST, Some(IoError::Transient));
         }
         assert_eq!(disk.unreadable_for(at(9)), Duration::from_secs(8));
         assert!(!disk.are_reads_stalled(at(9)), "a disk that answers with errors is still worth trying");
@@ -172,7 +177,7 @@ mod tests {
         let mut disk = DiskMonitor::default();
         disk.write_started(at(0), FIRST);
         disk.read_started(at(9), SECOND);
-        disk.ended(at(9), SECOND, false);
+        disk.ended(at(9), SECOND, None);
         assert!(disk.is_unwritable(at(9)));
     }
 }

@@ -118,7 +118,9 @@ impl<P> IoScheduler<P> {
     /// Ends an I/O job, and returns its purpose. Returns `None` for the late result of a load that stalled, because
     /// that load has been failed already.
     pub fn on_done(&mut self, now: Time, id: IoJobId, results: Vec<IoResult>) -> Option<(P, Vec<IoResult>)> {
-        self.disk.ended(now, id, results.iter().all(|result| *result == Err(IoError::Transient)));
+        let error =
+            [IoError::Transient, IoError::Full].into_iter().find(|&it| results.iter().all(|got| *got == Err(it)));
+        self.disk.ended(now, id, error);
         let Running { purpose, grant, files, .. } = self.running.remove(&id)?;
         self.release_files(files);
         grant.into_iter().for_each(|grant| self.credit.release_on_delivery(grant));
@@ -137,6 +139,10 @@ impl<P> IoScheduler<P> {
             Some((purpose, transient_errors(result_count)))
         };
         stalled.into_iter().filter_map(fail).collect()
+    }
+
+    pub fn postpone_writes(&mut self, now: Time) {
+        self.disk.postpone_writes(now);
     }
 
     /// A disk that holds nothing cannot be probed, and so counts as readable.

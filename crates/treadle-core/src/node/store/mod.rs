@@ -182,6 +182,17 @@ impl Store {
         self.spill_manager.set_keeps_lineage(process, !ctx.is_dead(process));
     }
 
+    /// Returns whether [`Self::on_no_room_anywhere`] may let the store admit a part that it has just refused.
+    pub fn may_make_room(&self) -> bool {
+        self.spill_manager.may_make_room(self.io.disk())
+    }
+
+    /// A replica of this attempt's output has been refused wherever it could go, and is about to be offered again.
+    pub fn on_no_room_anywhere(&mut self, ctx: &Context, attempt_id: AttemptId) {
+        self.spill_manager.note_need(ctx.now(), attempt_id);
+        self.is_dirty = true;
+    }
+
     pub fn needs_to_make_room(&self) -> bool {
         self.is_dirty
     }
@@ -192,7 +203,10 @@ impl Store {
         if spill_manager::is_nearly_full(ctx, self.parts.memory_bytes()) {
             self.reporter.request_garbage_collection(ctx, &self.parts, &self.worker_jobs);
         }
-        self.spill_manager.report_if_full(ctx, self.io.disk());
+        if self.spill_manager.ask_for_room(ctx, self.io.disk()) {
+            // The next write shows whether the keepers have freed enough, so it waits until they have had time to.
+            self.io.postpone_writes(ctx.now());
+        }
         while let Some((job, spill)) = self.spill_manager.next_spill(ctx, peers, &self.parts, self.io.disk()) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Spill(spill));
         }
@@ -209,6 +223,7 @@ impl Store {
     }
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &Peers) {
+        self.is_dirty |= self.spill_manager.has_parts_awaiting_room();
         self.reporter.report_for_orphan_collection(ctx, &self.parts, &self.worker_jobs, peers.is_leaving());
         self.io.fail_stalled_loads(ctx.now()).into_iter().for_each(|ended| self.on_io_ended(ctx, ended));
         if self.parts.spilled_bytes() == 0 {

@@ -4,6 +4,9 @@
 //! A new part is already in memory when the store hears of it. If the part overfills the store, it is not admitted
 //! until spilling has made room, which slows whoever produced it. If the disk cannot help, the part is refused.
 //!
+//! A full disk alone costs no lineage, because other disks may have room. Only when a replica has found no room anywhere
+//! are the processes that keep objects for reruns asked to free some, and that replica is not refused until they have.
+//!
 //! While the machine is short of memory, parts are spilled however little the store holds.
 //!
 //! Backup replicas are spilled earlier, while there is still room. Each new part then reuses the pages that a backup
@@ -15,7 +18,6 @@ use std::collections::VecDeque;
 use super::disk_monitor::DiskMonitor;
 use super::io_scheduler::IO_JOBS_AT_ONCE;
 use super::parts::{Part, PartId, PartTable, Place, Role, SpillRank};
-use crate::Set;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::event::{Caching, Effect, Extent, FileId, IoJob};
@@ -25,6 +27,7 @@ use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::segment::Contents;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
+use crate::{Map, Set};
 
 /// This is few enough that the disk stays free for reads.
 const EARLY_SPILLS_AT_ONCE: usize = 3;
@@ -42,6 +45,8 @@ pub(super) struct SpillManager {
     awaiting_room: VecDeque<(AttemptId, PartId, ReplyTo)>,
     /// The processes that keep objects only for reruns, and free those when they are told that the disk is full.
     lineage_keepers: Set<OwnerId>,
+    /// The attempts whose replicas have found no room on any node, each with when this node was told so.
+    in_need: Map<AttemptId, Time>,
     next_full_disk_report_at: Time,
 }
 
@@ -86,16 +91,33 @@ impl SpillManager {
         _ = if keeps_lineage { self.lineage_keepers.insert(process) } else { self.lineage_keepers.remove(&process) };
     }
 
-    pub fn report_if_full(&mut self, ctx: &mut Context, disk: &DiskMonitor) {
-        let Some(full_for) = disk.full_for(ctx.now()).filter(|_| ctx.now() >= self.next_full_disk_report_at) else {
-            return;
-        };
-        self.next_full_disk_report_at = ctx.now() + RETRY_SPILL_AFTER;
+    /// Returns whether the disk is full, and may have room once the objects that are kept only for reruns are freed.
+    pub fn may_make_room(&self, disk: &DiskMonitor) -> bool {
+        disk.found_full_at().is_some() && !self.lineage_keepers.is_empty()
+    }
+
+    pub fn note_need(&mut self, now: Time, attempt_id: AttemptId) {
+        self.in_need.entry(attempt_id).or_insert(now);
+    }
+
+    /// Asks the keepers of lineage for room, if a replica needs it. Returns whether they were asked.
+    pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor) -> bool {
+        let now = ctx.now();
+        self.in_need.retain(|_, since| now - *since < 2 * OWNERS_MAKE_ROOM_WITHIN);
+        let is_due = self.may_make_room(disk) && !disk.may_write(now) && now >= self.next_full_disk_report_at;
+        let recent = self.in_need.values().filter(|&&since| is_due && now - since < OWNERS_MAKE_ROOM_WITHIN);
+        let Some(&since) = recent.min() else { return false };
+        self.next_full_disk_report_at = now + RETRY_SPILL_AFTER;
         for &keeper in &self.lineage_keepers {
             if ctx.transport.has_credit(keeper.into()) {
-                ctx.send_to_owner(keeper, NodeToOwner::DiskFull { is_urgent: full_for >= RETRY_SPILL_AFTER });
+                ctx.send_to_owner(keeper, NodeToOwner::DiskFull { is_urgent: now - since >= RETRY_SPILL_AFTER });
             }
         }
+        true
+    }
+
+    pub fn has_parts_awaiting_room(&self) -> bool {
+        !self.awaiting_room.is_empty()
     }
 
     pub fn is_awaiting_room(&self, part: PartId) -> bool {
@@ -112,13 +134,19 @@ impl SpillManager {
     ) -> Option<(ReplyTo, Admission)> {
         if parts.memory_bytes() <= ctx.member().store_bytes {
             let (attempt_id, part, reply_to) = self.awaiting_room.pop_front()?;
+            self.in_need.remove(&attempt_id);
             return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));
         }
-        let has_just_filled = disk.full_for(ctx.now()).is_some_and(|full_for| full_for < OWNERS_MAKE_ROOM_WITHIN);
-        if has_just_filled && !self.lineage_keepers.is_empty() {
+        if !disk.is_unwritable(ctx.now()) {
             return None;
         }
-        let (attempt_id, part, reply_to) = self.awaiting_room.pop_back_if(|_| disk.is_unwritable(ctx.now()))?;
+        let found_full_at = disk.found_full_at().filter(|_| self.may_make_room(disk));
+        let may_get_room = |attempt_id| {
+            let times = self.in_need.get(attempt_id).zip(found_full_at);
+            times.is_some_and(|(&since, found_full_at)| found_full_at < since + OWNERS_MAKE_ROOM_WITHIN)
+        };
+        let position = self.awaiting_room.iter().rposition(|(attempt_id, ..)| !may_get_room(attempt_id))?;
+        let (attempt_id, part, reply_to) = self.awaiting_room.remove(position)?;
         parts.remove_part(attempt_id, part);
         Some((reply_to, if disk.are_writes_stalled(ctx.now()) { Admission::Stalled } else { Admission::Full }))
     }

@@ -115,6 +115,13 @@ impl Tasks {
         objects.release_all(ctx, &self.inherited.on_freed(id));
     }
 
+    /// Releases what an inherited task keeps alive. The tasks that read its results are kept.
+    pub(super) fn give_up_on_inherited(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
+        objects.release_all(ctx, &self.inherited.give_up_on(id));
+        objects.set_has_task(id, false);
+        objects.examine_soon(id);
+    }
+
     /// Whether a replacement is making this record again.
     pub fn is_replacing(&self, id: RecordId) -> bool {
         self.inherited.is_running(id)

@@ -7,7 +7,7 @@
 use super::Tasks;
 use super::state::lineage::Needs;
 use super::state::table::{Task, Totals};
-use crate::owner::objects::{Objects, Record};
+use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::session::Context;
 use crate::protocol::ids::{NodeId, RecordId, Span};
 use crate::protocol::message::OwnerToNode;
@@ -136,8 +136,17 @@ impl Tasks {
         let mut known = Map::default();
         let mut may_be_on_node = |span: &Span| {
             *known.entry(span.record).or_insert_with(|| {
-                let record = objects.get(span.record).filter(|record| !record.has_refs_inside());
-                record.and_then(Record::locations).is_none_or(|locations| locations.all_holders().contains(&node))
+                objects.get(span.record).is_some_and(|record| match record.state() {
+                    _ if record.has_refs_inside() => true,
+                    RecordState::Stored(locations) if objects.owns(span.record) => {
+                        locations.all_holders().contains(&node)
+                    }
+                    RecordState::Value(_) | RecordState::Pieces(_) | RecordState::Failed(_) => {
+                        !objects.owns(span.record)
+                    }
+                    // A borrower knows neither what is inside an object, nor where its replicas have moved.
+                    _ => true,
+                })
             })
         };
         let mut own = Vec::from_iter(self.lineage.holding().map(|serial| ctx.own_record(serial)).filter(|&id| {
@@ -145,10 +154,13 @@ impl Tasks {
             let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
             needs.held.iter().chain(nested).any(&mut may_be_on_node)
         }));
-        own.truncate(own.len().div_ceil(if is_urgent { 1 } else { 2 }));
-        for id in own.into_iter().chain(self.inherited.wanted().filter(|_| is_urgent)).collect::<Vec<_>>() {
-            self.give_up_on(ctx, objects, id);
+        let mut inherited = Vec::from_iter(self.inherited.keeping(may_be_on_node));
+        inherited.sort_unstable_by_key(|id| id.serial);
+        for tasks in [&mut own, &mut inherited] {
+            tasks.truncate(tasks.len().div_ceil(if is_urgent { 1 } else { 2 }));
         }
+        own.into_iter().for_each(|id| self.give_up_on(ctx, objects, id));
+        inherited.into_iter().for_each(|id| self.give_up_on_inherited(ctx, objects, id));
     }
 
     /// Forgets a task whose result may be waiting for a rerun.

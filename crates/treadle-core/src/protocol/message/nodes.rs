@@ -53,6 +53,9 @@ pub enum NodeToNode {
     InvitePush(RequestId),
     /// Says that an invited push has gone to another node meanwhile.
     WithdrawPush(RequestId),
+    /// To each node that has answered `NoRoomUnlessMade`, once no other node is left to try: asks it to have the objects
+    /// that are kept only for reruns freed. A replica of this attempt's output may be pushed to it again.
+    MakeRoom(AttemptId),
     /// Answers `Push`, and says whether the replica was stored.
     Pushed { id: RequestId, push_result: PushResult },
     /// From a node that has just stored a replica of a stripe, to the other nodes that are thought to hold that stripe.
@@ -128,6 +131,8 @@ pub const RESERVE_FROM_BYTES: u64 = 16 << 20;
 pub enum PushResult {
     Stored,
     NoRoom,
+    /// The receiver's disk is full, and may hold objects that are kept only for reruns. See [`NodeToNode::MakeRoom`].
+    NoRoomUnlessMade,
     /// The receiver has no room while its disk is stalled, so it is worth asking again later.
     Stalled,
     /// The receiver is leaving, or the record's owner is dead.

@@ -119,11 +119,18 @@ impl InheritedTasks {
     }
 
     pub fn end_rerun(&mut self, id: RecordId, is_spent: bool) {
-        self.all.entry(id).and_modify(|it| (it.is_running, it.is_spent) = (false, is_spent));
+        self.all.entry(id).and_modify(|it| (it.is_running, it.is_spent) = (false, it.is_spent || is_spent));
     }
 
-    /// The records whose tasks are kept for those records' own sake.
-    pub fn wanted(&self) -> impl Iterator<Item = RecordId> {
-        self.all.iter().filter(|(_, it)| it.is_wanted).map(|(id, _)| *id)
+    /// The tasks that keep such an object alive, and are not being run.
+    pub fn keeping(&self, mut is_such: impl FnMut(&Span) -> bool) -> impl Iterator<Item = RecordId> {
+        self.all.iter().filter(move |(_, it)| !it.is_running && it.kept.iter().any(&mut is_such)).map(|(id, _)| *id)
+    }
+
+    /// The task will not be run again. Returns the objects to release.
+    pub fn give_up_on(&mut self, id: RecordId) -> Vec<Span> {
+        let Some(it) = self.all.get_mut(&id) else { return Vec::new() };
+        it.is_spent = true;
+        std::mem::take(&mut it.kept)
     }
 }
