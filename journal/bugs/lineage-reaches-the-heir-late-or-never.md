@@ -11,15 +11,18 @@ A worker sent the driver such a child's task only at its next tick, and left out
 
 ## The fix
 
-The tasks are sent as the outer task finishes, together with its result, or else as the child finishes. A task that is being run again is sent too.
+No heir is given the standby record of a stored result until the driver has the result's task. If the driver takes over a
+tick to confirm that, the heir is sent the task too. It passes the task on to the driver, and holds its own heirs back in the
+same way. Each task is sent only once, and the driver keeps it until its creator forgets it or has gone. A task that is being
+run again is sent too.
 
 ## The cost
 
-One more message for each result that has such refs inside. The result does not wait for that message to be acknowledged. So a short
-window remains, and it is still a tick for a child that finishes between the return and the heir's request, for a chain of over 256 KiB, and for tasks whose inputs must be stored first.
+A task that returns refs to stored results ends a round trip to the driver later. `HandOver` no longer carries tasks, and
+`Lineage` and `LineageKept` are new.
 
 ## The test
 
-`test_a_result_is_computed_again_if_its_owner_dies_as_soon_as_it_has_returned_the_ref`, and
-`test_a_result_whose_ref_was_returned_during_its_rerun_is_computed_again_after_its_owners_death`. What is left is shown by
-`tests/known_issues/loss/crash_just_after_a_return_loses_the_lineage.py`.
+The staged tests `a_result_is_not_returned_before_its_task_has_reached_the_driver` and
+`heirs_pass_a_task_on_to_a_driver_that_its_creator_never_reached`, and in `tests/faults/test_lineage.py` the tests that kill a
+node as soon as a ref is returned or ready. The oracle now demands the rerun of any deterministic result that has an heir.

@@ -1,6 +1,7 @@
 """A deterministic task's result is computed again, whatever its arguments were and whichever process submitted it."""
 
 import contextlib
+import itertools
 import os
 import random
 import signal
@@ -106,7 +107,6 @@ def test_the_results_of_the_tasks_of_a_worker_that_is_gone_are_computed_again(en
         pid, result = treadle.get(pinned(parent, fleet.members[1]).remote())
         if end == "killed":
             treadle.wait([result], fetch_local=False)
-            time.sleep(5)  # The driver is sent the tasks at the worker's next tick, which nothing shows.
             os.kill(pid, signal.SIGKILL)
         eventually(lambda: is_gone(pid))
         assert get_after_killing(fleet, fleet.members[2], result) == noise(noise(7))
@@ -122,8 +122,6 @@ def test_a_result_is_computed_again_if_its_owner_dies_as_soon_as_it_has_returned
                 return [result]
 
             [result] = treadle.get(pinned(treadle.remote(parent), node).remote(preferring(node)))
-            # Nothing acknowledges the lineage, so one round trip lets the node pass on what it has been sent.
-            treadle.get(pinned(treadle.remote(lambda: None), node).remote())
             assert get_after_killing(fleet, node, result) == noise(7)
 
 
@@ -135,9 +133,72 @@ def test_a_result_that_was_pending_when_returned_is_computed_again_if_its_owner_
         gate.wait_for()
         time.sleep(2)  # The driver asks to be the heir in this time, which nothing shows.
         gate.open()
-        treadle.wait([result], fetch_local=False)
-        treadle.get(pinned(treadle.remote(lambda: None), node).remote())
         assert get_after_killing(fleet, node, result) == noise(7)
+
+
+def test_a_child_that_ends_with_its_parent_is_computed_again_if_their_node_dies_as_soon_as_it_is_ready():
+    with connected_fleet(5) as fleet:
+        for node in fleet.members[1:]:
+            [result] = treadle.get(
+                pinned(treadle.remote(lambda there: [there.remote(7)]), node).remote(preferring(node))
+            )
+            assert get_after_killing(fleet, node, result) == noise(7)
+
+
+@pytest.mark.parametrize("end", ["retired", "killed"])
+@pytest.mark.parametrize("kind", ["streaming", "dynamic", "raising"])
+def test_the_items_of_a_generator_of_a_worker_that_is_gone_are_computed_again(kind, end, log):
+    @treadle.remote(copies=1, num_cpus=0, num_returns="dynamic" if kind == "dynamic" else "streaming")
+    def items(seed):
+        log.add()
+        yield from (noise(seed + number) for number in range(3))
+        if kind == "raising":
+            raise ValueError("expected")
+
+    with connected_fleet(3) as fleet:
+        there, reader = preferring(fleet.members[2], items), preferring(fleet.members[2])
+
+        @treadle.remote(max_calls=int(end == "retired"))
+        def parent():
+            stream = there.remote(treadle.put(7))
+            first, second, third = itertools.islice(treadle.get(stream) if kind == "dynamic" else stream, 3)
+            return os.getpid(), [first, reader.remote(second), third]
+
+        pid, results = treadle.get(pinned(parent, fleet.members[1]).remote())
+        treadle.wait(results, num_returns=3, fetch_local=False)
+        if end == "killed":
+            os.kill(pid, signal.SIGKILL)
+        eventually(lambda: is_gone(pid))
+        fleet.kill(fleet.members[2])
+        assert get_eventually(results) == [noise(7), noise(noise(8)), noise(9)]
+
+
+def test_an_endless_generator_of_a_worker_that_has_died_is_run_again_only_as_far_as_it_is_wanted(log):
+    @treadle.remote(copies=1, num_cpus=0, _generator_backpressure_num_objects=1)
+    def items():
+        try:
+            yield from map(noise, itertools.count())
+        finally:
+            log.add(treadle.get_runtime_context().get_node_id())
+
+    with connected_fleet(3) as fleet:
+        there, parent = preferring(fleet.members[2], items), pinned(Keeper, fleet.members[1]).remote()
+        item = treadle.get(parent.call.remote(lambda kept: (kept.append(there.remote()), next(kept[0]))[1]))
+        treadle.wait([item], fetch_local=False)
+        fleet.kill(*fleet.members[1:])
+        assert get_eventually(item) == noise(0)
+        eventually(lambda: fleet.members[0].node_id in log.lines())
+
+
+def test_a_result_with_a_ref_inside_is_computed_again_when_its_worker_is_gone():
+    with connected_fleet(3) as fleet:
+        there = preferring(fleet.members[2], treadle.remote(copies=1)(lambda refs: (noise(7), refs)))
+        parent = treadle.remote(max_calls=1)(lambda refs: (os.getpid(), there.remote([*refs, treadle.put(2)])))
+        pid, result = treadle.get(pinned(parent, fleet.members[1]).remote([treadle.put(1)]))
+        treadle.wait([result], fetch_local=False)
+        eventually(lambda: is_gone(pid))
+        value, refs = get_after_killing(fleet, fleet.members[2], result)
+        assert (value, treadle.get(refs)) == (noise(7), [1, 2])
 
 
 def test_a_result_whose_ref_was_returned_during_its_rerun_is_computed_again_after_its_owners_death(gate, log):

@@ -340,12 +340,6 @@ impl Owner {
     /// Reports to this worker's node how a running task has ended. Release the task's arguments first, so that the refs
     /// which it did not keep need not be registered with their owners.
     pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
-        if let Ending::Returned(output) = &ending {
-            let inside = output.nested.iter().flat_map(|(_, spans)| spans).map(|span| span.record);
-            if self.inheritance.queue_lineage(&self.objects, inside) {
-                self.send_lineage();
-            }
-        }
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
         if worker.running_function().is_some() {
             worker.announce_dependents(ctx, tasks.unfinished_count() > 0);

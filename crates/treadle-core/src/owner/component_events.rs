@@ -73,12 +73,7 @@ impl Owner {
             Watcher::Operation(operation, count) => reads.on_awaited_record_changed(ctx, objects, operation, id, count),
             Watcher::CompletionQueue { queue, token } => reads.on_followed_record_changed(ctx, queue, token),
             Watcher::Subscriber(node) => objects.notify_subscriber(node, id),
-            Watcher::Heirs => {
-                inheritance.on_requested_record_changed(ctx, objects, id);
-                if inheritance.queue_lineage(objects, [id].into_iter()) {
-                    self.send_lineage();
-                }
-            }
+            Watcher::Heirs => inheritance.on_requested_record_changed(ctx, objects, id),
         }
     }
 

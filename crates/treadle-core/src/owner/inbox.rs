@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use super::Owner;
 use super::actors::InstanceEnd;
-use super::inheritance::LineageNews;
 use super::session::{HealthChanges, Inbound};
 use super::types::{Answer, Effect};
 use crate::protocol::frame::{Frame, HealthReport};
@@ -260,10 +259,9 @@ impl Owner {
             BorrowBarrier(id) => objects.send_once_registered(from, BorrowBarrierReached(id)),
             BorrowBarrierReached(id) => objects.on_barrier_reached(from, id),
             Inheritance(message) => {
-                match inheritance.on_message(ctx, objects, from, message) {
-                    LineageNews::None => {}
-                    LineageNews::Inherited(lineage) => tasks.inherit_lineage(ctx, objects, lineage),
-                    LineageNews::Freed(records) => records.into_iter().for_each(|id| tasks.forget(ctx, objects, id)),
+                let lineage = inheritance.on_message(ctx, objects, from, message);
+                if !lineage.is_empty() {
+                    tasks.inherit_lineage(ctx, objects, lineage);
                 }
                 if inheritance.has_handover_begun() {
                     self.exit_if_ready();

@@ -131,6 +131,7 @@ impl Owner {
             owned_records: self.objects.len() - borrowed_records,
             borrowed_records,
             standby_records: self.objects.standby().len(),
+            inherited_tasks: self.tasks.inherited_count(),
             input_lists: self.tasks.input_lists().len(),
             in_transit_pins: self.objects.in_transit().len(),
             operations: self.ctx.open_operations(),

@@ -247,7 +247,12 @@ impl Owner {
             Flush::Subscriptions => objects.send_subscriptions(ctx),
             Flush::Exit if worker.is_retiring_at_once() => self.exit_if_ready(),
             Flush::Exit => {}
-            Flush::Inheritance => inheritance.send(ctx, objects),
+            Flush::Inheritance => {
+                if inheritance.has_batches_without_lineage() {
+                    inheritance.queue_lineage(ctx, objects, |objects, records| tasks.bequeath(objects, records));
+                }
+                inheritance.send(ctx, objects);
+            }
             Flush::DriverLookups => objects.send_lookups(ctx),
             Flush::Dependents if tasks.unfinished_count() == 0 => worker.announce_dependents(ctx, false),
             Flush::Dependents => {}
@@ -299,8 +304,12 @@ impl Owner {
             Periodic::Progress => self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail()),
             Periodic::BorrowBarrier => objects.tick_barrier(ctx, inheritance.grace_period_starts()),
             Periodic::Inheritance => {
-                inheritance.tick(ctx, objects);
-                self.send_lineage();
+                if tasks.has_news_of_lineage() {
+                    inheritance.queue_lineage(ctx, objects, |objects, records| tasks.bequeath(objects, records));
+                }
+                for creator in inheritance.tick(ctx, objects) {
+                    tasks.on_takeover_completed(ctx, objects, creator);
+                }
             }
             Periodic::CachedLookups => objects.expire_cached_lookups(ctx.now()),
             Periodic::Borrows => objects.tick_borrows(ctx),
@@ -344,7 +353,7 @@ impl Owner {
             Periodic::Retransmission => session.transport_needs_ticks(ctx),
             Periodic::Link => session.needs_ticks(ctx) || ctx.open_operations() > 0 || !objects.is_empty(),
             Periodic::Progress => self.progress_reporter.has_news(tasks.counter()),
-            Periodic::Inheritance => inheritance.needs_ticks(objects),
+            Periodic::Inheritance => inheritance.needs_ticks(objects) || tasks.has_news_of_lineage(),
             Periodic::CachedLookups => objects.has_cached_lookups(),
             Periodic::Borrows => objects.has_unconfirmed_requests(),
             Periodic::InTransitPins => !objects.in_transit().is_empty(),
@@ -375,11 +384,6 @@ impl Owner {
         }
     }
 
-    pub(super) fn send_lineage(&mut self) {
-        let Self { ctx, objects, inheritance, tasks, .. } = self;
-        inheritance.send_lineage(ctx, objects, |objects, records| estate(objects, tasks, records));
-    }
-
     pub(super) fn exit_if_ready(&mut self) {
         let Some(policy) = self.worker.retire_policy() else { return };
         let are_any_awaited = match policy {
@@ -397,14 +401,9 @@ impl Owner {
         let awaits_superseded = policy != RetirePolicy::OutOfTime
             && tasks.superseded().nodes().any(|node| !(is_draining && ctx.is_given_up(node)));
         let are_any_awaited = are_any_awaited || awaits_superseded;
-        let (are_any_unfinished, has_lineage) = (
-            tasks.unfinished_count() > 0 || awaits_superseded,
-            policy == RetirePolicy::WhenUnneeded && tasks.has_lineage_to_stay_for(),
-        );
-        let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited, has_lineage };
-        worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| {
-            estate(objects, tasks, tasks.lent_records(objects))
-        });
+        let are_any_unfinished = tasks.unfinished_count() > 0 || awaits_superseded;
+        let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited };
+        worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| estate(objects, tasks));
     }
 
     /// Ends the actors, and the children of halted tasks, that no other process needs. Returns whether the worker must
@@ -451,8 +450,11 @@ impl Owner {
     }
 }
 
-/// Returns these records, with the tasks that could make them again and the other records that those tasks need.
-fn estate(objects: &Objects, tasks: &Tasks, mut records: Set<RecordId>) -> Estate {
-    let lineage = tasks.save_lineage(objects, &mut records);
+/// Returns the records that other processes may need, with the tasks that could make them again and the other records
+/// that those tasks need.
+fn estate(objects: &Objects, tasks: &mut Tasks) -> Estate {
+    let mut records = tasks.lent_records(objects);
+    let lineage = tasks.bequeath(objects, records.iter().copied().collect());
+    records.extend(tasks.records_held_by_driver());
     Estate { records, lineage }
 }

@@ -10,7 +10,7 @@ use crate::protocol::failure::{Failure, Interruption};
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::{Member, MemberState};
-use crate::protocol::message::{Explanation, HistoryPage, NamedActor, Sources};
+use crate::protocol::message::{Explanation, HistoryPage, LineageEntry, NamedActor, Sources};
 use crate::protocol::piece::IdHash;
 use crate::protocol::report::NodeReport;
 use crate::protocol::segment::Segment;
@@ -207,6 +207,8 @@ pub struct Census {
     pub borrowed_records: usize,
     /// The records that this process keeps as an heir, or has asked their creators for.
     pub standby_records: usize,
+    /// The tasks and the items that workers have left to this driver.
+    pub inherited_tasks: usize,
     pub input_lists: usize,
     /// The attempts whose arguments or results are pinned until another process has registered the refs in them.
     pub in_transit_pins: usize,
@@ -224,4 +226,12 @@ pub struct UnreadLimits {
     pub of_task: Option<u32>,
     /// This limit is on the sum over all of the worker's generators, including those that have ended.
     pub of_actor: Option<u32>,
+}
+
+/// What a worker has yet to tell the driver of its lineage.
+#[derive(Debug, Default)]
+pub struct Bequest {
+    pub entries: Vec<LineageEntry>,
+    /// The worker's records that those tasks need, and cannot compute again.
+    pub records: Vec<RecordId>,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::ids::{Attempt, AttemptId, FunctionId, JobId, NodeId};
+use crate::protocol::ids::{Attempt, AttemptId, FunctionId, JobId, NodeId, RecordId};
 use crate::protocol::job::JobOrigin;
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
@@ -47,7 +47,7 @@ pub struct Template {
     /// Workers with equal requests are forked from the same zygote. It is empty for most tasks.
     pub preload: Blob,
     pub environment: Environment,
-    /// For a task with which the driver makes an inherited record again, that record, and the attempt number under which
+    /// For a task with which the driver makes inherited records again, the task that first made them, and the attempt number under which
     /// the result of the task's first attempt is stored.
     pub replaces: Option<AttemptId>,
 }
@@ -74,10 +74,12 @@ impl Template {
         Constraint { strategy, label_selector: self.label_selector.clone() }
     }
 
-    /// Returns the id to which this attempt's result is bound, and under which the result is stored.
+    /// Returns the id to which this attempt's result or item is bound, and under which that is stored.
     pub fn stored_as(&self, attempt_id: AttemptId) -> AttemptId {
-        let replacing =
-            |first: AttemptId| AttemptId { attempt: Attempt(first.attempt.0 + attempt_id.attempt.0), ..first };
+        let replacing = |first: AttemptId| AttemptId {
+            record: RecordId { item: attempt_id.record.item, ..first.record },
+            attempt: Attempt(first.attempt.0 + attempt_id.attempt.0),
+        };
         self.replaces.map_or(attempt_id, replacing)
     }
 

@@ -138,7 +138,7 @@ impl Script {
     pub(super) fn yield_next_item(&mut self, ctx: &mut Context) -> bool {
         let Some(running) = self.running_mut().filter(|running| running.has_items_left()) else { return false };
         running.yielded += 1;
-        let (task, item) = (running.id, RecordId { item: running.yielded, ..running.id });
+        let (task, item) = (running.task, RecordId { item: running.yielded, ..running.id });
         self.asleep_until = Some(ctx.now + running.call.sleep / 4);
         let output = self.make_output(ctx, item, 1, Vec::new());
         ctx.oracle.yielded(item, output.segment.digest());

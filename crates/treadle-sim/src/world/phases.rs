@@ -246,6 +246,7 @@ impl World {
             let for_records = owned_records
                 + borrowed_records
                 + census.standby_records
+                + census.inherited_tasks
                 + input_lists
                 + in_transit_pins
                 + backlog_bytes;

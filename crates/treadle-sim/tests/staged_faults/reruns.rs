@@ -1,8 +1,9 @@
 //! A task that may be run again keeps what it needs, and is never run again with a ref whose object has been freed.
 
 use treadle_core::node::Event;
-use treadle_core::owner::{Assignment, Ending};
+use treadle_core::owner::{Assignment, Ending, Status};
 use treadle_core::protocol::failure::{Failure, Loss};
+use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{ObjectId, OwnerId};
 use treadle_core::protocol::task::{Returns, Template};
 use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT};
@@ -138,6 +139,50 @@ fn the_driver_runs_the_chain_of_tasks_of_a_worker_that_has_exited_again() {
     cluster.owner(driver).release(parent.span(0..1));
     cluster.run_for(seconds(3));
     assert_eq!((cluster.owner(driver).census().owned_records, cluster.replicas(last)), (0, Vec::new()));
+}
+
+#[test]
+fn a_result_is_not_returned_before_its_task_has_reached_the_driver() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let (parent, creator) = cluster.start_task(driver, 1);
+    let child = run_task(&mut cluster, creator, 1, &[], &[]);
+    cluster.loses = Box::new(move |_, _, frame| is_packet_between(frame, creator, driver));
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child])));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.owner(driver).status(parent), Status::Pending);
+
+    cluster.heal();
+    cluster.run_until(|cluster| (cluster.owner(driver).status(parent) == Status::Saved).then_some(()));
+    destroy(&mut cluster, 1);
+    run_again(&mut cluster, child);
+    read(&mut cluster, driver, child);
+}
+
+fn is_packet_between(frame: &Frame, sender: OwnerId, receiver: OwnerId) -> bool {
+    matches!(frame, Frame::Packet(packet) if packet.from == sender.into() && packet.to == receiver.into())
+}
+
+#[test]
+fn heirs_pass_a_task_on_to_a_driver_that_its_creator_never_reached() {
+    let mut cluster = Cluster::start(5);
+    let driver = cluster.driver;
+    let (_, outer) = cluster.start_task(driver, 1);
+    let (middle_task, middle) = cluster.start_task(outer, 2);
+    let (inner_task, creator) = cluster.start_task(middle, 3);
+    let put = cluster.put(creator, SMALL);
+    let child = run_task(&mut cluster, creator, 3, &[put], &[]);
+    cluster.loses =
+        Box::new(move |_, _, frame| [creator, middle].iter().any(|&it| is_packet_between(frame, it, driver)));
+    for (worker, task, caller) in [(creator, inner_task, middle), (middle, middle_task, outer)] {
+        cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[child])));
+        cluster.run_for(seconds(1));
+        assert_eq!(cluster.owner(caller).status(task), Status::Saved);
+    }
+
+    [2, 3].into_iter().for_each(|machine| destroy(&mut cluster, machine));
+    run_again(&mut cluster, child);
+    read(&mut cluster, outer, child);
 }
 
 #[test]

@@ -82,7 +82,7 @@ impl Executor {
             is_already_saved: false,
             job: Some(job),
             charged_job: Some(job),
-            stored_as: task.batch.template.replaces.map(|_| task.batch.template.stored_as(attempt_id)),
+            stored_as: task.batch.template.replaces.map(|_| task.batch.template.stored_as(report.attempt_id)),
         };
         if report.attempt_id != attempt_id {
             self.tasks.note_yielded(attempt_id);

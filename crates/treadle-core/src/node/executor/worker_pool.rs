@@ -345,7 +345,7 @@ impl WorkerPool {
             let calls = self.known(id).calls.entry(template.function).or_default();
             *calls += 1;
             if *calls >= template.max_calls {
-                self.retire(ctx, id, RetirePolicy::WhenItsTasksEnd);
+                self.retire(ctx, id, RetirePolicy::WhenUnneeded);
             }
         }
     }

@@ -5,20 +5,25 @@
 //! rest are first stored on two nodes. A record that is still pending is left out, and the heir asks for it separately.
 //! If the copies for an heir cannot be on two machines, a single value travels in the batch after all.
 //!
+//! A batch that has the result of a task then waits until that task has been left to the driver (`bequests`).
+//!
 //! The creator also remembers who has accepted each record, so that it can tell those heirs when it frees the record.
 
 use std::mem;
+use std::sync::Arc;
 
 use bytes::BytesMut;
 use smallvec::SmallVec;
 
+use super::bequests::Bequests;
 use crate::owner::objects::{Objects, Record, RecordState, Watcher, inline_limit};
 use crate::owner::session::Context;
+use crate::owner::types::Bequest;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::MemberStatus;
 use crate::protocol::message::{
-    AttemptResult, IdRuns, Inheritance, LIST_LIMIT, OutputBody, OwnerToNode, SavedRecord, TaskOutput,
+    AttemptResult, IdRuns, Inheritance, LIST_LIMIT, OutputBody, OwnerToNode, SavedLineage, SavedRecord, TaskOutput,
 };
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::ReplicaLocations;
@@ -42,6 +47,18 @@ enum Recipient {
     Heir(OwnerId),
     /// The driver, because this worker is about to exit.
     Handover,
+    /// The driver, together with the lineage that has this position.
+    Lineage(u64),
+}
+
+impl Recipient {
+    fn heir(self, ctx: &Context) -> OwnerId {
+        match self {
+            Self::Result(attempt_id) => attempt_id.record.owner,
+            Self::Heir(heir) => heir,
+            Self::Handover | Self::Lineage(_) => ctx.driver_id(),
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -65,6 +82,13 @@ pub(super) struct Creator {
     /// Each batch that waits for values to be stored, with the number of values that it still waits for.
     incomplete: Map<u64, (StandbyBatch, usize)>,
     last_batch: u64,
+    /// The complete batches whose tasks have yet to be looked up.
+    without_lineage: Vec<StandbyBatch>,
+    /// The batches that wait for the driver to have the lineage up to a position.
+    behind_lineage: Vec<(StandbyBatch, u64)>,
+    /// Something has happened that may end the wait of those batches.
+    is_review_due: bool,
+    bequests: Bequests,
     /// The values that are on their way to the store, each with the batches that wait for it.
     storing: Map<RecordId, (Attempt, SmallVec<[u64; 1]>)>,
     stores_begun: u32,
@@ -107,8 +131,8 @@ fn only_machine_of_a_stripe(ctx: &Context, locations: &ReplicaLocations) -> Opti
 
 /// These methods collect standby records into batches, and wait for the values in a batch to be stored.
 impl Creator {
-    /// Collects the standby records for the refs in a task's result. Returns the records if none of their values must
-    /// be stored first.
+    /// Collects the standby records for the refs in a task's result. Returns the records if they need wait for
+    /// nothing.
     pub fn collect_for_result(
         &mut self,
         ctx: &mut Context,
@@ -117,7 +141,8 @@ impl Creator {
         records: Vec<RecordId>,
         inline_bytes: u32,
     ) -> Option<Vec<SavedRecord>> {
-        Some(self.collect(ctx, objects, Recipient::Result(attempt_id), records, inline_bytes)?.saved)
+        let batch = self.collect(ctx, objects, Recipient::Result(attempt_id), records, inline_bytes)?;
+        Some(self.hold_for_lineage(objects, batch)?.saved)
     }
 
     /// Collects the standby records that an exiting worker leaves to the driver. Returns the records if none of their
@@ -140,11 +165,7 @@ impl Creator {
         mut records: Vec<RecordId>,
         inline_bytes: u32,
     ) -> Option<StandbyBatch> {
-        let heir = match recipient {
-            Recipient::Result(attempt_id) => attempt_id.record.owner,
-            Recipient::Heir(heir) => heir,
-            Recipient::Handover => ctx.driver_id(),
-        };
+        let heir = recipient.heir(ctx);
         let (mut batch, mut to_store) = (StandbyBatch::new(recipient), Vec::new());
         let (mut seen, mut room) = (Set::default(), INLINE_TOTAL_BYTES);
         while let Some(id) = records.pop() {
@@ -189,7 +210,7 @@ impl Creator {
             // A result is not saved until the values inside it have two replicas. An heir that has asked is waiting for a
             // value that is saved already, and that would be lost with this process for as long as the store took.
             ctx.send_to_own_node(match recipient {
-                Recipient::Heir(_) => OwnerToNode::PutForHeir { attempt_id, segment },
+                Recipient::Heir(_) | Recipient::Lineage(_) => OwnerToNode::PutForHeir { attempt_id, segment },
                 Recipient::Result(_) | Recipient::Handover => {
                     OwnerToNode::Put { attempt_id, segment, second_copy: true }
                 }
@@ -234,7 +255,8 @@ impl Creator {
         result: AttemptResult,
     ) {
         let id = attempt_id.record;
-        let is_for_heir = matches!(self.incomplete[&self.storing[&id].1[0]].0.recipient, Recipient::Heir(_));
+        let is_for_heir =
+            matches!(self.incomplete[&self.storing[&id].1[0]].0.recipient, Recipient::Heir(_) | Recipient::Lineage(_));
         let only_machine = match &result {
             AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. }) if is_for_heir => {
                 only_machine_of_a_stripe(ctx, locations)
@@ -269,11 +291,6 @@ impl Creator {
         };
         for batch in self.complete_batches(id, &result) {
             match batch.recipient {
-                Recipient::Result(attempt_id) => {
-                    let records = batch.failure.map_or(Ok(batch.saved), Err);
-                    ctx.send_to_own_node(OwnerToNode::StandbyRecords { attempt_id, records });
-                }
-                Recipient::Heir(heir) => self.queue_for_heir(heir, batch),
                 Recipient::Handover if batch.failure.is_some() => {
                     for id in batch.declined {
                         match inheritable(objects, id).map(Record::piece_count) {
@@ -283,8 +300,27 @@ impl Creator {
                         }
                     }
                 }
-                Recipient::Handover => {}
+                _ => self.on_complete(ctx, objects, batch),
             }
+        }
+    }
+
+    fn on_complete(&mut self, ctx: &mut Context, objects: &Objects, batch: StandbyBatch) {
+        if let Some(batch) = self.hold_for_lineage(objects, batch) {
+            self.deliver(ctx, batch);
+        }
+    }
+
+    fn deliver(&mut self, ctx: &mut Context, batch: StandbyBatch) {
+        match batch.recipient {
+            Recipient::Result(attempt_id) => {
+                let records = batch.failure.map_or(Ok(batch.saved), Err);
+                ctx.send_to_own_node(OwnerToNode::StandbyRecords { attempt_id, records });
+            }
+            Recipient::Heir(heir) => self.queue_for_heir(heir, batch),
+            // Lineage is no reason for anything to fail, so it goes without the values that found no room.
+            Recipient::Lineage(position) => self.bequests.complete(position, batch.saved),
+            Recipient::Handover => {}
         }
     }
 
@@ -311,6 +347,90 @@ impl Creator {
     }
 }
 
+/// These methods get the tasks behind a batch's records to the driver, before any heir has those records.
+impl Creator {
+    /// Returns the batch, unless it has to wait.
+    fn hold_for_lineage(&mut self, objects: &Objects, batch: StandbyBatch) -> Option<StandbyBatch> {
+        // The task behind another worker's record may be in the lineage that this worker is passing on.
+        let may_have_task = |id| {
+            if objects.owns(id) { objects.get(id).is_some_and(Record::has_task) } else { !self.bequests.is_empty() }
+        };
+        let is_for_heir = matches!(batch.recipient, Recipient::Result(_) | Recipient::Heir(_));
+        if is_for_heir && batch.saved.iter().any(|saved| saved.attempt().is_some() && may_have_task(saved.id)) {
+            self.without_lineage.push(batch);
+            return None;
+        }
+        Some(batch)
+    }
+
+    pub fn has_batches_without_lineage(&self) -> bool {
+        !self.without_lineage.is_empty()
+    }
+
+    /// Queues what `bequeath` says that the driver lacks, for the records of the batches that wait.
+    pub fn queue_lineage(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        bequeath: impl FnOnce(&Objects, Vec<RecordId>) -> Bequest,
+    ) {
+        let batches = mem::take(&mut self.without_lineage);
+        let records = batches.iter().flat_map(|batch| &batch.saved).map(|saved| saved.id).collect();
+        let Bequest { entries, records } = bequeath(objects, records);
+        if !entries.is_empty() {
+            let recipient = Recipient::Lineage(self.bequests.add(ctx, entries));
+            if let Some(batch) = self.collect(ctx, objects, recipient, records, inline_limit(0)) {
+                self.deliver(ctx, batch);
+            }
+        }
+        self.behind_lineage.extend(batches.into_iter().map(|batch| (batch, self.bequests.last_position())));
+        self.is_review_due = true;
+    }
+
+    pub fn relay_lineage(&mut self, now: Time, lineage: Arc<SavedLineage>) {
+        self.bequests.relay(now, lineage);
+    }
+
+    pub fn on_lineage_confirmed(&mut self, by: OwnerId, position: u64) {
+        self.bequests.on_confirmed(by, position);
+        self.is_review_due = true;
+    }
+
+    pub fn has_unconfirmed_lineage(&self) -> bool {
+        !self.bequests.is_empty()
+    }
+
+    /// Sends the lineage that is complete, and the batches that need no longer wait for it. A worker that `is_exiting`
+    /// holds nothing back, because the driver gets all of its lineage ahead of its handover.
+    pub fn send_lineage(&mut self, ctx: &mut Context, objects: &mut Objects, is_exiting: bool) {
+        self.is_review_due = false;
+        self.bequests.send(ctx);
+        for (mut batch, position) in mem::take(&mut self.behind_lineage) {
+            let heir = batch.recipient.heir(ctx);
+            let follows_lineage =
+                batch.recipient == Recipient::Heir(ctx.driver_id()) && self.bequests.has_sent(position);
+            if !(follows_lineage || self.bequests.is_safe_with(heir, position) || ctx.is_dead(heir) || is_exiting) {
+                self.bequests.ask_to_stand_in(ctx, heir, position);
+                self.behind_lineage.push((batch, position));
+                continue;
+            }
+            // A batch that has waited must not undo a later one.
+            if let Recipient::Heir(heir) = batch.recipient {
+                let is_stale = |saved: &mut SavedRecord| {
+                    let record = inheritable(objects, saved.id)
+                        .filter(|it| objects.owns(saved.id) && it.has_changed_since_saved());
+                    record.is_some_and(|it| {
+                        saved.attempt().is_some_and(|sent| it.locations().is_none_or(|now| now.attempt != sent))
+                    })
+                };
+                let stale = batch.saved.extract_if(.., is_stale).map(|saved| saved.id).collect();
+                self.on_requested(ctx, objects, heir, stale, 0);
+            }
+            self.deliver(ctx, batch);
+        }
+    }
+}
+
 /// These methods answer heirs' requests for standby records, and keep the heirs informed when a record changes or is
 /// freed.
 impl Creator {
@@ -332,7 +452,7 @@ impl Creator {
             }
         }
         if let Some(batch) = self.collect(ctx, objects, Recipient::Heir(heir), ready, inline_bytes) {
-            self.queue_for_heir(heir, batch);
+            self.on_complete(ctx, objects, batch);
         }
     }
 
@@ -396,13 +516,14 @@ impl Creator {
     }
 
     pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
+        !self.unsent.is_empty() || self.has_batches_without_lineage() || self.is_review_due || self.bequests.can_send()
     }
 
-    pub fn send(&mut self, ctx: &mut Context) {
+    pub fn send(&mut self, ctx: &mut Context, objects: &mut Objects, is_exiting: bool) {
         if !self.has_unsent() {
             return;
         }
+        self.send_lineage(ctx, objects, is_exiting);
         for (heir, UnsentToHeir { saved, declined, freed }) in mem::take(&mut self.unsent) {
             if !saved.is_empty() || !declined.is_empty() {
                 ctx.send_inheritance(heir, Inheritance::StandbyRecords { saved, declined });

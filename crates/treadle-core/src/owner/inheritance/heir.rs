@@ -77,8 +77,7 @@ fn send_records_to_driver(ctx: &mut Context, objects: &mut Objects, creator: Own
     if !saved.is_empty() {
         let id = ctx.new_request();
         objects.delay_releases_until(id);
-        let handover =
-            Inheritance::HandOver { id, saved, escaped: Vec::new(), lineage: Vec::new(), no_other_borrowers: false };
+        let handover = Inheritance::HandOver { id, saved, escaped: Vec::new(), no_other_borrowers: false };
         ctx.send_inheritance(ctx.driver_id(), handover);
     }
 }

@@ -8,21 +8,24 @@
 //! standby records to the driver as soon as the creator is suspect. Every process and node knows its job's driver, so all
 //! of them agree on the new owner without an election or a search.
 //!
-//! **Guarantees.** A standby record is sent only when none of its bytes depends on its creator. A creator that is only
-//! silent stays the owner, so nothing is freed in its absence. The driver frees nothing that it has inherited until every
+//! **Guarantees.** A standby record is sent only when neither its bytes nor its task depend on its creator. A creator
+//! that is only silent stays the owner, so nothing is freed in its absence. The driver frees nothing that it has inherited until every
 //! borrower must have registered with the driver.
 //!
 //! **Left to others.** `objects` keeps the standby records, and has a borrower turn to the driver (`objects/heirs`).
 //! `recovery` finds the replicas of an inherited record.
 //!
-//! **Where a new rule goes.** Each role has a file: `creator` prepares standby records, `heir` keeps the creator and
-//! the driver informed of them, `takeover` is the driver after a creator's death, and `handover` is a worker about to
-//! exit.
+//! **Where a new rule goes.** Each role has a file: `creator` prepares standby records, `bequests` gets their tasks to
+//! the driver, `heir` keeps the creator and the driver informed of them, `takeover` is the driver after a creator's death,
+//! and `handover` is a worker about to exit.
 
+mod bequests;
 mod creator;
 mod handover;
 mod heir;
 mod takeover;
+
+use std::sync::Arc;
 
 use self::creator::Creator;
 use self::handover::Handover;
@@ -30,14 +33,12 @@ use self::heir::Heir;
 use self::takeover::Takeovers;
 use super::objects::Objects;
 use super::session::Context;
+use super::types::Bequest;
 use crate::Set;
-use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId};
+use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
-use crate::protocol::message::{AttemptResult, Inheritance, SavedRecord, SavedTask};
+use crate::protocol::message::{AttemptResult, Inheritance, LineageEntry, SavedLineage, SavedRecord};
 use crate::protocol::time::Time;
-
-/// A task is sent with all of its ancestors, so a long chain is sent once in a tick, and not with each result.
-const MOST_LINEAGE_BYTES_FOR_EACH_RESULT: usize = 256 << 10;
 
 #[derive(Debug, Default)]
 pub struct InheritanceProtocol {
@@ -47,39 +48,25 @@ pub struct InheritanceProtocol {
     handover: Handover,
     /// The lineage that was handed over needs objects of other workers, which the driver may have yet to borrow.
     has_passed_refs_on: bool,
-    /// The stored results of this worker's tasks that have heirs.
-    results_with_heirs: Set<RecordId>,
-    /// Those of them whose tasks the driver has yet to be sent.
-    unsent_lineage: Set<RecordId>,
-    /// The weight of the tasks that the driver was sent last.
-    last_lineage_bytes: usize,
-}
-
-/// What a message means for the finished tasks that this process has inherited.
-#[derive(Debug)]
-pub enum LineageNews {
-    None,
-    Inherited(Vec<SavedTask>),
-    /// The creator has freed these records, so their tasks are not needed.
-    Freed(Vec<RecordId>),
 }
 
 /// What an exiting worker has that other processes may need.
 #[derive(Debug, Default)]
 pub struct Estate {
     pub records: Set<RecordId>,
-    pub lineage: Vec<SavedTask>,
+    pub lineage: Bequest,
 }
 
 /// These methods handle the inheritance messages of other processes, and the events of `objects`.
 impl InheritanceProtocol {
+    /// Returns the lineage that the driver has been left by this message.
     pub fn on_message(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         from: OwnerId,
         message: Inheritance,
-    ) -> LineageNews {
+    ) -> Vec<LineageEntry> {
         match message {
             Inheritance::RequestStandby { records, inline_bytes } => {
                 self.creator.on_requested(ctx, objects, from, records.unfold(), inline_bytes);
@@ -89,24 +76,30 @@ impl InheritanceProtocol {
                 declined.into_iter().for_each(|id| objects.on_standby_declined(id));
             }
             Inheritance::StandbyAccepted(records) => {
-                let records = records.unfold();
-                self.queue_lineage(objects, records.iter().copied());
-                self.creator.on_accepted(ctx, objects, from, records);
+                self.creator.on_accepted(ctx, objects, from, records.unfold());
             }
             Inheritance::Freed(records) => {
-                let mut records = records.unfold();
-                records.retain(|&id| objects.remove_standby_record(ctx, id).is_some());
-                return LineageNews::Freed(records);
+                records.unfold().into_iter().for_each(|id| _ = objects.remove_standby_record(ctx, id));
             }
-            Inheritance::HandOver { id, saved, escaped, lineage, no_other_borrowers } => {
+            Inheritance::HandOver { id, saved, escaped, no_other_borrowers } => {
                 objects.accept_standby_records(ctx, from, saved);
                 escaped.iter().flat_map(|span| span.objects()).for_each(|object| objects.mark_escaped(ctx, object));
                 if no_other_borrowers {
                     self.takeovers.waive_grace_period(ctx.now(), from);
                 }
                 ctx.send_inheritance(from, Inheritance::HandedOver(id));
-                return LineageNews::Inherited(lineage);
             }
+            Inheritance::Lineage { position, lineage } => {
+                ctx.send_inheritance(from, Inheritance::LineageKept(position));
+                if !ctx.is_driver() {
+                    self.creator.relay_lineage(ctx.now(), lineage);
+                } else if self.takeovers.note_lineage(lineage.creator, lineage.number) {
+                    let SavedLineage { entries, records, .. } = Arc::unwrap_or_clone(lineage);
+                    objects.accept_standby_records(ctx, from, records);
+                    return entries;
+                }
+            }
+            Inheritance::LineageKept(position) => self.creator.on_lineage_confirmed(from, position),
             Inheritance::HandedOver(id) => {
                 objects.confirm_request(id);
                 self.handover.on_received(id);
@@ -121,7 +114,7 @@ impl InheritanceProtocol {
             }
             Inheritance::LookAgain => objects.start_creator_scan(),
         }
-        LineageNews::None
+        Vec::new()
     }
 
     /// Some process has become healthy, silent or dead.
@@ -150,9 +143,6 @@ impl InheritanceProtocol {
     /// An owned record has been freed, so its heirs can drop their standby records.
     pub fn on_freed(&mut self, id: RecordId) {
         self.creator.on_freed(id);
-        if !self.results_with_heirs.is_empty() && self.results_with_heirs.remove(&id) {
-            self.unsent_lineage.remove(&id);
-        }
     }
 
     /// Whether this is a value that was only in this process's memory, and is on its way to the store for an heir.
@@ -187,8 +177,8 @@ impl InheritanceProtocol {
 
 /// These methods supply standby records when a worker reports a result, and when the worker is about to exit.
 impl InheritanceProtocol {
-    /// The standby records for the refs in a result. If some of their values must be stored first, this returns `None`,
-    /// and the node is sent the records later.
+    /// The standby records for the refs in a result. If they must wait for values to be stored, or for the driver to have
+    /// their tasks, this returns `None`, and the node is sent the records later.
     pub fn records_for_result(
         &mut self,
         ctx: &mut Context,
@@ -216,10 +206,15 @@ impl InheritanceProtocol {
         may_lend_more: bool,
         estate: impl FnOnce(&Objects) -> Estate,
     ) {
-        if self.has_handover_begun() || self.creator.is_waiting_for_store(ctx.now()) {
+        let is_busy = self.creator.is_waiting_for_store(ctx.now()) || self.creator.has_batches_without_lineage();
+        if self.has_handover_begun() || is_busy {
             return;
         }
         let (Estate { records: lent, lineage }, escaped) = (estate(objects), Vec::from_iter(objects.escaped()));
+        self.queue_lineage(ctx, objects, |_, _| lineage);
+        if self.creator.is_waiting_for_store(ctx.now()) {
+            return;
+        }
         let is_an_heir = !objects.standby().is_empty() || !self.heir.is_idle();
         if lent.is_empty() && escaped.is_empty() && !is_an_heir && !self.creator.has_heirs() {
             self.handover = Handover::Needless;
@@ -233,46 +228,31 @@ impl InheritanceProtocol {
         let no_other_borrowers = !may_lend_more && objects.borrowers().iter().all(|borrower| borrower == driver);
         let is_redundant =
             escaped.is_empty() && saved.iter().all(|record| self.creator.driver_has_accepted(ctx, objects, record.id));
-        self.note_refs_passed_on(ctx, &lineage);
-        ctx.send_inheritance(driver, Inheritance::HandOver { id, saved, escaped, lineage, no_other_borrowers });
+        self.creator.send_lineage(ctx, objects, true);
+        ctx.send_inheritance(driver, Inheritance::HandOver { id, saved, escaped, no_other_borrowers });
         self.handover = Handover::Sent { id, is_redundant };
         self.heir.check_creators(ctx, objects, &mut self.takeovers);
     }
 
-    /// These records have an heir, or are about to. Returns whether [`Self::send_lineage`] should be called at once.
-    pub fn queue_lineage(&mut self, objects: &Objects, records: impl Iterator<Item = RecordId>) -> bool {
-        let has_lineage = |id: &RecordId| objects.get(*id).is_some_and(|it| it.has_task() && it.locations().is_some());
-        self.unsent_lineage.extend(records.filter(has_lineage).filter(|&id| self.results_with_heirs.insert(id)));
-        !self.unsent_lineage.is_empty() && self.last_lineage_bytes <= MOST_LINEAGE_BYTES_FOR_EACH_RESULT
+    pub fn has_batches_without_lineage(&self) -> bool {
+        self.creator.has_batches_without_lineage()
     }
 
-    /// Sends the driver the tasks behind the results that have new heirs, so that those results can be computed again even
-    /// if this worker crashes. Values that the tasks need may have to be stored first, so call this at every tick.
-    pub fn send_lineage(
+    /// Leaves to the driver the tasks behind the results that are on their way to heirs, so that those results can be
+    /// computed again even if this worker crashes. `bequeath` is given those results.
+    pub fn queue_lineage(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
-        estate: impl FnOnce(&Objects, Set<RecordId>) -> Estate,
+        bequeath: impl FnOnce(&Objects, Vec<RecordId>) -> Bequest,
     ) {
-        if self.unsent_lineage.is_empty() || self.has_handover_begun() || self.creator.is_waiting_for_store(ctx.now()) {
-            return;
-        }
-        let Estate { records, lineage } = estate(objects, self.unsent_lineage.clone());
-        if !lineage.is_empty() {
-            let Some(saved) = self.creator.collect_for_handover(ctx, objects, Vec::from_iter(records)) else { return };
-            self.note_refs_passed_on(ctx, &lineage);
-            self.last_lineage_bytes = lineage.iter().map(SavedTask::weight).sum();
-            let (id, escaped) = (ctx.new_request(), Vec::new());
-            let message = Inheritance::HandOver { id, saved, escaped, lineage, no_other_borrowers: false };
-            ctx.send_inheritance(ctx.driver_id(), message);
-        }
-        self.unsent_lineage.clear();
-    }
-
-    fn note_refs_passed_on(&mut self, ctx: &Context, lineage: &[SavedTask]) {
-        let is_another_workers = |record: RecordId| !record.owner.is_driver() && record.owner != ctx.id();
-        self.has_passed_refs_on |= lineage.iter().any(|task| {
-            task.inputs.iter().map(|it| it.record).chain(task.nested.iter().map(|it| it.record)).any(is_another_workers)
+        let me = ctx.id();
+        self.creator.queue_lineage(ctx, objects, |objects, records| {
+            let bequest = bequeath(objects, records);
+            let is_another_workers = |span: &Span| !span.record.owner.is_driver() && span.record.owner != me;
+            let passes_refs_on = |entry: &LineageEntry| matches!(entry, LineageEntry::Task(task) if task.held.iter().any(is_another_workers));
+            self.has_passed_refs_on |= bequest.entries.iter().any(passes_refs_on);
+            bequest
         });
     }
 
@@ -305,17 +285,22 @@ impl InheritanceProtocol {
     /// Sends the inheritance messages that have been queued since the last poll, in batches. An heir is a process that
     /// keeps standby records, and a creator is the worker that owns the originals. This process may be both.
     pub fn send(&mut self, ctx: &mut Context, objects: &mut Objects) {
-        self.creator.send(ctx);
+        self.creator.send(ctx, objects, self.handover != Handover::NotBegun);
         self.heir.send(ctx, objects, &mut self.takeovers);
     }
 
-    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects) {
+    /// Returns the workers whose takeovers have been completed.
+    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects) -> Vec<OwnerId> {
+        self.creator.send_lineage(ctx, objects, self.handover != Handover::NotBegun);
         self.heir.check_creators(ctx, objects, &mut self.takeovers);
-        self.takeovers.tick(ctx, objects);
+        self.takeovers.tick(ctx, objects)
     }
 
     pub fn needs_ticks(&self, objects: &Objects) -> bool {
-        !objects.standby().is_empty() || !self.heir.is_idle()
+        !objects.standby().is_empty()
+            || !self.heir.is_idle()
+            || !self.takeovers.is_idle()
+            || self.creator.has_unconfirmed_lineage()
     }
 
     /// Returns when each dead worker's grace period began. The driver frees nothing that it has inherited from that

@@ -25,6 +25,10 @@ pub(super) struct Takeovers {
     askers: Map<OwnerId, Set<OwnerId>>,
     /// For each creator, the workers that have standby records which the driver may lack.
     heirs: Map<OwnerId, Set<OwnerId>>,
+    /// For each worker that has left tasks to the driver, the number of the last part of its lineage.
+    lineage_numbers: Map<OwnerId, u64>,
+    /// Those of them whose deaths have yet to be acted on.
+    with_lineage: Set<OwnerId>,
     to_inherit: Vec<RecordId>,
     /// When some node was last out of touch while a takeover was open. Its workers may be heirs that have not said so.
     missed_a_node_at: Option<Time>,
@@ -63,6 +67,17 @@ impl Takeovers {
         if heirs.is_empty() {
             self.heirs.remove(&creator);
         }
+    }
+
+    /// Returns whether this part of a worker's lineage is new.
+    pub fn note_lineage(&mut self, creator: OwnerId, number: u64) -> bool {
+        let last = self.lineage_numbers.entry(creator).or_default();
+        self.with_lineage.extend((number > *last).then_some(creator));
+        mem::replace(last, number.max(*last)) < number
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty() && self.with_lineage.is_empty()
     }
 
     /// Notes that a worker is said to have died. Returns its takeover, unless that has been completed.
@@ -173,30 +188,39 @@ impl Takeovers {
         self.open.values().filter_map(|takeover| takeover.died_at)
     }
 
-    /// The workers whose death would let a takeover go on: the creators that are only said to be dead, and their heirs.
+    /// The workers whose death would let a takeover go on: the creators that are only said to be dead, their heirs,
+    /// and the workers that have left tasks to the driver.
     pub fn awaited_workers(&self) -> impl Iterator<Item = OwnerId> {
         let heirs = self.open.keys().filter_map(|creator| self.heirs.get(creator)).flatten();
-        self.unconfirmed_deaths().chain(heirs.copied())
+        self.unconfirmed_deaths().chain(heirs.chain(&self.with_lineage).copied())
     }
 
     fn unconfirmed_deaths(&self) -> impl Iterator<Item = OwnerId> {
         self.open.iter().filter(|(_, takeover)| takeover.died_at.is_none()).map(|(creator, _)| *creator)
     }
 
-    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects) {
-        if self.open.is_empty() {
-            return;
-        }
+    /// Returns the workers whose takeovers have been completed.
+    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects) -> Vec<OwnerId> {
         let now = ctx.now();
+        for creator in self.with_lineage.extract_if(|&creator| ctx.is_dead(creator)).collect::<Vec<_>>() {
+            self.completed.remove(&creator);
+            self.start(now, objects, creator);
+        }
+        if self.open.is_empty() {
+            return Vec::new();
+        }
         for creator in self.unconfirmed_deaths().filter(|&creator| ctx.is_dead(creator)).collect::<Vec<_>>() {
             self.start(now, objects, creator);
         }
         let mut askers = self.update_heir_reports(now, ctx.every_node_may_answer(), |heir| ctx.is_dead(heir));
+        let mut creators = Vec::from_iter(self.open.keys().copied());
         for (takeover, its_askers) in self.take_completed(|since| objects.is_grace_over(now, since)) {
             askers.extend(its_askers);
             takeover.complete(ctx, objects);
         }
         askers.into_iter().for_each(|asker| ctx.send_inheritance(asker, Inheritance::LookAgain));
+        creators.retain(|creator| !self.open.contains_key(creator));
+        creators
     }
 
     /// Works out which takeovers may still get standby records. Returns the askers whose answer has changed.

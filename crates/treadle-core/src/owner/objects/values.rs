@@ -144,11 +144,21 @@ impl Objects {
 
     /// Begins to count the refs inside an output. Returns the state that the caller must give to the output's record.
     pub fn accept_output(&mut self, ctx: &mut Context, attempt_id: AttemptId, output: TaskOutput) -> RecordState {
+        self.accept_output_as(ctx, attempt_id.record, attempt_id, output)
+    }
+
+    fn accept_output_as(
+        &mut self,
+        ctx: &mut Context,
+        id: RecordId,
+        attempt_id: AttemptId,
+        output: TaskOutput,
+    ) -> RecordState {
         if let Some(nested) = output.nested {
             let NestedRefs { worker, by_piece, records } = *nested;
             self.accept_standby_records(ctx, worker, records.expect("a node reports a result only with its records"));
             // The first part is counted at once, so that the record is known to have refs inside.
-            self.count_nested_refs(ctx, UncountedRefs::new(attempt_id, worker, by_piece));
+            self.count_nested_refs(ctx, UncountedRefs::new(id, attempt_id, worker, by_piece));
         }
         match output.body {
             OutputBody::Stored(locations) => RecordState::Stored(locations),
@@ -167,9 +177,15 @@ impl Objects {
         }
     }
 
-    /// Replaces a record's lost replicas with those that a rerun made.
-    pub fn accept_recomputed_output(&mut self, ctx: &mut Context, attempt_id: AttemptId, output: TaskOutput) {
-        let (id, state) = (attempt_id.record, self.accept_output(ctx, attempt_id, output));
+    /// Replaces a record's lost replicas with those that a rerun made. The attempt may be one at a replacement.
+    pub fn accept_recomputed_output(
+        &mut self,
+        ctx: &mut Context,
+        id: RecordId,
+        attempt_id: AttemptId,
+        output: TaskOutput,
+    ) {
+        let state = self.accept_output_as(ctx, id, attempt_id, output);
         self.table.set_state(ctx, id, state);
         self.table[id].clear_trimmed();
         self.table.mark_for_gc(id);
@@ -178,12 +194,18 @@ impl Objects {
 
     /// Frees whatever an attempt that does not count has made.
     pub fn discard_result(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
-        let AttemptResult::Succeeded(output) = result else { return };
+        if let AttemptResult::Succeeded(output) = result {
+            self.discard_output(ctx, attempt_id.record, attempt_id, output);
+        }
+    }
+
+    /// Frees what an attempt has made of this record.
+    pub fn discard_output(&mut self, ctx: &mut Context, id: RecordId, attempt_id: AttemptId, output: TaskOutput) {
         if let Some(nested) = output.nested {
             ctx.send_to_owner(nested.worker, OwnerToOwner::UnpinResultRefs(attempt_id));
         }
         if let OutputBody::Stored(locations) = output.body {
-            self.table.delete_replicas(ctx, attempt_id.record, locations);
+            self.table.delete_replicas(ctx, id, locations);
         }
     }
 
@@ -194,14 +216,14 @@ impl Objects {
     pub fn count_more_nested_refs(&mut self, ctx: &mut Context) {
         if let Some(refs) = self.nested.pop() {
             // Some or all of the record may have been released since the last part was counted.
-            self.table.mark_for_gc(refs.attempt_id().record);
+            self.table.mark_for_gc(refs.record());
             self.count_nested_refs(ctx, refs);
         }
     }
 
     fn count_nested_refs(&mut self, ctx: &mut Context, mut refs: UncountedRefs) {
-        let (attempt_id, worker, mut budget) = (refs.attempt_id(), refs.worker(), BUDGET);
-        while !refs.is_empty() && self.table.contains(attempt_id.record) {
+        let (id, attempt_id, worker, mut budget) = (refs.record(), refs.attempt_id(), refs.worker(), BUDGET);
+        while !refs.is_empty() && self.table.contains(id) {
             let Some((index, part)) = (budget > 0).then(|| refs.take_part(budget)).flatten() else {
                 return self.nested.push(refs);
             };
@@ -209,7 +231,7 @@ impl Objects {
             self.add_refs(ctx, &part);
             register_with_result_worker(ctx, &mut self.table, worker, &part);
             part.iter().for_each(|span| self.request_standby_record(ctx, span.record));
-            self.table[attempt_id.record].add_nested_refs(index, part);
+            self.table[id].add_nested_refs(index, part);
         }
         self.borrowed.send_once_registered(worker, OwnerToOwner::UnpinResultRefs(attempt_id));
     }

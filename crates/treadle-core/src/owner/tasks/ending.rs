@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::retries::release_source;
-use super::state::table::TaskState;
+use super::state::table::{Task, TaskState};
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::{Objects, RecordState};
 use crate::owner::placement::{Placement, is_tied_to_expired_node};
@@ -76,7 +76,12 @@ impl Tasks {
             return self.events.push_back(TaskEvent::ConstructorFailed(id, failure));
         }
         // The items that a generator has yielded stay saved, however it ends.
-        let is_repeatable = objects[id].is_pending() && self.has_repeatable_items(id) && !self.table[id].is_cancelled;
+        let Task { template, is_cancelled, .. } = &self.table[id];
+        let is_repeatable = match template.replaces {
+            // A replacement is cancelled only when it has yielded every item that is wanted.
+            Some(_) => *is_cancelled,
+            None => objects[id].is_pending() && self.has_repeatable_items(id) && !is_cancelled,
+        };
         if objects[id].is_pending() {
             self.resolve(ctx, objects, id, RecordState::Failed(failure));
         } else {
@@ -151,6 +156,9 @@ impl Tasks {
         if is_kept {
             self.add_to_lineage(ctx, objects, id, is_stored);
         }
+        if is_stream {
+            self.bequeath_result(objects, id);
+        }
         self.table.finish(id).iter().for_each(|input| objects.unpin(input.record));
         let task = &self.table[id];
         objects.stop_keeping_alive(ctx, task.nested_refs());
@@ -165,7 +173,7 @@ impl Tasks {
             objects.mark_for_gc(id);
         }
         if let Some(replaced) = task.template.replaces {
-            self.on_replacement_finished(objects, replaced.record, is_repeatable);
+            self.on_replacement_finished(ctx, objects, replaced.record, is_repeatable);
         }
         if is_kept {
             self.forget_oldest_beyond_limit(ctx, objects);
@@ -210,6 +218,7 @@ impl Tasks {
         self.remove_from_lineage(ctx, objects, id);
         let Some(task) = self.table.remove(id) else { return };
         self.forget_items_after(objects, id, 0);
+        self.bequeathed.forget(id);
         debug_assert!(!task.is_unfinished());
         objects.set_has_task(id, false);
         if let Some(list) = task.input_list() {

@@ -1,130 +1,190 @@
-//! How the driver takes over the lineage of a worker that exits or dies, and runs those tasks again.
+//! How a worker leaves its lineage to the driver, and how the driver runs those tasks again once the worker has gone.
 //!
 //! Only its owner can submit a task, so the driver runs a *replacement*: a task of its own, with the same function and
-//! arguments, whose template names the record that it makes again. The worker binds the result to that record, and the node
-//! stores it as that record's. The result is accepted only if it has the first result's digest, as after any rerun.
+//! arguments, whose template names the task that it stands for. The worker binds each result to that task's records, and the
+//! node stores it as theirs. A result is accepted only if it has the first result's digest, as after any rerun.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::Tasks;
+use super::lineage::may_hold;
 use super::state::table::Task;
-use crate::owner::objects::{Objects, RecordState};
+use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
-use crate::owner::types::{Submission, Target};
-use crate::protocol::ids::{AttemptId, ObjectId, RecordId, Span};
-use crate::protocol::message::{AttemptResult, SavedTask, TaskOutput};
-use crate::protocol::task::Template;
+use crate::owner::types::{Bequest, Submission, Target};
+use crate::protocol::ids::{AttemptId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::message::{AttemptResult, ChildPolicy, LineageEntry, SavedTask, TaskOutput};
+use crate::protocol::task::{Kind, Template};
 use crate::{Map, Set};
-
-/// A worker sends no more than about this many bytes of tasks in one message, and leaves the later tasks out.
-const MOST_BYTES_IN_A_MESSAGE: usize = 64 << 20;
 
 /// These methods run in a worker.
 impl Tasks {
-    /// Whether some finished task could be run again here, but not by the driver.
-    pub fn has_lineage_to_stay_for(&self) -> bool {
-        self.table.iter().any(|(_, task)| !task.is_unfinished() && task.template.returns.yields_items())
+    /// Whether the driver has yet to be told that a task which it was left has ended, or has been forgotten.
+    pub fn has_news_of_lineage(&self) -> bool {
+        self.bequeathed.has_unsent()
     }
 
-    /// Returns the tasks that could make the `lent` records again, each after the tasks that make its inputs. The other
-    /// records of this worker that those tasks need are added to `lent`.
-    pub fn save_lineage(&self, objects: &Objects, lent: &mut Set<RecordId>) -> Vec<SavedTask> {
-        let (mut to_visit, mut candidates) = (Vec::from_iter(lent.iter().copied()), Vec::new());
+    /// The records that the driver keeps alive for the tasks which it has been left.
+    pub fn records_held_by_driver(&self) -> impl Iterator<Item = RecordId> {
+        self.bequeathed.held_records()
+    }
+
+    /// Returns what the driver lacks in order to make these records again, and the records inside them.
+    pub fn bequeath(&mut self, objects: &Objects, mut to_visit: Vec<RecordId>) -> Bequest {
         let mut seen = Set::default();
         while let Some(id) = to_visit.pop() {
-            if let Some(task) = self.task_to_save(objects, id).filter(|_| seen.insert(id)) {
+            if !objects.owns(id) || self.bequeathed.contains(id) || !seen.insert(id) {
+                continue;
+            }
+            let inside = objects.get(id).into_iter().flat_map(Record::nested_refs).flat_map(|(_, spans)| spans);
+            to_visit.extend(inside.map(|span| span.record));
+            if let Some(task) = self.task_behind(objects, id).filter(|_| !self.bequeathed.contains(id.task())) {
                 to_visit.extend(self.inputs(task).map(|input| input.record));
                 to_visit.extend(task.nested_refs().iter().map(|span| span.record));
-                candidates.push((id, task));
             }
         }
         // A task is submitted after the tasks that make its inputs.
-        candidates.sort_unstable_by_key(|(id, _)| id.serial);
-        let (mut saved, mut saved_ids) = (Vec::new(), Set::default());
-        let (mut functions, mut bytes) = (Set::default(), 0);
-        for (id, task) in candidates {
-            if bytes >= MOST_BYTES_IN_A_MESSAGE {
-                break;
+        let mut candidates = Vec::from_iter(seen.into_iter().filter(|&id| self.task_behind(objects, id).is_some()));
+        candidates.sort_unstable();
+        let mut records = Vec::new();
+        for id in candidates {
+            if !self.bequeathed.contains(id.task()) {
+                let Some(task) = self.to_saved_task(objects, id.task()) else { continue };
+                let held = Set::from_iter(task.held.iter().map(|span| span.record).filter(|&it| objects.owns(it)));
+                records.extend(&held);
+                self.bequeathed.insert(id.task(), held.into_iter().collect());
+                self.bequeathed.queue(LineageEntry::Task(task.into()));
+                self.bequeath_result(objects, id.task());
             }
-            let Target::Function(function) = &task.target else { continue };
-            let inputs: Vec<ObjectId> = self.inputs(task).collect();
-            let leaves = inputs.iter().filter(|input| !saved_ids.contains(&input.record)).map(|input| input.span());
-            let leaves: Vec<Span> = leaves.chain(task.nested_refs().iter().copied()).collect();
-            if leaves.iter().all(|span| objects.get(span.record).is_some_and(|it| it.keeps_alive(span.indices()))) {
-                lent.extend(leaves.iter().map(|span| span.record).filter(|&record| objects.owns(record)));
-                saved_ids.insert(id);
-                saved.push(SavedTask {
-                    id,
-                    template: task.template.clone(),
-                    function: functions.insert(task.template.function).then(|| function.clone()),
-                    arguments: task.arguments().to_vec().into(),
-                    inputs,
-                    nested: task.nested_refs().to_vec(),
-                    digest: task.digest,
-                });
-                bytes += saved.last().map_or(0, SavedTask::weight);
+            if let Some(digest) = self.streams.digest_of(id) {
+                self.bequeathed.insert(id, Box::default());
+                self.bequeathed.queue(LineageEntry::Result { id, digest });
             }
         }
-        saved
+        Bequest { entries: self.bequeathed.take_unsent(), records }
     }
 
-    fn task_to_save(&self, objects: &Objects, id: RecordId) -> Option<&Task> {
-        let task = self.get(id).filter(|task| !task.template.returns.yields_items())?;
-        let has_its_needs = match task.is_unfinished() {
-            true => self.is_rerun_that_may_be_kept(objects, id, task),
-            false => self.unheld_needs(id, task).next().is_none(),
+    /// Tells the driver of a task's own result, if the driver has been left the task and there is such a result.
+    pub(super) fn bequeath_result(&mut self, objects: &Objects, id: RecordId) {
+        if self.bequeathed.contains(id) && !objects[id].is_pending() {
+            self.bequeathed.queue(LineageEntry::Result { id, digest: self.table[id].digest });
+        }
+    }
+
+    /// The task that could make a saved record again. A generator may still be running.
+    fn task_behind(&self, objects: &Objects, id: RecordId) -> Option<&Task> {
+        let record = objects.get(id).filter(|record| record.has_task() && !record.is_pending());
+        record.and(self.get(id.task())).filter(|task| task.template.kind == Kind::Function)
+    }
+
+    /// Returns `None` if the task needs an object that has gone, or that the driver may not keep alive.
+    fn to_saved_task(&self, objects: &Objects, id: RecordId) -> Option<SavedTask> {
+        let task = &self.table[id];
+        let Target::Function(function) = &task.target else { return None };
+        let inputs: Vec<ObjectId> = self.inputs(task).collect();
+        // The refs inside a value may be of objects that its task made, which another run would make anew.
+        let can_be_made = |input: &&ObjectId| {
+            let is_plain = |record: &Record| !record.is_in_memory() && !record.has_refs_inside();
+            self.bequeathed.contains(input.record) && objects.get(input.record).is_some_and(is_plain)
         };
-        (has_its_needs && !objects[id].has_refs_inside()).then_some(task)
+        let leaves = inputs.iter().filter(|input| !can_be_made(input)).map(|input| input.span());
+        let held: Vec<Span> = leaves.chain(task.nested_refs().iter().copied()).collect();
+        let is_alive = |span: &Span| objects.get(span.record).is_some_and(|it| it.keeps_alive(span.indices()));
+        (held.iter().all(is_alive) && may_hold(objects, id, &held)).then(|| SavedTask {
+            id,
+            template: task.template.clone(),
+            function: Some(function.clone()),
+            arguments: task.arguments().to_vec().into(),
+            inputs,
+            nested: task.nested_refs().to_vec(),
+            held,
+        })
     }
 }
 
-/// These methods run in the driver.
+/// These methods run in the driver, and keep the tasks that workers have left to it.
 impl Tasks {
-    /// Keeps a worker's finished tasks. Call this after the standby records that came with them have been accepted.
-    pub fn inherit_lineage(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: Vec<SavedTask>) {
-        if tasks.is_empty() || !self.inherited.has_room() {
-            return;
-        }
-        let (ids, mut functions) = (Vec::from_iter(tasks.iter().map(|task| task.id)), Map::default());
-        for task in tasks {
-            functions.extend(task.function.clone().map(|function| (task.template.function, function)));
-            let (function, is_wanted) = (&functions[&task.template.function], objects.standby().get(task.id).is_some());
-            let kept = self.inherited.insert(task, function, is_wanted);
-            objects.add_refs(ctx, &kept);
-            kept.iter().for_each(|span| objects.watch_holders_of(span.record));
+    /// Call this after the standby records that came with the entries have been accepted.
+    pub fn inherit_lineage(&mut self, ctx: &mut Context, objects: &mut Objects, entries: Vec<LineageEntry>) {
+        let mut functions = Map::default();
+        for entry in entries {
+            match entry {
+                LineageEntry::Task(task) => {
+                    functions.extend(task.function.clone().map(|function| (task.template.function, function)));
+                    let function = &functions[&task.template.function];
+                    let held = self.inherited.insert_task(*task, function);
+                    objects.add_refs(ctx, &held);
+                    held.iter().for_each(|span| objects.watch_holders_of(span.record));
+                }
+                LineageEntry::Result { id, digest } => {
+                    self.inherited.insert_result(id, digest);
+                    if objects.owns(id) {
+                        self.on_record_inherited(ctx, objects, id);
+                        objects.examine_soon(id);
+                    }
+                }
+                LineageEntry::Forgotten(id) => self.give_up_on_inherited(ctx, objects, id),
+            }
         }
         self.announce_lineage(ctx, objects);
-        for id in ids.into_iter().filter(|&id| objects.standby().get(id).is_none()).collect::<Vec<_>>() {
-            self.forget(ctx, objects, id);
-        }
     }
 
     /// The driver has become the owner of a dead worker's record.
     pub fn on_record_inherited(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId) {
-        objects.set_has_task(id, self.inherited.get(id).is_some());
-        if self.inherited.keeps_any() {
+        if self.inherited.get(id).is_some() {
+            objects.set_has_task(id, true);
+            self.inherited.mark_wanted(id);
+        }
+        if self.inherited.len() > 0 {
             self.announce_lineage(ctx, objects);
         }
     }
 
+    /// The driver has inherited all that it ever will from this worker, so it drops the tasks behind nothing that it has.
+    pub fn on_takeover_completed(&mut self, ctx: &Context, objects: &mut Objects, creator: OwnerId) {
+        for id in self.inherited.records_created_by(creator).collect::<Vec<_>>() {
+            if !objects.get(id).is_some_and(Record::has_task) {
+                objects.release_all(ctx, &self.inherited.mark_unwanted(id));
+            }
+        }
+    }
+
+    pub fn inherited_count(&self) -> usize {
+        self.inherited.len()
+    }
+
     pub(super) fn forget_inherited(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
         objects.set_has_task(id, false);
-        objects.release_all(ctx, &self.inherited.on_freed(id));
+        objects.release_all(ctx, &self.inherited.mark_unwanted(id));
     }
 
-    /// Releases what an inherited task keeps alive. The tasks that read its results are kept.
+    /// Drops an inherited item, or a task with its items. The tasks that read those records are kept.
     pub(super) fn give_up_on_inherited(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
-        objects.release_all(ctx, &self.inherited.give_up_on(id));
-        objects.set_has_task(id, false);
+        let records = if id.item == 0 { self.inherited.records_of(id).collect() } else { vec![id] };
+        records.into_iter().for_each(|record| lose_hope(objects, record));
+        objects.release_all(ctx, &self.inherited.remove(id));
+    }
+}
+
+fn lose_hope(objects: &mut Objects, id: RecordId) {
+    objects.set_has_task(id, false);
+    if objects.owns(id) && objects.unavailable().contains(id) {
         objects.examine_soon(id);
     }
+}
 
+fn needs_rerun(objects: &Objects, id: RecordId) -> bool {
+    objects.owns(id) && (objects.unavailable().contains(id) || objects[id].lacks_wanted_pieces())
+}
+
+/// These methods run in the driver, and run replacements.
+impl Tasks {
     /// Whether a replacement is making this record again.
     pub fn is_replacing(&self, id: RecordId) -> bool {
-        self.inherited.is_running(id)
+        self.inherited.is_running(id.task())
     }
 
     pub(super) fn submit_replacement(
@@ -139,7 +199,7 @@ impl Tasks {
             self.forget_inherited(ctx, objects, record);
             return objects.examine_soon(record);
         };
-        let SavedTask { template, arguments, inputs, nested, digest, .. } = saved;
+        let SavedTask { id: record, template, arguments, inputs, nested, .. } = saved;
         let spans: Vec<Span> = inputs.iter().map(|input| input.span()).collect();
         for input in inputs.iter().filter(|input| input.record.owner == record.owner) {
             if !objects.contains(input.record) {
@@ -159,39 +219,103 @@ impl Tasks {
             Submission { template, target, arguments: arguments.0, inputs, put_bytes: 0, nested, parent: None };
         objects.create(id, pieces);
         self.submit(ctx, objects, placement, id, submission, 0);
-        if self.table.get(id).is_some() {
-            self.table[id].digest = digest;
-        }
         objects.release(ctx, id.span(0..pieces));
         objects.release_all(ctx, &spans);
     }
 
-    pub(super) fn on_replacement_succeeded(
+    /// Accepts what a replacement has made of one record, if that is needed and is the same as before.
+    fn take_replacement_output(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        attempt_id: AttemptId,
+        output: TaskOutput,
+    ) -> bool {
+        let record = self.table[attempt_id.record.task()].template.stored_as(attempt_id).record;
+        let is_same = self.inherited.digest_of(record) == Some(output.digest);
+        if is_same && needs_rerun(objects, record) {
+            objects.accept_recomputed_output(ctx, record, attempt_id, output);
+            objects.examine_soon(record);
+        } else {
+            objects.discard_output(ctx, record, attempt_id, output);
+        }
+        if !is_same {
+            self.forget_inherited_result(ctx, objects, record);
+        }
+        is_same
+    }
+
+    fn forget_inherited_result(&mut self, ctx: &Context, objects: &mut Objects, record: RecordId) {
+        lose_hope(objects, record);
+        objects.release_all(ctx, &self.inherited.forget_result(record));
+    }
+
+    pub(super) fn on_replacement_item(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
-        attempt_id: AttemptId,
-        output: TaskOutput,
+        item: AttemptId,
+        result: AttemptResult,
     ) {
-        let id = attempt_id.record;
-        let stored_as = self.table[id].template.stored_as(attempt_id);
-        let is_same = output.digest == self.table[id].digest && output.nested.is_none();
-        let is_needed = objects.unavailable().contains(stored_as.record)
-            || objects.get(stored_as.record).is_some_and(|record| record.lacks_wanted_pieces());
-        if is_same && is_needed {
-            objects.accept_recomputed_output(ctx, stored_as, output);
-        } else {
-            let discarded = if output.nested.is_some() { attempt_id } else { stored_as };
-            objects.discard_result(ctx, discarded, AttemptResult::Succeeded(output));
+        let id = item.record.task();
+        let replaced = self.table[id].template.stored_as(item).record;
+        match result {
+            AttemptResult::Succeeded(output) => _ = self.take_replacement_output(ctx, objects, item, output),
+            // The node could not store the item, so nothing is known of this run's bytes.
+            AttemptResult::Failed { failure, retryable } if needs_rerun(objects, replaced) => {
+                self.abandon(ctx, objects, placement, item.task());
+                return self.retry_or_fail(ctx, objects, placement, id, failure, retryable);
+            }
+            _ => {}
         }
-        self.resolve(ctx, objects, id, RecordState::Value(Bytes::new()));
-        self.finish(ctx, objects, placement, id, is_same);
+        // A generator that was stopped by its owner's death may have no end, and nobody is there to read the rest.
+        let has_passed_all = self.inherited.records_of(replaced.task()).next_back().is_none_or(|last| last <= replaced);
+        if has_passed_all && !self.inherited.has_ended(replaced.task()) && !self.table[id].is_cancelled {
+            _ = self.cancel(ctx, objects, placement, id, false, ChildPolicy::Cancelled);
+        }
     }
 
-    /// A replacement that did not give the same bytes ends the hope of computing its record again.
-    pub(super) fn on_replacement_finished(&mut self, objects: &mut Objects, record: RecordId, is_repeatable: bool) {
-        self.inherited.end_rerun(record, !is_repeatable);
-        objects.examine_soon(record);
+    /// A replacement has returned, or is a generator that has raised. `yielded` is the number of its items.
+    pub(super) fn on_replacement_ended(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        (attempt_id, yielded): (AttemptId, u32),
+        result: AttemptResult,
+    ) {
+        let id = attempt_id.record;
+        let (template, mut is_same) = (self.table[id].template.clone(), false);
+        let replaced = template.stored_as(attempt_id).record;
+        match result {
+            AttemptResult::Succeeded(output) => {
+                is_same = self.take_replacement_output(ctx, objects, attempt_id, output)
+            }
+            _ => self.forget_inherited_result(ctx, objects, replaced),
+        }
+        for item in self.inherited.records_of(replaced).filter(|it| it.item > yielded).collect::<Vec<_>>() {
+            self.forget_inherited_result(ctx, objects, item);
+        }
+        self.resolve(ctx, objects, id, RecordState::Value(Bytes::new()));
+        self.finish(ctx, objects, placement, id, is_same || template.returns.yields_items());
+    }
+
+    /// A replacement that has failed, or has given other bytes, ends the hope of computing its records again. Otherwise
+    /// an item may have been lost after the replacement had passed it.
+    pub(super) fn on_replacement_finished(
+        &mut self,
+        ctx: &Context,
+        objects: &mut Objects,
+        task: RecordId,
+        is_repeatable: bool,
+    ) {
+        self.inherited.end_rerun(task);
+        if !is_repeatable {
+            self.give_up_on_inherited(ctx, objects, task);
+        }
+        for record in self.inherited.records_of(task).filter(|&it| needs_rerun(objects, it)).collect::<Vec<_>>() {
+            objects.examine_soon(record);
+        }
     }
 }

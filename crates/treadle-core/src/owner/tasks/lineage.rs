@@ -11,7 +11,6 @@ use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::session::Context;
 use crate::protocol::ids::{NodeId, RecordId, Span};
 use crate::protocol::message::OwnerToNode;
-use crate::protocol::task::Kind;
 use crate::{Map, Set};
 
 /// Beyond this many bytes, not counting long arguments, the oldest tasks are forgotten.
@@ -23,7 +22,7 @@ const MOST_ARGUMENT_BYTES: usize = 1 << 30;
 
 /// Whether keeping these objects alive keeps no actor alive. Nor may it keep this task or a later one, which could close a
 /// cycle. What is inside another process's object cannot be seen from here, and is taken to be harmless.
-fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> bool {
+pub(super) fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> bool {
     let (mut inside, mut seen) = (Vec::new(), Set::default());
     let mut is_harmless = |id: RecordId, is_argument: bool, inside: &mut Vec<RecordId>| {
         let is_later = |record: &&Record| id.owner == task.owner && id.serial >= task.serial && record.has_task();
@@ -108,15 +107,6 @@ impl Tasks {
     pub(super) fn unheld_needs<'a>(&'a self, id: RecordId, task: &'a Task) -> impl Iterator<Item = Span> {
         let nested = |needs: &Needs| if needs.holds_nested_refs { &[][..] } else { task.nested_refs() };
         self.lineage.get(id.serial).into_iter().flat_map(move |needs| needs.unheld.iter().chain(nested(needs))).copied()
-    }
-
-    /// Whether an unfinished task is being run again, and needs nothing that the lineage may not keep alive.
-    pub(super) fn is_rerun_that_may_be_kept(&self, objects: &Objects, id: RecordId, task: &Task) -> bool {
-        let has_refs_inside = |span: &Span| objects.get(span.record).is_some_and(Record::has_refs_inside);
-        let inputs = self.inputs(task).map(|input| input.span()).filter(has_refs_inside);
-        task.template.kind == Kind::Function
-            && !objects[id].is_pending()
-            && may_hold(objects, id, &Vec::from_iter(inputs.chain(task.nested_refs().iter().copied())))
     }
 
     pub(super) fn forget_oldest_beyond_limit(&mut self, ctx: &Context, objects: &mut Objects) {

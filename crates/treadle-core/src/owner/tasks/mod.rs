@@ -47,6 +47,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use self::missed_inputs::MissedInput;
+use self::state::bequeathed::BequeathedTasks;
 use self::state::call_queues::CallQueues;
 pub use self::state::call_queues::actor_died;
 pub use self::state::counter::TaskCounter;
@@ -88,6 +89,7 @@ pub struct Tasks {
     table: TaskTable,
     input_lists: InputLists,
     lineage: Lineage,
+    bequeathed: BequeathedTasks,
     inherited: InheritedTasks,
     in_flight: InFlight,
     superseded: SupersededAttempts,
@@ -113,6 +115,7 @@ impl Tasks {
             table: TaskTable::new(me),
             input_lists: Default::default(),
             lineage: Default::default(),
+            bequeathed: Default::default(),
             inherited: Default::default(),
             in_flight: Default::default(),
             superseded: Default::default(),

@@ -82,9 +82,6 @@ impl Tasks {
                 self.on_constructed(ctx, objects, attempt_id, output);
                 self.events.push_back(TaskEvent::ActorConstructed(node, attempt_id));
             }
-            (AttemptResult::Succeeded(output), _) if task.template.replaces.is_some() => {
-                self.on_replacement_succeeded(ctx, objects, placement, attempt_id, output)
-            }
             (AttemptResult::Succeeded(output), _) if is_rerun => {
                 self.on_rerun_succeeded(ctx, objects, placement, attempt_id, output)
             }
@@ -192,7 +189,7 @@ impl Tasks {
         let id = attempt_id.record;
         let is_same = output.digest == self.table[id].digest;
         if is_same && (objects.unavailable().contains(id) || objects[id].lacks_wanted_pieces()) {
-            objects.accept_recomputed_output(ctx, attempt_id, output);
+            objects.accept_recomputed_output(ctx, id, attempt_id, output);
         } else {
             objects.discard_result(ctx, attempt_id, AttemptResult::Succeeded(output));
         }

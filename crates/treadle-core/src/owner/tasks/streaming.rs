@@ -84,6 +84,9 @@ impl Tasks {
         let Some(before) = self.in_flight.add_item(item, digest) else {
             return objects.discard_result(ctx, item, result);
         };
+        if self.table[id.task()].template.replaces.is_some() {
+            return self.on_replacement_item(ctx, objects, placement, item, result);
+        }
         if self.table[id.task()].template.returns == Returns::Dynamic && objects[id.task()].is_pending() {
             return self.streams.hold(item, result);
         }
@@ -133,8 +136,14 @@ impl Tasks {
         let has_returned = matches!(result, AttemptResult::Succeeded(_));
         let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false });
         let has_failed = matches!(result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. });
+        let (is_replacement, yields_items) =
+            (self.table[id].template.replaces.is_some(), self.table[id].template.returns.yields_items());
+        if is_replacement && (has_returned || (has_raised && yields_items)) {
+            self.on_replacement_ended(ctx, objects, placement, (attempt_id, yielded.count), result);
+            return None;
+        }
         match self.running_stream(id) {
-            _ if !self.table[id].template.returns.yields_items() => return Some(result),
+            _ if is_replacement || !yields_items => return Some(result),
             None if objects[id].is_pending() => {
                 if has_returned {
                     self.accept_held_items(ctx, objects, attempt_id)
@@ -249,7 +258,7 @@ impl Tasks {
         let wanted = self.streams.digest_of(id).filter(|_| objects.unavailable().contains(id));
         match result {
             AttemptResult::Succeeded(output) if wanted == Some(output.digest) => {
-                objects.accept_recomputed_output(ctx, item, output);
+                objects.accept_recomputed_output(ctx, id, item, output);
                 if objects[id].is_in_memory() {
                     objects.mark_available(ctx, id);
                 }
@@ -276,6 +285,7 @@ impl Tasks {
     /// Gives up the hope of computing an item again.
     pub(super) fn forget_item(&mut self, objects: &mut Objects, id: RecordId) {
         if self.streams.forget_digest(id) {
+            self.bequeathed.forget(id);
             objects.set_has_task(id, false);
             objects.release_lineage_ref(id.task());
             if objects.unavailable().contains(id) {

@@ -67,7 +67,7 @@ impl Tasks {
             let inputs = (!inputs.is_empty()).then(|| self.input_lists.intern(ctx, objects, &inputs));
             (Some(self.table.share(Dependencies { inputs, nested, put_bytes })), Box::default())
         };
-        if template.returns == Returns::Stream {
+        if template.returns == Returns::Stream && template.replaces.is_none() {
             self.streams.open(id.serial, target.actor().is_some());
         }
         if !template.second_copy {

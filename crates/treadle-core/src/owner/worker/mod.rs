@@ -96,8 +96,6 @@ pub struct OwnTasks {
     pub are_any_unfinished: bool,
     /// Whether an unfinished task or a living actor must not end with the worker.
     pub are_any_awaited: bool,
-    /// Whether a finished task is kept for reruns, and cannot be handed over.
-    pub has_lineage: bool,
 }
 
 /// The tasks that a running task submitted, and that the caller must now cancel.
@@ -540,8 +538,7 @@ impl Worker {
         let is_needed = match policy {
             // A worker that has begun its handover confirms no more borrows, so it must not stay on for a late borrower.
             _ if inheritance.has_handover_begun() => false,
-            RetirePolicy::WhenUnneeded => may_lend_more || (own_tasks.has_lineage && !objects.borrowers().is_empty()),
-            RetirePolicy::WhenItsTasksEnd => may_lend_more,
+            RetirePolicy::WhenUnneeded => may_lend_more,
             // A grace period can outlast a drain. The records that are pinned for one are handed over, and the driver
             // keeps them for a grace period of its own.
             RetirePolicy::BeforeItsNodeLeaves | RetirePolicy::WhenIdle => {

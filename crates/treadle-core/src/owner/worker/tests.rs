@@ -38,7 +38,7 @@ impl IdleWorker {
         for _ in 0..2 {
             worker.exit_if_ready(ctx, objects, inheritance, OwnTasks::default(), |objects| Estate {
                 records: objects.lent_records([].into_iter()),
-                lineage: Vec::new(),
+                lineage: Default::default(),
             });
             worker.on_wound_down(ctx);
         }
@@ -64,7 +64,7 @@ impl IdleWorker {
 fn a_worker_does_not_exit_while_a_put_is_on_its_way_to_the_store() {
     let mut idle = IdleWorker::new();
     idle.put(1 << 20);
-    assert!(!idle.retire(RetirePolicy::WhenItsTasksEnd) && !idle.inheritance.has_handover_begun());
+    assert!(!idle.retire(RetirePolicy::WhenUnneeded) && !idle.inheritance.has_handover_begun());
 }
 
 #[test]

@@ -30,16 +30,15 @@ pub enum Inheritance {
     /// From a worker to the driver: asks the driver to keep standby copies of these records. `no_other_borrowers` means
     /// that the worker is exiting, and that no process but the driver borrows from it. Answered by `HandedOver`.
     /// The driver keeps the `escaped` objects until the job ends, because refs to them were pickled by hand.
-    /// `lineage` has the tasks that could make the records again, each after the tasks that make its inputs.
-    HandOver {
-        id: RequestId,
-        saved: Vec<SavedRecord>,
-        escaped: Vec<Span>,
-        lineage: Vec<SavedTask>,
-        no_other_borrowers: bool,
-    },
+    HandOver { id: RequestId, saved: Vec<SavedRecord>, escaped: Vec<Span>, no_other_borrowers: bool },
     /// From the driver to a worker, in answer to `HandOver`: says that the driver has the records.
     HandedOver(RequestId),
+
+    /// From a worker to the driver, or to an heir that is to pass it on to a slow driver: gives the next part of a worker's
+    /// lineage. The sender numbers its messages by `position`. Answered by `LineageKept`.
+    Lineage { position: u64, lineage: Arc<SavedLineage> },
+    /// Answers the `Lineage` that had this position.
+    LineageKept(u64),
 
     /// From a worker to the driver: says that the worker has standby copies of this creator's records, or no longer has
     /// any.
@@ -67,7 +66,35 @@ pub struct SavedRecord {
     pub one_copy: bool,
 }
 
-/// Everything that the driver needs in order to run a worker's finished task again.
+/// One part of what a worker tells the driver of its lineage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedLineage {
+    pub creator: OwnerId,
+    /// It rises with each part of one creator. A part that an heir has passed on may arrive twice.
+    pub number: u64,
+    pub entries: Vec<LineageEntry>,
+    /// The creator's records that the tasks need, and cannot compute again.
+    pub records: Vec<SavedRecord>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LineageEntry {
+    /// A task comes after the results that are its inputs.
+    Task(Box<SavedTask>),
+    /// The digest of an earlier task's own record, or of one of its items.
+    Result { id: RecordId, digest: u64 },
+    /// The creator no longer keeps this task or this item.
+    Forgotten(RecordId),
+}
+
+impl LineageEntry {
+    /// Returns roughly the bytes that the entry keeps in memory.
+    pub(crate) fn weight(&self) -> usize {
+        size_of::<Self>() + if let Self::Task(task) = self { task.weight() } else { 0 }
+    }
+}
+
+/// Everything that the driver needs in order to run a worker's task again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedTask {
     pub id: RecordId,
@@ -78,14 +105,16 @@ pub struct SavedTask {
     pub inputs: Vec<ObjectId>,
     /// The refs inside the arguments and inside the function.
     pub nested: Vec<Span>,
-    pub digest: u64,
+    /// Those refs, and the inputs that cannot be computed again. The driver keeps these objects alive.
+    pub held: Vec<Span>,
 }
 
 impl SavedTask {
     /// Returns roughly the bytes that the task keeps in memory.
     pub(crate) fn weight(&self) -> usize {
         let code = self.function.as_ref().map_or(0, |function| function.code.len());
-        size_of::<Self>() + code + self.arguments.len() + size_of_val(&self.inputs[..]) + size_of_val(&self.nested[..])
+        let refs = size_of_val(&self.inputs[..]) + size_of_val(&self.nested[..]) + size_of_val(&self.held[..]);
+        size_of::<Self>() + code + self.arguments.len() + refs
     }
 }
 

@@ -18,7 +18,7 @@ mod work;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::inheritance::{Inheritance, SavedRecord, SavedTask};
+pub use self::inheritance::{Inheritance, LineageEntry, SavedLineage, SavedRecord, SavedTask};
 pub use self::nodes::{
     DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult,
     RESERVE_FROM_BYTES, Redirect, RepairOrigin,
@@ -88,13 +88,14 @@ impl Message {
             Self::OwnerToOwner(OwnerToOwner::AddBorrows { spans, .. } | OwnerToOwner::RemoveBorrows(spans)) => {
                 spans.count() * ENTRY
             }
-            Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::HandOver { saved, lineage, .. })) => {
-                SavedRecord::weight_of(saved) + lineage.iter().map(SavedTask::weight).sum::<usize>()
+            Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::Lineage { lineage, .. })) => {
+                SavedRecord::weight_of(&lineage.records)
+                    + lineage.entries.iter().map(LineageEntry::weight).sum::<usize>()
             }
             Self::OwnerToNode(OwnerToNode::StandbyRecords { records: Ok(saved), .. })
-            | Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::StandbyRecords { saved, .. })) => {
-                SavedRecord::weight_of(saved)
-            }
+            | Self::OwnerToOwner(OwnerToOwner::Inheritance(
+                Inheritance::StandbyRecords { saved, .. } | Inheritance::HandOver { saved, .. },
+            )) => SavedRecord::weight_of(saved),
             Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::Found(outcomes))) => {
                 outcomes.0.len() * ENTRY + outcomes.carried_bytes()
             }

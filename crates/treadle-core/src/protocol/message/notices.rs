@@ -151,11 +151,9 @@ pub enum NodeToOwner {
 /// exits only after the driver has the records that other processes need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RetirePolicy {
-    /// The worker exits as for `WhenItsTasksEnd`, but stays while it could compute a borrowed stream again.
-    WhenUnneeded,
     /// The worker exits when the tasks and the actors that it created have ended.
-    WhenItsTasksEnd,
-    /// The worker exits as for `WhenItsTasksEnd`. Its node is leaving, so it cannot stay to serve its objects while the
+    WhenUnneeded,
+    /// The worker exits as for `WhenUnneeded`. Its node is leaving, so it cannot stay to serve its objects while the
     /// driver is silent, or until the grace period of a dead process has ended.
     BeforeItsNodeLeaves,
     /// The worker's actor has ended in good order. The worker starts no more calls, and exits when the tasks and the

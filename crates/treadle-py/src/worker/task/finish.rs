@@ -34,6 +34,7 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
     refuse_result_if_cancelled(task)?;
     let ended = || PyValueError::new_err("A task that has ended cannot yield.");
     let item = task.session.with(|owner| owner.next_yield_id(task.record))?.ok_or_else(ended)?;
+    let item = RecordId { item: item.item, ..record_made_by(task) };
     let mut values = [Encoded::deterministic(value, item)?];
     let output = output(value.py(), task, item, &mut values)?;
     if task.ended.load(Ordering::Relaxed) {
@@ -44,8 +45,13 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
     Ok(())
 }
 
+/// The driver runs a gone worker's task as one of its own, which makes the first task's records.
+fn record_made_by(task: &Task) -> RecordId {
+    task.template.replaces.map_or(task.record, |replaced| replaced.record)
+}
+
 pub fn with_value(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
-    let record = task.get().template.replaces.map_or(task.get().record, |replaced| replaced.record);
+    let record = record_made_by(task.get());
     let encoded = encode_returns(task.get(), record, value)
         .and_then(|values| refuse_result_if_cancelled(task.get()).map(|()| values));
     match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), record, &mut values)?, values))) {
@@ -117,7 +123,7 @@ fn encode_returns(task: &Task, record: RecordId, value: Bound<'_, PyAny>) -> PyR
         (Kind::Actor, _) | (_, Returns::Stream) => Ok(smallvec![Encoded::deterministic(py.None().bind(py), record)?]),
         (_, Returns::Dynamic) => {
             let next = task.session.with(|owner| owner.next_yield_id(task.record))?;
-            let items = YieldedItems::new(&task.session, task.record, next.map_or(0, |next| next.item - 1));
+            let items = YieldedItems::new(&task.session, record, next.map_or(0, |next| next.item - 1));
             Ok(smallvec![Encoded::deterministic(Bound::new(py, items)?.as_any(), record)?])
         }
         (_, Returns::Fixed(1)) if !is_generator(&value)? => Ok(smallvec![Encoded::deterministic(&value, record)?]),

@@ -16,6 +16,7 @@ pub struct NestedRefQueue {
 /// What is left to count of one result's refs.
 #[derive(Debug)]
 pub struct UncountedRefs {
+    record: RecordId,
     attempt_id: AttemptId,
     worker: OwnerId,
     by_piece: RefsByPiece,
@@ -24,8 +25,12 @@ pub struct UncountedRefs {
 }
 
 impl UncountedRefs {
-    pub fn new(attempt_id: AttemptId, worker: OwnerId, by_piece: RefsByPiece) -> Self {
-        Self { attempt_id, worker, by_piece, counted: 0 }
+    pub fn new(record: RecordId, attempt_id: AttemptId, worker: OwnerId, by_piece: RefsByPiece) -> Self {
+        Self { record, attempt_id, worker, by_piece, counted: 0 }
+    }
+
+    pub fn record(&self) -> RecordId {
+        self.record
     }
 
     pub fn attempt_id(&self) -> AttemptId {
@@ -69,7 +74,7 @@ impl NestedRefQueue {
 
     /// The refs inside this record's pieces that have yet to be counted, and so are not yet listed in the record.
     pub fn uncounted_in(&self, id: RecordId) -> impl Iterator<Item = (u32, Vec<Span>)> {
-        self.results.iter().filter(move |refs| refs.attempt_id.record == id).flat_map(|refs| {
+        self.results.iter().filter(move |refs| refs.record == id).flat_map(|refs| {
             let mut by_piece = refs.by_piece.clone();
             by_piece.last_mut().into_iter().for_each(|(_, spans)| drop(spans.drain(..refs.counted)));
             by_piece

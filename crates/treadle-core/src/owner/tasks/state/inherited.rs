@@ -1,9 +1,14 @@
-//! The finished tasks that workers have left to the driver, for when those workers are gone.
+//! The tasks that workers have left to the driver, for when those workers are gone.
+//!
+//! A task is kept for as long as its creator keeps it. Once the creator has gone, it is kept for as long as the driver has
+//! one of its records, or keeps a task that reads one.
 
+use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
 use crate::Map;
-use crate::protocol::ids::{Attempt, FunctionId, RecordId, Span};
+use crate::protocol::ids::{Attempt, FunctionId, OwnerId, RecordId, Span};
 use crate::protocol::message::SavedTask;
 use crate::protocol::task::Function;
 
@@ -11,95 +16,103 @@ use crate::protocol::task::Function;
 const LOWEST_ATTEMPT: u32 = 1 << 30;
 const ATTEMPTS_OF_ONE_RERUN: u32 = 1 << 10;
 /// Beyond this many bytes no more tasks are kept, and their results rely on their replicas once their workers are gone.
-const MOST_BYTES: usize = 256 << 20;
+const MOST_BYTES: usize = 1 << 30;
 
 #[derive(Debug, Default)]
 pub struct InheritedTasks {
-    all: Map<RecordId, Inherited>,
+    /// Each task's own record, which is followed by its items.
+    all: BTreeMap<RecordId, Inherited>,
     /// Each function, with the number of tasks that have it.
     functions: Map<FunctionId, (Arc<Function>, usize)>,
     bytes: usize,
     reruns_begun: u32,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Inherited {
-    /// The task, without its function.
-    task: SavedTask,
-    /// For each input that another inherited task makes, that task.
+    /// The task, without its function. An item has none of its own.
+    task: Option<Box<SavedTask>>,
+    /// It is `None` while a generator has yet to end, and once a rerun of one has failed to repeat its last piece.
+    digest: Option<u64>,
+    /// The inherited records that the task reads. For an item, its task.
     producers: Vec<RecordId>,
-    /// The other inputs, and the refs inside the arguments. The driver keeps these objects alive.
-    kept: Vec<Span>,
-    /// Whether the driver has the task's record for its own sake, and not only as an input of other tasks.
+    /// Whether the record is kept for its own sake, and not only for the records that are made from it.
     is_wanted: bool,
-    /// How often this task is listed in the `producers` of others.
+    /// How often this record is listed in the `producers` of others.
     readers: usize,
+    has_ended: bool,
     is_running: bool,
-    /// A rerun has failed, or has given other bytes.
-    is_spent: bool,
 }
 
+/// These methods take in what workers send, and drop what nobody needs.
 impl InheritedTasks {
-    /// The task that can make this record again, and its function.
-    pub fn get(&self, id: RecordId) -> Option<(&SavedTask, &Arc<Function>)> {
-        let task = &self.all.get(&id).filter(|it| !it.is_spent)?.task;
-        Some((task, &self.functions[&task.template.function].0))
-    }
-
-    pub fn keeps_any(&self) -> bool {
-        !self.all.is_empty()
-    }
-
-    pub fn has_room(&self) -> bool {
-        self.bytes < MOST_BYTES
-    }
-
-    pub fn is_running(&self, id: RecordId) -> bool {
-        self.all.get(&id).is_some_and(|it| it.is_running)
-    }
-
     /// Keeps a task, which comes after those that make its inputs. Returns the objects that the caller must keep alive.
-    pub fn insert(&mut self, task: SavedTask, function: &Arc<Function>, is_wanted: bool) -> Vec<Span> {
-        if let Some(known) = self.all.get_mut(&task.id) {
-            known.is_wanted |= is_wanted;
+    pub fn insert_task(&mut self, task: SavedTask, function: &Arc<Function>) -> Vec<Span> {
+        if self.bytes >= MOST_BYTES || self.all.contains_key(&task.id) {
             return Vec::new();
         }
-        let (task, mut producers, mut kept) = (SavedTask { function: None, ..task }, Vec::new(), Vec::new());
-        for input in &task.inputs {
-            match self.all.get_mut(&input.record).filter(|_| input.record.owner == task.id.owner) {
-                Some(producer) => {
-                    producer.readers += 1;
-                    producers.push(input.record);
-                }
-                None => kept.push(input.span()),
-            }
-        }
-        kept.extend(&task.nested);
+        let task = SavedTask { function: None, ..task };
         let (_, users) = self.functions.entry(task.template.function).or_insert_with(|| (function.clone(), 0));
         *users += 1;
         self.bytes += task.weight() + if *users == 1 { function.code.len() } else { 0 };
-        let (id, readers, is_running, is_spent) = (task.id, 0, false, false);
-        self.all
-            .insert(id, Inherited { task, producers, kept: kept.clone(), is_wanted, readers, is_running, is_spent });
-        kept
+        let inputs = task.inputs.iter().map(|input| input.record).filter(|input| input.owner == task.id.owner);
+        let (producers, held) = (inputs.filter(|input| self.all.contains_key(input)).collect(), task.held.clone());
+        self.insert(task.id, Inherited { task: Some(task.into()), producers, ..Inherited::default() });
+        held
     }
 
-    /// The record has been freed. Drops the tasks that no other task needs, and returns the objects to release.
-    pub fn on_freed(&mut self, id: RecordId) -> Vec<Span> {
+    /// Notes the digest of a task's own record or of one of its items, if the task is kept.
+    pub fn insert_result(&mut self, id: RecordId, digest: u64) {
+        if self.all.contains_key(&id.task()) && !self.all.contains_key(&id) {
+            self.insert(id, Inherited { producers: vec![id.task()], ..Inherited::default() });
+        }
+        self.all.entry(id).and_modify(|it| (it.digest, it.has_ended) = (Some(digest), true));
+    }
+
+    fn insert(&mut self, id: RecordId, inherited: Inherited) {
+        inherited.producers.iter().for_each(|&producer| _ = self.all.entry(producer).and_modify(|it| it.readers += 1));
+        self.all.insert(id, Inherited { is_wanted: true, ..inherited });
+    }
+
+    pub fn mark_wanted(&mut self, id: RecordId) {
+        self.all.entry(id).and_modify(|it| it.is_wanted = true);
+    }
+
+    /// Nobody wants the record for its own sake any more. Returns the objects to release.
+    pub fn mark_unwanted(&mut self, id: RecordId) -> Vec<Span> {
         self.all.entry(id).and_modify(|it| it.is_wanted = false);
-        let (mut to_visit, mut released) = (vec![id], Vec::new());
-        while let Some(id) = to_visit.pop() {
-            if self.all.get(&id).is_some_and(|it| !it.is_wanted && it.readers == 0)
-                && let Some(Inherited { task, producers, kept, .. }) = self.all.remove(&id)
-            {
+        if self.is_needless(id) { self.remove(id) } else { Vec::new() }
+    }
+
+    fn is_needless(&self, id: RecordId) -> bool {
+        self.all.get(&id).is_some_and(|it| !it.is_wanted && it.readers == 0)
+    }
+
+    /// Drops an item, or a task with its items, and whatever was kept only for them. Returns the objects to release.
+    pub fn remove(&mut self, id: RecordId) -> Vec<Span> {
+        let (mut to_remove, mut released) = (vec![id], Vec::new());
+        if id.item == 0 {
+            to_remove.extend(self.records_of(id));
+        }
+        while let Some(id) = to_remove.pop() {
+            let Some(Inherited { task, producers, .. }) = self.all.remove(&id) else { continue };
+            for producer in producers {
+                self.all.entry(producer).and_modify(|it| it.readers -= 1);
+                to_remove.extend(self.is_needless(producer).then_some(producer));
+            }
+            if let Some(mut task) = task {
                 self.bytes -= task.weight();
                 self.release_function(task.template.function);
-                producers.iter().for_each(|&producer| _ = self.all.entry(producer).and_modify(|it| it.readers -= 1));
-                to_visit.extend(producers);
-                released.extend(kept);
+                released.extend(mem::take(&mut task.held));
             }
         }
         released
+    }
+
+    /// A rerun has not repeated this record. Its generator is kept for its other records. Returns the objects to release.
+    pub fn forget_result(&mut self, id: RecordId) -> Vec<Span> {
+        self.all.entry(id).and_modify(|it| it.digest = None);
+        self.mark_unwanted(id)
     }
 
     fn release_function(&mut self, id: FunctionId) {
@@ -110,27 +123,57 @@ impl InheritedTasks {
             self.functions.remove(&id);
         }
     }
+}
 
-    /// Returns the first of the attempt numbers under which this rerun's result may be stored.
-    pub fn begin_rerun(&mut self, id: RecordId) -> Attempt {
-        self.all.entry(id).and_modify(|it| it.is_running = true);
-        self.reruns_begun = (self.reruns_begun + 1) % (LOWEST_ATTEMPT / ATTEMPTS_OF_ONE_RERUN);
-        Attempt(LOWEST_ATTEMPT + self.reruns_begun * ATTEMPTS_OF_ONE_RERUN)
+/// These methods look tasks up, and follow their reruns.
+impl InheritedTasks {
+    /// The task that can make this record again, and its function.
+    pub fn get(&self, id: RecordId) -> Option<(&SavedTask, &Arc<Function>)> {
+        let task = self.digest_of(id).and(self.all.get(&id.task()))?.task.as_ref()?;
+        Some((task, &self.functions[&task.template.function].0))
     }
 
-    pub fn end_rerun(&mut self, id: RecordId, is_spent: bool) {
-        self.all.entry(id).and_modify(|it| (it.is_running, it.is_spent) = (false, it.is_spent || is_spent));
+    pub fn digest_of(&self, id: RecordId) -> Option<u64> {
+        self.all.get(&id)?.digest
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    /// The task's own record and its items, in order.
+    pub fn records_of(&self, task: RecordId) -> impl DoubleEndedIterator<Item = RecordId> {
+        self.all.range(task..=RecordId { item: u32::MAX, ..task }).map(|(id, _)| *id)
+    }
+
+    pub fn records_created_by(&self, owner: OwnerId) -> impl Iterator<Item = RecordId> {
+        let from = RecordId { owner, serial: 0, item: 0 };
+        self.all.range(from..).map(|(id, _)| *id).take_while(move |id| id.owner == owner)
     }
 
     /// The tasks that keep such an object alive, and are not being run.
     pub fn keeping(&self, mut is_such: impl FnMut(&Span) -> bool) -> impl Iterator<Item = RecordId> {
-        self.all.iter().filter(move |(_, it)| !it.is_running && it.kept.iter().any(&mut is_such)).map(|(id, _)| *id)
+        let idle = self.all.values().filter(|it| !it.is_running).filter_map(|it| it.task.as_ref());
+        idle.filter(move |task| task.held.iter().any(&mut is_such)).map(|task| task.id)
     }
 
-    /// The task will not be run again. Returns the objects to release.
-    pub fn give_up_on(&mut self, id: RecordId) -> Vec<Span> {
-        let Some(it) = self.all.get_mut(&id) else { return Vec::new() };
-        it.is_spent = true;
-        std::mem::take(&mut it.kept)
+    /// Whether the task's first run is known to have ended.
+    pub fn has_ended(&self, task: RecordId) -> bool {
+        self.all.get(&task).is_some_and(|it| it.has_ended)
+    }
+
+    pub fn is_running(&self, task: RecordId) -> bool {
+        self.all.get(&task).is_some_and(|it| it.is_running)
+    }
+
+    /// Returns the first of the attempt numbers under which this rerun's results may be stored.
+    pub fn begin_rerun(&mut self, task: RecordId) -> Attempt {
+        self.all.entry(task).and_modify(|it| it.is_running = true);
+        self.reruns_begun = (self.reruns_begun + 1) % (LOWEST_ATTEMPT / ATTEMPTS_OF_ONE_RERUN);
+        Attempt(LOWEST_ATTEMPT + self.reruns_begun * ATTEMPTS_OF_ONE_RERUN)
+    }
+
+    pub fn end_rerun(&mut self, task: RecordId) {
+        self.all.entry(task).and_modify(|it| it.is_running = false);
     }
 }

@@ -1,6 +1,7 @@
 //! The data structures that hold the state of the `tasks` component. Each keeps its fields private, and can be tested
 //! alone. `table` holds the tasks themselves, and the others are passed the table when they need it.
 
+pub mod bequeathed;
 pub mod call_queues;
 pub mod counter;
 pub mod functions;

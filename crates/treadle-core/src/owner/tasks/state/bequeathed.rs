@@ -1,0 +1,47 @@
+//! Which of a worker's tasks the driver has been left, so that each is sent only once.
+
+use std::mem;
+
+use crate::Map;
+use crate::protocol::ids::RecordId;
+use crate::protocol::message::LineageEntry;
+
+#[derive(Debug, Default)]
+pub struct BequeathedTasks {
+    /// Each task and each item, with this worker's own records that the driver keeps alive for it.
+    all: Map<RecordId, Box<[RecordId]>>,
+    unsent: Vec<LineageEntry>,
+}
+
+impl BequeathedTasks {
+    pub fn contains(&self, id: RecordId) -> bool {
+        !self.all.is_empty() && self.all.contains_key(&id)
+    }
+
+    pub fn insert(&mut self, id: RecordId, held: Box<[RecordId]>) {
+        self.all.insert(id, held);
+    }
+
+    pub fn held_records(&self) -> impl Iterator<Item = RecordId> {
+        self.all.values().flatten().copied()
+    }
+
+    /// Has the driver forget a task or an item too, if it has been left that.
+    pub fn forget(&mut self, id: RecordId) {
+        if !self.all.is_empty() && self.all.remove(&id).is_some() {
+            self.unsent.push(LineageEntry::Forgotten(id));
+        }
+    }
+
+    pub fn queue(&mut self, entry: LineageEntry) {
+        self.unsent.push(entry);
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub fn take_unsent(&mut self) -> Vec<LineageEntry> {
+        mem::take(&mut self.unsent)
+    }
+}
