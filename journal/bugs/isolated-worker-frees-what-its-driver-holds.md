@@ -14,14 +14,14 @@ is the one that is isolated. The promises allow that for a borrower that was sil
 
 ## The fix
 
-None has been tried yet. A driver's borrows need never expire, since its hour of silence ends the whole job. Another
-borrower's hour could count only while the owner's node is on the larger side, as a node's does.
+The hour counts only while the owner is not cut off itself. A worker is cut off while it does not hear its driver, so a
+driver's borrows never expire. A driver is cut off while it has no node, or has given up on most nodes. The same goes for refs
+in transit, and for a grace period whose barrier never completes.
 
 ## The cost
 
-None so far.
+A process that is cut off keeps what it has lent for as long as that lasts.
 
 ## The test
 
-The two tests for a partition of hours in `crates/treadle-sim/tests/staged_faults/hours_of_silence.rs`, which are expected
-to fail.
+The three tests for a partition of hours in `crates/treadle-sim/tests/staged_faults/hours_of_silence.rs`.

@@ -127,15 +127,25 @@ fn what_a_worker_has_lent_or_returned_outlasts_a_pause_of_hours() {
 }
 
 #[test]
-#[should_panic(expected = "after Partition")] // This is a known issue.
 fn what_a_worker_has_lent_outlasts_a_partition_of_hours() {
     lend_to_the_driver_through(Silence::Partition);
 }
 
 #[test]
-#[should_panic(expected = "after Partition")] // This is a known issue.
 fn what_a_task_has_returned_outlasts_a_partition_of_hours() {
     return_to_the_driver_through(Silence::Partition);
+}
+
+#[test]
+fn what_an_isolated_worker_has_lent_to_another_outlasts_a_partition_of_hours() {
+    let mut cluster = Cluster::start(3);
+    let [(_, owner), (_, borrower)] = [SILENT, 2].map(|machine| cluster.start_task(cluster.driver, machine));
+    let objects = [SMALL, LARGE].map(|bytes| cluster.put(owner, bytes));
+    cluster.owner(borrower).acquire(&objects.map(ObjectId::span), Default::default());
+    cluster.run_for(seconds(1));
+    objects.iter().for_each(|object| cluster.owner(owner).release(object.span()));
+    endure(&mut cluster, Silence::Partition, owner, &[]);
+    assert_readable(&mut cluster, Silence::Partition, borrower, &objects);
 }
 
 #[test]

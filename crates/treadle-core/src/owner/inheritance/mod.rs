@@ -311,7 +311,9 @@ impl InheritanceProtocol {
 
     /// The processes whose silence or death this one must hear of, beyond those that it borrows from.
     pub fn watched_processes(&self, ctx: &Context, objects: &Objects) -> impl Iterator<Item = OwnerId> {
-        let needs_driver = objects.relies_on_driver() || self.has_handover_begun();
+        // Whether the driver is silent too decides whether a silent borrower is ever forgotten.
+        let has_silent_peers = !ctx.is_driver() && objects.has_lent_any() && !ctx.cluster().is_all_healthy();
+        let needs_driver = objects.relies_on_driver() || self.has_handover_begun() || has_silent_peers;
         let driver = ctx.job().filter(|_| needs_driver).map(|job| job.id.driver);
         objects.standby().creators().chain(self.takeovers.awaited_workers()).chain(driver)
     }

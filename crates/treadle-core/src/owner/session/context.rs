@@ -339,6 +339,16 @@ impl Context {
         self.health(endpoint) == Health::GivenUp && self.now - self.last_known_good(endpoint) >= FORGET_AFTER
     }
 
+    /// Whether the silence of other processes may be this process's own doing. A worker is cut off while it does not hear
+    /// its driver, and a driver while it has no node or is on the smaller side of the cluster.
+    pub fn is_cut_off(&self) -> bool {
+        if !self.is_driver() {
+            return self.job().is_some_and(|job| self.health(job.id.driver) == Health::GivenUp);
+        }
+        let nodes = || self.cluster.known_nodes().filter(|&node| self.may_be_alive(node));
+        self.has_no_node() || 2 * nodes().filter(|&node| self.is_given_up(node)).count() > nodes().count()
+    }
+
     /// Whether a node is not known to be dead, and has not been silent for so long that it has left the cluster.
     pub fn may_be_alive(&self, node: NodeId) -> bool {
         self.cluster.member_state(node).is_some_and(|state| state.status < MemberStatus::Expired)

@@ -24,6 +24,8 @@ pub struct BorrowBarrier {
     last_complete_round: Option<Time>,
     /// Every ref that was passed on well before this time has been registered.
     cleared_until: Time,
+    /// When this process was last cut off. No hour of waiting for another process counts from before that.
+    cut_off_at: Time,
 }
 
 #[derive(Debug)]
@@ -37,7 +39,15 @@ impl BorrowBarrier {
     /// Whether the grace period that began at `since` is over. If the barrier never completes, the period ends after
     /// `FORGET_AFTER`, which is an hour.
     pub fn is_grace_over(&self, now: Time, since: Time) -> bool {
-        now - since >= if self.has_cleared(since) { DEAD_BORROWER_GRACE } else { FORGET_AFTER }
+        match self.has_cleared(since) {
+            true => now - since >= DEAD_BORROWER_GRACE,
+            false => now - since.max(self.cut_off_at) >= FORGET_AFTER,
+        }
+    }
+
+    /// Whether an endpoint has been silent for `FORGET_AFTER`, during all of which this process could have heard it.
+    pub fn is_forgotten(&self, ctx: &Context, endpoint: Endpoint) -> bool {
+        ctx.is_long_silent(endpoint) && ctx.now() - self.cut_off_at >= FORGET_AFTER
     }
 
     fn has_cleared(&self, since: Time) -> bool {
@@ -47,6 +57,9 @@ impl BorrowBarrier {
     /// Ends a round whose time is up, and begins one if any of these grace periods needs it.
     pub fn tick(&mut self, ctx: &mut Context, mut grace_period_starts: impl Iterator<Item = Time>) {
         let now = ctx.now();
+        if !ctx.cluster().is_all_healthy() && ctx.is_cut_off() {
+            self.cut_off_at = now;
+        }
         if let Some(round) = self.round.take_if(|round| now - round.began >= BORROW_BARRIER_LASTS) {
             if !round.awaited.iter().all(|&endpoint| ctx.is_dead(endpoint)) {
                 (self.last_complete_round, self.next_round_from) = (None, now + RETRY_BORROW_BARRIER_AFTER);

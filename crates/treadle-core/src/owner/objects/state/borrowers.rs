@@ -90,10 +90,10 @@ impl Borrowers {
 
     /// Marks the borrows of dead and long-silent borrowers for release. A dead borrower may have passed a ref on just
     /// before it died, so its borrows outlast it by a grace period. A silent borrower's borrows expire after
-    /// `FORGET_AFTER`, which is an hour.
+    /// `FORGET_AFTER`, which is an hour, unless it is this process that is cut off.
     pub fn expire(&mut self, ctx: &Context, barrier: &BorrowBarrier) {
         let has_expired = |&id: &OwnerId, borrower: &mut Borrower| {
-            ctx.is_long_silent(id)
+            barrier.is_forgotten(ctx, id.into())
                 || ctx.is_dead(id) && barrier.is_grace_over(ctx.now(), *borrower.died_at.get_or_insert(ctx.now()))
         };
         self.expired.extend(self.all.extract_if(has_expired).map(|(_, borrower)| borrower.borrows.into_iter()));

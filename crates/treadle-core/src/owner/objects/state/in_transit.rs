@@ -80,7 +80,7 @@ impl InTransitPins {
                 matches!((*to, ctx.health(*to)), (_, Health::Dead) | (Endpoint::Node(_), Health::Healthy));
             *grace_since = is_in_grace.then(|| grace_since.unwrap_or(ctx.now()));
             let is_over = grace_since.is_some_and(|since| barrier.is_grace_over(ctx.now(), since));
-            expired.extend((is_over || ctx.is_long_silent(*to)).then_some(*carrier));
+            expired.extend((is_over || barrier.is_forgotten(ctx, *to)).then_some(*carrier));
         }
         expired
     }
