@@ -22,8 +22,8 @@ have to store. The oracle now expects a rerun of tasks that have puts, borrowed 
 
 ## The cost
 
-Arguments take up the store and the disk for as long as their results are wanted. A refusal for lack of room can come 2 s later. A
-worker cannot see a handle inside another process's object, so an actor can live as long as a result that was made from such an object. The
+Arguments take up the store and the disk for as long as their results are wanted. A refusal for lack of room can come 2 s later.
+The
 protocol has the new messages `KeepsLineage` and `DiskFull`.
 
 ## The test

@@ -12,13 +12,18 @@ those, `owner/tasks/lineage.rs` forgets the oldest tasks.
 
 ## The fix
 
-This bug is open. [Long arguments are stored](lineage-keeps-nothing.md), but storing the rest has not been tried.
-Without the limit, [the owner's memory grows](closures-piled-up-in-the-lineage.md) with every task.
+Functions now count with the long arguments. Once those have 64 MiB, a new function of over 1 KiB is put, and its tasks carry
+only the ref. The worker reads the code when it loads the function.
+
+The rest is open. A task still takes about 500 bytes, with up to 1 KiB of arguments, and the oldest go at 256 MiB. The driver keeps
+no more inherited tasks once it has 1 GiB of them. Storing whole tasks has not been tried: it needs the records of freed
+results to leave memory too, and an owner that reads its own tasks back.
 
 ## The cost
 
-None.
+Such a function takes up the store, and a task that is submitted while every disk is full can fail for want of room for it.
 
 ## The test
 
+`test_old_and_new_results_are_computed_again_when_their_closures_exceed_what_memory_may_keep`. The rest is shown by
 `tests/known_issues/loss/oldest_lineage_is_forgotten.py`, which is expected to fail.

@@ -14,15 +14,15 @@ in for, or with a ref inside a result.
 A process remembers which borrowed records were ready, in a bitmap, and `wait` counts them as ready. Hints also name the
 ready records whose outcomes they leave out.
 
-One case is still open: a ref that comes with no hint, after the bitmap has dropped it. A borrower is not told when a
-record is freed, so it could remember them all only by growing without bound. To ask the owner, `wait(timeout=0)` would
-have to block. `ready_reverts_after_many_scattered_refs.py` among the known issues shows it.
+The bitmap first dropped its oldest entries, so that a ref still became pending after 140,000 scattered others. It now drops
+only the records that no longer exist. Whenever it has doubled, from 32,768 entries on, it asks their owners which those are.
 
 ## The cost
 
-The bitmap takes up to 12 MiB in a process. It covers at least the last 65,536 records, and millions if their ids are
-close together. `Hints` has a new field, which changes the encoding of arguments.
+The bitmap grows with the living objects that a process has ever borrowed, by at most 32 bytes for each. `Hints` has a new
+field, which changes the encoding of arguments. `AskWhichAreGone` and `Gone` are new messages.
 
 ## The test
 
-`test_a_ref_that_was_ready_is_still_ready_when_its_borrower_is_given_it_again`.
+`test_a_ref_that_was_ready_is_still_ready_when_its_borrower_is_given_it_again`, and
+`test_a_ref_is_still_ready_after_its_borrower_has_had_many_scattered_others`.

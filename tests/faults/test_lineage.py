@@ -243,6 +243,24 @@ def test_old_and_new_results_are_computed_again_when_their_arguments_exceed_what
         assert treadle.get(oldest) == noise(b"o" * 95_000)
 
 
+@pytest.mark.disruptive
+def test_old_and_new_results_are_computed_again_when_their_closures_exceed_what_memory_may_keep():
+    def step(number):
+        table = noise(number) * 4
+        return treadle.remote(copies=1)(lambda: table[: 300 * KIB])
+
+    with connected_fleet(3) as fleet:
+        home, _, doomed = fleet.members
+        oldest, later = preferring(doomed).remote("oldest"), []
+        for number in range(300):
+            later.append(pinned(step(number), home).remote())
+            treadle.wait(later[-1:], fetch_local=False)
+        newest = preferring(doomed, step("newest")).remote()
+        treadle.wait([oldest], fetch_local=False)
+        assert get_after_killing(fleet, doomed, newest) == noise("newest")
+        assert get_eventually([oldest, later[-1]]) == [noise("oldest"), noise(299)]
+
+
 def test_what_is_kept_only_for_reruns_gives_way_when_the_disk_is_full():
     need(disk=True)
     with Fleet(object_store_memory="16MiB") as fleet:
@@ -338,6 +356,23 @@ def test_a_workers_finished_task_keeps_no_borrowed_actor_alive(part):
         keeper, child = Keeper.remote(), treadle.remote(lambda _: bytes(MIB))
         pid = treadle.get(keeper.pid.remote())
         result = treadle.get(treadle.remote(lambda it: child.remote(part(it))).remote(keeper))
+        treadle.wait([result])
+        del keeper
+        eventually(lambda: is_gone(pid))
+
+
+@pytest.mark.parametrize("max_calls", [0, 1], ids=["in a worker", "in the driver that inherits"])
+@pytest.mark.parametrize(
+    "wrap",
+    [treadle.put, lambda value: treadle.remote(lambda it: [treadle.put(it)]).remote(value)],
+    ids=["a put", "a put inside a result"],
+)
+def test_a_finished_task_keeps_no_actor_alive_through_an_object_of_another_process(wrap, max_calls):
+    with connected_fleet(1):
+        keeper, child = Keeper.remote(), treadle.remote(lambda _: bytes(MIB))
+        pid = treadle.get(keeper.pid.remote())
+        parent = treadle.remote(max_calls=max_calls)(lambda refs: child.remote(refs[0]))
+        result = treadle.get(parent.remote([wrap({"keeper": keeper})]))
         treadle.wait([result])
         del keeper
         eventually(lambda: is_gone(pid))

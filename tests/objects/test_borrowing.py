@@ -222,3 +222,25 @@ def test_a_ref_that_was_ready_is_still_ready_when_its_borrower_is_given_it_again
         # The borrower forgets the record at its next tick.
         time.sleep(0.5)
         assert treadle.get(monitor.is_ready.remote(box, 0))
+
+
+@pytest.mark.disruptive
+@pytest.mark.treadle_only("Ray asks the owner each time")
+def test_a_ref_is_still_ready_after_its_borrower_has_had_many_scattered_others(job):
+    @treadle.remote
+    def one_item():
+        yield 0
+
+    @treadle.remote
+    class Monitor:
+        def is_ready(self, boxes, timeout):
+            return bool(treadle.wait(treadle.get(boxes[0]), timeout=timeout)[0])
+
+        def borrow(self, refs):
+            treadle.get(refs)
+
+    box, monitor = treadle.put([treadle.remote(lambda: 1 / 0).remote()]), Monitor.remote()
+    assert treadle.get(monitor.is_ready.remote([box], 30))
+    for _ in range(140):
+        treadle.get(monitor.borrow.remote([next(stream) for stream in [one_item.remote() for _ in range(1000)]]))
+    assert treadle.get(monitor.is_ready.remote([box], 0))

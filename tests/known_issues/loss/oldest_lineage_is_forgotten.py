@@ -1,5 +1,5 @@
-"""A deterministic task's result is followed by 300 tasks that each have a closure of 1 MiB, and its only copy is then
-destroyed. The disks have room, so the result must be computed again. The control has only 30 later tasks.
+"""A deterministic task's result is followed by a chain of 200,000 tasks that each have nearly 1 KiB of arguments, and its
+only copy is then destroyed. The disks have room, so the result must be computed again. The control has a chain of 2,000.
 """
 
 import random
@@ -9,20 +9,20 @@ import traceback
 
 import treadle
 from drills.waiters import pinned
-from support import KIB, MIB
+from support import KIB
 from support.fleets import connected_fleet
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 CONTROL = "--control" in sys.argv
+STEPS = 2000 if CONTROL else 200_000
 
 
 def noise(seed, size=300 * KIB):
     return random.Random(seed).randbytes(size)
 
 
-def step(number):
-    table = noise(number, MIB)
-    return treadle.remote(lambda: table[: 300 * KIB])
+def step(state, _):
+    return state
 
 
 def main():
@@ -31,10 +31,11 @@ def main():
         there = NodeAffinitySchedulingStrategy(holder.node_id, soft=True)
         oldest = treadle.remote(copies=1, scheduling_strategy=there)(noise).remote("oldest")
         treadle.wait([oldest], fetch_local=False)
-        later = []
-        for number in range(30 if CONTROL else 300):
-            later.append(pinned(step(number), home).options(copies=1).remote())
-            treadle.wait(later[-1:], fetch_local=False)
+        state, advance = noise("state", 40 * KIB), pinned(treadle.remote(copies=1)(step), home)
+        for _ in range(STEPS // 1000):
+            for _ in range(1000):
+                state = advance.remote(state, bytes(950))
+            treadle.wait([state], fetch_local=False)
         fleet.restart(holder, "none")
         deadline = time.monotonic() + 60
         while time.monotonic() < deadline:
@@ -43,7 +44,7 @@ def main():
                 return None
             except treadle.exceptions.ObjectLostError as error:
                 if error.is_final:
-                    return f"after {len(later)} later tasks, a deterministic task's result is lost for good"
+                    return f"after {STEPS} later tasks, a deterministic task's result is lost for good"
                 time.sleep(1)
         raise TimeoutError("The result was neither computed again nor lost.")
 

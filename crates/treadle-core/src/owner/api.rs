@@ -187,8 +187,8 @@ impl Owner {
         self.tasks.renew(&mut self.ctx, permit)
     }
 
-    /// Whether an argument of more than [`LONG_ARGUMENT_BYTES`](super::LONG_ARGUMENT_BYTES) should be put and passed as an
-    /// input, because the finished tasks that are kept for reruns take up much of this process's memory.
+    /// Whether an argument or a function of more than [`LONG_ARGUMENT_BYTES`](super::LONG_ARGUMENT_BYTES) should be put,
+    /// because the finished tasks that are kept for reruns take up much of this process's memory.
     pub fn prefers_stored_arguments(&self) -> bool {
         self.tasks.prefers_stored_arguments()
     }

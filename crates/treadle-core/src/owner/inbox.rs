@@ -258,6 +258,15 @@ impl Owner {
             UnpinResultRefs(attempt_id) => objects.unpin_result_refs(ctx, attempt_id),
             BorrowBarrier(id) => objects.send_once_registered(from, BorrowBarrierReached(id)),
             BorrowBarrierReached(id) => objects.on_barrier_reached(from, id),
+            AskWhichAreGone(blocks) => {
+                objects.on_asked_which_are_gone(ctx, from, blocks, |it| inheritance.has_heirs_of(it))
+            }
+            Gone(blocks) => objects.on_gone(blocks),
+            LookForActors(questions) => objects.on_actor_questions(questions),
+            FoundActors(records) => {
+                objects.on_actors_found(&records);
+                tasks.let_go_of_actors(ctx, objects);
+            }
             Inheritance(message) => {
                 let lineage = inheritance.on_message(ctx, objects, from, message);
                 if !lineage.is_empty() {

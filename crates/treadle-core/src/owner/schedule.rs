@@ -77,6 +77,8 @@ steps! {
         BorrowBarrier,
         Inheritance,
         CachedLookups,
+        KnownReady,
+        ActorQuestions,
         Borrows,
         InTransitPins,
         LongGets,
@@ -312,6 +314,8 @@ impl Owner {
                 }
             }
             Periodic::CachedLookups => objects.expire_cached_lookups(ctx.now()),
+            Periodic::KnownReady => objects.review_known_ready(ctx),
+            Periodic::ActorQuestions => objects.answer_actor_questions(ctx),
             Periodic::Borrows => objects.tick_borrows(ctx),
             Periodic::InTransitPins => objects.expire_in_transit_pins(ctx),
             Periodic::LongGets => reads.tick_long_gets(ctx),
@@ -355,6 +359,8 @@ impl Owner {
             Periodic::Progress => self.progress_reporter.has_news(tasks.counter()),
             Periodic::Inheritance => inheritance.needs_ticks(objects) || tasks.has_news_of_lineage(),
             Periodic::CachedLookups => objects.has_cached_lookups(),
+            Periodic::KnownReady => objects.is_known_ready_review_due(),
+            Periodic::ActorQuestions => objects.has_actor_questions(),
             Periodic::Borrows => objects.has_unconfirmed_requests(),
             Periodic::InTransitPins => !objects.in_transit().is_empty(),
             Periodic::ReplicaDeletions => objects.has_deletions_for_next_tick(),

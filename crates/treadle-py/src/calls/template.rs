@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use std::{mem, slice};
 
@@ -13,7 +13,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
-use treadle_core::owner::{Submission, Target};
+use treadle_core::owner::{LONG_ARGUMENT_BYTES, Status, Submission, Target};
 use treadle_core::protocol::ids::FunctionId;
 use treadle_core::protocol::labels::{LabelRequirement, LabelSelector};
 use treadle_core::protocol::piece;
@@ -26,6 +26,7 @@ use crate::convert::parse_node_id;
 use crate::interpreter;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
+use crate::sync::lock;
 use crate::values::arguments::Arguments;
 use crate::values::encode::Encoded;
 use crate::values::pack;
@@ -40,6 +41,43 @@ pub struct Function {
     /// All templates of this function share one value, because nodes keep the code for as long as that value lives. The
     /// first template to submit a task sets its id.
     shared: OnceLock<Arc<task::Function>>,
+    stored: Mutex<Option<Arc<StoredFunction>>>,
+}
+
+/// A function whose code has been put, so that finished tasks do not keep the code in this process's memory.
+#[derive(Debug)]
+struct StoredFunction {
+    code: Py<ObjectRef>,
+    /// It has only the ref to the code, and an id that no other function has.
+    stand_in: Arc<task::Function>,
+}
+
+impl Function {
+    /// Returns `None` if the code is to travel with its tasks, as it does unless the lineage is large.
+    fn stored(&self, py: Python<'_>, session: &Session) -> PyResult<Option<Arc<StoredFunction>>> {
+        if self.code.len() <= LONG_ARGUMENT_BYTES || self.shared.get().is_some() {
+            return Ok(None);
+        }
+        let stored = lock(&self.stored).clone();
+        if let Some(stored) = stored
+            && let Ok(object) = stored.code.get().id()
+            && !matches!(session.with(|owner| owner.status_of(object))?, Status::Failed(_))
+        {
+            return Ok(Some(stored));
+        }
+        if !session.with(|owner| owner.prefers_stored_arguments())? {
+            return Ok(None);
+        }
+        let code = pack::put(py, session, Encoded::with_hints(&PyBytes::new(py, &self.code), session)?, true)?;
+        let (name, code) = (code.object().to_string(), Bound::new(py, code)?);
+        let stand_in = pack::pieces(py, &[Encoded::with_hints(&code, session)?])?;
+        let halves = [name.as_bytes(), &self.code].map(|bytes| piece::block_sum(bytes).to_le_bytes());
+        let id = FunctionId(halves.concat().try_into().expect("an id has two halves"));
+        let stand_in = Arc::new(task::Function { id, code: stand_in.into() });
+        let stored = Arc::new(StoredFunction { code: code.unbind(), stand_in });
+        let _dropped_once_unlocked = lock(&self.stored).replace(Arc::clone(&stored));
+        Ok(Some(stored))
+    }
 }
 
 #[pymethods]
@@ -48,7 +86,7 @@ impl Function {
     fn new(target: &Bound<'_, PyAny>, dumps: &Bound<'_, PyAny>) -> PyResult<Self> {
         let encoded = Encoded::function(target, dumps)?;
         let code = pack::pieces(target.py(), slice::from_ref(&encoded))?;
-        Ok(Self { code, captured: encoded.nested.refs, shared: Default::default() })
+        Ok(Self { code, captured: encoded.nested.refs, shared: Default::default(), stored: Default::default() })
     }
 
     #[getter]
@@ -222,16 +260,26 @@ impl Template {
     }
 
     fn submission(&self, py: Python<'_>, session: &Session, arguments: &mut Arguments) -> PyResult<Submission> {
-        let template = Arc::clone(&self.prepared.template);
+        let mut template = Arc::clone(&self.prepared.template);
         let mut nested = arguments.nested();
         let target = match (&self.prepared.function, &self.actor) {
             (Some(function), _) => {
-                let Function { code, captured, shared } = function.get();
+                let Function { code, captured, shared, .. } = function.get();
                 for reference in captured.iter().chain(&self.prepared.archives) {
                     nested.push(reference.get().id()?.span());
                 }
-                let share = || Arc::new(task::Function { id: template.function, code: code.clone().into() });
-                Target::Function(Arc::clone(shared.get_or_init(share)))
+                let may_be_kept = template.kind == Kind::Function && template.retries > 0;
+                if let Some(stored) = may_be_kept.then(|| function.get().stored(py, session)).transpose()?.flatten() {
+                    // Another thread may put the code again, and drop the function's own ref to it.
+                    let code = ObjectRef::acquire(session, stored.code.get().id()?)?;
+                    nested.push(code.object().span());
+                    arguments.keep_alive(code);
+                    Arc::make_mut(&mut template).function = stored.stand_in.id;
+                    Target::Function(Arc::clone(&stored.stand_in))
+                } else {
+                    let share = || Arc::new(task::Function { id: template.function, code: code.clone().into() });
+                    Target::Function(Arc::clone(shared.get_or_init(share)))
+                }
             }
             (None, Some(actor)) => Target::Actor(actor.get().id()?.record),
             (None, None) => return Err(PyTypeError::new_err("Bind a method's template to an actor, and call that.")),

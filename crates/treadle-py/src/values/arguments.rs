@@ -94,6 +94,10 @@ impl Arguments {
         self.row.push(encoded);
     }
 
+    pub fn keep_alive(&mut self, reference: ObjectRef) {
+        self.puts.push(reference);
+    }
+
     pub fn to_bytes(&self, py: Python<'_>) -> PyResult<Bytes> {
         pack::pieces(py, &self.row)
     }

@@ -5,12 +5,15 @@
 
 use std::sync::{Arc, LazyLock, Mutex, Weak};
 
+use bytes::Bytes;
 use pyo3::prelude::*;
 use treadle_core::Map;
 use treadle_core::protocol::ids::FunctionId;
 use treadle_core::protocol::task::Function;
 
 use crate::hooks::Problem;
+use crate::interpreter::{self, Cached};
+use crate::refs::ObjectRef;
 use crate::session::Session;
 use crate::sync::lock;
 use crate::values::decode::VerifiedPiece;
@@ -30,13 +33,25 @@ pub fn is_cached(function: FunctionId) -> bool {
     lock(&LOADED).contains_key(&function)
 }
 
+fn unpickle<'py>(py: Python<'py>, session: &Session, code: Bytes) -> PyResult<(VerifiedPiece, Bound<'py, PyAny>)> {
+    let code = VerifiedPiece::new(py, code);
+    let code = code.ok_or_else(|| Problem::Corrupt.error("The function was damaged on its way. Define it again."))?;
+    let object = code.decode(py, session)?;
+    Ok((code, object))
+}
+
 pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>) -> PyResult<Py<PyAny>> {
     if let Some(loaded) = lock(&LOADED).get(&function.id) {
         return Ok(loaded.object.clone_ref(py));
     }
-    let code = VerifiedPiece::new(py, function.code.0.clone());
-    let code = code.ok_or_else(|| Problem::Corrupt.error("The function was damaged on its way. Define it again."))?;
-    let object = code.decode(py, session)?.unbind();
+    let (mut code, mut object) = unpickle(py, session, function.code.0.clone())?;
+    // The function's owner may have put the code, and sent only the ref.
+    if object.is_exact_instance_of::<ObjectRef>() {
+        static GET: Cached<Py<PyAny>> = Cached::new();
+        let stored = interpreter::call(GET.import(py, "treadle", "get")?, (object,), None)?;
+        (code, object) = unpickle(py, session, Bytes::copy_from_slice(stored.extract()?))?;
+    }
+    let object = object.unbind();
     if code.has_refs()? {
         return Ok(object);
     }

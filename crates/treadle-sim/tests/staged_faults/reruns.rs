@@ -1,7 +1,7 @@
 //! A task that may be run again keeps what it needs, and is never run again with a ref whose object has been freed.
 
 use treadle_core::node::Event;
-use treadle_core::owner::{Assignment, Ending, Status};
+use treadle_core::owner::{Answer, Assignment, Ending, Status};
 use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{ObjectId, OwnerId};
@@ -181,8 +181,9 @@ fn heirs_pass_a_task_on_to_a_driver_that_its_creator_never_reached() {
     }
 
     [2, 3].into_iter().for_each(|machine| destroy(&mut cluster, machine));
+    let get = cluster.start_get(outer, child);
     run_again(&mut cluster, child);
-    read(&mut cluster, outer, child);
+    assert!(matches!(cluster.answer(get), Answer::Pieces(..)));
 }
 
 #[test]

@@ -145,6 +145,11 @@ impl InheritanceProtocol {
         self.creator.on_freed(id);
     }
 
+    /// Whether some worker may have standby records of this creator that the driver lacks.
+    pub fn has_heirs_of(&self, creator: OwnerId) -> bool {
+        self.takeovers.has_heirs_of(creator)
+    }
+
     /// Whether this is a value that was only in this process's memory, and is on its way to the store for an heir.
     pub fn is_storing(&self, attempt_id: AttemptId) -> bool {
         self.creator.is_storing(attempt_id)

@@ -76,6 +76,10 @@ impl Takeovers {
         mem::replace(last, number.max(*last)) < number
     }
 
+    pub fn has_heirs_of(&self, creator: OwnerId) -> bool {
+        self.heirs.contains_key(&creator)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.open.is_empty() && self.with_lineage.is_empty()
     }

@@ -15,10 +15,12 @@
 //! - `values`: puts, and taking in what an attempt made.
 //! - `readiness`: whether a record can be read, its watchers, and subscriptions across processes.
 //! - `borrowing`: the protocol that counts refs in other processes.
+//! - `actors_inside`: whether an object that is kept for reruns keeps an actor alive.
 //! - `hints`: what travels with a ref.
 //! - `losses`: records that are unavailable, lost or blocked.
 //! - `heirs`: standby records, and turning to the driver when a record's creator does not answer.
 
+mod actors_inside;
 mod borrowing;
 mod heirs;
 mod hints;
@@ -55,6 +57,7 @@ use self::state::unread_errors::UnreadErrors;
 pub use self::values::inline_limit;
 use crate::Set;
 use crate::protocol::ids::{InputListId, NodeId, ObjectId, OwnerId, RecordId};
+use crate::protocol::message::ActorQuestion;
 use crate::protocol::time::Time;
 
 /// What this component needs a higher one to act on.
@@ -82,6 +85,7 @@ pub struct Objects {
     subscriptions: Subscriptions,
     borrowed: BorrowedRefs,
     known_ready: KnownReady,
+    actor_questions: Vec<ActorQuestion>,
     borrowers: Borrowers,
     in_transit: InTransitPins,
     /// The objects whose refs were pickled by hand. Each has one ref for as long as this process lives.
@@ -108,6 +112,7 @@ impl Objects {
             subscriptions: Default::default(),
             borrowed: Default::default(),
             known_ready: Default::default(),
+            actor_questions: Vec::new(),
             borrowers: Default::default(),
             in_transit: Default::default(),
             escaped: Default::default(),
@@ -211,7 +216,7 @@ impl Objects {
 
     pub fn mark_actor(&mut self, id: RecordId) {
         if self.contains(id) && !self.owns(id) {
-            self.table[id].mark_borrowed_actor();
+            self.table[id].mark_as_keeping_an_actor();
         }
     }
 

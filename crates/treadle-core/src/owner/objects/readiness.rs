@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use super::state::table::{Record, RecordState, Watcher};
 use super::{ObjectEvent, Objects};
+use crate::Map;
 use crate::owner::session::Context;
 use crate::owner::types::Status;
 use crate::protocol::failure::{Failure, Loss, lost};
-use crate::protocol::ids::{NodeId, ObjectId, RecordId};
+use crate::protocol::ids::{NodeId, ObjectId, OwnerId, RecordId};
 use crate::protocol::member::Health;
+use crate::protocol::message::{LIST_LIMIT, OwnerToOwner, RecordBlock};
 use crate::protocol::outcome::Outcome;
 
 /// What a reader may do with an object just now.
@@ -70,6 +72,44 @@ impl Objects {
     /// Whether a record is known to be ready, even if this process has forgotten its outcome or has yet to learn it.
     pub fn is_known_to_be_ready(&self, id: RecordId) -> bool {
         self.get(id).is_some_and(Record::is_ready) || self.known_ready.contains(id)
+    }
+
+    pub fn is_known_ready_review_due(&self) -> bool {
+        self.known_ready.is_review_due()
+    }
+
+    /// Asks the owners of the records that are remembered as ready which of them no longer exist, if that is due.
+    pub fn review_known_ready(&mut self, ctx: &mut Context) {
+        if !self.known_ready.is_review_due() {
+            return;
+        }
+        let mut by_owner = Map::<OwnerId, Vec<RecordBlock>>::default();
+        for block in self.known_ready.begin_review() {
+            let owner = if ctx.is_dead(block.key.owner) { ctx.driver_id() } else { block.key.owner };
+            by_owner.entry(owner).or_default().push(block);
+        }
+        for (owner, blocks) in by_owner {
+            for blocks in blocks.chunks(LIST_LIMIT / 64) {
+                ctx.send_to_owner(owner, OwnerToOwner::AskWhichAreGone(blocks.to_vec()));
+            }
+        }
+    }
+
+    /// Tells a process which of these records this one neither has, nor may yet inherit from their creator.
+    pub fn on_asked_which_are_gone(
+        &self,
+        ctx: &mut Context,
+        from: OwnerId,
+        mut blocks: Vec<RecordBlock>,
+        may_have_heirs: impl Fn(OwnerId) -> bool,
+    ) {
+        blocks.iter_mut().for_each(|it| *it = it.only(|id| !self.contains(id) && self.standby.get(id).is_none()));
+        blocks.retain(|block| block.bits != 0 && !may_have_heirs(block.key.owner));
+        ctx.send_to_owner(from, OwnerToOwner::Gone(blocks));
+    }
+
+    pub fn on_gone(&mut self, blocks: Vec<RecordBlock>) {
+        blocks.into_iter().for_each(|block| self.known_ready.remove(block));
     }
 
     /// The outcome of a record that is not pending. A record that is not here has been freed.

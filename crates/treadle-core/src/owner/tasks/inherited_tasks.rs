@@ -115,9 +115,15 @@ impl Tasks {
                 LineageEntry::Task(task) => {
                     functions.extend(task.function.clone().map(|function| (task.template.function, function)));
                     let function = &functions[&task.template.function];
+                    if task.held.iter().any(|span| objects.get(span.record).is_some_and(Record::keeps_an_actor)) {
+                        continue;
+                    }
                     let held = self.inherited.insert_task(*task, function);
                     objects.add_refs(ctx, &held);
-                    held.iter().for_each(|span| objects.watch_holders_of(span.record));
+                    for span in held {
+                        objects.watch_holders_of(span.record);
+                        objects.look_for_actors_inside(ctx, span.record);
+                    }
                 }
                 LineageEntry::Result { id, digest } => {
                     self.inherited.insert_result(id, digest);
@@ -311,7 +317,8 @@ impl Tasks {
         is_repeatable: bool,
     ) {
         self.inherited.end_rerun(task);
-        if !is_repeatable {
+        let keeps_an_actor = |span: &Span| objects.get(span.record).is_some_and(Record::keeps_an_actor);
+        if !is_repeatable || self.inherited.held_by(task).iter().any(keeps_an_actor) {
             self.give_up_on_inherited(ctx, objects, task);
         }
         for record in self.inherited.records_of(task).filter(|&it| needs_rerun(objects, it)).collect::<Vec<_>>() {

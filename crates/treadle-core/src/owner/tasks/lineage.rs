@@ -13,31 +13,32 @@ use crate::protocol::ids::{NodeId, RecordId, Span};
 use crate::protocol::message::OwnerToNode;
 use crate::{Map, Set};
 
-/// Beyond this many bytes, not counting long arguments, the oldest tasks are forgotten.
+/// Beyond this many bytes, not counting long arguments and functions, the oldest tasks are forgotten.
 const MOST_LINEAGE_BYTES: usize = 256 << 20;
-/// Once the lineage has this many bytes of long arguments, those of new tasks go to the store. The tasks that are in the
-/// backlog by then still bring theirs, so the limit on all of them leaves room for a full backlog.
+/// Once the lineage has this many bytes of long arguments and functions, those of new tasks go to the store. The tasks
+/// that are in the backlog by then still bring theirs, so the limit on all of them leaves room for a full backlog.
 const STORE_ARGUMENTS_FROM_BYTES: usize = 64 << 20;
 const MOST_ARGUMENT_BYTES: usize = 1 << 30;
 
 /// Whether keeping these objects alive keeps no actor alive. Nor may it keep this task or a later one, which could close a
-/// cycle. What is inside another process's object cannot be seen from here, and is taken to be harmless.
+/// cycle. What is inside another process's object cannot be seen from here, and is taken to be harmless
+/// until its owner says otherwise.
 pub(super) fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> bool {
     let (mut inside, mut seen) = (Vec::new(), Set::default());
     let mut is_harmless = |id: RecordId, is_argument: bool, inside: &mut Vec<RecordId>| {
         let is_later = |record: &&Record| id.owner == task.owner && id.serial >= task.serial && record.has_task();
         let Some(record) = objects.get(id).filter(|record| !is_later(record)) else { return false };
+        if record.keeps_an_actor() {
+            return false;
+        }
         if record.has_refs_inside() && seen.insert(id) {
             inside.extend(record.nested_refs().iter().flat_map(|(_, spans)| spans).map(|span| span.record));
         }
         if objects.owns(id) {
             return !record.is_living_actor() && !record.is_pending();
         }
-        if is_argument {
-            return !record.is_borrowed_actor();
-        }
         // An actor's record has no heir, is never stored, and is no run of puts.
-        objects.standby().get(id).is_some() || record.locations().is_some() || id.is_run_of_puts()
+        is_argument || objects.standby().get(id).is_some() || record.locations().is_some() || id.is_run_of_puts()
     };
     if !spans.iter().all(|span| is_harmless(span.record, true, &mut inside)) {
         return false;
@@ -51,7 +52,7 @@ pub(super) fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> boo
 }
 
 impl Tasks {
-    /// Whether a long argument should be put, and not be kept in this process's memory with its task.
+    /// Whether a long argument or function should be put, and not be kept in this process's memory with its task.
     pub fn prefers_stored_arguments(&self) -> bool {
         self.table.totals().long_argument_bytes >= STORE_ARGUMENTS_FROM_BYTES
     }
@@ -67,7 +68,7 @@ impl Tasks {
             if span.record.owner == ctx.id() && can_be_had && !record.has_refs_inside() {
                 continue;
             }
-            let is_held = is_stored && (!objects.owns(span.record) || may_hold(objects, id, &[span]));
+            let is_held = is_stored && may_hold(objects, id, &[span]);
             if is_held { needs.held.push(span) } else { needs.unheld.push(span) }
         }
         let nested = task.nested_refs();
@@ -81,10 +82,38 @@ impl Tasks {
         }
         if needs.holds_any() {
             let held = needs.held.iter().chain(nested.iter().filter(|_| needs.holds_nested_refs));
-            held.filter(|span| span.record.owner != ctx.id()).for_each(|span| objects.watch_holders_of(span.record));
+            for record in held.map(|span| span.record) {
+                objects.look_for_actors_inside(ctx, record);
+                if record.owner != ctx.id() {
+                    objects.watch_holders_of(record);
+                }
+            }
             self.announce_lineage(ctx, objects);
         }
         self.lineage.insert(id.serial, needs);
+    }
+
+    /// Stops keeping the objects that have turned out to keep an actor alive.
+    pub fn let_go_of_actors(&mut self, ctx: &Context, objects: &mut Objects) {
+        for id in self.lineage.holding().map(|serial| ctx.own_record(serial)).collect::<Vec<_>>() {
+            let needs = self.lineage.get(id.serial).expect("a task that holds something is in the lineage");
+            let nested = if needs.holds_nested_refs { self.table[id].nested_refs().to_vec() } else { Vec::new() };
+            if may_hold(objects, id, &needs.held) && may_hold(objects, id, &nested) {
+                continue;
+            }
+            let old = self.lineage.remove(id.serial).expect("it was just seen");
+            let all = old.held.iter().chain(&nested);
+            let (held, unheld): (Vec<_>, Vec<_>) = all.partition(|&&span| may_hold(objects, id, &[span]));
+            objects.keep_alive(ctx, &held);
+            objects.stop_keeping_alive(ctx, &old.held);
+            objects.stop_keeping_alive(ctx, &nested);
+            self.lineage
+                .insert(id.serial, Needs { held, unheld: [unheld, old.unheld].concat(), holds_nested_refs: false });
+        }
+        let keeps_an_actor = |span: &Span| objects.get(span.record).is_some_and(Record::keeps_an_actor);
+        for id in self.inherited.keeping(keeps_an_actor).collect::<Vec<_>>() {
+            self.give_up_on_inherited(ctx, objects, id);
+        }
     }
 
     /// Has each node that may store what the lineage keeps alive say so when its disk is full.

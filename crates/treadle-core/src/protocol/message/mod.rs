@@ -25,7 +25,7 @@ pub use self::nodes::{
 };
 pub use self::notices::{NodeToOwner, RetirePolicy};
 pub use self::observability::{ExplainTarget, Explanation, HistoryPage, PastRun, PendingReason, PrintedLines};
-pub use self::owners::{NamedActor, OwnerToOwner};
+pub use self::owners::{ActorQuestion, NamedActor, OwnerToOwner, RecordBlock};
 pub use self::pieces::{InputPieces, StreamId};
 pub use self::requests::OwnerToNode;
 pub use self::runs::IdRuns;
@@ -99,6 +99,10 @@ impl Message {
             Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::Found(outcomes))) => {
                 outcomes.0.len() * ENTRY + outcomes.carried_bytes()
             }
+            Self::OwnerToOwner(OwnerToOwner::AskWhichAreGone(blocks) | OwnerToOwner::Gone(blocks)) => {
+                blocks.len() * ENTRY
+            }
+            Self::OwnerToOwner(OwnerToOwner::LookForActors(questions)) => questions.len() * ENTRY,
             Self::OwnerToOwner(OwnerToOwner::Printed(printed)) => printed.bytes(),
             Self::NodeToOwner(NodeToOwner::History(_, page)) => page.runs.len() * ENTRY,
             _ => 0,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ActorState, ChildPolicy, ExplainTarget, Explanation, IdRuns, Inheritance, PrintedLines, RequestId};
 use crate::protocol::failure::{Failure, Loss};
-use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::ids::{AttemptId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::wire::Blob;
 
@@ -37,6 +37,16 @@ pub enum OwnerToOwner {
     BorrowBarrier(RequestId),
     /// Answers `BorrowBarrier`, once every borrow that the sender has taken is confirmed.
     BorrowBarrierReached(RequestId),
+    /// From a process that remembers these records as ready, to their owner: asks which of them no longer exist. Answered
+    /// by `Gone`.
+    AskWhichAreGone(Vec<RecordBlock>),
+    /// Answers `AskWhichAreGone`.
+    Gone(Vec<RecordBlock>),
+    /// To the owner of records that are kept for reruns, or are inside such records: asks whether they keep an actor alive.
+    /// Each asker is sent `FoundActors` if so.
+    LookForActors(Vec<ActorQuestion>),
+    /// To a process that began a `LookForActors`: says that these records keep an actor alive.
+    FoundActors(Vec<RecordId>),
     /// Carries one message of the protocol by which saved objects outlive their creator.
     Inheritance(Inheritance),
 
@@ -104,4 +114,41 @@ pub struct NamedActor {
     /// The details that Python needs in order to make a handle. They leave out the ref itself, because a name does not
     /// keep an actor alive.
     pub description: Blob,
+}
+
+/// Asks whether the record `inside` keeps an actor alive. It is the record `about`, or is somewhere inside that one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ActorQuestion {
+    pub asker: OwnerId,
+    pub about: RecordId,
+    pub inside: RecordId,
+    /// How often the question has been passed on.
+    pub hops: u8,
+}
+
+/// Some of 64 records whose ids are neighbours: either serials of one owner, or items of one task.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecordBlock {
+    /// The records' owner is its `owner`. Its other fields only tell one block from another.
+    pub key: RecordId,
+    pub bits: u64,
+}
+
+impl RecordBlock {
+    pub(crate) fn of(id: RecordId) -> Self {
+        match id.item {
+            0 => Self { key: RecordId { serial: id.serial / 64, ..id }, bits: 1 << (id.serial % 64) },
+            item => Self { key: RecordId { item: item / 64 + 1, ..id }, bits: 1 << (item % 64) },
+        }
+    }
+
+    pub(crate) fn only(self, is_wanted: impl Fn(RecordId) -> bool) -> Self {
+        let key = self.key;
+        let id_at = |bit: u32| match key.item {
+            0 => RecordId { serial: key.serial * 64 + u64::from(bit), ..key },
+            item => RecordId { item: (item - 1) * 64 + bit, ..key },
+        };
+        let wanted = (0..64).filter(|&bit| self.bits >> bit & 1 == 1 && is_wanted(id_at(bit)));
+        Self { key, bits: wanted.map(|bit| 1 << bit).sum() }
+    }
 }

@@ -151,6 +151,10 @@ impl InheritedTasks {
         self.all.range(from..).map(|(id, _)| *id).take_while(move |id| id.owner == owner)
     }
 
+    pub fn held_by(&self, task: RecordId) -> &[Span] {
+        self.all.get(&task).and_then(|it| it.task.as_ref()).map_or(&[], |task| &task.held)
+    }
+
     /// The tasks that keep such an object alive, and are not being run.
     pub fn keeping(&self, mut is_such: impl FnMut(&Span) -> bool) -> impl Iterator<Item = RecordId> {
         let idle = self.all.values().filter(|it| !it.is_running).filter_map(|it| it.task.as_ref());

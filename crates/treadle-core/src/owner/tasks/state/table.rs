@@ -19,7 +19,7 @@ use crate::serial_map::SerialMap;
 
 /// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
 const TASK_BYTES: usize = 400;
-/// Arguments of more than this many bytes are long. They are put instead if the lineage has too many of them.
+/// Arguments and functions of more bytes than this are long. They are put instead if the lineage has too many of them.
 pub const LONG_ARGUMENT_BYTES: usize = 1 << 10;
 const LEAST_CAPACITY: usize = 1024;
 
@@ -198,7 +198,7 @@ pub struct Totals {
     pub put_bytes: usize,
     /// The memory that the finished tasks take in this process.
     pub lineage_bytes: usize,
-    /// The part of `lineage_bytes` that is long arguments.
+    /// The part of `lineage_bytes` that is long arguments and long functions.
     pub long_argument_bytes: usize,
 }
 
@@ -241,6 +241,9 @@ impl FunctionUsers {
         if was_unused || *users == 0 {
             let total = if task.is_unfinished() { &mut totals.backlog_bytes } else { &mut totals.lineage_bytes };
             operation(total, function.code.len());
+            if !task.is_unfinished() && function.code.len() > LONG_ARGUMENT_BYTES {
+                operation(&mut totals.long_argument_bytes, function.code.len());
+            }
         }
         if *users == 0 {
             self.0.remove(&key);

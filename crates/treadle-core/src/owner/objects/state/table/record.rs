@@ -52,8 +52,9 @@ pub(super) struct RareFields {
     /// The record has been recomputed, or has released some of the refs inside it, so an heir's copy may be out of date.
     pub has_changed_since_saved: bool,
     pub is_living_actor: bool,
-    /// The record is borrowed, and is known to stand for an actor.
-    pub is_borrowed_actor: bool,
+    /// The record is known to stand for another process's actor, or to have an actor's handle somewhere inside.
+    pub keeps_an_actor: bool,
+    pub is_searched_for_actors: bool,
     pub is_removal_reported: bool,
     /// The result of the last search for replicas, if no listed holder has been within reach since that search.
     pub search_result: Option<SearchResult>,
@@ -230,8 +231,8 @@ impl Record {
         self.rare_is(|rare| rare.is_living_actor)
     }
 
-    pub fn is_borrowed_actor(&self) -> bool {
-        self.rare_is(|rare| rare.is_borrowed_actor)
+    pub fn keeps_an_actor(&self) -> bool {
+        self.rare_is(|rare| rare.keeps_an_actor)
     }
 
     pub fn wants_one_replica(&self) -> bool {
@@ -377,8 +378,13 @@ impl Record {
         self.rare().is_living_actor = is_alive;
     }
 
-    pub fn mark_borrowed_actor(&mut self) {
-        self.rare().is_borrowed_actor = true;
+    pub fn mark_as_keeping_an_actor(&mut self) {
+        self.rare().keeps_an_actor = true;
+    }
+
+    /// Returns whether this is the first search.
+    pub fn mark_searched_for_actors(&mut self) -> bool {
+        !mem::replace(&mut self.rare().is_searched_for_actors, true)
     }
 
     pub fn report_removal(&mut self) {
