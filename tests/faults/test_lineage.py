@@ -375,7 +375,8 @@ def test_a_finished_task_keeps_no_actor_alive_through_an_object_of_another_proce
         result = treadle.get(parent.remote([wrap({"keeper": keeper})]))
         treadle.wait([result])
         del keeper
-        eventually(lambda: is_gone(pid))
+        # What a worker has borrowed as it exits is kept for a grace period of 30 s.
+        eventually(lambda: is_gone(pid), within_s=90 if max_calls else 25)
 
 
 def test_a_lossy_node_does_not_declare_lost_what_others_can_read():
