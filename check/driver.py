@@ -71,7 +71,8 @@ def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
     runs_many_owners = len(hosts) >= MANY_OWNERS or recorder.host() not in hosts
     rows: list[Sequence[_Workload]] = [*THREADS, [many_owners], [endless]] if runs_many_owners else [*THREADS]
     if not basic:
-        rows += [[ownership.kept_refs], [ownership.idle_owners], [results.varying_stream], [results.files]]
+        rows += [[ownership.kept_refs], [ownership.idle_owners], [ownership.replaced_owners]]
+        rows += [[results.varying_stream], [results.files]]
         rows += [[results.ended_stream, settings.environments, settings.placement]]
     # These workloads need large or many workers, so only the driver with no node of its own runs them.
     if not basic and recorder.host() not in hosts:

@@ -63,6 +63,19 @@ def idle_owners(name: str, _rng: Random) -> None:
     revisit(begin, every_s=5, after_s=_KEPT_S)
 
 
+def replaced_owners(name: str, _rng: Random) -> None:
+    """Keeps the refs that actors passed on, while silences get those actors restarted elsewhere."""
+    keeper = _Keeper.remote()  # type: ignore[attr-defined]
+    owners = [Handle.create(f"{name}/actor{index}", restarts=True, retries=True) for index in range(3)]
+
+    def begin(turn: int) -> Callable[[], None]:
+        key = f"{name}/{turn}"
+        client.get([owners[turn % len(owners)].run(_pass_on, f"{key}/call", key, keeper, key)])
+        return lambda: _await(keeper.read.remote(key))
+
+    revisit(begin, every_s=2, after_s=_KEPT_S)
+
+
 def long_calls(name: str, _rng: Random) -> None:
     """Waits for one long call after another, so that the nemesis can kill an actor that its driver is waiting for."""
     actor = Handle.create(name, restarts=False, retries=False)

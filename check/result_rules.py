@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable
+from itertools import pairwise
 
 from check.history import HEAL_S, Event, Findings, History, process_of
 
@@ -59,9 +60,19 @@ def jobs_stay_listed(history: History) -> Findings:
         known |= {job["name"] for job in history.events["job"] if outcomes.get(job["name"]) == job["outcome"]}
 
 
+def jobs_stay_in_order(history: History) -> Findings:
+    """The short jobs run one after another, and are listed in that order whatever the clocks say."""
+    turns = {job["name"]: turn for turn, job in enumerate(history.events["job"])}
+    for listing in history.events["listed"]:
+        names = [name for name in listing["outcomes"] if name in turns]
+        if swapped := next((pair for pair in pairwise(names) if turns[pair[0]] > turns[pair[1]]), None):
+            yield f"{swapped[0]} was listed before {swapped[1]} at {listing['time']:.2f}, but ran after it"
+
+
 RESULT_RULES: list[Callable[[History], Findings]] = [
     streams_are_one_run,
     files_stay_whole,
     answers_match,
     jobs_stay_listed,
+    jobs_stay_in_order,
 ]

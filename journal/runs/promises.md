@@ -192,11 +192,10 @@ B30, D77, D78 and D88.
 ## The eighteen rows that were never checked
 
 At a92818d the runs and the directed cases had not checked B25, B26, D18, D20, D28, D33, D36, D44, D50, D52, D53, D61, D63, D64, D65, D68, D74 or D76 at all.
-No check under faults covers B25, D20, D44, D53, D64 or D65 yet. These checks cover the others:
+[A later log](check-of-clocks-and-silences.md) has B25, B26, D20, D44, D53, D64 and D65. These checks cover the others:
 
 | | What checks it |
 |---|---|
-| B26 | Nothing: clients cannot see how readiness travels. |
 | D18 | `make check-promises`, whenever a `lose-` fault hits the machine of a driver. The 15 s are not timed. |
 | D28 | `make check-promises`, in `ended_stream`. |
 | D33 | `make check-promises`, in `children`. |

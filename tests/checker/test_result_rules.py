@@ -60,6 +60,14 @@ JOBS: Cases = {
     "a job stays lost": (listings((11, "lost"), (20, "failed")), listings((11, "lost"), (20, "lost"))),
 }
 
+
+def listed_as(*names: str) -> list[Event]:
+    jobs = [event("job", time, name=name, outcome="succeeded") for time, name in enumerate(["first", "second"])]
+    return [*jobs, event("listed", 20, outcomes=dict.fromkeys(names, "succeeded"))]
+
+
+ORDERS: Cases = {"two jobs are swapped": (listed_as("first", "other", "second"), listed_as("second", "other", "first"))}
+
 CASES = {
     name: (rule, *histories)
     for rule, cases in [
@@ -67,6 +75,7 @@ CASES = {
         (result_rules.files_stay_whole, FILES),
         (result_rules.answers_match, ANSWERS),
         (result_rules.jobs_stay_listed, JOBS),
+        (result_rules.jobs_stay_in_order, ORDERS),
     ]
     for name, histories in cases.items()
 }
