@@ -11,6 +11,7 @@ check lacked. [check/PROMISES.md](../../check/PROMISES.md) has the rules as they
 | K | B13, B16 | [An actor that was replaced after a pause lost the objects that it had passed on.](../bugs/replaced-actor-loses-its-puts.md) | Removing an excuse |
 | L | B16, D7 | [A worker that was isolated for an hour freed what it had returned to its driver.](../bugs/isolated-worker-frees-what-its-driver-holds.md) | A staged partition of two hours |
 | M | D58, D88 | [A slow clock kept jobs out of a full history, and made a name stand for an older job.](../bugs/job-history-is-ordered-by-the-time-of-day.md) | Setting a clock back |
+| N | D38, D39 | [A drain waited for a driver that had lost power with its machine.](../bugs/drain-waits-for-a-silent-driver.md) | The check, on two machines |
 
 ## The rule for a dead predecessor
 
@@ -55,7 +56,6 @@ Each run was made once, with every node as its own process. Other work kept the 
 | d5756aa3 | 1804 | 260 | Five. 12 faults: memory, a dead disk, suspensions and clocks. | 80,810 | 16 violations, from the full disk again. M. |
 | d5756aa3 | 1807 | 420 | Two. 22 faults. | 62,804 | M. The new rule for restarts wrongly blamed a constructor that a suspension had held up, and was corrected. |
 | d5756aa3 | 1810 | 330 | Five. 15 faults: pauses, suspensions and hasty restarts. | 97,103 | M. |
-RUNS
 
 M showed when these histories were judged with `jobs_stay_in_order`, which was written after them.
 

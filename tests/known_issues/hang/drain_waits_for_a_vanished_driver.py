@@ -41,7 +41,9 @@ def main():
             command = [COMMAND, "drain", drained.address, f"--address={drained.address}", "--timeout=5"]
             done = subprocess.run(command, capture_output=True, text=True, timeout=60)
         except subprocess.TimeoutExpired as waiting:
-            return f"after a minute the drain still says: {(waiting.stderr or waiting.stdout).decode().splitlines()[-1]}"
+            return (
+                f"after a minute the drain still says: {(waiting.stderr or waiting.stdout).decode().splitlines()[-1]}"
+            )
     return done.returncode and f"the drain failed: {done.stderr.splitlines()[-1]}"
 
 
