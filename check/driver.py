@@ -109,8 +109,10 @@ def _watch_membership() -> None:
             if not node["Alive"] and node["NodeID"] in alive:
                 recorder.note("given_up", node=alive[node["NodeID"]])
         alive = {node["NodeID"]: client.host_of(node) for node in nodes if node["Alive"]}
-        if own != attached and own in alive:
-            recorder.note("attached", node=alive[own])
+        # A driver may use a node that is still catching up, and so is not listed as alive.
+        running = {node["NodeID"]: node for node in nodes if node["Resources"]}
+        if own != attached and own in running:
+            recorder.note("attached", node=client.host_of(running[own]))
             attached = own
 
 

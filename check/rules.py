@@ -219,7 +219,9 @@ def _may_end_instance(history: History, fault: Fault, birth: Event) -> bool:
     """Whether the fault ended the actor's process, or may have got its node given up on."""
     if fault.destroys:
         return history.hits(fault, process_of(birth))
-    return not fault.of_disks and birth["host"] in fault.nodes
+    # If there are only two machines, each loses the other when the links of either fail.
+    is_mutual = fault.breaks_links and len(history.nodes) == 2 and bool(fault.nodes & history.nodes)
+    return is_mutual or (not fault.of_disks and birth["host"] in fault.nodes)
 
 
 def everything_recovers(history: History) -> Findings:

@@ -26,7 +26,7 @@ alive while some successor is not. Those are exactly the listings on which the o
 |---|---|
 | An actor that was replaced after a silence counted as a dead owner. | It is no death, and allows no loss. |
 | A nondeterministic stream could be late, with an error, at any time after a fault had hit its run. | Only from 10 s after the fault began until 5 s after it healed, as for any source that is out of reach. |
-| Any long fault anywhere excused an actor's restart. | The fault must have ended that actor's process, or have hit its node. |
+| Any long fault anywhere excused an actor's restart. | The fault must have ended that actor's process, or have hit its node or the links of the only other machine. |
 | A pause of a task's owner could cost the task a retry. A pause of a caller could fail its call for good. | Neither is allowed, since a process that is paused gives up on nobody. |
 | A worker could see any error in the second after its node was killed. | It may not be told of a final loss. |
 
@@ -56,8 +56,19 @@ Each run was made once, with every node as its own process. Other work kept the 
 | d5756aa3 | 1804 | 260 | Five. 12 faults: memory, a dead disk, suspensions and clocks. | 80,810 | 16 violations, from the full disk again. M. |
 | d5756aa3 | 1807 | 420 | Two. 22 faults. | 62,804 | M. The new rule for restarts wrongly blamed a constructor that a suspension had held up, and was corrected. |
 | d5756aa3 | 1810 | 330 | Five. 15 faults: pauses, suspensions and hasty restarts. | 97,103 | M. |
+| b390f58a | 1813 | 560 | Two. 24 faults, of links, nodes and disks. | 73,659 | N. Three answers took 36 s for a driver on a lossy link, which is known. The other 22 violations were the check's own mistakes: see below. |
+| b390f58a | 1816 | 520 | Five. 33 faults. | 191,360 | 60 violations, all from a full disk. |
 
-M showed when these histories were judged with `jobs_stay_in_order`, which was written after them.
+M showed when these histories were judged with `jobs_stay_in_order`, which was written after them. b390f58a has the fixes
+of K and M.
+
+The check made three mistakes in seed 1813. Two are corrected.
+
+- It did not record a driver's move to a node until that node had caught up, so it took an only copy to be on the wrong
+  machine (3 violations). It now records the move at once.
+- The new rule for restarts did not know that, of two machines, each gives up on the other when either loses packets (18).
+- A chain of six tasks took 42 s while the whole load had only two CPUs. It made steady progress and had lost nothing, but
+  the check takes any such wait for a hang (1). That rule is unchanged, so a run on two machines can report this again.
 
 ## The rows that were never checked
 

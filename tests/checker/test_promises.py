@@ -79,6 +79,7 @@ BYE = event("bye", 200, stuck=0, working=["n0", "n1"])
 OWNER_DIED = request("get", "job/lent", 7, 8, blamed=["job/lent"], error=["OwnerDiedError", *LOST["error"]], message="")
 PARTITION = fault("cut", 5, 40, "n1")
 RESTART = [fault("cut", 10, 50, "n0"), event("born", 30, OTHER, actor="job/actor", instance="second")]
+THIRD_MACHINE = [event("cluster", 0, nodes=["n2"]), BYE | {"working": ["n0", "n1", "n2"]}, fault("cut", 10, 50, "n2")]
 WOKEN = [fault("freeze", 10, 50, "n0"), RESTART[1], event("born", 50, ("n0", 4), actor="job/actor", instance="third")]
 
 BROKEN = {
@@ -156,7 +157,8 @@ BROKEN = {
     "a call repeated after a restart": ("calls_run_once", [*RESTART, call(2, 31, "second")]),
     "two instances": ("one_instance", [*RESTART, call(3, 31, "second"), call(4, 32)]),
     "a restart for nothing": ("one_instance", RESTART[1:]),
-    "a restart for another node's fault": ("one_instance", [fault("cut", 10, 50, "n1"), RESTART[1]]),
+    "a restart for another node's pause": ("one_instance", [fault("freeze", 10, 50, "n1"), RESTART[1]]),
+    "a restart for the partition of a third machine": ("one_instance", [*THIRD_MACHINE, RESTART[1]]),
     "a restart for its owner's silence": ("one_instance", [fault("cut", 10, 50, "outside"), RESTART[1]]),
     "a start that was paused takes over": ("one_instance", [*WOKEN, call(3, 51, "third")]),
     "a forbidden restart": (
@@ -177,6 +179,7 @@ ALLOWED = {
     "a heal comes late": [PARTITION, *outage(5, 70, "outside", "n0"), *lost("job/lent", 60)],
     "the waiter is frozen": [fault("freeze", 6, 50, processes=[DRIVER]), *pending("job/slow", 5, 51)],
     "a start that was paused goes on after the actor has moved": WOKEN,
+    "one of two machines gives up on the other": [fault("cut", 10, 50, "n1"), RESTART[1]],
     "an actor moves": [*RESTART, call(3, 31, "second"), *lost("job/reply", 25)],
 }
 
