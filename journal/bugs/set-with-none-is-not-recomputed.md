@@ -22,6 +22,13 @@ Results have a pickler of their own. It sorts every set, by a fingerprint of eac
 all of one comparable type. It writes equal strings once, names a new class after the task's record, and leaves out the
 cache and the lazy modules. The C pickler calls only `persistent_id` for strings and sets, so that is the hook it uses.
 
+Members with equal fingerprints are sorted by where else they are in the value. One case is still open: instances that
+are alike for several links, and that can be reached only through sets. To order those is to find the canonical form of
+a graph, for which no fast method is known.
+
+A class that a worker keeps from one task for the next has the id of the first, so the second task's result depends on
+its worker. Naming the class anew would make it differ from the class of that task's inputs.
+
 ## The cost
 
 The stored form of a pickled result has changed. Python code now runs for each object in it, so a million strings take
@@ -29,9 +36,7 @@ twice as long to return, and many small sets five times. A chain of objects that
 limit of recursion after 160 to 190 links, and not 240. Arrays, tables, arguments and `put` are not affected. A small result
 with two equal strings no longer takes the fastest path.
 
-Members whose fingerprints are equal keep their own order. Those are instances that are alike for six links, or that
-differ only in a large array.
-
 ## The test
 
-`tests/faults/test_repeatable_results.py`.
+`tests/faults/test_repeatable_results.py`. The case that is still open is
+`tests/known_issues/loss/set_of_alike_instances_is_not_recomputed.py`, which is expected to fail.

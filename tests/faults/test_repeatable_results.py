@@ -41,6 +41,17 @@ class Point:
         self.position = np.full(3, number)
 
 
+class Token:
+    pass
+
+
+def tokens():
+    # The gaps stand for what earlier tasks have left in the worker's memory.
+    spaced = [(Token(), [Token() for _ in range(os.urandom(1)[0])]) for _ in NUMBERS]
+    made = [token for token, _ in spaced]
+    return set(made), set(zip(made, made[1:], strict=False)), made
+
+
 def towns():
     made = [Town(number) for number in range(20)]
     for town in made:
@@ -119,6 +130,7 @@ def makers(row_class):
         "a graph of instances": lambda _: towns(),
         "instances that differ in an array": lambda _: {Point(number) for number in NUMBERS},
         "an executor's result": lambda _: Copied({(number, None) for number in NUMBERS}),
+        "instances that are alike": lambda _: tokens(),
         "a script's class": rows,
         "classes made by the task": lambda _: classes_made_by_the_task(),
         "a few equal strings": lambda is_first: equal_strings(4, is_first),

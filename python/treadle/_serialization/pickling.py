@@ -131,8 +131,8 @@ class Copied:
 class _OrderedSet:
     """Is unpickled as the set that it was made from."""
 
-    def __init__(self, original: set[Any] | frozenset[Any]) -> None:
-        self._original, self._members = original, sets.in_order(original)
+    def __init__(self, original: set[Any] | frozenset[Any], members: list[Any]) -> None:
+        self._original, self._members = original, members
 
     def reduce(self) -> tuple[Any, ...]:
         # The members may refer back to the set. So a set is filled after it has been made, and the pickler finds its
@@ -153,13 +153,19 @@ class _ResultPickler(_Pickler):
         self._definitions = 0
         self._strings: dict[str, str] = {}
         self._sets: dict[int, _OrderedSet] = {}
+        self._orderer: Any = None
         super().__init__(out_of_band)
+
+    def dump(self, value: object) -> None:
+        self._orderer = sets.Orderer(value)
+        super().dump(value)
 
     def _forget(self) -> None:
         super()._forget()
         self._definitions = 0
         self._strings.clear()
         self._sets.clear()
+        self._orderer = None
 
     def continue_from(self, start: PickledClass) -> None:
         """Makes the next pickle begin with the class that `start` has pickled, and refer to that definition."""
@@ -176,7 +182,9 @@ class _ResultPickler(_Pickler):
             # A pickle records whether two equal strings are one object, which depends on interning and on caches.
             return self._strings.setdefault(obj, obj)
         if kind is set or kind is frozenset:
-            return self._sets.get(id(obj)) or self._sets.setdefault(id(obj), _OrderedSet(obj))
+            if id(obj) not in self._sets:
+                self._sets[id(obj)] = _OrderedSet(obj, self._orderer.in_order(obj))
+            return self._sets[id(obj)]
         return None
 
     def reducer_override(self, obj: Any) -> Any:
@@ -193,7 +201,7 @@ class _ResultPickler(_Pickler):
             return import_module("treadle._serialization.padding").reduce(obj)
         if issubclass(kind, set | frozenset) and _is_pickled_as_a_set(kind):
             maker, (members,), *state = obj.__reduce__()
-            return maker, (sets.in_order(members),), *state
+            return maker, (self._orderer.in_order(members),), *state
         return NotImplemented
 
     def _reduce_definition(self, definition: Any) -> Any:

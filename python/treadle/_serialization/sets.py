@@ -3,11 +3,13 @@
 A set's own order follows its members' hashes. Many hashes are addresses, which differ between processes: those of
 classes, functions, NaN and plain instances, and that of `None` before Python 3.12. Members need not be comparable, so
 they are sorted by a fingerprint of their contents, which is taken without running any method written in Python.
+Members that are alike are sorted by where else they are in the value.
 """
 
 from __future__ import annotations
 
 import contextlib
+import functools
 from collections.abc import Collection
 from itertools import islice
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType, WrapperDescriptorType
@@ -18,14 +20,48 @@ from typing import Any
 _DEPTH = 6
 _BREADTH = 256
 _MOST_BYTES = 1 << 20
+_SCALARS = {str, int, float, bytes, bool, type(None)}
 _COMPARABLE = ({str}, {int}, {bytes})
 
 
-def in_order(members: Collection[Any]) -> list[Any]:
-    if set(map(type, members)) in _COMPARABLE:
-        return sorted(members)
-    fingerprints = _Fingerprints()
-    return sorted(members, key=lambda member: fingerprints.of(member, _DEPTH))
+class Orderer:
+    """Orders the sets that are inside one value."""
+
+    def __init__(self, value: object) -> None:
+        self._value = value
+        self._fingerprints = _Fingerprints()
+
+    def in_order(self, members: Collection[Any]) -> list[Any]:
+        if set(map(type, members)) in _COMPARABLE:
+            return sorted(members)
+        prints = {id(member): self._fingerprints.of(member, _DEPTH) for member in members}
+        if len(set(prints.values())) == len(prints):
+            return sorted(members, key=lambda member: prints[id(member)])
+        return sorted(members, key=lambda member: (prints[id(member)], self._place_of(member)))
+
+    def _place_of(self, member: object) -> tuple[int, ...]:
+        if isinstance(member, tuple):
+            return tuple(place for item in member for place in self._place_of(item))
+        return () if type(member) in _SCALARS else (self._places.get(id(member), (-1,))[0],)
+
+    @functools.cached_property
+    def _places(self) -> dict[int, tuple[int, object]]:
+        """Numbers the objects that can be reached from the value without passing through a set."""
+        places: dict[int, tuple[int, object]] = {}
+        pending: list[Any] = [self._value]
+        while pending:
+            kind = type(item := pending.pop())
+            if kind in _SCALARS or id(item) in places:
+                continue
+            places[id(item)] = len(places), item
+            if issubclass(kind, dict):
+                pending += [*dict.keys(item), *dict.values(item)]
+            elif issubclass(kind, list | tuple):
+                pending += (list if issubclass(kind, list) else tuple).__iter__(item)
+            elif not issubclass(kind, type | ModuleType | FunctionType):
+                with contextlib.suppress(Exception):
+                    pending.append(object.__getstate__(item))
+        return places
 
 
 class _Fingerprints:
