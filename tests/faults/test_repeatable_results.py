@@ -6,6 +6,7 @@ import dataclasses
 import datetime
 import enum
 import importlib
+import itertools
 import os
 import sys
 import typing
@@ -49,7 +50,7 @@ def tokens():
     # The gaps stand for what earlier tasks have left in the worker's memory.
     spaced = [(Token(), [Token() for _ in range(os.urandom(1)[0])]) for _ in NUMBERS]
     made = [token for token, _ in spaced]
-    return set(made), set(zip(made, made[1:], strict=False)), made
+    return set(made), set(itertools.pairwise(made)), made
 
 
 def towns():
