@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use treadle_core::protocol::frame::Lane;
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
-use treadle_core::protocol::member::Member;
+use treadle_core::protocol::member::{Isolation, Member};
 use treadle_core::protocol::wire;
 
 use crate::error::{Error, Result};
@@ -28,6 +28,11 @@ pub enum Hello {
     /// A driver. One that was attached before sends its id and the number of its earlier attachments.
     Driver {
         returning: Option<(OwnerId, u32)>,
+    },
+    /// A returning driver whose present node still answers, but is isolated. A node that is no better off refuses it.
+    DriverOfIsolatedNode {
+        returning: (OwnerId, u32),
+        isolation: Isolation,
     },
     /// A worker. `number` is the number in the worker's [`OwnerId`].
     Worker {

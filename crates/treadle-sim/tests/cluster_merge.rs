@@ -64,7 +64,7 @@ fn a_driver_with_no_node_left_tries_the_address_that_it_began_at() {
         driver.poll(now, &mut effects);
     }
     let last_offer = effects.into_iter().rev().find_map(|effect| match effect {
-        owner::Effect::Reattach(candidates) => Some(candidates),
+        owner::Effect::Reattach(candidates, _) => Some(candidates),
         _ => None,
     });
     assert!(last_offer.is_some_and(|candidates| candidates.iter().any(|candidate| candidate.id == member(0).id)));

@@ -219,6 +219,10 @@ impl Drain {
         }
     }
 
+    pub fn has_run_out_of_time(&self) -> bool {
+        self.stopped_work.is_some()
+    }
+
     /// Returns how far the drain has got, or `None` unless the node is draining or has left.
     pub fn report(
         &self,

@@ -61,7 +61,7 @@ use self::store::Store;
 use self::subscriptions::Subscriptions;
 use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::job::JobStats;
-use crate::protocol::member::{Member, MemberState, MemberStatus};
+use crate::protocol::member::{Isolation, Member, MemberState, MemberStatus};
 use crate::protocol::report::NodeReport;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Allocator;
@@ -151,6 +151,13 @@ impl Node {
 
     pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> {
         self.cluster.peers().member(node)
+    }
+
+    /// Whether this node would serve a driver better than a node that is so isolated. If not, the shell refuses the
+    /// driver, which keeps the link that it has.
+    pub fn is_better_off_than(&self, other: Isolation) -> bool {
+        let leaving = self.drain.has_run_out_of_time().then_some(Isolation::Leaving);
+        self.cluster.isolation(&self.ctx).max(leaving) < Some(other)
     }
 
     /// Lists every node that has not expired.

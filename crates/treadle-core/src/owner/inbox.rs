@@ -44,7 +44,7 @@ impl Owner {
             Frame::OwnerDied { owner, .. } if owner == ctx.id() => session.on_declared_dead(ctx),
             Frame::OwnerDied { owner, .. } => self.accept(Inbound::OwnerDied(owner)),
             Frame::HealthReport(report) | Frame::HealthChanged(report) => self.accept(Inbound::HealthReport(report)),
-            Frame::NodeIsolated { is_degraded } => session.on_node_isolated(ctx, is_degraded),
+            Frame::NodeIsolated { isolation, is_degraded } => session.on_node_isolated(ctx, isolation, is_degraded),
             Frame::Goodbye => ctx.emit(Effect::Stopped),
             Frame::WatchRequest { .. }
             | Frame::Relay { .. }

@@ -9,7 +9,7 @@ use super::outage::Outage;
 use crate::protocol::failure::{Failure, Interruption};
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, ObjectId, OperationId, RecordId, Span};
-use crate::protocol::member::{Member, MemberState};
+use crate::protocol::member::{Isolation, Member, MemberState};
 use crate::protocol::message::{Explanation, HistoryPage, LineageEntry, NamedActor, Sources};
 use crate::protocol::piece::IdHash;
 use crate::protocol::report::NodeReport;
@@ -33,8 +33,9 @@ pub enum Effect {
     /// Show this warning to the user.
     Warn(String),
     /// This driver must leave its node. Attach to one of these nodes, which are listed best first, and then call
-    /// `reattached`. The effect is repeated until that call.
-    Reattach(Vec<Arc<Member>>),
+    /// `reattached`. The effect is repeated until that call. If the present node answers but is isolated, only a node that
+    /// says that it is better off will do.
+    Reattach(Vec<Arc<Member>>, Option<Isolation>),
     /// The cluster has ended this driver's job, so nothing that the driver waits for will arrive.
     Stopped,
     /// This worker will get no more tasks. Clean up as a program does when it ends, and then call `wound_down`.

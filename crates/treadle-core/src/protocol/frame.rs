@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::job::DriverReport;
-use crate::protocol::member::Health;
+use crate::protocol::member::{Health, Isolation};
 use crate::protocol::message::Message;
 use crate::protocol::time::Time;
 use crate::protocol::wire::{Blob, Blobs};
@@ -49,7 +49,7 @@ pub enum Frame {
     /// From a node to its drivers, on each tick while the node cannot reach the rest of the cluster properly. The
     /// drivers move to another node if they can. `is_degraded` means that the node's transfers with some peer are
     /// failing.
-    NodeIsolated { is_degraded: bool },
+    NodeIsolated { isolation: Isolation, is_degraded: bool },
     /// From a driver to its node when the driver shuts down, or from a node to a driver whose job was stopped. It means
     /// that the job is over, and has no answer.
     Goodbye,

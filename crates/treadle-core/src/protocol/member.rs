@@ -178,6 +178,19 @@ pub enum Health {
     Dead,
 }
 
+/// How badly a node serves the drivers that are attached to it, from the mildest to the worst. A driver whose node still
+/// answers moves only to a node that is better off, so it never circles among nodes that are all isolated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Isolation {
+    /// The node cannot reach most of the cluster properly, but does reach some node of another machine.
+    Partial,
+    /// The node's drain has run out of time.
+    Leaving,
+    /// The node reaches only nodes of its own machine.
+    OwnMachine,
+    Total,
+}
+
 /// Returns the best health that an endpoint can have after this long without a round trip, whatever else is heard from
 /// it.
 pub(crate) fn health_after(silence: Duration) -> Health {

@@ -101,6 +101,11 @@ impl Acceptor {
         if matches!(hello, Hello::Driver { .. }) && inbox.is_closed() {
             return Err(Error::Closed);
         }
+        if let Hello::DriverOfIsolatedNode { isolation, .. } = hello
+            && !inbox.is_better_off_than(isolation).await
+        {
+            return Err(Error::Closed);
+        }
         let owner_identity = self.owner_identity(&hello);
         let welcome = Welcome { member: us.clone(), owner: owner_identity.map(|(owner, _)| owner) };
         let link = Box::new(caller.welcome(&welcome).await?);
@@ -128,6 +133,7 @@ impl Acceptor {
         let new_driver = || (self.context.new_driver_id(), 0);
         match *hello {
             Hello::Driver { returning } => Some(returning.unwrap_or_else(new_driver)),
+            Hello::DriverOfIsolatedNode { returning, .. } => Some(returning),
             Hello::Worker { number } => Some((OwnerId { home, number }, 0)),
             Hello::Node { .. } | Hello::Admin | Hello::ExitingDriver { .. } => None,
         }

@@ -155,6 +155,10 @@ impl CoreLoop {
                 self.memory_sampler.on_sampled(now, pause);
                 Some(Event::MemorySampled(sample))
             }
+            Input::CompareIsolation(isolation, reply) => {
+                _ = reply.send(self.node.is_better_off_than(isolation));
+                None
+            }
             Input::Admin(request, reply) => self.answer(now, request, reply),
         };
         if let Some(event) = event {

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use treadle_core::node::{Event, MemorySample};
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::{Endpoint, OwnerId};
-use treadle_core::protocol::member::{Member, MemberState};
+use treadle_core::protocol::member::{Isolation, Member, MemberState};
 use treadle_net::Link;
 
 use super::admin::{NodeStatus, Reply, Request};
@@ -54,6 +54,8 @@ pub enum Input {
         pause: Duration,
     },
     Admin(Request, oneshot::Sender<Reply>),
+    /// A driver would leave a node that is so isolated, and asks whether this node is better off.
+    CompareIsolation(Isolation, oneshot::Sender<bool>),
 }
 
 impl From<Event> for Input {
@@ -94,6 +96,12 @@ impl Inbox {
         let (reply, replied) = oneshot::channel();
         self.send(Input::Admin(request, reply)).await;
         replied.await.ok()
+    }
+
+    pub async fn is_better_off_than(&self, isolation: Isolation) -> bool {
+        let (reply, replied) = oneshot::channel();
+        self.send(Input::CompareIsolation(isolation, reply)).await;
+        replied.await.unwrap_or(false)
     }
 
     pub async fn membership(&self) -> Option<Vec<MemberState>> {

@@ -97,8 +97,8 @@ impl Session {
             match effect {
                 Effect::Send(frame) => sent |= outbound.queue(&frame),
                 Effect::Warn(warning) => self.warnings.add(warning),
-                Effect::Reattach(nodes) => {
-                    if self.failover.as_ref().is_some_and(|failover| failover.request(&nodes)) {
+                Effect::Reattach(nodes, isolation) => {
+                    if self.failover.as_ref().is_some_and(|failover| failover.request(&nodes, isolation)) {
                         self.drop_queue.alarm.ring_by(now);
                     }
                 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use treadle_core::Set;
 use treadle_core::protocol::ids::{NodeId, OwnerId};
-use treadle_core::protocol::member::Member;
+use treadle_core::protocol::member::{Isolation, Member};
 use treadle_core::protocol::timing::FAILOVER_DIAL_LIMIT;
 use treadle_net::{ClusterKey, Connection, Hello};
 
@@ -31,6 +31,8 @@ pub struct Failover {
 struct Progress {
     /// The nodes that the owner has asked to be tried, best first. This is empty unless a request is waiting.
     candidates: Vec<Arc<Member>>,
+    /// How isolated the driver's node is, if that is why the driver is to move.
+    isolation: Option<Isolation>,
     is_dialling: bool,
     /// How many dials have been made. Failed dials count too, because a node that was paused may still read the
     /// greeting of a dial that timed out, and must be able to tell that it is out of date.
@@ -46,10 +48,10 @@ impl Failover {
 
     /// Records the owner's request to move to one of these nodes, and says whether it was accepted. A request that
     /// comes during a round of dialling is dropped, since the owner repeats its requests.
-    pub fn request(&self, nodes: &[Arc<Member>]) -> bool {
+    pub fn request(&self, nodes: &[Arc<Member>], isolation: Option<Isolation>) -> bool {
         let mut progress = lock(&self.progress);
         if !progress.is_dialling {
-            progress.candidates = nodes.to_vec();
+            (progress.candidates, progress.isolation) = (nodes.to_vec(), isolation);
         }
         !progress.is_dialling
     }
@@ -97,12 +99,15 @@ impl Failover {
     }
 
     fn dial(&self, address: &str) -> treadle_net::Result<Connection> {
-        let dials = {
+        let hello = {
             let mut progress = lock(&self.progress);
             progress.dials += 1;
-            progress.dials
+            let returning = (self.driver, progress.dials);
+            match progress.isolation {
+                Some(isolation) => Hello::DriverOfIsolatedNode { returning, isolation },
+                None => Hello::Driver { returning: Some(returning) },
+            }
         };
-        let hello = Hello::Driver { returning: Some((self.driver, dials)) };
         treadle_net::connect_with_key(address, &self.key, hello, FAILOVER_DIAL_LIMIT)
     }
 }

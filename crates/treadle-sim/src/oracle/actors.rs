@@ -19,14 +19,23 @@ pub(super) struct Actor {
     /// The submission index of each caller's latest call on the current instance.
     latest_calls: Map<OwnerId, usize>,
     /// Whether a program killed the actor, or asked it to exit.
-    pub killed_by_program: bool,
+    pub ended_by_program: bool,
+    /// Whether a program killed the actor. An orderly exit is no kill.
+    was_killed: bool,
+    /// Whether a handle has been stored inside a value, which keeps the actor alive even if nobody reads it.
+    pub is_inside_a_value: bool,
     /// Whether the actor has a name and its creator has dropped the first handle. A name does not keep an actor alive.
     pub named_handle_dropped: bool,
 }
 
 impl Oracle {
     pub fn killed_by_program(&mut self, actor: RecordId) {
-        self.actors.entry(actor).or_default().killed_by_program = true;
+        self.exited(actor);
+        self.actors.entry(actor).or_default().was_killed = true;
+    }
+
+    pub fn exited(&mut self, actor: RecordId) {
+        self.actors.entry(actor).or_default().ended_by_program = true;
     }
 
     pub fn named_handle_dropped(&mut self, actor: RecordId) {
@@ -83,20 +92,21 @@ impl Oracle {
     }
 
     /// Whether this worker created an actor that is running on another node, and a living process has been given a handle
-    /// to that actor.
+    /// to that actor, or a value has one inside.
     pub fn has_lent_an_actor(&self, worker: OwnerId) -> bool {
         let is_alive = |process: OwnerId| self.is_alive(process.into());
         self.actors.iter().filter(|(id, _)| id.owner == worker).any(|(id, actor)| {
+            let is_borrowed = self.borrowers.get(id).is_some_and(|borrowers| borrowers.iter().copied().any(is_alive));
             actor.current.is_some_and(|(_, host)| host.home != worker.home && is_alive(host))
-                && self.borrowers.get(id).is_some_and(|borrowers| borrowers.iter().copied().any(is_alive))
+                && (is_borrowed || actor.is_inside_a_value)
         })
+    }
+
+    pub fn hosts_a_killed_actor(&self, worker: OwnerId) -> bool {
+        self.actors.values().any(|actor| actor.was_killed && actor.instances.contains(&worker))
     }
 
     pub(super) fn hosts_an_actor(&self, worker: OwnerId) -> bool {
         self.actors.values().any(|actor| actor.instances.contains(&worker))
-    }
-
-    pub fn hosts_a_killed_actor(&self, worker: OwnerId) -> bool {
-        self.actors.values().any(|actor| actor.killed_by_program && actor.instances.contains(&worker))
     }
 }

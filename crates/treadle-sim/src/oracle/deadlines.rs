@@ -41,7 +41,8 @@ impl Oracle {
 
         // If the waiter has several objects, a second fault may have hit one that was still being read.
         let is_ready = |&object: &ObjectId| {
-            self.was_saved(object.record, period.from) || self.ready_since(object).is_some_and(|at| at < period.from)
+            self.had_an_outcome(object.record, period.from)
+                || self.ready_since(object).is_some_and(|at| at < period.from)
         };
         let is_newly_hit = |&object: &ObjectId| {
             let mut states = awake().map(|time| self.is_unreadable(reader, object, time));
@@ -109,7 +110,7 @@ impl Oracle {
     /// Whether an object was not yet ready, and its owner, its actor or something that its task needed was unreachable.
     fn cannot_be_made(&self, waiter: OwnerId, object: ObjectId, time: Time, visited: &mut Set<RecordId>) -> bool {
         let record = object.record;
-        let is_ready = self.was_saved(record, self.now) || self.ready_since(object).is_some();
+        let is_ready = self.had_an_outcome(record, self.now) || self.ready_since(object).is_some();
         if is_ready || !visited.insert(record) {
             return false;
         }

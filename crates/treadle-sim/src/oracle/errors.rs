@@ -167,7 +167,7 @@ impl Oracle {
 
     /// Whether the task is pinned to a node that has ended or is draining. A silent node may return, so it does not
     /// count.
-    fn lost_its_node(&self, task: &Task) -> bool {
+    pub(super) fn lost_its_node(&self, task: &Task) -> bool {
         let Strategy::OnNode { node, soft: false } = task.template.strategy else { return false };
         let life = &self.lives[&node.into()];
         life.ended.is_some() || life.draining_since.is_some()
@@ -180,7 +180,7 @@ impl Oracle {
                 |input: &ObjectId| !self.was_saved(input.record, self.now) && !self.could_be_a_loss(*input);
             task.inputs.iter().any(is_outcome)
         };
-        if self.actors.get(&id).is_some_and(|actor| actor.killed_by_program || actor.named_handle_dropped)
+        if self.actors.get(&id).is_some_and(|actor| actor.ended_by_program || actor.named_handle_dropped)
             || constructor.is_some_and(|task| {
                 task.raises > 0
                     || has_failed_input(task)

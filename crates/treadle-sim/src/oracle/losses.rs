@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use treadle_core::Set;
 use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId, RecordId};
-use treadle_core::protocol::task::{Kind, Strategy};
+use treadle_core::protocol::task::Kind;
 use treadle_core::protocol::time::Time;
 
 use super::allowed_errors::AllowedError;
@@ -250,9 +250,14 @@ impl Oracle {
             let Some(task) = self.tasks.get(&id) else { return false };
             let template = &task.template;
             let is_plain = template.kind == Kind::Function;
-            let is_free = template.timeout.is_none() && !matches!(template.strategy, Strategy::OnNode { .. });
+            let can_be_placed = !self.lost_its_node(task);
             let is_wanted = id.owner == record.owner && self.cancels_of(id).next().is_none();
-            task.is_pure && (may_keep || !task.has_refs) && is_plain && is_free && is_wanted && self.has_retry_left(id)
+            task.is_pure
+                && (may_keep || !task.has_refs)
+                && is_plain
+                && can_be_placed
+                && is_wanted
+                && self.has_retry_left(id)
         };
         let is_inherited = || {
             self.driver_of(record.owner).is_some_and(|driver| self.is_alive(driver.into()))

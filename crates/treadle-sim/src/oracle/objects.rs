@@ -47,6 +47,9 @@ impl Oracle {
 
     pub fn made(&mut self, object: ObjectId, value: &Value) {
         self.records.entry(object.record).or_default();
+        for handle in value.refs.iter().filter(|held| held.unless_actor().is_none()) {
+            self.actors.entry(handle.object().record).or_default().is_inside_a_value = true;
+        }
         let made = self.made.entry(self.origin(object)).or_default();
         made.has_refs |= !value.refs.is_empty();
         if !made.stamps.contains(&value.stamp) {

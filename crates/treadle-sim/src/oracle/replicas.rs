@@ -261,6 +261,12 @@ impl Oracle {
         self.records.get(&record).and_then(|history| history.saved_at).is_some_and(|saved| saved <= time)
     }
 
+    /// Whether the record was saved, or had a failure that is no loss, which counts as a saved result.
+    pub(super) fn had_an_outcome(&self, record: RecordId, time: Time) -> bool {
+        let has_failed = |it: &RecordHistory| it.failed_at.is_some_and(|at| at <= time) && !it.failure_is_a_loss;
+        self.was_saved(record, time) || self.records.get(&record).is_some_and(has_failed)
+    }
+
     /// Returns when the owner last accepted an attempt, up to this time.
     pub(super) fn last_saved_at(&self, record: RecordId, time: Time) -> Option<Time> {
         let history = self.records.get(&record)?;

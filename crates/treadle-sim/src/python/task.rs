@@ -185,7 +185,7 @@ impl Script {
         }
         match (running.call.end, running.actor) {
             (CallEnd::ExitActor, Some(actor)) => {
-                ctx.oracle.killed_by_program(actor);
+                ctx.oracle.exited(actor);
                 Ending::ActorExited
             }
             (end, _) if end == CallEnd::Raise || end == CallEnd::Flake && ctx.rng.one_in(2) => {

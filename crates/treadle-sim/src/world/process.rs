@@ -11,7 +11,7 @@ use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use treadle_core::protocol::link_quality::{DriverLinkSample, Segments};
-use treadle_core::protocol::member::Member;
+use treadle_core::protocol::member::{Isolation, Member};
 use treadle_core::protocol::task::Job;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, LINK_SAMPLE_PERIOD};
@@ -226,7 +226,7 @@ impl World {
                 python.install_packages(settings, until);
             }
             Effect::Warn(_) | Effect::Stopped | Effect::CollectGarbage => {}
-            Effect::Reattach(candidates) => self.reattach(id, candidates),
+            Effect::Reattach(candidates, isolation) => self.reattach(id, candidates, isolation),
             Effect::WindDown => python.wind_down(),
             Effect::Halt => {
                 python.halt();
@@ -236,14 +236,15 @@ impl World {
         }
     }
 
-    fn reattach(&mut self, id: OwnerId, mut candidates: Vec<Arc<Member>>) {
+    fn reattach(&mut self, id: OwnerId, mut candidates: Vec<Arc<Member>>, isolation: Option<Isolation>) {
         let (now, site) = (self.now(), self.processes[&id].site);
         let owner = &self.processes[&id].owner;
         // As in the extension, a driver stays with a degraded node whose network it shares.
         if owner.node_is_only_degraded() && self.site_of(owner.node().id.into()) == site {
             return;
         }
-        if self.plan.forwarded && self.topology.listener(site).is_none() {
+        let is_forwarded = self.plan.forwarded && self.topology.listener(site).is_none();
+        if is_forwarded {
             candidates = self.daemons.values().filter(|it| it.joined).map(|it| it.member.clone()).collect();
             let first = self.rng.index(candidates.len()).unwrap_or(0);
             candidates.rotate_left(first);
@@ -260,7 +261,11 @@ impl World {
             answers.then(|| daemon.member.clone())
         };
         let is_online = now >= self.processes[&id].offline_until;
-        let Some(member) = candidates.into_iter().find_map(answerer).filter(|_| is_online) else {
+        let accepts =
+            |member: &Arc<Member>| isolation.is_none_or(|it| self.daemons[&member.id].node.is_better_off_than(it));
+        // A forwarder does not try another node when the one that it has picked refuses the driver.
+        let mut answering = candidates.into_iter().filter_map(answerer).take(if is_forwarded { 1 } else { usize::MAX });
+        let Some(member) = answering.find(accepts).filter(|_| is_online) else {
             return self.start_node_at_known_address(id);
         };
         self.oracle.attached(id, member.id);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use treadle_core::node::{self, Event, Extent, FileId, IoError, IoJob, IoResult, Node};
 use treadle_core::owner::{self, Answer, Ending, Output, Owner, Permit, Step, Submission, Target};
 use treadle_core::protocol::failure::Failure;
-use treadle_core::protocol::frame::{Frame, Packet};
+use treadle_core::protocol::frame::{Frame, Lane, Packet};
 use treadle_core::protocol::ids::{Endpoint, FunctionId, JobId, NodeId, ObjectId, OperationId, OwnerId, RecordId};
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::message::{Message, NodeToNode};
@@ -17,7 +17,7 @@ use treadle_core::protocol::resources::{CPU, Resources};
 use treadle_core::protocol::segment::Segment;
 use treadle_core::protocol::task::{Function, Job, Kind, Returns, Strategy, Template};
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::{PROMISED_LIMIT, TICK};
+use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, PROMISED_LIMIT, TICK};
 
 /// A value of this size is stored on nodes, and a smaller one is kept by its owner.
 pub const LARGE: usize = 70 << 10;
@@ -43,12 +43,19 @@ pub struct Cluster {
     pub node_with_full_disk: Option<NodeId>,
     /// This node's writes never end.
     pub node_with_stalled_disk: Option<NodeId>,
+    /// This node's reads never end.
+    pub node_with_stalled_reads: Option<NodeId>,
     /// Every disk gives back its files with a byte flipped.
     pub damages_files: bool,
     pub replicas_verified: usize,
     pub interrupts: Vec<(OwnerId, RecordId)>,
     /// How often the driver has asked to be moved to another node.
     pub requests_to_move: usize,
+    /// Whether the driver then moves to the first node that takes it.
+    pub driver_fails_over: bool,
+    /// Whether nodes exchange heartbeats, which are lost wherever a `KeepAlive` frame would be.
+    pub has_heartbeats: bool,
+    heartbeat_targets: BTreeMap<NodeId, Vec<Arc<Member>>>,
     store_bytes: u64,
     /// The latest node of each machine, which may have died.
     members: Vec<Arc<Member>>,
@@ -76,10 +83,14 @@ impl Cluster {
             damages_push_after: None,
             node_with_full_disk: None,
             node_with_stalled_disk: None,
+            node_with_stalled_reads: None,
             damages_files: false,
             replicas_verified: 0,
             interrupts: Vec::new(),
             requests_to_move: 0,
+            driver_fails_over: false,
+            has_heartbeats: false,
+            heartbeat_targets: BTreeMap::new(),
             store_bytes,
             members: Vec::new(),
             nodes: BTreeMap::new(),
@@ -174,7 +185,14 @@ impl Cluster {
         self.links.clear();
     }
 
-    /// The driver moves only when the test says so.
+    /// Delivers a message on a channel that has carried none.
+    pub fn forge_first_message(&mut self, from: OwnerId, to: OwnerId, message: Message) {
+        let (lane, flags, messages) = (Lane::Main, Default::default(), Some(Arc::new(vec![message])));
+        let packet = Packet { from: from.into(), to: to.into(), lane, sequence: 0, acknowledged: 0, flags, messages };
+        self.frames.push_back((to.home.into(), to.into(), Frame::Packet(packet)));
+        self.run_for(TICK);
+    }
+
     pub fn move_driver(&mut self, machine: usize) {
         let (member, now, driver) = (self.members[machine].clone(), self.now, self.driver);
         self.owner(driver).reattached(now, member);
@@ -190,6 +208,20 @@ impl Cluster {
         while self.now < until {
             self.now = self.now + TICK;
             (0..HOPS_A_TICK).for_each(|_| self.hop());
+            if self.has_heartbeats && self.now.0.is_multiple_of(HEARTBEAT_INTERVAL.as_micros() as u64) {
+                self.exchange_heartbeats();
+            }
+        }
+    }
+
+    fn exchange_heartbeats(&mut self) {
+        for (id, targets) in self.heartbeat_targets.clone() {
+            let passes = |from: NodeId, to: NodeId| {
+                let is_running = self.nodes.contains_key(&from) && !self.paused.contains(&from.into());
+                is_running && !(self.loses)(from.into(), to.into(), &Frame::KeepAlive)
+            };
+            let answered = targets.iter().filter(|it| passes(id, it.id) && passes(it.id, id));
+            self.tell(id, Event::Heartbeats(answered.map(|it| (it.id, Duration::ZERO)).collect()));
         }
     }
 
@@ -248,7 +280,14 @@ impl Cluster {
             match effect {
                 owner::Effect::Send(frame) => self.frames.push_back((id.into(), node.into(), frame)),
                 owner::Effect::Interrupt(task) => self.interrupts.push((id, task)),
-                owner::Effect::Reattach(to) if to.iter().any(|it| it.id != node) => self.requests_to_move += 1,
+                owner::Effect::Reattach(to, isolation) if to.iter().any(|it| it.id != node) => {
+                    self.requests_to_move += 1;
+                    let accepts = |node: &Node| isolation.is_none_or(|it| node.is_better_off_than(it));
+                    let taker = to.iter().find(|it| self.nodes.get(&it.id).is_some_and(accepts));
+                    if let Some(machine) = taker.filter(|_| self.driver_fails_over).map(|it| it.id.machine()) {
+                        self.move_driver(machine as usize);
+                    }
+                }
                 owner::Effect::WindDown => self.owner(id).wound_down(),
                 owner::Effect::Exit => self.kill_worker(id),
                 _ => {}
@@ -267,10 +306,13 @@ impl Cluster {
                 }
                 node::Effect::KillWorker(worker) => self.kill_worker(worker),
                 node::Effect::Io { job: IoJob::Spill { .. }, .. } if self.node_with_stalled_disk == Some(id) => {}
+                node::Effect::Io { job, .. }
+                    if self.node_with_stalled_reads == Some(id) && !matches!(job, IoJob::Spill { .. }) => {}
                 node::Effect::Io { id: job_id, job } => {
                     let results = self.perform(id, job);
                     self.tell(id, Event::IoDone { id: job_id, results });
                 }
+                node::Effect::Watch(members) => _ = self.heartbeat_targets.insert(id, members),
                 node::Effect::Left => self.kill_node(id),
                 _ => {}
             }
@@ -382,15 +424,35 @@ impl Cluster {
         inputs: &[ObjectId],
         refs: &[ObjectId],
     ) -> RecordId {
-        let (owner, permit) = self.processes.get_mut(&caller).expect("the caller is alive");
         let target = Target::Function(Arc::new(Function { id: template.function, code: Default::default() }));
+        self.submit_to(caller, target, template, inputs, refs)
+    }
+
+    pub fn call(&mut self, caller: OwnerId, actor: RecordId) -> RecordId {
+        let (kind, resources, strategy) = (Kind::Method, Resources::default(), Strategy::Default);
+        let template = Template { kind, resources, strategy, retries: 0, ..self.template(0, Returns::Fixed(1)) };
+        self.submit_to(caller, Target::Actor(actor), template, &[], &[])
+    }
+
+    fn submit_to(
+        &mut self,
+        caller: OwnerId,
+        target: Target,
+        template: Template,
+        inputs: &[ObjectId],
+        refs: &[ObjectId],
+    ) -> RecordId {
+        let (owner, permit) = self.processes.get_mut(&caller).expect("the caller is alive");
         let (arguments, inputs) = (Bytes::new(), inputs.into());
         let nested = refs.iter().map(|object| object.span()).collect();
         let submission =
             Submission { template: template.into(), target, arguments, inputs, put_bytes: 0, nested, parent: None };
         owner.renew(permit).expect("the backlog is empty");
         let task = permit.admit(&submission).expect("the permit was just renewed");
-        owner.submit(task, submission);
+        match submission.template.kind {
+            Kind::Actor => owner.create_actor(task, submission, false),
+            Kind::Function | Kind::Method => owner.submit(task, submission),
+        }
         task
     }
 

@@ -92,3 +92,25 @@ fn a_loss_is_not_called_final_while_a_replica_is_still_on_its_way() {
     cluster.run_for(seconds(6));
     assert_eq!(cluster.get(cluster.driver, object), Ok(()));
 }
+
+#[test]
+fn a_node_that_stored_an_abandoned_push_replaces_the_senders_replica_when_that_cannot_be_read() {
+    let mut cluster = Cluster::with_stores_of(4, LARGE as u64 / 2);
+    let driver = cluster.driver;
+    let object = (0..12).find_map(|attempt| {
+        cluster.paused.insert(cluster.node_id(1 + attempt % 3).into());
+        let object = cluster.put(driver, LARGE);
+        cluster.run_for(seconds(4));
+        let holders = cluster.replicas(object);
+        cluster.paused.clear();
+        cluster.run_for(seconds(4));
+        (cluster.replicas(object).len() == 3).then(|| (object, cluster.node_id(holders[1].0)))
+    });
+    let (object, second_holder) = object.expect("some push goes to the paused node first");
+
+    cluster.node_with_stalled_reads = Some(cluster.node_id(0));
+    cluster.kill_node(second_holder);
+    cluster.prove_dead(second_holder);
+    cluster.run_for(GIVE_UP_AFTER * 2);
+    assert_eq!(cluster.replicas(object).iter().filter(|&&(machine, _)| machine != 0).count(), 2);
+}

@@ -3,11 +3,11 @@
 use treadle_core::owner::{Answer, Ending};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::Endpoint;
-use treadle_core::protocol::task::Returns;
+use treadle_core::protocol::task::{Returns, Template};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 
-use crate::cluster::{Cluster, Get, SMALL, output, seconds};
+use crate::cluster::{Cluster, Get, LARGE, SMALL, output, seconds};
 
 fn assert_is_told_in_time(cluster: &mut Cluster, get: Get, fault_at: Time) {
     assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
@@ -86,4 +86,30 @@ fn an_owner_that_is_heard_now_and_then_but_answers_nothing_is_not_waited_for_wit
         cluster.paused.clear();
     }
     assert_is_told_in_time(&mut cluster, get, fault_at);
+}
+
+#[test]
+fn a_borrower_whose_deadline_passes_can_still_read_the_stripes_that_are_within_reach() {
+    let mut cluster = Cluster::start(4);
+    let driver = cluster.driver;
+    let task = cluster.submit(driver, Template { retries: 0, ..cluster.template(1, Returns::Fixed(4)) });
+    let worker = cluster.start_attempt(task);
+    cluster.finish(worker, task, Ending::Returned(output(task, 4, LARGE, &[])));
+    let (_, borrower) = cluster.start_task(driver, 3);
+    let piece_on = |machine| task.span(0..4).objects().find(|&it| cluster.replicas(it).contains(&(machine, true)));
+    let [near, far] = [3, 2].map(|machine| piece_on(machine).expect("the result is striped"));
+    assert_eq!(cluster.get(borrower, near), Ok(()));
+
+    // The owner counts as healthy, but its answers do not reach the borrower.
+    let (own, far_holders) = (cluster.node_id(3), cluster.replicas(far));
+    cluster.loses = Box::new(move |from, to, frame| {
+        let is_far =
+            |end| matches!(end, Endpoint::Node(node) if far_holders.contains(&(node.machine() as usize, true)));
+        let is_relayed = matches!(frame, Frame::SourceRouted(_));
+        let is_from_owner = matches!(frame, Frame::Packet(it) if it.from == driver.into() && it.to == borrower.into());
+        is_relayed || is_from_owner || (to == own.into() && is_far(from))
+    });
+    assert!(cluster.get(borrower, far).is_err());
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.get(borrower, near), Ok(()));
 }

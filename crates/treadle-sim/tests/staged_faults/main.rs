@@ -9,6 +9,7 @@ mod deadlines;
 mod dying_workers;
 mod hours_of_silence;
 mod lossy_driver_links;
+mod moving_drivers;
 mod overlapping_faults;
 mod partitions;
 mod passing_errors;

@@ -230,14 +230,12 @@ fn a_request_to_a_driver_whose_link_delivers_nothing_but_health_reports_fails_in
     cluster.answer(Get::Waiting(worker, lookup));
 }
 
-/// This is a known issue. In a grid, a node that is partitioned from all others but one may not try that one until some
-/// node has given up on it.
 #[test]
-#[should_panic(expected = "was given up on")]
 fn a_node_of_a_large_cluster_that_reaches_only_one_other_is_not_given_up_on() {
     const NODES: usize = 100;
     for bridge in (2..NODES).step_by(13) {
         let mut cluster = Cluster::start(NODES);
+        cluster.has_heartbeats = true;
         cluster.start_task(cluster.driver, 1);
         let [far, bridge] = [1, bridge].map(|machine| Endpoint::from(cluster.node_id(machine)));
         cluster.loses = Box::new(move |from, to, _| {
@@ -248,4 +246,17 @@ fn a_node_of_a_large_cluster_that_reaches_only_one_other_is_not_given_up_on() {
         let given_up = |machine| cluster.node(machine).map_or(0, |node| node.report().counters.peers_given_up);
         assert_eq!((0..NODES).map(given_up).sum::<u64>(), 0, "a healthy node was given up on");
     }
+}
+
+#[test]
+fn a_put_that_waits_for_a_stalled_disk_goes_to_a_full_one_that_has_found_room() {
+    let mut cluster = Cluster::with_stores_of(3, LARGE as u64 / 2);
+    let driver = cluster.driver;
+    cluster.node_with_full_disk = Some(cluster.node_id(1));
+    cluster.node_with_stalled_disk = Some(cluster.node_id(2));
+    let object = cluster.put(driver, LARGE);
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.owner(driver).status(object.record), Status::Pending);
+    cluster.node_with_full_disk = None;
+    assert_eq!(cluster.get(driver, object), Ok(()));
 }

@@ -1,11 +1,14 @@
 //! An error that is not final is given only while a fault is at work, and only for what cannot be had otherwise.
 
+use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Ending, Status};
 use treadle_core::protocol::failure::{Interruption, Loss};
-use treadle_core::protocol::task::Returns;
-use treadle_core::protocol::timing::GIVE_UP_AFTER;
+use treadle_core::protocol::link_quality::StallNotice;
+use treadle_core::protocol::message::{Message, OwnerToOwner};
+use treadle_core::protocol::task::{Kind, Returns, Template};
+use treadle_core::protocol::timing::{GIVE_UP_AFTER, HEARTBEAT_INTERVAL};
 
-use crate::cluster::{Cluster, SMALL, seconds};
+use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
 #[test]
 fn a_task_that_waits_out_a_long_backoff_does_not_go_on_failing_its_waiters() {
@@ -37,4 +40,79 @@ fn a_worker_that_is_first_asked_for_as_a_partition_heals_is_not_given_up_on_befo
     cluster.run_for(seconds(1));
     cluster.heal();
     assert!(matches!(cluster.answer(get), Answer::Pieces(..)));
+}
+
+#[test]
+fn a_worker_whose_node_was_paused_reads_what_a_worker_that_was_drained_meanwhile_had_returned() {
+    let mut cluster = Cluster::start(4);
+    let driver = cluster.driver;
+    let (parent, creator) = cluster.start_task(driver, 1);
+    let (_, reader) = cluster.start_task(driver, 2);
+    let object = cluster.put(creator, LARGE);
+    cluster.run_for(seconds(1));
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[object])));
+    cluster.paused.insert(reader.home.into());
+    cluster.tell(creator.home, Event::Drain);
+    assert!(cluster.get(reader, object).unwrap_err().is_transient());
+    cluster.paused.clear();
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.get(reader, object), Ok(()));
+}
+
+#[test]
+fn an_actor_whose_constructor_was_given_to_a_frozen_worker_takes_calls_when_the_worker_thaws() {
+    let mut cluster = Cluster::start(1);
+    let driver = cluster.driver;
+    let constructor = Template { kind: Kind::Actor, retries: 0, ..cluster.template(0, Returns::Fixed(1)) };
+    let actor = cluster.submit(driver, constructor);
+    let worker = cluster.start_attempt(actor);
+    cluster.paused.insert(worker.into());
+    cluster.run_for(GIVE_UP_AFTER + seconds(5));
+    let call = cluster.call(driver, actor);
+    let failure = cluster.get(driver, call.object(0)).unwrap_err();
+    assert!(failure.is_transient(), "{failure:?}");
+    cluster.paused.clear();
+    cluster.finish(worker, actor, Ending::Returned(output(actor, 1, SMALL, &[])));
+    assert_eq!(cluster.start_attempt(call), worker);
+    cluster.finish(worker, call, Ending::Returned(output(call, 1, SMALL, &[])));
+    assert_eq!(cluster.get(driver, call.object(0)), Ok(()));
+}
+
+#[test]
+fn a_worker_that_is_first_asked_for_as_packet_loss_ends_is_not_given_up_on_before_its_link_is_tested() {
+    let mut cluster = Cluster::start(2);
+    let (driver, far) = (cluster.driver, cluster.node_id(1));
+    let (_, creator) = cluster.start_task(driver, 1);
+    let (_, reader) = cluster.start_task(driver, 0);
+    let task = cluster.submit(creator, cluster.template(1, Returns::Fixed(1)));
+    let worker = cluster.start_attempt(task);
+    // The driver would give up on its task, and have the creator interrupted.
+    cluster.paused.insert(driver.into());
+    let notify = |cluster: &mut Cluster, is_sending_stalled| {
+        let notice = StallNotice { is_sending_stalled, degraded_incarnation: None };
+        cluster.tell(reader.home, Event::StallNotice(far, notice));
+        cluster.run_for(HEARTBEAT_INTERVAL);
+    };
+    (0..60).for_each(|_| notify(&mut cluster, true));
+    let get = cluster.start_get(reader, task.object(0));
+    [true, true, true, false].into_iter().for_each(|is_stalled| notify(&mut cluster, is_stalled));
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
+    assert!(matches!(cluster.answer(get), Answer::Pieces(..)));
+}
+
+#[test]
+fn a_worker_that_hears_a_records_creator_ignores_the_drivers_word_that_the_creator_is_silent() {
+    let mut cluster = Cluster::start(2);
+    let driver = cluster.driver;
+    let (parent, creator) = cluster.start_task(driver, 1);
+    let (_, reader) = cluster.start_task(driver, 1);
+    let object = cluster.put(creator, LARGE);
+    cluster.run_for(seconds(1));
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[object])));
+    assert_eq!(cluster.get(reader, object), Ok(()));
+
+    // This is what the driver says during a partition, and what arrives as the partition heals.
+    let lost = OwnerToOwner::Lost { record: object.record, cause: Loss::OwnerSilent };
+    cluster.forge_first_message(driver, reader, Message::OwnerToOwner(lost));
+    assert_eq!(cluster.get(reader, object), Ok(()));
 }

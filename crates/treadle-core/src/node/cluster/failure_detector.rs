@@ -75,6 +75,8 @@ struct RemoteProcess {
     health: Health,
     wanted_at: Time,
     last_good: Time,
+    /// When watching began.
+    watched_since: Time,
     /// The node to which the process is attached, or was last attached.
     node: NodeId,
     is_reported_silent: bool,
@@ -168,6 +170,11 @@ impl RemoteProcess {
     }
 }
 
+/// The earliest time from which the silence of a worker counts, given when it was first watched.
+fn earliest_silence(watched_since: Time) -> Time {
+    watched_since.earlier_by(GIVE_UP_AFTER - SUSPECT_AFTER)
+}
+
 /// An endpoint that nothing depends on any more is dropped only once it has answered, so that no silence goes
 /// unmeasured.
 fn is_no_longer_needed(now: Time, wanted_at: Time, last_good: Time) -> bool {
@@ -197,12 +204,13 @@ impl FailureDetector {
                 let process = self.remote_processes.entry(owner).or_insert_with(|| {
                     // A worker starts out as silent as its node. Counting afresh would let a chain of waits outlast any
                     // limit. The worker is still given time for one round trip, since the fault may have just ended.
-                    let earliest = now.earlier_by(GIVE_UP_AFTER - SUSPECT_AFTER);
+                    let earliest = earliest_silence(now);
                     let home = self.nodes.get(&owner.home).filter(|_| !owner.is_driver());
                     RemoteProcess {
                         health: Health::Healthy,
                         wanted_at: now,
                         last_good: home.map_or(now, |home| home.last_good.max(earliest)),
+                        watched_since: now,
                         node: owner.home,
                         is_reported_silent: false,
                         last_silence: None,
@@ -408,6 +416,11 @@ impl FailureDetector {
         mem::take(&mut self.changes)
     }
 
+    /// Has the next call of `take_heartbeat_targets` return the nodes, whether or not they have changed.
+    pub fn repeat_heartbeat_targets(&mut self) {
+        self.heartbeat_targets_changed = true;
+    }
+
     /// Returns the nodes that should be sent heartbeats, if those have changed since the last call.
     pub fn take_heartbeat_targets(&mut self) -> Option<Vec<NodeId>> {
         let direct = self.nodes.iter().filter(|(_, node)| node.relay.is_none()).map(|(&id, _)| id);
@@ -441,6 +454,14 @@ impl FailureDetector {
     /// Returns `now` for a healthy endpoint.
     pub fn last_known_good(&self, now: Time, endpoint: Endpoint) -> Time {
         self.state(endpoint).filter(|&(health, _)| health != Health::Healthy).map_or(now, |(_, at)| at)
+    }
+
+    /// Returns the earliest time from which a fault of the endpoint's node counts against the endpoint. A worker that has
+    /// only just been asked for may have started after the fault ended.
+    pub fn counts_faults_from(&self, endpoint: Endpoint) -> Time {
+        let Endpoint::Owner(owner) = endpoint else { return Time(0) };
+        let worker = self.remote_processes.get(&owner).filter(|_| !owner.is_driver());
+        worker.map_or(Time(0), |worker| earliest_silence(worker.watched_since))
     }
 
     /// Returns how long nothing at all has been heard from the endpoint, not even a heartbeat. Use it for steering, and

@@ -10,7 +10,7 @@ use crate::Set;
 use crate::node::context::Context;
 use crate::protocol::frame::{Frame, HealthReport, PeerHealth};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
-use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::member::{Health, Isolation, MemberStatus};
 use crate::protocol::timing::SUSPECT_AFTER;
 
 /// Watches the endpoints on which a process depends, and sends the process a report.
@@ -72,23 +72,37 @@ fn stalled_endpoints(peers: &Peers) -> Vec<Endpoint> {
 
 /// A driver can reach the cluster only through its node, so the node says when the driver should move to another.
 pub(super) fn warn_drivers_if_isolated(ctx: &mut Context, peers: &Peers) {
+    if peers.processes.attached_drivers() > 0
+        && let Some(isolation) = isolation(ctx, peers)
+    {
+        // Failing links can make this node seem partitioned a moment before it lists itself as degraded.
+        let is_degraded = peers.transfer_monitor.unhealthy().next().is_some();
+        for (driver, _) in peers.processes.drivers() {
+            peers.processes.send(ctx, driver, Frame::NodeIsolated { isolation, is_degraded });
+        }
+    }
+}
+
+/// Returns how isolated this node is, or `None` if it reaches the rest of the cluster properly.
+pub(super) fn isolation(ctx: &Context, peers: &Peers) -> Option<Isolation> {
     // A node that is degraded only for being slow still relays, so its drivers would gain nothing by moving.
     // A node that is draining is never listed as degraded, whatever its links do.
     let has_failing_links = matches!(peers.membership.own().status, MemberStatus::Degraded | MemberStatus::Draining)
         && peers.transfer_monitor.is_degraded();
-    if peers.processes.attached_drivers() > 0 && (has_failing_links || is_in_minority_partition(ctx, peers)) {
-        // Failing links can make this node seem partitioned a moment before it lists itself as degraded.
-        let is_degraded = peers.transfer_monitor.unhealthy().next().is_some();
-        for (driver, _) in peers.processes.drivers() {
-            peers.processes.send(ctx, driver, Frame::NodeIsolated { is_degraded });
-        }
-    }
+    let judge = |node| if ctx.is_on_this_machine(node) { Isolation::OwnMachine } else { Isolation::Partial };
+    let reached = peers.detector.answering_nodes().filter(|&node| answers(ctx, peers, node));
+    (has_failing_links || is_in_minority_partition(ctx, peers))
+        .then(|| reached.map(judge).min().unwrap_or(Isolation::Total))
+}
+
+fn answers(ctx: &Context, peers: &Peers, node: NodeId) -> bool {
+    peers.is_healthy(ctx, node) && peers.silence(ctx, node) < SUSPECT_AFTER
 }
 
 /// Returns whether most members are on other machines, and none of those that this node watches is answering. In a
 /// cluster on a single machine, each node counts as a machine, and so does a node of this machine that is silent.
 fn is_in_minority_partition(ctx: &Context, peers: &Peers) -> bool {
-    let answers = |node: NodeId| peers.is_healthy(ctx, node) && peers.silence(ctx, node) < SUSPECT_AFTER;
+    let answers = |node: NodeId| answers(ctx, peers, node);
     if peers.detector.watched_nodes().all(answers) {
         return false;
     }

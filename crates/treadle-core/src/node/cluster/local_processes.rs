@@ -7,7 +7,7 @@ use crate::node::context::Context;
 use crate::node::event::Effect;
 use crate::protocol::frame::{Frame, HealthReport};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
-use crate::protocol::member::Health;
+use crate::protocol::member::{Health, Isolation};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -76,7 +76,9 @@ impl LocalProcesses {
 
     /// Tells the drivers that are attached here to move to another node, as an isolated node does.
     pub fn send_drivers_away(&self, ctx: &mut Context) {
-        self.drivers().for_each(|(driver, _)| self.send(ctx, driver, Frame::NodeIsolated { is_degraded: false }));
+        for (driver, _) in self.drivers() {
+            self.send(ctx, driver, Frame::NodeIsolated { isolation: Isolation::Leaving, is_degraded: false });
+        }
     }
 
     pub(super) fn attached_drivers(&self) -> usize {

@@ -11,7 +11,8 @@
 //!
 //! - `membership`, `gossip`, `cluster_merge`, `expiry` and `lost_neighbours` maintain the list of members, and `grid`
 //!   lays the list out.
-//! - `failure_detector`, with `process_monitor` and `local_health`, judges silence.
+//! - `failure_detector`, with `process_monitor` and `local_health`, judges silence, and `scout` finds a way out
+//!   when every peer is silent.
 //! - `transfer_monitor` and `link_tester` judge links by the progress of their transfers.
 //! - `speed_monitor` and `outliers` find slow machines. Slowness steers work and never changes an endpoint's health.
 //! - `local_processes`, `health_report` and `partition_notifier` serve the processes that are attached to this node.
@@ -34,6 +35,7 @@ mod outliers;
 mod partition_notifier;
 mod peers;
 mod process_monitor;
+mod scout;
 mod speed_monitor;
 #[cfg(test)]
 mod tests;
@@ -54,6 +56,7 @@ use self::lost_neighbours::LostNeighbours;
 pub(super) use self::outliers::Transfer;
 use self::partition_notifier::PartitionNotifier;
 pub(super) use self::peers::Peers;
+use self::scout::Scout;
 use self::speed_monitor::{SPEED_CONTROL_GROUP_SIZE, SpeedMonitor, SpeedMonitorAction};
 use self::transfer_monitor::LinkTest;
 use crate::Set;
@@ -63,7 +66,7 @@ use crate::node::incident::Incident;
 use crate::protocol::frame::{Frame, Lane, Probe, ProbeBody, ProcessReport, TEST_TRANSFER_BYTES};
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use crate::protocol::link_quality::{LinkSample, StallNotice};
-use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
+use crate::protocol::member::{Health, Isolation, Member, MemberState, MemberStatus};
 use crate::protocol::message::{Demand, DriverState, DriverStatus, GossipUpdate, NodeToNode, NodeToOwner};
 use crate::protocol::speed::Speed;
 use crate::protocol::time::Time;
@@ -76,6 +79,7 @@ pub(crate) struct Cluster {
     cluster_merge: ClusterMerge,
     expiry: Expiry,
     lost_neighbours: LostNeighbours,
+    scout: Scout,
     link_tester: LinkTester,
     speed_monitor: SpeedMonitor,
     partition_notifier: PartitionNotifier,
@@ -130,6 +134,7 @@ impl Cluster {
             cluster_merge,
             expiry,
             lost_neighbours: LostNeighbours::default(),
+            scout: Scout::default(),
             link_tester,
             speed_monitor,
             partition_notifier,
@@ -546,6 +551,10 @@ impl Cluster {
         health_report::answer_watch_request(ctx, &mut self.peers, owner, watching);
     }
 
+    pub fn isolation(&self, ctx: &Context) -> Option<Isolation> {
+        health_report::isolation(ctx, &self.peers)
+    }
+
     pub fn warn_drivers_if_isolated(&self, ctx: &mut Context) {
         health_report::warn_drivers_if_isolated(ctx, &self.peers);
     }
@@ -554,7 +563,15 @@ impl Cluster {
     pub fn refresh_health_reports(&mut self, ctx: &mut Context) {
         self.partition_notifier.tick(ctx, &self.peers, self.gossip.subscribers());
         health_report::correct_stale_reports(ctx, &mut self.peers);
-        if let Some(nodes) = self.peers.detector.take_heartbeat_targets() {
+        if self.scout.tick(ctx, &self.peers) {
+            self.peers.detector.repeat_heartbeat_targets();
+        }
+        self.scout.found().to_vec().into_iter().for_each(|node| self.watch_over_direct_link(ctx, node));
+        if let Some(mut nodes) = self.peers.detector.take_heartbeat_targets() {
+            if self.scout.is_sweeping() {
+                nodes =
+                    nodes.into_iter().chain(self.peers.membership.others()).collect::<Set<_>>().into_iter().collect();
+            }
             ctx.emit(Effect::Watch(nodes.into_iter().filter_map(|node| self.peers.member(node).cloned()).collect()));
         }
     }
@@ -581,8 +598,13 @@ impl Cluster {
         self.peers.detector.transfer_progressed(ctx.now(), node);
     }
 
-    pub fn on_heartbeats(&mut self, ctx: &Context, round_trips: Vec<(NodeId, Duration)>) {
+    pub fn on_heartbeats(&mut self, ctx: &mut Context, round_trips: Vec<(NodeId, Duration)>) {
         for (node, round_trip) in round_trips {
+            if self.scout.on_heartbeat(ctx, &self.peers, node) {
+                self.watch_over_direct_link(ctx, node);
+                // Gossip is never relayed, so it makes the other end use the direct link too.
+                ctx.send_to_node(node, NodeToNode::Gossip(Vec::new()));
+            }
             self.peers.detector.heartbeat(ctx.now(), node);
             self.peers.transfer_monitor.on_heartbeat(ctx.now(), node, round_trip);
         }

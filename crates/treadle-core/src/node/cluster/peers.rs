@@ -20,6 +20,7 @@ use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberStatus};
 use crate::protocol::message::GossipUpdate;
 use crate::protocol::time::Time;
+use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::{Map, Set};
 
 /// How many of a machine's nodes must have been given up on before the rest are taken to be silent too.
@@ -101,7 +102,12 @@ impl Peers {
         if ctx.is_dead(endpoint) {
             return Health::Dead;
         }
-        self.detector.health(endpoint).max(self.health_of_transfers(self.node_of(endpoint)))
+        let is_new = || ctx.now() - self.detector.counts_faults_from(endpoint) < GIVE_UP_AFTER;
+        let of_transfers = match self.health_of_transfers(self.node_of(endpoint)) {
+            Health::GivenUp if matches!(endpoint, Endpoint::Owner(_)) && is_new() => Health::Suspect,
+            health => health,
+        };
+        self.detector.health(endpoint).max(of_transfers)
     }
 
     /// Returns the transfer monitor's conclusion about the link to `node`, unless a fallback path avoids that link.
@@ -133,6 +139,7 @@ impl Peers {
         let node = self.node_of(endpoint);
         let transferred_at =
             self.transfer_monitor.last_known_good(node).filter(|_| !self.detector.is_on_fallback_path(node));
+        let transferred_at = transferred_at.map(|at| at.max(self.detector.counts_faults_from(endpoint)));
         let asked_at = ctx.transport.unacknowledged_since(endpoint).filter(|_| !self.is_healthy(ctx, endpoint));
         transferred_at.into_iter().chain(asked_at).fold(heard_at, Time::min)
     }

@@ -223,6 +223,9 @@ impl Replicator {
                 PushReason::Repair(_) => self.repairer.on_push_ended(ctx, store, &ended),
             }
         }
+        for holder_and_stripe in self.pusher.take_late_holders(|stripe| self.table.get(stripe).is_some()) {
+            self.on_replica_added(ctx, peers, store, holder_and_stripe, None, Vec::new());
+        }
     }
 
     fn track(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, stripe: StripeId, set: ReplicaSet) {

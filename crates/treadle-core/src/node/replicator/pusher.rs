@@ -32,6 +32,7 @@ pub(super) struct Pusher {
     targets: TargetSelector,
     outgoing: Map<RequestId, Outgoing>,
     ended: VecDeque<EndedPush>,
+    abandoned: Map<RequestId, AbandonedPush>,
 }
 
 /// The pieces of one stripe, except for any that have been freed.
@@ -100,6 +101,15 @@ struct Outgoing {
     /// The node that the replica was sent to, or `None` while the push waits for a node or a disk to recover.
     to: Option<NodeId>,
     sent_at: Time,
+}
+
+/// A new result's replica that was sent to another node instead. The first node may store it after all, and then counts
+/// on this node's replica, so this node must tell it of any damage.
+#[derive(Debug)]
+struct AbandonedPush {
+    to: NodeId,
+    stripe: StripeId,
+    is_stored: bool,
 }
 
 impl Outgoing {
@@ -300,6 +310,9 @@ impl Pusher {
         id: RequestId,
         result: PushResult,
     ) {
+        if let Some(abandoned) = self.abandoned.remove(&id).filter(|_| result == PushResult::Stored) {
+            self.abandoned.insert(id, AbandonedPush { is_stored: true, ..abandoned });
+        }
         let Some(outgoing @ Outgoing { to: Some(node), .. }) = self.outgoing.remove(&id) else { return };
         let (transfer, mut push) = (outgoing.transfer(ctx.now()), outgoing.push);
         match result {
@@ -319,8 +332,7 @@ impl Pusher {
             }
             PushResult::Stalled if push.is_required() => {
                 self.targets.note_refusal(ctx.now(), node);
-                push.stalled.retain(|&(stalled, _)| stalled != node);
-                push.stalled.push((node, ctx.now() + RETRY_REPAIR_AFTER));
+                push.wait_for_disk(node, ctx.now() + RETRY_REPAIR_AFTER);
             }
             PushResult::Stalled | PushResult::Declined => push.except.push(node),
         }
@@ -343,8 +355,8 @@ impl Pusher {
             peers.probe_for_isolation(ctx);
         }
         for id in stuck {
-            let outgoing = self.outgoing.remove(&id).expect("the push was just listed");
-            self.try_next_target(ctx, peers, store, outgoing.push);
+            let push = self.abandon(id);
+            self.try_next_target(ctx, peers, store, push);
         }
         // A node that is not watched is never given up on, and so would be waited for without end.
         let waiting = self.outgoing.values().filter(|outgoing| outgoing.to.is_none());
@@ -354,14 +366,28 @@ impl Pusher {
             peers.search_among(ctx, awaited);
         }
         for (id, node) in slow {
-            // If the slow node stores its replica after all, no process counts on that replica, and orphan collection
-            // removes it.
             if let Some(faster) = self.faster_target(ctx, peers, store, &self.outgoing[&id].push, node) {
-                let outgoing = self.outgoing.remove(&id).expect("the push was just listed");
+                let push = self.abandon(id);
                 ctx.counters.transfers_hedged += 1;
-                self.send(ctx, peers, store, Push { is_hedged: true, ..outgoing.push }, Some(faster));
+                self.send(ctx, peers, store, Push { is_hedged: true, ..push }, Some(faster));
             }
         }
+        self.abandoned.retain(|_, it| peers.is_addressable(ctx, it.to) && store.parts().bytes_of(&it.stripe) > 0);
+    }
+
+    fn abandon(&mut self, id: RequestId) -> Push {
+        let Outgoing { push, to, .. } = self.outgoing.remove(&id).expect("the push was just listed");
+        // The receiver of any other push announces itself.
+        if let (Some(to), PushOrigin::Commit) = (to, &push.origin) {
+            self.abandoned.insert(id, AbandonedPush { to, stripe: push.replica.stripe.clone(), is_stored: false });
+        }
+        push
+    }
+
+    /// Returns the nodes that have stored the replicas of abandoned pushes, for the stripes that are ready to list them.
+    pub fn take_late_holders(&mut self, is_ready: impl Fn(&StripeId) -> bool) -> Vec<(NodeId, StripeId)> {
+        let late = self.abandoned.extract_if(|_, it| it.is_stored && is_ready(&it.stripe));
+        late.map(|(_, it)| (it.to, it.stripe)).collect()
     }
 }
 
@@ -456,6 +482,14 @@ impl Push {
             && self.first_refused_at.is_some_and(|at| now - at >= SEARCH_FOR_ROOM_FOR);
         let full: Set<u32> = self.refused_by.iter().filter(|_| is_late).map(|node| node.machine()).collect();
         move |node| !self.except.contains(&node) && !full.contains(&node.machine()) && full.len() < LEAST_REFUSALS
+    }
+
+    /// A stall may last for any time, and a full node may find room meanwhile, so the full nodes are asked again too.
+    fn wait_for_disk(&mut self, node: NodeId, retry_at: Time) {
+        let full: Vec<NodeId> = self.refused_by.extract_if(.., |refuser| self.except.contains(refuser)).collect();
+        self.except.retain(|other| !full.contains(other));
+        self.stalled.retain(|(other, _)| *other != node && !full.contains(other));
+        self.stalled.extend(full.into_iter().chain([node]).map(|other| (other, retry_at)));
     }
 
     fn is_stalled(&self, now: Time, node: NodeId) -> bool {

@@ -17,7 +17,7 @@ use crate::owner::outage::Outage;
 use crate::owner::session::Context;
 use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{NodeId, ObjectId, OwnerId, RecordId, Span};
-use crate::protocol::member::MemberStatus;
+use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::OwnerToOwner;
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::{Holders, ReplicaLocations};
@@ -177,8 +177,13 @@ impl Objects {
     }
 
     pub fn on_lost(&mut self, ctx: &mut Context, id: RecordId, cause: Loss) {
-        if self.table.borrows(id) {
+        if !self.table.borrows(id) {
+            return;
+        }
+        if !is_outdated(ctx, id, cause) {
             self.declare_lost(ctx, id, DeclaredLoss::Whole(cause));
+        } else {
+            self.mark_available(ctx, id);
         }
     }
 
@@ -189,7 +194,9 @@ impl Objects {
         outcome: Outcome,
         pieces: Vec<(Range<u32>, Loss)>,
     ) {
-        if self.table.borrows(id) {
+        if pieces.iter().all(|&(_, cause)| is_outdated(ctx, id, cause)) {
+            self.on_located(ctx, id, outcome);
+        } else if self.table.borrows(id) {
             self.table[id].set_borrowed_state(outcome.into());
             self.declare_lost(ctx, id, DeclaredLoss::Pieces(pieces));
         }
@@ -279,6 +286,12 @@ impl Objects {
         // A task that has been blocked for too long is dropped if nobody refers to its result any more.
         self.blocked.check_expiry(ctx.now()).into_iter().for_each(|id| self.table.mark_for_gc(id));
     }
+}
+
+/// Whether the driver has declared this loss in the place of a creator that this process hears. The readers here then
+/// try again, and their own deadlines still hold.
+fn is_outdated(ctx: &Context, id: RecordId, cause: Loss) -> bool {
+    cause == Loss::OwnerSilent && ctx.health(id.owner) == Health::Healthy
 }
 
 /// Whether this loss says that another process could not hear this one. Such a report usually dates from a pause that has

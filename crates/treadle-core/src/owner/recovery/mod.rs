@@ -220,8 +220,21 @@ impl Recovery {
             if objects.judges_replicas_of(ctx, id) {
                 objects.examine_soon(id);
             } else if objects.unavailable().is_being_located(id) && objects.unavailable().is_overdue(now, id) {
-                objects.on_lost(ctx, id, Loss::Unreachable);
+                let declared = self.what_a_borrower_has_lost(ctx, objects, id);
+                objects.declare_lost(ctx, id, declared);
             }
+        }
+    }
+
+    /// If the health of the holders explains why a read missed, the pieces of the other stripes stay readable.
+    fn what_a_borrower_has_lost(&self, ctx: &Context, objects: &Objects, id: RecordId) -> DeclaredLoss {
+        let stripes = self.stripes(ctx, objects, id).health_of_each();
+        let unhealthy = stripes.iter().filter(|(_, health)| *health != Health::Healthy);
+        let lost: Vec<_> = unhealthy.map(|(pieces, _)| (pieces.clone(), Loss::Unreachable)).collect();
+        if lost.is_empty() || lost.len() == stripes.len() {
+            DeclaredLoss::Whole(Loss::Unreachable)
+        } else {
+            DeclaredLoss::Pieces(lost)
         }
     }
 

@@ -44,7 +44,7 @@ use crate::Set;
 use crate::protocol::frame::{Frame, HealthReport, Packet};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::link_quality::DriverLinkSample;
-use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
+use crate::protocol::member::{Health, Isolation, Member, MemberState, MemberStatus};
 use crate::protocol::message::{Message, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::Job;
 use crate::protocol::time::Time;
@@ -241,10 +241,11 @@ impl Session {
     /// This process's node says that it cannot reach the rest of the cluster properly, so a driver looks for another
     /// node. `is_degraded` is true if the node's transfers are failing, and false if the node is partitioned from the
     /// others.
-    pub fn on_node_isolated(&mut self, ctx: &mut Context, is_degraded: bool) {
+    pub fn on_node_isolated(&mut self, ctx: &mut Context, isolation: Isolation, is_degraded: bool) {
         self.link.set_node_degraded(is_degraded);
         // A driver may have chosen to stay with an isolated node, but only because that node still hears the driver.
-        let reason = if self.link.node_hears_us(ctx.now) { MoveReason::NodeIsolated } else { MoveReason::NodeLost };
+        let reason =
+            if self.link.node_hears_us(ctx.now) { MoveReason::NodeIsolated(isolation) } else { MoveReason::NodeLost };
         self.look_for_another_node(ctx, reason);
     }
 
@@ -259,7 +260,7 @@ impl Session {
 
     pub fn on_reattached(&mut self, ctx: &mut Context, node: Arc<Member>) {
         self.link = Link::default();
-        self.failover.on_attached(ctx.now, node.id);
+        self.failover.on_attached();
         ctx.cluster.on_moved(ctx.now, node);
         let transport = ctx.outbox.transport_mut();
         ctx.cluster.nodes_just_left().for_each(|node| transport.probe(ctx.now, node.into()));
@@ -328,7 +329,7 @@ impl Session {
         let others = ctx.cluster.members().filter(|member| member.id != ctx.node().id).cloned();
         // An isolated node suspects everyone, so its health reports say nothing about the other nodes.
         let looks_healthy = |node| match reason {
-            MoveReason::NodeIsolated => ctx.cluster.status(node) == Some(MemberStatus::Alive),
+            MoveReason::NodeIsolated(_) => ctx.cluster.status(node) == Some(MemberStatus::Alive),
             MoveReason::LinkClosed | MoveReason::NodeLost => ctx.cluster.looked_healthy_to_own_node(node),
         };
         let mut others: Vec<Candidate> =
@@ -341,7 +342,7 @@ impl Session {
             candidates.retain(|member| ctx.health(member.id) != Health::GivenUp);
         }
         if !candidates.is_empty() {
-            ctx.emit(Effect::Reattach(candidates));
+            ctx.emit(Effect::Reattach(candidates, reason.isolation()));
         }
     }
 

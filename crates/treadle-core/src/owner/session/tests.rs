@@ -64,7 +64,7 @@ fn a_driver_whose_node_does_not_answer_asks_to_move_and_can_then_reach_nobody() 
     session.send_watch_request(&mut ctx, Set::default(), iter::empty());
     ctx.pass_time(GIVE_UP_AFTER);
     session.tick(&mut ctx);
-    assert!(ctx.take_output().0.iter().any(|effect| matches!(effect, Effect::Reattach(_))));
+    assert!(ctx.take_output().0.iter().any(|effect| matches!(effect, Effect::Reattach(..))));
     assert!(ctx.has_no_node() && ctx.health(sample_node(3)) == Health::GivenUp);
     assert_eq!(ctx.last_known_good(sample_node(3)), at_second(0));
 

@@ -395,7 +395,9 @@ impl FallbackPaths {
         candidates.dedup();
         let preferred = view.preferred_path(node);
         self.check_known_paths(now, node, view);
-        for relays in candidates.into_iter().filter(|relays| *relays != preferred && !relays.contains(&node)) {
+        // The preferred relay is asked too, because it may extend the path with a fallback path of its own.
+        let is_checked = |relays: &Relays| relays.is_empty() && preferred.is_empty();
+        for relays in candidates.into_iter().filter(|relays| !is_checked(relays) && !relays.contains(&node)) {
             self.check(now, node, &relays, CheckPurpose::Search { may_extend: true });
         }
     }

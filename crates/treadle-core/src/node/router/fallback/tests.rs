@@ -15,11 +15,12 @@ fn node(number: usize) -> NodeId {
     NodeId::new(number as u32, 0)
 }
 
-/// A cluster in which every preferred path is a direct link.
+/// A cluster in which every preferred path is a direct link, unless a relay is given for it.
 #[derive(Default)]
 struct View {
     suspects: Set<NodeId>,
     spare_relays: Vec<NodeId>,
+    preferred_relays: Map<NodeId, NodeId>,
 }
 
 impl NetworkView for View {
@@ -38,8 +39,8 @@ impl NetworkView for View {
     fn is_either_end_lossy(&self, _: NodeId) -> bool {
         false
     }
-    fn preferred_path(&self, _: NodeId) -> Relays {
-        Relays::new()
+    fn preferred_path(&self, node: NodeId) -> Relays {
+        self.preferred_relays.get(&node).copied().into_iter().collect()
     }
     fn untried_grid_relays(&self, _: NodeId) -> Relays {
         Relays::new()
@@ -296,4 +297,15 @@ fn a_small_frame_needs_no_credit_and_a_large_one_goes_although_its_first_request
     network.treatment = zero_and_one_are_partitioned;
     network.run_for(HEARTBEAT_INTERVAL + TICK);
     assert_eq!(network.arrived, [(0, 0), (0, 1)]);
+}
+
+#[test]
+fn a_relay_of_the_grid_that_is_the_only_way_out_passes_a_search_on_over_its_own_fallback_path() {
+    // The nodes form the chain 0, 2, 3, 1.
+    let mut network =
+        Network::new(4, |from, to, _| lost_if(![(0, 2), (2, 3), (1, 3)].contains(&(from.min(to), from.max(to)))));
+    network.nodes[0].1.preferred_relays.insert(node(1), node(2));
+    (network.neighbours, network.complaints) = (vec![(0, 2), (2, 3)], vec![(2, 1), (0, 1)]);
+    network.run_for(Duration::from_secs(8));
+    assert_eq!(network.relays(0, 1), Some(vec![2, 3]));
 }
