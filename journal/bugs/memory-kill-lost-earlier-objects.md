@@ -11,8 +11,8 @@ The node killed the worker at once, and only refs that a task has returned have 
 
 ## The fix
 
-A victim that has created records and has run earlier tasks is halted, as at the end of a drain, and hands its records to
-the driver. It is killed if that takes over 2 s.
+A victim that has created records and has run earlier tasks or calls is halted, as at the end of a drain, and hands its records to
+the driver. It waits for none of its children, and is killed if that takes over 2 s.
 
 An actor or an unfinished child cannot be handed over, and waiting for one would keep the victim's memory for an unlimited
 time. So a worker that has such *dependents* gets no further task until they have ended. That also covers a later task's
@@ -26,10 +26,10 @@ the owner's death that [the promises](../../docs/promises.md) allow.
 ## The cost
 
 The victim's memory comes free up to 2 s later. A job whose tasks leave work running has more idle workers.
-`WorkerHasDependents` is a new message.
+`WorkerHasDependents` is a new message, and `BeforeItIsKilled` a new policy of retirement.
 
 ## The test
 
-`test_a_memory_kill_does_not_lose_what_an_earlier_task_put`,
+`test_a_memory_kill_does_not_lose_what_an_earlier_task_put`, `test_any_victim_hands_over_what_was_put_earlier`,
 `test_the_end_of_a_worker_does_not_lose_what_an_earlier_task_left_running` and
 `test_tasks_that_each_leave_a_child_pending_do_not_each_keep_a_process` in `tests/scheduling/test_out_of_memory.py`.

@@ -8,7 +8,7 @@
 
 Only an actor that runs one call at a time had a limit on the arguments in flight, since a concurrent call may wait for a
 later one. A first fix still let a call to another group release all the calls before it, and did not count the small
-values that are passed by ref, which travel with the call.
+values that are passed by ref, which the node fetches ahead without knowing their size.
 
 ## The fix
 

@@ -129,16 +129,30 @@ def test_a_call_to_another_group_passes_the_calls_that_wait_in_their_caller(gate
         def open(self, gate):
             gate.open()
 
-    with small_nodes(with_large_node=by_ref):
+    with small_nodes():
         sink = Sink.options(resources={"small": 0.01}).remote()
         sink.take.remote(b"", gate)
         gate.wait_for()
-        wrap = treadle.put if by_ref else lambda data: data
-        sizes = [sink.take.remote(wrap(b"x" * 90_000)) for _ in range(7000)]
+        wrap, size, count = (treadle.put, 30_000, 16_000) if by_ref else (bytes, 90_000, 7000)
+        sizes = [sink.take.remote(wrap(b"x" * size)) for _ in range(count)]
         treadle.get(sink.take.options(concurrency_group="other").remote(b""), timeout=60)
         treadle.wait(sizes, timeout=2)
         sink.open.remote(gate)
-        assert treadle.get(sizes, timeout=60) == [(2 + nth, 90_000) for nth in range(7000)]
+        assert treadle.get(sizes, timeout=60) == [(2 + nth, size) for nth in range(count)]
+
+
+def test_the_arguments_of_brief_tasks_that_get_stuck_wait_in_their_caller(gate):
+    @treadle.remote(num_cpus=0.125)
+    def take(data, gate=None):
+        return gate.hold() if gate else len(data)
+
+    with small_nodes():
+        here = take.options(label_selector={"ray.io/node-id": treadle.get_runtime_context().get_node_id()})
+        treadle.get([here.remote(b"") for _ in range(20_000)])
+        refs = [here.remote(b"x" * 90_000, gate) for _ in range(7000)]
+        treadle.wait(refs, timeout=2)
+        gate.open()
+        assert treadle.get(refs, timeout=60) == [None] * 7000
 
 
 @pytest.mark.parametrize("where", ["message", "attribute"])

@@ -192,6 +192,30 @@ def test_a_memory_kill_does_not_lose_what_an_earlier_task_put(cluster, size):
 
 
 @enforced
+@pytest.mark.parametrize("victim", ["actor", "task with a child"])
+def test_any_victim_hands_over_what_was_put_earlier(cluster, victim):
+    def publish(keeper):
+        treadle.get(keeper.add.remote([treadle.put(bytes(size)) for size in (100, 2 * MIB)]))
+
+    def leak_beside_a_child(keeper):
+        child = treadle.remote(resources={"absent": 1})(lambda: None).remote()
+        treadle.get(keeper.add.remote([child]))
+        leak()
+
+    cluster.add_node(num_cpus=1, memory=LIMIT, object_store_memory=100 * MIB)
+    cluster.connect()
+    keeper, actor = Keeper.options(num_cpus=0).remote(), Keeper.options(num_cpus=0).remote()
+    for step in publish, leak_beside_a_child:
+        call = lambda _, step=step: step(keeper)  # noqa: E731
+        ref = actor.call.remote(call) if victim == "actor" else treadle.remote(call).remote(None)
+        assert treadle.wait([ref], timeout=60)[0]
+    with pytest.raises(ActorDiedError if victim == "actor" else OutOfMemoryError, match="was killed"):
+        treadle.get(ref)
+    read = keeper.call.remote(lambda items: [*map(len, treadle.get(items[0]))])
+    assert treadle.get(read, timeout=40) == [100, 2 * MIB]
+
+
+@enforced
 @pytest.mark.parametrize("end", ["memory", "crash", "cancel"])
 @pytest.mark.parametrize("kind", ["task", "actor"])
 def test_the_end_of_a_worker_does_not_lose_what_an_earlier_task_left_running(cluster, tmp_path: Path, kind, end):

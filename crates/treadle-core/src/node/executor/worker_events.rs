@@ -374,7 +374,7 @@ impl Executor {
         }
         match kill.task {
             Some(task) => self.kill_worker_to_stop(ctx, id, task, self.failure_of(ctx, task, &kill)),
-            None => self.workers.kill(ctx, id),
+            None => self.workers.kill_after_handover(ctx, id),
         }
     }
 

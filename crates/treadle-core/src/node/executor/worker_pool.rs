@@ -138,7 +138,7 @@ impl Worker {
     }
 
     pub fn may_own_earlier_tasks_records(&self) -> bool {
-        self.owns_records && self.has_ended_a_task && !self.is_frozen && self.actor.is_none()
+        self.owns_records && self.has_ended_a_task && !self.is_frozen
     }
 
     fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
@@ -437,7 +437,7 @@ impl WorkerPool {
         ctx.emit(Effect::KillWorker(id));
     }
 
-    /// Kills a worker, unless it may own what earlier tasks have created. Such a worker's code is stopped at once. It exits
+    /// Kills a worker, unless it may own what earlier tasks or calls have created. Such a worker's code is stopped at once. It exits
     /// when it has handed over its records, and is killed if that takes long.
     pub fn kill_after_handover(&mut self, ctx: &mut Context, id: OwnerId) {
         if !self.known(id).may_own_earlier_tasks_records() {
@@ -445,7 +445,7 @@ impl WorkerPool {
         }
         self.known(id).is_halted_before_kill = true;
         ctx.send_to_owner(id, NodeToOwner::Halt);
-        self.retire(ctx, id, RetirePolicy::OutOfTime);
+        self.retire(ctx, id, RetirePolicy::BeforeItIsKilled);
         self.set_deadline(id, Some(ctx.now() + SUSPECT_AFTER));
     }
 

@@ -24,6 +24,8 @@ use crate::protocol::task::{Kind, Strategy};
 /// are on their way.
 const LEAST_WORK: Duration = Duration::from_micros(20);
 const MOST_WORK: Duration = Duration::from_millis(2);
+/// A node keeps the arguments and the small inputs of queued tasks in memory, so each KiB counts for at least this much.
+const WORK_PER_KIB: Duration = Duration::from_micros(4);
 /// A task this long is worth an idle node, even at the price of starting a worker there.
 const SPILL_BACK_FROM: Duration = Duration::from_millis(20);
 /// The most spillbacks of one task. In a spillback, a node hands a task back unstarted because another node might be
@@ -166,14 +168,15 @@ impl Placement {
         }
     }
 
-    /// Counts the task of the latest offer against its node's room.
-    pub fn accept_offer(&mut self, ctx: &Context, round: &Round, task: ReadyTask) -> DispatchOptions {
+    /// Counts the task of the latest offer against its node's room. `bytes` is what the node must keep in memory for it.
+    pub fn accept_offer(&mut self, ctx: &Context, round: &Round, task: ReadyTask, bytes: u32) -> DispatchOptions {
         let (key, class) = self.classes.get_index_mut(round.class).expect("the index is in range");
         let (position, function) = (round.offered.expect("an offer was made"), task.template.function);
         let estimate = self.estimates.usual(function);
         // A task that cannot be tried again is not left waiting on a node, because that node might die.
         let fills_window = !task.may_retry || task.template.kind == Kind::Actor;
-        let work = if fills_window { WINDOW } else { estimate.map_or(MOST_WORK, |it| it.clamp(LEAST_WORK, MOST_WORK)) };
+        let expected = estimate.unwrap_or(MOST_WORK).max(WORK_PER_KIB * (bytes >> 10));
+        let work = if fills_window { WINDOW } else { expected.clamp(LEAST_WORK, MOST_WORK) };
         let has_choice = round.pass() == Pass::IdleAnywhere && class.nodes.len() > 1;
         let is_long = |usual| usual >= SPILL_BACK_FROM && self.estimates.if_short(function).is_none();
         let may_spill_back = has_choice && task.spillbacks < MOST_SPILLBACKS && estimate.is_none_or(is_long);

@@ -50,7 +50,7 @@ impl Scheduler {
         let (mut round, mut nodes) =
             (placement.begin_round(ctx, objects, 0).expect("something has changed"), Vec::new());
         while let Some((serial, node)) = placement.next_offer(ctx, &mut round) {
-            placement.accept_offer(ctx, &round, task(serial));
+            placement.accept_offer(ctx, &round, task(serial), 0);
             nodes.push(node);
         }
         placement.check_invariants();

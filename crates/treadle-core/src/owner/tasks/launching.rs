@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use super::Tasks;
 use super::state::in_flight::AttemptInFlight;
-use super::state::input_lists::InputState;
+use super::state::input_lists::{InputState, Inputs};
 use super::state::table::{Task, TaskState};
-use crate::owner::objects::{Objects, inline_limit};
+use crate::owner::objects::{Objects, RecordState, inline_limit};
 use crate::owner::placement::{DispatchOptions, Placement, ReadyTask};
 use crate::owner::session::{Context, OutgoingTask};
 use crate::owner::types::Target;
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, RecordId};
+use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, ObjectId, RecordId};
 use crate::protocol::message::{ActorCall, ChildPolicy, OwnerToNode};
 use crate::protocol::task::Kind;
 
@@ -20,6 +20,20 @@ use crate::protocol::task::Kind;
 const MOST_REFS_IGNORED_FOR_LOCALITY: usize = 8;
 /// Ray refuses any function that is larger than this.
 const FUNCTION_BYTES_ALWAYS_SENT: u64 = 100 << 20;
+/// The size of a task's inputs is estimated from this many of them.
+const SAMPLED_INPUTS: usize = 8;
+
+/// Returns about how much a node keeps in memory for a queued task: its arguments, and the inputs that are not in a store.
+/// A node can neither spill those nor learn their size beforehand.
+fn queued_bytes(objects: &Objects, task: &Task, inputs: Inputs) -> u32 {
+    let size = |input: ObjectId| match objects.get(input.record) {
+        Some(record) if matches!(record.state(), RecordState::WithOwner) => inline_limit(0) as usize,
+        record => record.and_then(|record| record.piece(input.index)).map_or(0, |piece| piece.len()),
+    };
+    let sampled: usize = inputs.iter().take(SAMPLED_INPUTS).map(size).sum();
+    let of_inputs = sampled * inputs.len().max(SAMPLED_INPUTS) / SAMPLED_INPUTS;
+    u32::try_from(task.argument_bytes() + of_inputs).unwrap_or(u32::MAX)
+}
 
 /// Returns what `placement` needs to know of a task.
 fn describe(serial: u64, task: &Task) -> ReadyTask<'_> {
@@ -65,7 +79,9 @@ impl Tasks {
             if let Some(failure) = refusal_of_function(ctx, &self.table[id], node) {
                 placement.refuse(serial, failure);
             } else {
-                let terms = placement.accept_offer(ctx, &round, describe(serial, &self.table[id]));
+                let task = &self.table[id];
+                let bytes = queued_bytes(objects, task, self.input_lists.inputs_of(task));
+                let terms = placement.accept_offer(ctx, &round, describe(serial, task), bytes);
                 self.send_attempt(ctx, objects, placement, id, node, Destination::Slot(terms));
             }
         }
@@ -103,8 +119,10 @@ impl Tasks {
         if let Target::Function(function) = &task.target {
             self.functions.send(ctx, function, node);
         }
-        let list_bytes = task.input_list().map_or(0, |list| self.input_lists.send(ctx, objects, list, node));
-        let bytes = u32::try_from(task.argument_bytes() + list_bytes).unwrap_or(u32::MAX);
+        if let Some(list) = task.input_list() {
+            self.input_lists.send(ctx, objects, list, node);
+        }
+        let bytes = queued_bytes(objects, task, self.input_lists.inputs_of(task));
         if let Some(actor) = task.target.actor() {
             self.calls.on_attempt_sent(actor, task.template.concurrency_group, bytes as usize);
         }

@@ -545,6 +545,7 @@ impl Worker {
                 own_tasks.are_any_awaited || in_transit.awaits_any_receiver()
             }
             RetirePolicy::OutOfTime => own_tasks.are_any_awaited,
+            RetirePolicy::BeforeItIsKilled => false,
         };
         self.retirement.end_program(ctx, self.running.is_empty() && self.queue.is_empty(), is_needed);
         if !self.retirement.has_program_stopped() || is_needed || objects.has_unstored_puts() {

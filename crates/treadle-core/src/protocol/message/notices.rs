@@ -162,4 +162,6 @@ pub enum RetirePolicy {
     /// The node's drain has run out of time, or the worker's task has lost its owner. The worker ends those of its actors,
     /// and of its stopped tasks' children, that no other process needs. It exits when the rest have ended.
     OutOfTime,
+    /// The worker has been halted, and is about to be killed. It hands over what is saved, and waits for nothing else.
+    BeforeItIsKilled,
 }

@@ -24,7 +24,7 @@ pub struct AttemptInFlight {
     pub attempt: Attempt,
     /// What the attempt counts for in `placement`, for as long as it takes up room there.
     pub room: Option<Room>,
-    /// The size of the arguments, and of the input list if that was sent for this attempt.
+    /// About how much the node keeps in memory for the attempt while it is queued.
     pub bytes: u32,
     /// Whether the node had not acknowledged the attempt when the node died or was given up on. It is false until then.
     pub is_unacknowledged: bool,

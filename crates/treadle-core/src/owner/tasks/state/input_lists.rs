@@ -222,19 +222,16 @@ impl InputLists {
         self.all.values().flat_map(|list| &list.tasks).copied()
     }
 
-    /// Sends a list whose records are all ready to a node, unless the node has its present version. Returns how many bytes
-    /// were sent, which include the small values themselves.
-    pub fn send(&mut self, ctx: &mut Context, objects: &Objects, id: InputListId, node: NodeId) -> usize {
+    /// Sends a list whose records are all ready to a node, unless the node has its present version.
+    pub fn send(&mut self, ctx: &mut Context, objects: &Objects, id: InputListId, node: NodeId) {
         let InputList { records, encoded, current_on, .. } = self.list(id);
-        if !current_on.insert(node) {
-            return 0;
+        if current_on.insert(node) {
+            let sources = encoded.get_or_insert_with(|| {
+                let sources = Sources(records.iter().map(|&record| (record, objects.outcome_of(record))).collect());
+                DeduplicatedBlob(wire::to_bytes(&sources).into())
+            });
+            ctx.send_to_node(node, OwnerToNode::DefineInputList { id, sources: sources.clone() });
         }
-        let sources = encoded.get_or_insert_with(|| {
-            let sources = Sources(records.iter().map(|&record| (record, objects.outcome_of(record))).collect());
-            DeduplicatedBlob(wire::to_bytes(&sources).into())
-        });
-        ctx.send_to_node(node, OwnerToNode::DefineInputList { id, sources: sources.clone() });
-        sources.0.len()
     }
 
     pub fn check_invariants(&self, objects: &Objects, table: &TaskTable) {
