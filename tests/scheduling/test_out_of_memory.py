@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -273,3 +274,20 @@ def test_a_forced_cancellation_does_not_lose_what_an_earlier_task_put(cluster, g
         treadle.get(ref, timeout=30)
     read = keeper.call.remote(lambda items: [*map(len, treadle.get(items[0]))])
     assert treadle.get(read, timeout=40) == [100, 2 * MIB]
+
+
+@enforced
+def test_an_idle_worker_that_must_stay_answers_for_its_own_memory(cluster, gate):
+    @treadle.remote
+    def leave_a_leak_behind():
+        threading.Thread(target=lambda: (gate.hold(), leak()), daemon=True).start()
+        return treadle.put("saved"), treadle.remote(resources={"absent": 1})(lambda: None).remote()
+
+    cluster.add_node(num_cpus=1, memory=LIMIT, object_store_memory=100 * MIB)
+    cluster.connect()
+    bystander = Keeper.options(num_cpus=0).remote("state")
+    assert treadle.get(bystander.all.remote()) == ["state"]
+    saved, _pending = treadle.get(leave_a_leak_behind.remote())
+    gate.open()
+    eventually(lambda: kills() > 0, 60)
+    assert treadle.get([bystander.all.remote(), saved, hold.remote(1, gate)], timeout=30) == [["state"], "saved", 1]

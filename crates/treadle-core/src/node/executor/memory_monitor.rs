@@ -2,7 +2,7 @@
 //!
 //! The monitor guarantees that one shortage has one victim. The memory of a worker that is already on its way out counts
 //! as free, however long the worker takes to exit. Idle workers go first, then tasks, and an actor goes only if the
-//! actor is itself the cause.
+//! actor is itself the cause. The same goes for a worker that has been retired, and stays because others need it.
 //!
 //! It leaves measuring to the shell, ending workers to the executor, and the victim's retry to the scheduler.
 
@@ -49,7 +49,7 @@ pub(super) struct WorkersToKill {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct MemoryKill {
-    /// The task that the worker was running. It is `None` if the worker is an actor.
+    /// The task that the worker was running. It is `None` if the worker is an actor, or has no task.
     pub task: Option<AttemptId>,
     pub bytes: u64,
     /// What all of the node's workers together were allowed to use. It is `None` if the kernel killed the worker.
@@ -60,7 +60,7 @@ pub(super) struct MemoryKill {
     pub may_fit_alone: bool,
 }
 
-/// A worker that is running a task or is an actor.
+/// A worker that cannot simply be retired.
 struct Candidate<'w> {
     id: OwnerId,
     worker: &'w Worker,
@@ -125,7 +125,7 @@ impl MemoryMonitor {
                 used -= bytes;
             } else if worker.killed_to_stop.is_some() {
                 used -= bytes;
-            } else if worker.actor.is_some() || !worker.sent.is_empty() || !worker.unsent.is_empty() {
+            } else if worker.has_work() || worker.is_active() {
                 let task = task_to_blame(worker, tasks);
                 let (private, bytes) = (bytes, bytes + shared_by(id));
                 let reserved = resources_of(id).map_or(0, |resources| resources.get(MEMORY) / UNIT);
