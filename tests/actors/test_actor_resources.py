@@ -3,6 +3,7 @@
 import gc
 import os
 import signal
+import threading
 import time
 
 import pytest
@@ -275,3 +276,22 @@ def test_an_actor_that_only_dead_or_silent_processes_refer_to_lends_its_cpu(clus
         os.kill(silent, signal.SIGCONT)
     if not is_borrower_dead:
         assert get_patiently(borrower.call.remote(lambda items: get_patiently(items[0].all.remote()))) == ["state"]
+
+
+def test_a_call_that_fails_for_want_of_a_thread_does_not_run_and_costs_no_thread(gate):
+    def hold_with_no_more_threads(_):
+        threading.stack_size(1 << 60)
+        gate.hold()
+        threading.stack_size(0)
+
+    treadle.init(num_cpus=2, object_store_memory=100 * MIB)
+    actor = Keeper.options(max_concurrency=2).remote()
+    held = actor.call.remote(hold_with_no_more_threads)
+    gate.wait_for()
+    with pytest.raises(RuntimeError, match="thread"):
+        treadle.get(actor.add.remote("refused"), timeout=30)
+    gate.open()
+    treadle.get(held)
+    assert treadle.get(actor.all.remote()) == []
+    treadle.get(actor.call.remote(lambda items: items.append(threading.Barrier(2))))
+    assert sorted(treadle.get([actor.call.remote(lambda items: items[0].wait(30)) for _ in range(2)])) == [0, 1]

@@ -92,10 +92,11 @@ class _ThreadPool:
         self._idle = threading.Semaphore(0)
 
     def submit(self, task: Task, method: Callable[..., object]) -> None:
-        self._calls.put((task, method))
+        """Raises if a thread is needed and cannot be started. The call then fails, so it must not be queued."""
         if self._unstarted and not self._idle.acquire(blocking=False):
-            self._unstarted -= 1
             threading.Thread(target=self._run_calls, name="treadle-actor", daemon=True).start()
+            self._unstarted -= 1
+        self._calls.put((task, method))
 
     def _run_calls(self) -> None:
         try:
