@@ -5,11 +5,12 @@ import os
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 import treadle
 from faultkit import Fleet
-from support import MIB
+from support import MIB, eventually
 from support.control_groups import MemoryGroups
 from support.needs import need
 from treadle.exceptions import OutOfDiskError, OutOfMemoryError
@@ -153,6 +154,19 @@ def test_the_arguments_of_brief_tasks_that_get_stuck_wait_in_their_caller(gate):
         treadle.wait(refs, timeout=2)
         gate.open()
         assert treadle.get(refs, timeout=60) == [None] * 7000
+
+
+def test_the_closures_of_finished_tasks_do_not_fill_a_node():
+    def private_bytes():
+        memory = psutil.Process(treadle.nodes()[0]["Pid"]).memory_info()
+        return memory.rss - memory.shared
+
+    treadle.init(num_cpus=1, object_store_memory=100 * MIB)
+    steps = [treadle.remote(lambda data=bytes([step]) * 800_000: data[:50_000]) for step in range(250)]
+    results = [step.remote() for step in steps]
+    treadle.wait(results, num_returns=len(results))
+    eventually(lambda: private_bytes() < 130 * MIB, 40)
+    assert treadle.get([step.remote() for step in steps[:3]]) == [bytes([step]) * 50_000 for step in range(3)]
 
 
 @pytest.mark.parametrize("where", ["message", "attribute"])
