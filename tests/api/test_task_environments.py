@@ -130,6 +130,15 @@ def test_a_tasks_working_dir_is_freed_once_nothing_has_its_environment(cluster, 
     assert treadle.get(in_a_new_worker.options(runtime_env=runtime_env).remote()) == MIB
 
 
+@pytest.mark.treadle_only("it reads Treadle's metrics")
+def test_a_worker_that_exits_right_after_its_task_keeps_none_of_the_arguments_that_it_held(cluster):
+    treadle.init(address=cluster.add_node().address)
+    keep = treadle.remote(max_calls=1)(lambda refs: setattr(treadle, "kept", refs))
+    for _ in range(30):
+        treadle.get(keep.remote([treadle.put(os.urandom(MIB))]))
+    eventually(lambda: stored_bytes() < MIB, 15)
+
+
 @pytest.mark.differs_from_ray("Ray takes only URIs for a task's working_dir and py_modules")
 def test_a_working_dir_lasts_for_a_task_that_inherited_it_from_a_finished_task(cluster, tmp_path):
     treadle.init(address=cluster.add_node().address)

@@ -413,11 +413,12 @@ impl Owner {
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.
     pub fn leave(&mut self) {
         self.print_last_unread_errors();
-        let Self { ctx, session, objects, inheritance, tasks, .. } = self;
+        let Self { ctx, session, objects, inheritance, tasks, worker, .. } = self;
         if ctx.is_driver() {
             session.say_goodbye(ctx);
         } else if tasks.unfinished_count() == 0 && !objects.has_lent_any() && !inheritance.has_passed_refs_on() {
             objects.release_all_borrows(ctx);
+            worker.release_last_arguments(ctx);
         }
     }
 }

@@ -255,6 +255,7 @@ impl Owner {
             RemoveBorrows(spans) => objects.remove_borrows(ctx, from, &spans.unfold()),
             FlushBorrows(attempt_id) => objects.send_once_registered(from, BorrowsFlushed(attempt_id)),
             BorrowsFlushed(attempt_id) => objects.unpin_arguments(ctx, attempt_id),
+            ArgumentsReleased(attempt_id) => tasks.on_arguments_released(ctx, objects, attempt_id),
             UnpinResultRefs(attempt_id) => objects.unpin_result_refs(ctx, attempt_id),
             BorrowBarrier(id) => objects.send_once_registered(from, BorrowBarrierReached(id)),
             BorrowBarrierReached(id) => objects.on_barrier_reached(from, id),

@@ -222,6 +222,11 @@ impl Tasks {
         }
     }
 
+    pub fn on_arguments_released(&mut self, ctx: &Context, objects: &mut Objects, attempt_id: AttemptId) {
+        self.in_flight.note_arguments_released(attempt_id);
+        objects.unpin_arguments(ctx, attempt_id);
+    }
+
     /// The arguments of an attempt that named this list are no longer in transit.
     pub fn on_input_list_released(&mut self, ctx: &mut Context, objects: &mut Objects, list: InputListId) {
         self.input_lists.remove_user(ctx, objects, list);

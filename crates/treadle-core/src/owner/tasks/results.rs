@@ -40,6 +40,7 @@ impl Tasks {
         let after = matches!(result, AttemptResult::InputMissing(_)).then_some(id.serial);
         let dropped = calls_kept.as_deref().map(|kept| DroppedCalls { after, kept });
         let yielded = self.in_flight.get(attempt_id).map(|attempt| attempt.yielded).unwrap_or_default();
+        let has_released_arguments = self.in_flight.get(attempt_id).is_some_and(|it| it.has_released_arguments);
         if self.remove_attempt(ctx, placement, attempt_id, took).is_none() {
             self.superseded.remove(attempt_id);
             if let Some((actor, dropped)) = self.calls.take_withdrawn(attempt_id).zip(dropped) {
@@ -48,7 +49,9 @@ impl Tasks {
             return objects.discard_result(ctx, attempt_id, result);
         }
         if let Some(worker) = borrower {
-            self.pin_arguments(ctx, objects, attempt_id, worker.into());
+            if !has_released_arguments {
+                self.pin_arguments(ctx, objects, attempt_id, worker.into());
+            }
             if self.table[id].template.kind == Kind::Actor {
                 self.events.push_back(TaskEvent::ConstructorRanIn(id, worker));
             }

@@ -33,8 +33,8 @@ use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NestedRefs, OutputBody, OwnerToNode, ReadMiss,
-    RetirePolicy, TaskOutput,
+    AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NestedRefs, OutputBody, OwnerToNode, OwnerToOwner,
+    ReadMiss, RetirePolicy, TaskOutput,
 };
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
@@ -56,6 +56,8 @@ pub struct Worker {
     has_dependents: bool,
     /// The `position` of each caller's latest call that started while another call was running.
     latest_concurrent_calls: Map<OwnerId, u64>,
+    /// The last attempt that ended while this worker had refs that their owners may not have known of.
+    last_to_keep_refs: Option<AttemptId>,
     tasks_started: u64,
     last_started_at: Time,
     retirement: Retirement,
@@ -113,6 +115,13 @@ pub enum ChildrenToCancel {
 
 /// These methods handle what the node sends to a worker: tasks, cancellations, leases and requests to exit.
 impl Worker {
+    /// Spares the last task's arguments the grace period of a dead borrower. Call this once every borrow is released.
+    pub fn release_last_arguments(&mut self, ctx: &mut Context) {
+        if let Some(attempt_id) = self.last_to_keep_refs.take() {
+            ctx.send_to_owner(attempt_id.record.owner, OwnerToOwner::ArgumentsReleased(attempt_id));
+        }
+    }
+
     pub fn define_function(&mut self, function: Arc<Function>) {
         self.queue.define_function(function);
     }
@@ -365,6 +374,7 @@ impl Worker {
         let calls_kept = (could_be_overtaken && running.kind == Kind::Method && !running.may_be_passed)
             .then(|| self.drop_unstarted_calls(task.owner));
         let borrower = (objects.start_registering_new_refs() || running.kind == Kind::Actor).then_some(ctx.id());
+        self.last_to_keep_refs = borrower.map(|_| attempt_id).or(self.last_to_keep_refs);
         let report = AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept };
         self.announce_first_record(ctx);
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));

@@ -29,6 +29,9 @@ pub enum OwnerToOwner {
     /// From a worker to a task's owner, once the worker's borrows are confirmed. The owner can then unpin the task's
     /// arguments.
     BorrowsFlushed(AttemptId),
+    /// From a worker that exits in good order, and so may never read `FlushBorrows`, to the owner of its last task: says
+    /// that no ref from that attempt's arguments is left. It may overtake the attempt's result.
+    ArgumentsReleased(AttemptId),
     /// From a task's owner to the worker that ran the attempt: says that the owner has registered the refs inside the
     /// result, so the worker can unpin them.
     UnpinResultRefs(AttemptId),

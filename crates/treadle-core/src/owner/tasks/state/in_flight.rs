@@ -30,6 +30,8 @@ pub struct AttemptInFlight {
     pub is_unacknowledged: bool,
     /// Whether the attempt has fallen silent, so that a speculative attempt has been queued.
     pub is_straggler: bool,
+    /// Whether the attempt's worker has exited, and has kept no ref from the arguments.
+    pub has_released_arguments: bool,
     pub yielded: Yielded,
 }
 
@@ -94,8 +96,16 @@ impl InFlight {
 
     pub fn add(&mut self, serial: u64, attempt: Attempt, node: NodeId, room: Option<Room>, bytes: u32) {
         let yielded = Yielded::default();
-        let attempt =
-            AttemptInFlight { node, attempt, room, bytes, is_unacknowledged: false, is_straggler: false, yielded };
+        let attempt = AttemptInFlight {
+            node,
+            attempt,
+            room,
+            bytes,
+            is_unacknowledged: false,
+            is_straggler: false,
+            has_released_arguments: false,
+            yielded,
+        };
         self.by_task.entry(serial).or_default().push(attempt);
         *self.count_by_node.entry(node).or_default() += 1;
     }
@@ -108,6 +118,10 @@ impl InFlight {
         }
         count_down(&mut self.count_by_node, removed.node);
         Some(removed)
+    }
+
+    pub fn note_arguments_released(&mut self, attempt_id: AttemptId) {
+        self.get_mut(attempt_id).into_iter().for_each(|attempt| attempt.has_released_arguments = true);
     }
 
     /// Notes that the attempt takes up no more room on its node. Returns the node and that room, if it had any.
