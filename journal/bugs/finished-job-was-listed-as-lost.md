@@ -17,6 +17,8 @@ that must exit before that leaves `treadle last-report` behind, which goes on tr
 (`treadle-net/src/courier.rs`). That process holds none of the driver's pipes or locks, and stops if the key file is
 deleted. If it is killed too, as when the driver's container ends, nobody has the outcome, and the job stays lost.
 
+A refused connection ends the attempt only on the driver's own machine, since elsewhere it may be a firewall's doing.
+
 ## The cost
 
 A shutdown waits for the record to reach a replica's disk, for up to a second. A small process can outlive a driver

@@ -111,7 +111,9 @@ def test_a_job_that_shuts_down_in_a_long_partition_ends_at_the_heal_or_can_be_st
             eventually(lambda: endings(node) == [(outcome, None)] and is_gone(actor), 60)
 
 
-@pytest.mark.parametrize(("fault", "status"), [("partition", 0), ("partition", 3), ("its node dies", 0)])
+@pytest.mark.parametrize(
+    ("fault", "status"), [("partition", 0), ("partition", 3), ("refusals", 0), ("its node dies", 0)]
+)
 def test_a_job_whose_driver_exits_in_a_partition_gets_its_outcome_at_the_heal(fault, status, tmp_path):
     """Whoever waits for the driver's pipes or for its lock does not wait for the heal."""
     need(networked=True)
@@ -127,11 +129,14 @@ def test_a_job_whose_driver_exits_in_a_partition_gets_its_outcome_at_the_heal(fa
         with driver(program, fleet.remote_environment()) as job:
             job.hear()
             eventually(lambda: endings(other) == [("running", None)])
-            fleet.cut_off(*([home, other] if fault == "partition" else [other]))
+            if fault == "refusals":
+                fleet.network.reset_tcp(fleet.outside)
+            else:
+                fleet.cut_off(*([home, other] if fault == "partition" else [other]))
             job.process.communicate("\n", timeout=40)
             assert job.process.returncode == status
         subprocess.run(["flock", "--timeout=20", tmp_path / "lock", "true"], check=True)
-        if fault != "partition":
+        if fault == "its node dies":
             fleet.power_off(home.host)
         fleet.heal()
         eventually(lambda: endings(other) == [("failed", 3) if status else ("succeeded", None)], 35)

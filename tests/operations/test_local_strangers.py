@@ -1,6 +1,8 @@
 """Another user of a node's machine can get nothing run by the node, and can read nothing of its jobs'."""
 
+import base64
 import ctypes
+import http.server
 import json
 import os
 import secrets
@@ -9,6 +11,7 @@ import subprocess
 import sys
 import sysconfig
 import textwrap
+import threading
 import urllib.request
 from pathlib import Path
 
@@ -18,6 +21,7 @@ import treadle
 from support import MIB, eventually, wheels
 from support.command import COMMAND, past_job, refusal, run, up
 from support.strangers import STRANGER, as_stranger, plant, public_folder
+from support.tools import check
 from treadle.exceptions import RuntimeEnvSetupError, WorkerCrashedError
 
 pytestmark = [pytest.mark.treadle_only("Ray trusts the other users of its machines"), pytest.mark.usefixtures("down")]
@@ -314,6 +318,42 @@ def test_a_build_gets_its_settings_and_no_command_line_shows_them(public, tmp_pa
     assert "--requirement=-" in seen and secret not in seen
     settings = json.loads(Path(f"{gate.path}.settings").read_text())
     assert settings == {"licence": secret, "many": [odd, ""], secret: "a", "url": f"https://{secret}"}
+
+
+@pytest.mark.usefixtures("environments")
+@pytest.mark.parametrize("login", ["${TOKEN}", "user:${TOKEN}%40"])
+def test_git_gets_a_requirements_login_and_no_command_line_shows_it(public, tmp_path, login):
+    token, seen = secrets.token_hex(), []
+    expected = base64.b64encode((f"user:{token}@" if "user" in login else f"{token}:").encode()).decode()
+    project = wheels.source_project(tmp_path / "weft", "weft", "__version__ = '1.0'")
+    for command in (["init"], ["add", "."], ["commit", "-m", "first"], ["update-server-info"]):
+        check("git", "-C", project, "-c", "user.name=a", "-c", "user.email=a@example.com", *command)
+
+    class Repository(http.server.SimpleHTTPRequestHandler):
+        def translate_path(self, path):
+            return f"{project}/.git/{path.removeprefix('/weft.git/').partition('?')[0]}"
+
+        def do_GET(self):
+            seen.append(command_lines())
+            if self.headers["Authorization"] == f"Basic {expected}":
+                return super().do_GET()
+            self.send_response(401)
+            self.send_header("WWW-Authenticate", "Basic")
+            self.end_headers()
+
+    up(SMALL)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Repository) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            line = f"weft @ git+http://{login}@127.0.0.1:{server.server_port}/weft.git"
+            variables = {"TOKEN": token, "no_proxy": "127.0.0.1"}
+            assert version_of_weft({"pip": ["--no-index", line], "env_vars": variables}) == "1.0"
+            (tmp_path / "nested").write_text(line)
+            assert "weft.git" in "".join(seen) and token not in "".join(seen)
+            with pytest.raises(RuntimeEnvSetupError, match="a git URL with a login"):
+                version_of_weft({"pip": ["--no-index", f"-r {tmp_path}/nested"], "env_vars": variables})
+        finally:
+            server.shutdown()
 
 
 def test_no_command_line_shows_the_name_of_a_function_or_an_actor(public):

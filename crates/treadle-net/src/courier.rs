@@ -3,7 +3,8 @@
 //! A [`Courier`] can be written to a pipe, so that another process can go on where the driver's had to stop.
 
 use std::mem;
-use std::path::PathBuf;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{FAILOVER_DIAL_LIMIT, FORGET_AFTER, GIVE_UP_AFTER};
 
 use crate::client::{connect_tls, connect_unix};
-use crate::discovery::Home;
+use crate::discovery::{Home, split_address};
 use crate::error::{Error, Result};
 use crate::handshake::Hello;
 use crate::key::ClusterKey;
@@ -42,10 +43,18 @@ struct Route {
     socket: Option<PathBuf>,
 }
 
+impl Route {
+    fn is_local(&self) -> bool {
+        let is_loopback = |host: &str| host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        self.socket.is_some() || split_address(&self.address).is_ok_and(|(host, _)| is_loopback(host))
+    }
+}
+
 impl Courier {
-    /// Calls `on_recorded` whenever a node has taken the report but could not copy it. Gives up when every node has
-    /// refused, or when the cluster would have ended the silent job by itself.
-    pub fn deliver(mut self, on_recorded: impl Fn()) {
+    /// Calls `on_answered` whenever waiting any longer is unlikely to help: a node has taken the report but could not
+    /// copy it, or every address has refused. Gives up when no node is left to try, or when the cluster would have ended
+    /// the silent job by itself.
+    pub fn deliver(mut self, on_answered: impl Fn()) {
         // This counts as one more move, so that the report wins over whatever the driver's own node has concluded.
         self.report.moves += 1;
         let (began_at, mut time_limit, home) = (Instant::now(), FAILOVER_DIAL_LIMIT, Home::open().ok());
@@ -55,20 +64,32 @@ impl Courier {
         let mut routes: Box<dyn Iterator<Item = Route>> =
             Box::new(addresses.map(|address| Route { socket: socket_of(&address), address }));
         loop {
-            let mut to_try_again = Vec::new();
+            let (mut to_try_again, mut has_met_silence) = (Vec::new(), false);
             for route in routes {
                 match self.send_by(&route, time_limit) {
                     Ok(Receipt::Safe) => return,
                     Ok(Receipt::OnlyHere) => {
-                        on_recorded();
+                        on_answered();
                         to_try_again.push(route);
                     }
-                    Err(error) if !error.is_refused() && !error.is_mismatch() => to_try_again.push(route),
+                    // A firewall can refuse a connection too, except on this machine. But if the key has gone as well,
+                    // the cluster has been taken down.
+                    Err(error) if error.is_refused() => {
+                        let may_be_false = !route.is_local() && self.key.file().is_some_and(Path::exists);
+                        to_try_again.extend(may_be_false.then_some(route));
+                    }
+                    Err(error) if !error.is_mismatch() => {
+                        has_met_silence = true;
+                        to_try_again.push(route);
+                    }
                     Ok(Receipt::Leaving) | Err(_) => {}
                 }
             }
             if to_try_again.is_empty() || began_at.elapsed() > FORGET_AFTER {
                 return;
+            }
+            if !has_met_silence {
+                on_answered();
             }
             (routes, time_limit) = (Box::new(to_try_again.into_iter()), GIVE_UP_AFTER.min(2 * time_limit));
             let is_late = began_at.elapsed() > GIVE_UP_AFTER;

@@ -95,8 +95,11 @@ class LocalFile(NamedTuple):
 
     def variables_used(self) -> list[str]:
         """Lists the variables that uv would fill in as it reads this file."""
-        text = "\n".join([*self._lines(), *self._dependencies()])
-        return re.findall(_VARIABLE, text)
+        return re.findall(_VARIABLE, "\n".join(self.statements()))
+
+    def statements(self) -> list[str]:
+        """Returns the lines of a requirements file, or the requirements of a wheel or a project."""
+        return [*self._lines(), *self._dependencies()]
 
     def uv_sources(self) -> dict[str, Any]:
         """Returns the table in which a project tells uv where its dependencies are."""

@@ -14,7 +14,7 @@ import re
 import sys
 from pathlib import Path
 
-from treadle._runtime_env import local_files
+from treadle._runtime_env import git_logins, local_files
 from treadle._runtime_env.build_settings import BuildSettings
 from treadle._runtime_env.local_files import WORKING_DIR_VARIABLE
 from treadle._runtime_env.places import Places
@@ -44,6 +44,8 @@ class UvInputs:
         self.install_options: list[str] = []
         self._build_settings = BuildSettings(options)
         self._take_options(self._build_settings.options)
+        self.lines, logins = git_logins.moved(self.lines, self._variables)
+        self._variables |= logins
         self._check_files()
         self.common_options, self._settings_files = self._choose_settings()
 
@@ -107,6 +109,11 @@ class UvInputs:
         for file in self._files:
             if spot := self._places.weak_spot_of_named(str(file.path)):
                 raise PermissionError(_unsafe(file.path, spot))
+            if any(git_logins.has_login(line, self._variables) for line in file.statements()):
+                raise PermissionError(
+                    f"{file.path} has a git URL with a login, which every user of the node would see. Leave the login "
+                    "out there, and give the URL with it among the runtime_env's own requirements."
+                )
             is_project = (file.kind == "package" and file.path.is_dir()) or file.path.name == "pyproject.toml"
             if is_project and not self._is_shipped(file.path) and (spot := self._weak_spot_above(file.path.parent)):
                 # A workspace further up could send the project's dependencies elsewhere.

@@ -61,13 +61,13 @@ pub struct Delivery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Unheard,
-    /// A node has the report, but could not copy it.
-    Recorded,
+    /// A node has the report but could not copy it, or every address has refused.
+    Answered,
     Ended,
 }
 
 impl Delivery {
-    /// Waits until a node has the report, or until no node ever will.
+    /// Waits until a node has the report, or until none is likely to take it soon.
     pub fn wait_until(&self, deadline: Instant) {
         let time_left = deadline.saturating_duration_since(Instant::now());
         drop(self.advanced.wait_timeout_while(lock(&self.stage), time_left, |stage| *stage == Stage::Unheard));
@@ -108,7 +108,7 @@ impl LastReport {
         let delivery = Arc::new(Delivery { last_report: self, began_at: Instant::now(), stage, advanced });
         let shared = delivery.clone();
         let send = move || {
-            shared.last_report.courier.clone().deliver(|| shared.advance_to(Stage::Recorded));
+            shared.last_report.courier.clone().deliver(|| shared.advance_to(Stage::Answered));
             shared.advance_to(Stage::Ended);
         };
         // Without a thread, the report is left to another process at the exit.

@@ -1,0 +1,49 @@
+"""Keeps the passwords and tokens in `git+https://` requirements out of command lines.
+
+uv puts a repository's whole URL on git's command line, which every user of the machine can read. So the login is taken
+out of the URL, and git is told to read it from variables.
+"""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Mapping
+from urllib.parse import unquote
+
+from treadle._runtime_env import local_files
+
+_URL = re.compile(r"git\+(?P<scheme>https?://)(?P<login>[^/\s]+)@(?P<host>[^/\s@]+)(?P<path>/[^\s@#?;]*)?")
+_SETTINGS = "GIT_CONFIG_PARAMETERS"
+
+
+def has_login(line: str, variables: Mapping[str, str]) -> bool:
+    return _URL.search(local_files.expanded(re.sub(r"(^|\s)#.*", "", line), variables)) is not None
+
+
+def moved(lines: list[str], variables: Mapping[str, str]) -> tuple[list[str], dict[str, str]]:
+    """Returns the requirements without their logins, and the variables that give those logins to git."""
+    added: dict[str, str] = {}
+    resets, for_repositories, for_hosts = [], [], []
+
+    def without_login(url: re.Match[str]) -> str:
+        user, has_password, password = url["login"].partition(":")
+        name, host, path = f"TREADLE_GIT_LOGIN_{len(added)}", url["scheme"] + url["host"], url["path"] or ""
+        added[name] = f"username={unquote(user)}\npassword={unquote(password)}"
+        helper = f'!f() {{ printf "%s\\n" "${name}"; }}; f'
+        # The node's own helpers may know the password of a user that is only named.
+        resets.append(
+            f"credential.{host}.helper=" if has_password else f"credential.{host}{path}.username={unquote(user)}"
+        )
+        for_repositories.append(f"credential.{host}{path}.helper={helper}")
+        # A repository's submodules and dependencies often need the same login.
+        for_hosts.append(f"credential.{host}.helper={helper}")
+        return f"git+{host}{path}"
+
+    lines = [
+        _URL.sub(without_login, local_files.expanded(line, variables)) if has_login(line, variables) else line
+        for line in lines
+    ]
+    if added:
+        quoted = ("'" + setting.replace("'", "'\\''") + "'" for setting in (*resets, *for_repositories, *for_hosts))
+        added[_SETTINGS] = " ".join(filter(None, [variables.get(_SETTINGS), *quoted]))
+    return lines, added
