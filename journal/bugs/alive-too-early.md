@@ -33,7 +33,3 @@ new state `catching up`, in which `Alive` is false.
 ## The test
 
 `tests/faults/test_catching_up.py`, and the unit tests in `catch_up.rs`, `scrub_planner.rs` and `cluster/tests.rs`.
-
-One case is still open: a new node stays catching up while a job holds an object whose copies were all on machines that
-have vanished, which cannot be told from a partition. `tests/known_issues/hang/new_node_stays_catching_up.py` shows it,
-and is expected to fail.

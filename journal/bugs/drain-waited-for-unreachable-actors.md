@@ -15,11 +15,18 @@ ref, and a cycle of handles never runs out.
 The worker waits only for the actors that can be reached from outside itself and its own actors. For that, the report on a
 constructor always names the worker that ran it.
 
+Two halted workers still waited for each other, if each had a ref that kept an actor of the other alive. So a worker that a
+drain has halted releases every borrow that it does not keep for another process, for an unfinished task or for a rerun
+(`Tasks::records_kept_for_others`).
+
 ## The cost
 
-A constructor that has refs among its arguments costs one more exchange of messages. A cycle through the actors of two
-draining workers is still not found, because each of the two sees only its own.
+A constructor that has refs among its arguments costs one more exchange of messages. Living actors of two different
+owners that hold each other's handles are a cycle of refs, which lasts until the job ends with or without a drain. The drain then
+fails, and its node stays up.
 
 ## The test
 
-`test_a_drain_does_not_wait_for_actors_that_nothing_outside_its_ended_task_can_reach`.
+`test_a_drain_does_not_wait_for_actors_that_nothing_outside_its_ended_task_can_reach`,
+`test_a_drain_does_not_wait_for_two_halted_workers_that_have_refs_to_each_others_work` and
+`test_a_halted_worker_keeps_what_it_has_borrowed_for_the_values_that_it_has_lent`.

@@ -12,8 +12,16 @@ Elsewhere a firewall may refuse in the same way, so the node counts as silent.
 
 ## The fix
 
-This bug is open, and no fix was built. Taking the refusal as proof would declare saved objects lost behind such a
-firewall.
+Nothing that the other machines can observe makes it safe to call this loss final. A killed process sends nothing itself. Its
+kernel resets its connections and refuses new ones, and none of those packets is signed. A firewall that rejects the node's port
+sends the same packets while the node lives and keeps its copies. The observers cannot tell the two runs apart, and in the
+second a final error would be a lie, since a partition destroys nothing.
+
+Only a holder of the key on that machine can testify, and the restarted node is such a witness. A process that did nothing but
+watch the node would be another. It was not built, because it dies with its node when a container or a control group is killed.
+
+[The promises](../../docs/promises.md) ask for an error within 30 s, which is given. They have always said that a dead node can
+look like one behind a partition for up to an hour, unless it is restarted.
 
 ## The cost
 
@@ -21,4 +29,5 @@ None.
 
 ## The test
 
-`tests/known_issues/promise/loss_on_another_machine_is_not_final.py`, which is expected to fail.
+`test_a_node_that_refuses_connections_is_taken_for_dead_only_once_it_has_been_restarted` in `tests/faults/test_false_proofs.py`
+makes both runs.

@@ -18,18 +18,18 @@ The creator looks at where the copies are. If one machine has them all and the c
 at all, it deletes the copies, keeps the value, and sends it to the heir inside the standby record. It never gives up a value
 for copies that are all on another machine.
 
-One case is open. A record with several values, such as a task with `num_returns=2`, cannot travel in a standby record,
-because a borrower reads such values only from their creator or from a store. While every other machine is full, its copies
-stay on the creator's machine, and `status` counts them under ONE COPY. An error is not possible, since the record is ready
-already, and declining the heir would lose the values in a crash of the worker too.
+A record with several values, such as a task with `num_returns=2` or a run of puts, was left out at first, because a borrower
+read such values only from their creator or from a store. They now travel too, as `Outcome::Values`, and go with the inputs
+of each task that reads one of them.
 
 ## The cost
 
-While no second machine takes copies, an heir keeps such values in its memory beyond its usual limit. A record with several
-values has no heir if its creator's machine is full and only one other has room.
+While no second machine takes copies, an heir keeps such values in its memory beyond its usual limit. Each node that runs a
+reader of such a record is sent all of its values. `Outcome` and the encoding of `Sources` have a new case.
 
 ## The test
 
 `test_small_values_go_to_their_heir_when_no_second_machine_has_room_for_them` and
 `test_an_owner_does_not_give_up_its_small_values_for_copies_that_are_all_on_one_other_machine` in
-`tests/faults/test_two_machines.py`. The open case is `tests/known_issues/loss/small_results_of_one_task_stay_on_one_machine.py`.
+`tests/faults/test_two_machines.py`. `test_several_small_values_of_one_record_go_to_their_heir_when_no_second_machine_has_room` is
+there too.

@@ -141,7 +141,7 @@ class Fleet:
         return started
 
     def start_on(self, host: Host | None, **options: Any) -> Member:
-        """Adds a node to a host that exists, and returns once it has joined."""
+        """Adds a node to a host that exists, and returns once it has joined. `seeds` replaces its `--join`."""
         return self._launch(host, options)
 
     def power_off(self, host: Host | None) -> None:
@@ -198,7 +198,7 @@ class Fleet:
             return sum(found[metric] for found in pool.map(Member.metrics, nodes or self.answering()))
 
     def _launch(self, host: Host | None, options: dict[str, Any]) -> Member:
-        seed = next((node.address for node in self.answering()), None)
+        seed = options.pop("seeds", None) or next((node.address for node in self.answering()), None)
         self.members.append(Member(host, self._options | options | {"join": seed, "key_file": self.key_file}))
         return self.members[-1]
 

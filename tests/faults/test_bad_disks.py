@@ -1,5 +1,6 @@
 """A bad disk, or a flipped bit, costs only the bytes that are bad."""
 
+import contextlib
 import random
 
 import pytest
@@ -15,6 +16,7 @@ from drills import repair
 from faultkit import Fleet
 from faultkit.corruption import flip_in_memory, flip_on_disk
 from treadle.exceptions import ObjectLostError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 COUNT = 8
 
@@ -129,3 +131,46 @@ def test_copies_that_cannot_be_read_are_counted_as_missing_until_their_disk_reco
     eventually(lambda: fleet.total("under_replicated_bytes") == 0)
     fleet.kill(first)
     assert treadle.get(refs, timeout=40) == [value(index, 2 * MIB) for index in range(4)]
+
+
+def start_beside_a_disk(fleet):
+    """Returns a disk, a node that spills everything to it, and a task that prefers that node and has one copy."""
+    need(disk=True)
+    disk = fleet.add_disk(200 * MIB)
+    [first], [bad] = fleet.start(), fleet.start(dir=disk.path / "node", object_store_memory="1MiB")
+    treadle.init(address=first.address)
+    there = NodeAffinitySchedulingStrategy(bad.node_id, soft=True)
+    return disk, bad, treadle.remote(copies=1, scheduling_strategy=there)(lambda index: value(index, 2 * MIB))
+
+
+def assert_computed_again(refs):
+    def read():
+        with contextlib.suppress(ObjectLostError):
+            return treadle.get(refs, timeout=40)
+
+    assert eventually(read, within_s=45) == [value(index, 2 * MIB) for index in range(len(refs))]
+
+
+def test_results_on_a_disk_that_cannot_be_read_are_computed_again_on_another_node(fleet):
+    disk, _, make = start_beside_a_disk(fleet)
+    refs = save([make.remote(index) for index in range(3)])
+    disk.fail_reads()
+    assert_computed_again(refs)
+
+
+def test_a_result_that_is_spilled_to_a_disk_which_has_already_failed_is_computed_again(fleet):
+    disk, _, make = start_beside_a_disk(fleet)
+    [kept] = save([make.options(max_retries=0).remote(0)])
+    disk.fail_reads()
+    with pytest.raises(ObjectLostError):
+        treadle.get(kept, timeout=40)
+    assert_computed_again(save([make.remote(index) for index in range(2)]))
+
+
+def test_the_result_in_the_one_file_that_cannot_be_read_is_computed_again(fleet):
+    disk, bad, make = start_beside_a_disk(fleet)
+    refs = save([make.remote(0)])
+    [file] = (bad.folder / "spill").iterdir()
+    others = save([make.options(max_retries=0).remote(index) for index in range(1, 20)])
+    disk.fail_reads(file)
+    assert_computed_again(refs + others)

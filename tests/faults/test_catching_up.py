@@ -1,7 +1,9 @@
 """A node is listed as alive only once the next machine can be restarted, and says why until then."""
 
 import collections
+import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -73,6 +75,37 @@ def test_a_node_waits_while_the_last_copies_are_on_a_silent_or_degraded_node(fle
     eventually(lambda: is_alive(first, home), within_s=45)
     fleet.restart(second)
     assert_readable(refs)
+
+
+def test_a_node_waits_for_the_only_copies_on_a_vanished_machine_until_the_job_lets_go_of_them(fleet):
+    [home], [holder] = fleet.start(cpus=0), fleet.start()
+    treadle.init(home.address)
+    refs = saved(3, copies=1)
+    fleet.power_off(holder.host)
+    [new] = fleet.start()
+    eventually(lambda: "only copies are on silent" in repair.status(home)[new.node_id]["why_catching_up"], within_s=45)
+    assert_catching_up_for(3, new, home)
+    refs.clear()
+    eventually(lambda: is_alive(new, home))
+
+
+def test_a_node_catches_up_although_the_first_address_in_its_list_is_of_a_node_that_is_still_joining(fleet):
+    [home], [holder] = fleet.start(cpus=0), fleet.start()
+    treadle.init(home.address)
+    _refs = saved(3, copies=1)
+    host = fleet.network.add_host()
+    time.sleep(1)  # The home node hears by gossip that the cluster has replicas.
+    fleet.cut_off(holder)
+    with socket.create_server((fleet.outside.ip, 0)) as mute, ThreadPoolExecutor() as pool:
+        mute.settimeout(30)
+        seeds = f"{fleet.outside.ip}:{mute.getsockname()[1]},{home.address}"
+        slow = pool.submit(fleet.start_on, host, port=7400, seeds=seeds)
+        with mute.accept()[0]:
+            quick = fleet.start_on(host, seeds=f"{host.ip}:7400,{home.address}")
+            assert_catching_up_for(3, quick, quick)
+        slow.result()
+    fleet.heal()
+    eventually(lambda: is_alive(quick, home), within_s=45)
 
 
 def test_a_paused_driver_is_taken_to_need_the_silent_nodes_that_it_was_watching(fleet):

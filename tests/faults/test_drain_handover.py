@@ -214,6 +214,46 @@ def test_a_drain_does_not_wait_for_actors_that_nothing_outside_its_ended_task_ca
             treadle.get(task)
 
 
+@pytest.mark.parametrize("kept", ["an actor's handle", "a put with a handle inside"])
+def test_a_drain_does_not_wait_for_two_halted_workers_that_have_refs_to_each_others_work(kept, gate):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper_class, nested = pinned(Keeper, staying), pinned(run, leaving)
+
+        def make(first):
+            second = keeper_class.remote(first)
+            treadle.get(second.pid.remote())
+            return [second if kept == "an actor's handle" else treadle.put([second])]
+
+        def work():
+            _second = treadle.get(nested.remote(make, keeper_class.remote()))
+            gate.hold()
+
+        task = pinned(run, leaving).remote(work)
+        gate.wait_for()
+        assert drain(leaving, "--timeout=0").returncode == 0
+        with pytest.raises(NodeDiedError):
+            treadle.get(task)
+
+
+def test_a_halted_worker_keeps_what_it_has_borrowed_for_the_values_that_it_has_lent(gate):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper, maker = (pinned(Keeper, staying).remote() for _ in range(2))
+        child = pinned(after, staying)
+
+        def work():
+            borrowed = treadle.get(maker.call.remote(lambda _: [treadle.put(value) for value in VALUES]))
+            treadle.get(keeper.add.remote([treadle.put(borrowed), child.remote(gate)]))
+            gate.hold()
+
+        pinned(run, leaving).remote(work)
+        gate.wait_for(2)
+        with draining_past_its_timeout(fleet, leaving):
+            gate.open()
+        assert treadle.get(keeper.call.remote(lambda items: treadle.get(treadle.get(items[0][0])))) == VALUES
+
+
 def test_a_drain_waits_for_an_actor_whose_handle_is_in_a_needed_actor(gate):
     with connected_fleet(2) as fleet:
         staying, leaving = fleet.members

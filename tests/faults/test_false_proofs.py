@@ -13,12 +13,13 @@ import threading
 import pytest
 
 import treadle
+from drills.waiters import pinned
 from faultkit import Fleet
 from faultkit.fleet import Member, await_membership
 from support import MIB, eventually
 from support.command import COMMAND, run
 from support.needs import need
-from treadle.exceptions import RaySystemError
+from treadle.exceptions import ObjectLostError, RaySystemError
 
 pytestmark = pytest.mark.treadle_only("these use Treadle's own nodes and ports")
 
@@ -138,3 +139,39 @@ def test_a_flood_from_loopback_addresses_evicts_no_handshake_of_the_nodes_own_us
         eventually(lambda: closed(flood) >= 64)
         # A handshake that is merely slow ends by itself in time, and the flood's newest is younger than all of ours.
         assert closed([*workers, *peers]) == 0 or closed(flood[-1:])
+
+
+_REJECTING_FIREWALL = """
+add table ip firewall
+add chain ip firewall input { type filter hook input priority 0; }
+add rule ip firewall input iifname eth0 meta l4proto tcp reject with tcp reset
+add rule ip firewall input iifname eth0 reject
+"""
+
+
+def test_a_node_that_refuses_connections_is_taken_for_dead_only_once_it_has_been_restarted():
+    """From another machine, a killed node looks just like a living one behind a firewall."""
+    need(networked=True)
+
+    def outcome(ref):
+        try:
+            return treadle.get(ref, timeout=30)
+        except ObjectLostError as error:
+            return "final" if error.is_final else "not final"
+
+    with Fleet(networked=True) as fleet, contextlib.ExitStack() as stack:
+        home, killed, hidden = fleet.start(3)
+        # A driver that found the nodes' Unix sockets would get round the firewall.
+        with pytest.MonkeyPatch.context() as patch:
+            for name in ("TREADLE_HOME", "TREADLE_KEY_FILE"):
+                patch.setenv(name, fleet.remote_environment()[name])
+            stack.enter_context(treadle.init(home.address))
+            make = treadle.remote(lambda: bytes(300_000))
+            lost, kept = refs = [pinned(make, node, copies=1, max_retries=0).remote() for node in (killed, hidden)]
+            assert not treadle.wait(refs, num_returns=2, timeout=30, fetch_local=False)[1]
+            hidden.host.run("nft -f -", _REJECTING_FIREWALL)
+            fleet.kill(killed)
+            assert [outcome(ref) for ref in refs] == ["not final"] * 2
+        hidden.host.run("nft delete table ip firewall")
+        fleet.restart(killed)
+        eventually(lambda: outcome(kept) == bytes(300_000) and outcome(lost) == "final")

@@ -159,10 +159,18 @@ def test_nodes_that_advertise_different_names_for_one_machine_are_not_taken_for_
     assert treadle.get(refs, timeout=40) == [value(number) for number in range(40)]
 
 
-def test_a_change_of_the_default_route_does_not_make_two_machines_of_one(fleet):
+@pytest.mark.parametrize(
+    "change",
+    [
+        "address add 10.99.0.1/32 dev lo\nroute add 192.0.2.0/24 dev eth0 src 10.99.0.1",
+        "link set eth0 address 02:11:22:33:44:55",
+    ],
+    ids=["route", "hardware address"],
+)
+def test_a_change_of_its_network_does_not_make_two_machines_of_one(fleet, change):
     [b] = fleet.start(1)
     [a] = fleet.start_machine(1, resources="a=1")
-    a.host.run("ip -batch -", "address add 10.99.0.1/32 dev lo\nroute add 192.0.2.0/24 dev eth0 src 10.99.0.1")
+    a.host.run("ip -batch -", change)
     add_nodes(fleet, a.host, 1)
     treadle.init(address=b.address)
     maker = Maker.remote()
@@ -191,6 +199,9 @@ class Lender:
         signal.touch()
         treadle.get(refs)
 
+    def lend_puts(self, keeper, count):
+        treadle.get(keeper.keep.remote([treadle.put(value(n, SMALL // 2)) for n in range(count) for _ in range(2)]))
+
     def pending_pairs(self, count, signal):
         gate = opened_by(signal)
         pair = treadle.remote(max_retries=0, num_cpus=0, num_returns=2)(lambda n, _: [value(n, SMALL // 2)] * 2)
@@ -218,6 +229,35 @@ def test_small_values_go_to_their_heir_when_no_second_machine_has_room_for_them(
     save(refs)
     fleet.power_off(a.host)
     assert treadle.get(refs, timeout=40) == [value(number, SMALL) for number in range(200)]
+
+
+@pytest.mark.parametrize("source", ["the results of one task", "a run of puts"])
+def test_several_small_values_of_one_record_go_to_their_heir_when_no_second_machine_has_room(fleet, source):
+    disk = fleet.add_disk(200 * MIB)
+    [b] = fleet.start(1, dir=disk.path / "node", object_store_memory="1MiB", resources="b=1")
+    a = fleet.start_machine(2, resources="a=2")[0]
+    treadle.init(address=b.address)
+    lender, signal = Lender.remote(), fleet.folder / "go"
+    expected = [value(number, SMALL // 2) for number in range(120) for _ in range(2)]
+    if source == "a run of puts":
+        keeper = Keeper.remote()
+        treadle.get(lender.lend_puts.remote(keeper, 120))
+        disk.fill()
+        refs = treadle.get(keeper.give.remote())
+    else:
+        refs = [ref for pair in treadle.get(lender.pending_pairs.remote(120, signal)) for ref in pair]
+        disk.fill()
+        signal.touch()
+    save(refs)
+    del refs[::3], expected[::3]
+    fleet.power_off(a.host)
+    assert treadle.get(refs, timeout=40) == expected
+    on_b = treadle.remote(resources={"b": 1})
+    as_inputs, as_borrowed = (
+        on_b(lambda *values: list(values) == expected),
+        on_b(lambda it: treadle.get(it) == expected),
+    )
+    assert treadle.get([as_inputs.remote(*refs), as_borrowed.remote(refs)], timeout=40) == [True, True]
 
 
 def test_an_owner_does_not_give_up_its_small_values_for_copies_that_are_all_on_one_other_machine(fleet):

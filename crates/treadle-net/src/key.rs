@@ -26,6 +26,7 @@ pub(crate) enum Purpose {
     Heartbeat,
     Fingerprint,
     Token,
+    Machine,
 }
 
 /// A key can be serialised, so that a process can give it to its own child through a pipe.

@@ -15,6 +15,7 @@ mod handshake;
 pub mod heartbeat;
 mod key;
 mod link;
+mod machine;
 pub mod memory;
 mod socket;
 mod spin;
@@ -29,9 +30,8 @@ pub use error::{Error, Result};
 pub use handshake::{Hello, Welcome};
 pub use key::ClusterKey;
 pub use link::{AuthenticatedCaller, Connector, Link, ProgressMeter};
+pub use machine::Machine;
 pub use socket::listen;
 pub use spin::Spin;
-pub use system::{
-    BURST_STACK_BYTES, boot_id, cores, host_name, now, pid_namespace, random, this_machine, unix_seconds,
-};
+pub use system::{BURST_STACK_BYTES, boot_id, cores, host_name, now, pid_namespace, random, unix_seconds};
 pub use version::Version;

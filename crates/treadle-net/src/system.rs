@@ -1,6 +1,5 @@
 //! Reads the time, random bytes and facts about the machine from the kernel.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::num::NonZero;
 use std::os::unix::fs::MetadataExt;
 use std::time::SystemTime;
@@ -45,18 +44,6 @@ pub fn host_name() -> String {
 /// Identifies the running kernel, and so tells apart machines that share a folder.
 pub fn boot_id() -> Option<String> {
     Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
-}
-
-/// Returns the same number for every process of one machine, whatever becomes of its names, addresses and routes. A
-/// network namespace counts as a machine. Virtual machines that were cloned while running share a boot id, so the
-/// hardware address of the oldest network interface counts too.
-pub fn this_machine() -> u32 {
-    let links = nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|it| it.address?.as_link_addr().copied());
-    let addresses = links.filter(|link| link.halen() == 6).filter_map(|link| Some((link.ifindex(), link.addr()?)));
-    let oldest = addresses.filter(|(_, address)| *address != [0; 6]).min();
-    let mut machine = DefaultHasher::new();
-    (boot_id().unwrap_or_else(host_name), fs::read_link("/proc/self/ns/net").ok(), oldest).hash(&mut machine);
-    machine.finish() as u32
 }
 
 /// Identifies this process's PID namespace. Containers that share a state folder may have different ones.

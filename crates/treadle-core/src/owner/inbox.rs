@@ -178,10 +178,9 @@ impl Owner {
             }
             ReplicaLost { attempt_id, indices } => recovery.on_replica_lost(objects, node, attempt_id, indices),
             DamagedPieces { attempt_id, pieces } => recovery.on_damaged_pieces(objects, node, attempt_id, pieces),
-            DiskStalled { copies, stalled_for } => recovery.on_disk_stalled(ctx, node, stalled_for, copies),
+            Unreadable(reports) => recovery.on_unreadable(ctx, objects, node, reports),
             CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
             DiskFull { is_urgent } => tasks.make_room_on_disk(ctx, objects, node, is_urgent),
-            DiskRecovered => recovery.on_disk_stall_ended(objects, node),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
 
@@ -356,7 +355,7 @@ impl Owner {
             worker.forget_dead_stream_readers(ctx);
             if let Endpoint::Node(node) = endpoint {
                 objects.forget_subscriber(node);
-                recovery.on_disk_stall_ended(objects, node);
+                recovery.on_node_died(objects, node);
             }
             self.note_health_change(endpoint);
         }

@@ -327,7 +327,10 @@ impl Owner {
                     reads.recheck(ctx, objects);
                 }
             }
-            Periodic::Holders => recovery.tick_holders(ctx, objects, tasks, inheritance),
+            Periodic::Holders => {
+                recovery.tick_holders(ctx, objects, tasks, inheritance);
+                recovery.avoid_unreadable_disks(ctx, placement, tasks);
+            }
             Periodic::MissedReads => reads.retry_missed_reads(ctx, objects),
             Periodic::BlockedRecords => {
                 objects.tick_blocked_records(ctx);
@@ -436,6 +439,13 @@ impl Owner {
                 }
                 Kind::Function | Kind::Method => {}
             }
+        }
+        // Two halted workers would otherwise wait for ever, if each had a ref to something of the other's.
+        if policy == RetirePolicy::OutOfTime
+            && !awaited.is_empty()
+            && let Some(kept) = tasks.records_kept_for_others(objects)
+        {
+            objects.abandon_borrows_except(&kept);
         }
         !awaited.is_empty()
     }

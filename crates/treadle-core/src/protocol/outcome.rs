@@ -8,13 +8,16 @@ use smallvec::{SmallVec, smallvec};
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Endpoint, ObjectId};
 use crate::protocol::replica_locations::ReplicaLocations;
-use crate::protocol::wire::Blob;
+use crate::protocol::wire::{Blob, Blobs};
 
 /// Says where a ready record's pieces are, or why the record has none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The record's only piece, which is small enough to travel inside the message.
     Value(Blob),
+    /// All of the record's pieces, which are small and found no room on two machines. A piece that has been freed is
+    /// empty.
+    Values(Arc<Blobs>),
     /// The pieces are small, and the owner keeps them in its own memory.
     WithOwner,
     /// The pieces are in the stores of these nodes.
@@ -23,6 +26,15 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// Returns the size of the pieces that the outcome itself carries.
+    pub(crate) fn value_bytes(&self) -> usize {
+        match self {
+            Self::Value(piece) => piece.len(),
+            Self::Values(pieces) => pieces.bytes(),
+            Self::WithOwner | Self::Stored(_) | Self::Failed(_) => 0,
+        }
+    }
+
     /// Returns the endpoints from which this object can be fetched.
     pub(crate) fn sources(&self, object: ObjectId) -> SmallVec<[Endpoint; 2]> {
         match self {
@@ -30,7 +42,7 @@ impl Outcome {
                 locations.holders(locations.stripe_of(object.index)).into_iter().map(Endpoint::Node).collect()
             }
             Self::WithOwner => smallvec![object.record.owner.into()],
-            Self::Value(_) | Self::Failed(_) => SmallVec::new(),
+            Self::Value(_) | Self::Values(_) | Self::Failed(_) => SmallVec::new(),
         }
     }
 }

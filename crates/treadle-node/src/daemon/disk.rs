@@ -75,11 +75,11 @@ impl Disk {
     fn load_together(&self, extents: &[Extent], on_progress: &dyn Fn()) -> Vec<IoResult> {
         match self.pack(extents.to_vec(), on_progress) {
             Ok(mut packed) => extents.iter().map(|extent| Ok(packed.split_to(length(extent)))).collect(),
-            // Only the replica that is damaged may be reported as lost, so each extent is read again alone.
-            Err(IoError::Damaged) if extents.len() > 1 => {
+            // An error must count only against the extent that has it, so each is read again alone.
+            Err(_) if extents.len() > 1 => {
                 extents.chunks(1).flat_map(|it| self.load_together(it, on_progress)).collect()
             }
-            Err(error) => vec![Err(error); extents.len()],
+            Err(error) => vec![Err(error)],
         }
     }
 
@@ -242,6 +242,17 @@ mod tests {
         let file = FileId(7);
         fs::create_dir(disk.path(file)).unwrap();
         assert_eq!(disk.run(IoJob::Load(vec![Extent::Disk { file, range: 0..1 }])), [Err(IoError::Transient)]);
+    }
+
+    #[test]
+    fn an_extent_that_cannot_be_read_does_not_fail_those_that_are_loaded_with_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::wiped(folder.path()).unwrap();
+        let (bad, good) = (FileId(7), FileId(8));
+        fs::create_dir(disk.path(bad)).unwrap();
+        spill(&disk, good, "weft");
+        let extents = [bad, good].map(|file| Extent::Disk { file, range: 0..4 });
+        assert_eq!(disk.run(IoJob::Load(extents.into())), [Err(IoError::Transient), Ok("weft".into())]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use treadle_core::Set;
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::Lane;
 use treadle_core::protocol::ids::NodeId;
-use treadle_core::protocol::member::Member;
+use treadle_core::protocol::member::{Member, MemberState};
 use treadle_net::Hello;
 
 use super::accept::with_handshake_timeout;
@@ -80,15 +80,21 @@ async fn greet(address: &str, context: &Context, known_nodes: &Set<NodeId>) -> R
 }
 
 /// Returns the address that answered, or `None` if the list has no address other than this node's own.
+///
+/// A node that is still joining cannot say whether this one must catch up, so the next few addresses are tried first.
 async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Option<String>, Error> {
     let give_up = Instant::now() + KEEP_TRYING_FOR;
-    let mut failure = None;
+    let (mut failure, mut put_off) = (None, Set::default());
     while !addresses.is_empty() {
         let address = addresses.remove(0);
         let reached = match with_handshake_timeout(members_at(&address, context)).await {
-            Ok(members) => {
+            Ok(states) if states.iter().all(|state| state.is_catching_up) && put_off.insert(address.clone()) => {
+                addresses.insert(addresses.len().min(GREETINGS_AT_ONCE), address);
+                continue;
+            }
+            Ok(states) => {
                 // This comes before the link, which makes this node a member that the others would wait for.
-                if let Some(hidden) = members.iter().find_map(|member| loopback::hidden_one_of(&context.member, member))
+                if let Some(hidden) = states.iter().find_map(|it| loopback::hidden_one_of(&context.member, &it.member))
                 {
                     return Err(Error::HiddenOnLoopback(hidden.address()));
                 }
@@ -117,16 +123,14 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
 
 /// Returns the running members of the cluster at the address, without joining it. This node also takes that cluster's
 /// reading of the job history's clock, so that it has the reading before any other node can send it a job.
-async fn members_at(address: &str, context: &Context) -> Result<Vec<Arc<Member>>, treadle_net::Error> {
+async fn members_at(address: &str, context: &Context) -> Result<Vec<MemberState>, treadle_net::Error> {
     let (link, welcome) = context.connector.dial(address, &Hello::Admin).await?;
     let mut link = Some(link);
     let clock = admin::ask_peer(context, &welcome.member, &mut link, Request::Jobs(JobRequest::Clock)).await;
     let Some(Reply::Jobs(JobReply::Clock(reading))) = clock else { return Err(treadle_net::Error::Closed) };
     context.jobs.update(|recorder| recorder.set_clock(reading));
     match admin::ask_peer(context, &welcome.member, &mut link, Request::Membership).await {
-        Some(Reply::Membership(states)) => {
-            Ok(states.into_iter().filter(|state| state.status.is_running()).map(|state| state.member).collect())
-        }
+        Some(Reply::Membership(states)) => Ok(states.into_iter().filter(|state| state.status.is_running()).collect()),
         _ => Err(treadle_net::Error::Closed),
     }
 }

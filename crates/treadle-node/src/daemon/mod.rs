@@ -47,7 +47,7 @@ use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::resources::UNIT;
-use treadle_net::{ClusterKey, Connector, heartbeat, memory, random, this_machine};
+use treadle_net::{ClusterKey, Connector, Machine, heartbeat, memory, random};
 
 pub use self::config::{Config, Error};
 use self::core_loop::CoreLoop;
@@ -68,6 +68,7 @@ pub struct Daemon {
 #[derive(Debug)]
 struct Context {
     member: Member,
+    _machine: Machine,
     key: ClusterKey,
     connector: Connector,
     heartbeats: heartbeat::Metrics,
@@ -111,9 +112,9 @@ impl Daemon {
 
 async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinHandle<()>), Error> {
     let key = ClusterKey::load(&config.key_file).map_err(Error::Key)?;
-    let sockets = Sockets::bind(&config)?;
+    let (sockets, machine) = (Sockets::bind(&config)?, Machine::claim(&key));
     let member = Member {
-        id: NodeId::new(this_machine(), u64::from_le_bytes(random())),
+        id: NodeId::new(machine.number(), u64::from_le_bytes(random())),
         host: config.advertise.clone(),
         port: sockets.tcp.local_addr()?.port(),
         http_port: sockets.http.local_addr()?.port(),
@@ -128,8 +129,19 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     let (inbox, inputs) = inbox::channel();
     let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());
     let ((has_joined, departure, drivers), jobs) = (Default::default(), Jobs::new(&config, member.id));
-    let context =
-        Arc::new(Context { member, key, connector, heartbeats, inbox, has_joined, departure, threads, jobs, drivers });
+    let context = Arc::new(Context {
+        member,
+        _machine: machine,
+        key,
+        connector,
+        heartbeats,
+        inbox,
+        has_joined,
+        departure,
+        threads,
+        jobs,
+        drivers,
+    });
     let heartbeat_targets = HeartbeatTargets::start(sockets.udp, &context)?;
     let (core_loop, joined) = CoreLoop::new(&config, &context, heartbeat_targets)?;
     let core_loop = tokio::spawn(core_loop.run(inputs));

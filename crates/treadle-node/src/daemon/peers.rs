@@ -286,6 +286,7 @@ mod tests {
         let (jobs, drivers) = (Jobs::new(&config_in(Path::new("unused")), member.id), Default::default());
         let context = Arc::new(Context {
             member,
+            _machine: treadle_net::Machine::claim(&key),
             key,
             connector,
             heartbeats,

@@ -151,6 +151,10 @@ impl Reader {
         for (position, (record, outcome)) in sources.0.iter().enumerate() {
             let (found, bytes) = match outcome {
                 Outcome::Value(value) => (Some(Extent::Memory(value.0.clone())), 0),
+                Outcome::Values(values) => {
+                    let piece = values.0.get(input_indices.at(position) as usize).filter(|piece| !piece.is_empty());
+                    (piece.cloned().map(Extent::Memory), 0)
+                }
                 Outcome::Stored(locations) => {
                     let found = store.parts().find(locations.attempt_id(*record), input_indices.at(position));
                     let bytes = found.as_ref().map_or_else(|| locations.mean_piece_bytes(), Extent::bytes);

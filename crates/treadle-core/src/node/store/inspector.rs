@@ -5,6 +5,7 @@
 //! read succeeds after all. The inspector deletes nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use super::parts::{Flaw, Part, PartId, PartTable};
 use crate::node::event::{FileId, IoError, IoJob, IoResult};
@@ -30,6 +31,8 @@ struct Doubt {
     /// The pieces whose last read failed, and whether they have all been marked.
     failing: BTreeSet<u32>,
     are_marked: bool,
+    /// The last inspection failed although the rest of the disk could be read.
+    has_failed_alone: bool,
 }
 
 /// One reading of some pieces of a part, which may be moved or removed meanwhile.
@@ -54,7 +57,8 @@ impl Inspector {
 
     /// The whole disk has been unreadable since this time, and so has every piece on it.
     pub fn on_disk_failed(&mut self, since: Time, parts: &PartTable) {
-        for (attempt_id, part) in parts.spilled().filter(|(_, part)| part.flaws.len() < part.contents.count()) {
+        let has_sound_piece = |part: &Part| part.contents.iter().any(|(index, _)| !part.flaws.contains_key(&index));
+        for (attempt_id, part) in parts.spilled().filter(|(_, part)| has_sound_piece(part)) {
             let doubt = self.entry(since, attempt_id, part.id);
             (doubt.since, doubt.failing, doubt.are_marked) = (doubt.since.min(since), undamaged(part).collect(), false);
         }
@@ -63,7 +67,28 @@ impl Inspector {
     fn entry(&mut self, now: Time, attempt_id: AttemptId, part: PartId) -> &mut Doubt {
         self.doubts.entry(part).or_insert_with(|| {
             self.waiting.push_back(part);
-            Doubt { attempt_id, since: now, must_read_all: true, failing: BTreeSet::new(), are_marked: true }
+            let (failing, has_failed_alone) = Default::default();
+            Doubt { attempt_id, since: now, must_read_all: true, failing, are_marked: true, has_failed_alone }
+        })
+    }
+
+    pub fn is_in_doubt(&self, part: PartId) -> bool {
+        self.doubts.contains_key(&part)
+    }
+
+    /// Call this while the whole disk is failing. A piece that has failed until then may be as good as any other.
+    pub fn forget_failures(&mut self) {
+        self.doubts.values_mut().for_each(|doubt| doubt.has_failed_alone = false);
+    }
+
+    /// Lists the pieces that are marked as unreadable on a disk that works, each with when it was last readable.
+    pub fn unreadable(&self, parts: &PartTable) -> impl Iterator<Item = (AttemptId, Range<u32>, Time)> {
+        self.doubts.values().filter(|doubt| doubt.has_failed_alone).flat_map(move |doubt| {
+            let is_marked = move |index: u32| {
+                parts.gaps(doubt.attempt_id, index..index + 1).any(|(_, flaw)| flaw == Flaw::Unreadable)
+            };
+            let marked = doubt.failing.iter().filter(move |&&index| is_marked(index));
+            marked.map(|&index| (doubt.attempt_id, index..index + 1, doubt.since))
         })
     }
 
@@ -124,6 +149,7 @@ impl Inspector {
                 Err(_) => damaged.push(index),
             }
         }
+        doubt.has_failed_alone = !doubt.failing.is_empty();
         if doubt.must_read_all || !doubt.failing.is_empty() {
             self.backing_off.push_back((now + RETRY_REPAIR_AFTER, read.part));
         } else {

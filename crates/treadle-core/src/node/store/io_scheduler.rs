@@ -15,6 +15,8 @@ use crate::protocol::time::Time;
 
 /// The most loads, spills and compactions that run at once. Each kind is counted separately.
 pub(super) const IO_JOBS_AT_ONCE: usize = 16;
+/// A file on which this many loads hang is not read again until one has ended, so that it cannot take every thread.
+const HUNG_LOADS_FOR_EACH_FILE: usize = 4;
 
 #[derive(Debug)]
 pub(super) struct IoScheduler<P> {
@@ -24,6 +26,8 @@ pub(super) struct IoScheduler<P> {
     credit: ByteCredit<(IoJob, P)>,
     /// How many of the I/O jobs that are waiting or running read from each file.
     readers_of_files: Map<FileId, usize>,
+    /// The files of each load that has stalled and has been failed, until the shell ends it.
+    hung: Map<IoJobId, Vec<FileId>>,
     disk: DiskMonitor,
 }
 
@@ -37,8 +41,8 @@ struct Running<P> {
 
 impl<P> Default for IoScheduler<P> {
     fn default() -> Self {
-        let (running, credit, readers_of_files, disk) = Default::default();
-        Self { running, credit, readers_of_files, disk }
+        let (running, credit, readers_of_files, hung, disk) = Default::default();
+        Self { running, credit, readers_of_files, hung, disk }
     }
 }
 
@@ -76,12 +80,19 @@ impl<P> IoScheduler<P> {
     /// A probe needs no credit.
     pub fn start_probe(&mut self, ctx: &mut Context, job: IoJob, purpose: P) {
         self.disk.note_probe(ctx.now());
-        self.hold_files_of(&job);
-        self.run(ctx, job, purpose, None);
+        if !self.would_hang(&job) {
+            self.hold_files_of(&job);
+            self.run(ctx, job, purpose, None);
+        }
     }
 
-    /// Starts the loads that can be granted credit. If the disk has stalled, it fails the waiting loads and returns
-    /// them.
+    fn would_hang(&self, job: &IoJob) -> bool {
+        let hung_on = |file| self.hung.values().filter(|files| files.contains(file)).count();
+        !self.hung.is_empty() && files_read_by(job).iter().any(|file| hung_on(file) >= HUNG_LOADS_FOR_EACH_FILE)
+    }
+
+    /// Starts the loads that can be granted credit. It fails and returns those that would hang, which are all of
+    /// them if the disk has stalled.
     pub fn start_granted_loads(&mut self, ctx: &mut Context) -> Vec<(P, Vec<IoResult>)> {
         if self.disk.are_reads_stalled(ctx.now()) {
             let waiting = self.credit.take_waiting().into_iter();
@@ -91,12 +102,19 @@ impl<P> IoScheduler<P> {
             };
             return waiting.map(fail).collect();
         }
+        let mut failed = Vec::new();
         while self.disk.reads_running() < IO_JOBS_AT_ONCE
             && let Some((grant, (job, purpose))) = self.credit.grant_next()
         {
-            self.run(ctx, job, purpose, Some(grant));
+            if self.would_hang(&job) {
+                self.credit.release(grant);
+                self.release_files(files_read_by(&job));
+                failed.push((purpose, transient_errors(result_count(&job))));
+            } else {
+                self.run(ctx, job, purpose, Some(grant));
+            }
         }
-        Vec::new()
+        failed
     }
 
     fn run(&mut self, ctx: &mut Context, job: IoJob, purpose: P, grant: Option<Grant>) {
@@ -121,6 +139,7 @@ impl<P> IoScheduler<P> {
         let error =
             [IoError::Transient, IoError::Full].into_iter().find(|&it| results.iter().all(|got| *got == Err(it)));
         self.disk.ended(now, id, error);
+        self.hung.remove(&id);
         let Running { purpose, grant, files, .. } = self.running.remove(&id)?;
         self.release_files(files);
         grant.into_iter().for_each(|grant| self.credit.release_on_delivery(grant));
@@ -134,6 +153,7 @@ impl<P> IoScheduler<P> {
         stalled.sort_unstable();
         let fail = |id| {
             let Running { purpose, result_count, grant, files } = self.running.remove(&id)?;
+            self.hung.insert(id, files.clone());
             self.release_files(files);
             grant.into_iter().for_each(|grant| self.credit.release(grant));
             Some((purpose, transient_errors(result_count)))

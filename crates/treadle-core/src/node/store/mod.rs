@@ -53,7 +53,7 @@ use crate::protocol::message::{Message, NodeToNode};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::piece;
 use crate::protocol::segment::Segment;
-use crate::protocol::timing::REPLACE_UNREADABLE_AFTER;
+use crate::protocol::timing::{DISK_UNUSABLE_AFTER, REPLACE_UNREADABLE_AFTER};
 
 #[derive(Debug, Default)]
 pub(crate) struct Store {
@@ -237,7 +237,14 @@ impl Store {
         }
         self.inspector.mark_unreadable(ctx.now(), &mut self.parts);
         self.inspect(ctx);
-        self.reporter.report_disk_state(ctx, &self.parts, &self.worker_jobs, unreadable_for);
+        if unreadable_for >= DISK_UNUSABLE_AFTER {
+            self.inspector.forget_failures();
+            let since = ctx.now().earlier_by(unreadable_for);
+            let spilled = self.parts.spilled().map(|(id, part)| (id, part.indices.clone(), since.max(part.stored_at)));
+            self.reporter.report_unreadable(ctx, &self.worker_jobs, spilled);
+        } else {
+            self.reporter.report_unreadable(ctx, &self.worker_jobs, self.inspector.unreadable(&self.parts));
+        }
     }
 
     /// A disk that has stalled, or that has failed as a whole, is only probed.
@@ -250,10 +257,14 @@ impl Store {
         }
     }
 
-    /// The file is chosen at random, so that one file that always fails does not make the whole disk look unreadable.
+    /// The file is chosen at random, and among those that are not in doubt if there are any, so that files which always
+    /// fail do not make the whole disk look unreadable.
     fn probe_disk(&mut self, ctx: &mut Context) {
-        let nth = ctx.rng.usize(..self.parts.spilled().count());
-        let (attempt_id, part) = self.parts.spilled().nth(nth).expect("the index is below the count");
+        let is_trusted = |(_, part): &(AttemptId, &Part)| !self.inspector.is_in_doubt(part.id);
+        let trusts_any = self.parts.spilled().any(|it| is_trusted(&it));
+        let candidates = || self.parts.spilled().filter(|it| !trusts_any || is_trusted(it));
+        let nth = ctx.rng.usize(..candidates().count());
+        let (attempt_id, part) = candidates().nth(nth).expect("the index is below the count");
         let purpose = IoPurpose::DiskProbe(attempt_id, part.id);
         self.io.start_probe(ctx, IoJob::Load(vec![part.extent(0..1)]), purpose);
     }

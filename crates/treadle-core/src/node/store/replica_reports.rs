@@ -3,22 +3,21 @@
 //! Every replica is reported now and then, for orphan collection. The owner deletes the replicas that a crash has left
 //! behind and that it does not want, and adds this node to its list of holders if the node was missing.
 //!
-//! Owners are also told when their replicas are on a disk that cannot be read, and when that disk recovers. A waiter
-//! whose turn to read has not come can learn of a stalled disk in no other way.
+//! Owners are also told which of their pieces cannot be read from the disk, and when those can be read again. An owner
+//! computes such pieces again if it can, and a waiter whose turn to read has not come can learn of them in no other way.
 //!
 //! When the store is nearly full, the owners are asked to collect garbage, which may free some replicas.
 
 use std::mem;
 use std::ops::Range;
-use std::time::Duration;
 
 use super::parts::{Part, PartTable};
 use super::worker_jobs::WorkerJobs;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, OwnerId};
-use crate::protocol::message::{LIST_LIMIT, NodeToOwner};
+use crate::protocol::message::{LIST_LIMIT, NodeToOwner, UnreadablePieces};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_UNUSABLE_AFTER, TICK};
+use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, TICK};
 use crate::{Map, Set};
 
 /// A replica is first reported when it is this many ticks old, and then less and less often.
@@ -29,8 +28,8 @@ type ReplicasByOwner = Map<OwnerId, Vec<(AttemptId, Range<u32>)>>;
 #[derive(Debug, Default)]
 pub(super) struct ReplicaReporter {
     ticks: u64,
-    /// The owners that have been told that the disk is unreadable, and have not been told that it has recovered.
-    told_of_stall: Set<OwnerId>,
+    /// The pieces that each owner was last told are unreadable.
+    told_unreadable: Map<(OwnerId, AttemptId), Vec<Range<u32>>>,
     /// The owners are not asked to collect garbage before this time.
     next_collection_at: Time,
 }
@@ -76,23 +75,34 @@ impl ReplicaReporter {
         }
     }
 
-    pub fn report_disk_state(
+    /// Tells the owners what has changed, given all the pieces that cannot be read now and when each was last readable.
+    pub fn report_unreadable(
         &mut self,
         ctx: &mut Context,
-        parts: &PartTable,
         jobs: &WorkerJobs,
-        stalled_for: Duration,
+        unreadable: impl Iterator<Item = (AttemptId, Range<u32>, Time)>,
     ) {
-        if stalled_for < DISK_UNUSABLE_AFTER {
-            for owner in mem::take(&mut self.told_of_stall) {
-                ctx.send_to_owner(owner, NodeToOwner::DiskRecovered);
+        let mut current = Map::<(OwnerId, AttemptId), (Vec<Range<u32>>, Time)>::default();
+        for (attempt_id, pieces, since) in unreadable {
+            let entry = current.entry((jobs.responsible_for(ctx, attempt_id), attempt_id)).or_default();
+            entry.0.push(pieces);
+            entry.1 = entry.1.max(since);
+        }
+        let (mut told, mut news) = (mem::take(&mut self.told_unreadable), Map::<OwnerId, Vec<_>>::default());
+        let mut tell = |(owner, attempt_id), pieces, since| {
+            let report = UnreadablePieces { attempt_id, pieces, unreadable_for: ctx.now() - since };
+            news.entry(owner).or_default().push(report);
+        };
+        for (key, (pieces, since)) in current {
+            if told.remove(&key).as_ref() != Some(&pieces) {
+                tell(key, pieces.clone(), since);
             }
-        } else if self.told_of_stall.is_empty() {
-            for (owner, replicas) in group_by_owner(ctx, jobs, parts.spilled()) {
-                self.told_of_stall.insert(owner);
-                for copies in replicas.chunks(LIST_LIMIT).map(<[_]>::to_vec) {
-                    ctx.send_to_owner(owner, NodeToOwner::DiskStalled { copies, stalled_for });
-                }
+            self.told_unreadable.insert(key, pieces);
+        }
+        told.into_keys().for_each(|key| tell(key, Vec::new(), ctx.now()));
+        for (owner, reports) in news {
+            for reports in reports.chunks(LIST_LIMIT) {
+                ctx.send_to_owner(owner, NodeToOwner::Unreadable(reports.to_vec()));
             }
         }
     }

@@ -130,6 +130,41 @@ fn a_stalled_load_fails_once_and_its_late_result_is_dropped() {
 }
 
 #[test]
+fn a_file_whose_reads_hang_takes_only_a_few_threads() {
+    let mut fixture = Fixture::with_parts(42, Role::Primary, node(1));
+    let spills = fixture.make_room();
+    fixture.finish(spills, Ok(Bytes::new()));
+    let load = |fixture: &mut Fixture, serial| {
+        let job = IoJob::Load(vec![fixture.store.parts().of(attempt(serial))[0].extent(0..1)]);
+        fixture.store.load(&mut fixture.ctx, Consumer::Staging, job, LoadFor::Read(ReadLoad::Pull(RequestId(1))));
+        fixture.make_room()
+    };
+    for _ in 0..2 * io_scheduler::IO_JOBS_AT_ONCE {
+        load(&mut fixture, 0);
+        wait(&mut fixture.ctx, DISK_SUSPECT_AFTER / 2);
+        let of_another_file = load(&mut fixture, 1);
+        assert_eq!(of_another_file.len(), 1);
+        fixture.finish(of_another_file, Ok(Bytes::new()));
+        wait(&mut fixture.ctx, DISK_SUSPECT_AFTER / 2);
+        let failed = fixture.store.io.fail_stalled_loads(fixture.ctx.now());
+        failed.into_iter().for_each(|ended| fixture.store.on_io_ended(&mut fixture.ctx, ended));
+        fixture.store.settle_credit(&mut fixture.ctx);
+    }
+}
+
+#[test]
+fn a_dead_disk_has_the_pieces_of_a_part_with_many_gaps_marked_too() {
+    let mut fixture = Fixture::with_parts(1, Role::Primary, node(1));
+    fixture.store.note_gaps_of_last_part(attempt(0), &[2, 3]);
+    let Store { parts, inspector, .. } = &mut fixture.store;
+    let (id, contents) = (parts.last_id(), parts.of(attempt(0))[0].contents.clone());
+    parts.replace(attempt(0), id, contents, Place::Disk(FileId(1)));
+    inspector.on_disk_failed(fixture.ctx.now(), parts);
+    inspector.mark_unreadable(fixture.ctx.now() + REPLACE_UNREADABLE_AFTER, parts);
+    assert_eq!(parts.gaps(attempt(0), 0..4).count(), 4);
+}
+
+#[test]
 fn only_a_damaged_read_of_the_current_file_condemns_a_piece_and_the_last_piece_removes_the_part() {
     let (mut fixture, _) = Fixture::loading_from_disk();
     let Fixture { ctx, store, .. } = &mut fixture;

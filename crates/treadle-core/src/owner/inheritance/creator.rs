@@ -3,7 +3,7 @@
 //! Standby records travel in batches. A batch has the records that were asked for, and every saved record that is named
 //! inside them. It is sent only when none of its bytes depends on this process: small values travel in the batch, and the
 //! rest are first stored on two nodes. A record that is still pending is left out, and the heir asks for it separately.
-//! If the copies for an heir cannot be on two machines, a single value travels in the batch after all.
+//! If the copies for an heir cannot be on two machines, the values travel in the batch after all.
 //!
 //! A batch that has the result of a task then waits until that task has been left to the driver (`bequests`).
 //!
@@ -30,7 +30,7 @@ use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::segment::{Contents, Segment};
 use crate::protocol::time::Time;
 use crate::protocol::timing::RETRY_REPAIR_AFTER;
-use crate::protocol::wire::Blob;
+use crate::protocol::wire::{Blob, Blobs};
 use crate::{Map, Set};
 
 /// The values that travel in one batch add up to no more than this, except for tiny values. The rest are stored.
@@ -115,18 +115,23 @@ fn inheritable(objects: &Objects, id: RecordId) -> Option<&Record> {
     objects.get(id).filter(|record| record.has_refs() && !record.is_freed() && !record.is_living_actor())
 }
 
-/// Returns a machine that has every replica of some stripe, unless the cluster is not known to have another.
-fn only_machine_of_a_stripe(ctx: &Context, locations: &ReplicaLocations) -> Option<u32> {
+/// Whether one machine has every replica of some stripe, although the cluster is known to have another.
+fn is_confined_to_one_machine(ctx: &Context, locations: &ReplicaLocations) -> bool {
     let staying = ctx.cluster().member_states().filter(|state| state.status < MemberStatus::Expired);
     let staying = staying.filter(|state| !state.has_begun_to_drain()).map(|state| state.member.id);
     let machines: Set<u32> = staying.chain([ctx.node().id]).map(NodeId::machine).collect();
-    let only_machine = |stripe| {
-        let holders = locations.holders(stripe);
-        let machine = holders.first()?.machine();
-        let is_confined = holders.iter().all(|holder| holder.machine() == machine);
-        (is_confined && machines.iter().any(|&other| other != machine)).then_some(machine)
-    };
-    (0..locations.stripes()).filter_map(only_machine).max_by_key(|&machine| machine != ctx.node().id.machine())
+    (0..locations.stripes()).map(|stripe| locations.holders(stripe)).any(|holders| {
+        let only = holders.first().map(|it| it.machine()).filter(|&it| holders.iter().all(|node| node.machine() == it));
+        only.is_some_and(|only| machines.iter().any(|&other| other != only))
+    })
+}
+
+/// Returns an outcome that carries all the values of a record that is in this process's memory.
+fn carrying_its_values(record: &Record) -> Option<Outcome> {
+    match record.state() {
+        RecordState::Pieces(pieces) if pieces.len() > 1 => Some(Outcome::Values(Arc::new(Blobs(pieces.clone())))),
+        _ => Some(Outcome::Value(Blob(record.piece(0)?.clone()))),
+    }
 }
 
 /// These methods collect standby records into batches, and wait for the values in a batch to be stored.
@@ -257,25 +262,20 @@ impl Creator {
         let id = attempt_id.record;
         let is_for_heir =
             matches!(self.incomplete[&self.storing[&id].1[0]].0.recipient, Recipient::Heir(_) | Recipient::Lineage(_));
-        let only_machine = match &result {
-            AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. }) if is_for_heir => {
-                only_machine_of_a_stripe(ctx, locations)
+        let lacks_second_machine = |result: &AttemptResult| match result {
+            AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. }) => {
+                is_confined_to_one_machine(ctx, locations)
             }
-            _ => None,
+            result => matches!(result, AttemptResult::Failed { .. }),
         };
-        let single_value = inheritable(objects, id).filter(|it| it.piece_count() == 1).and_then(|it| it.piece(0));
-        let has_failed = matches!(result, AttemptResult::Failed { .. });
-        let travelling = single_value.filter(|_| only_machine.is_some() || (is_for_heir && has_failed)).cloned();
+        let travelling = inheritable(objects, id)
+            .filter(|_| is_for_heir && lacks_second_machine(&result))
+            .and_then(carrying_its_values);
         let result = match result {
             result if travelling.is_some() => {
                 objects.discard_result(ctx, attempt_id, result);
-                let with_value = |(saved, value)| SavedRecord { outcome: Outcome::Value(Blob(value)), ..saved };
-                objects.to_saved_record(id).zip(travelling).map(with_value).ok_or(None)
-            }
-            // This process must not give up its values for copies that one other machine could take with it.
-            result if only_machine.is_some_and(|machine| machine != ctx.node().id.machine()) => {
-                objects.discard_result(ctx, attempt_id, result);
-                Err(Some(Failure::NoRoom { node: ctx.node().id }))
+                let with_values = |(saved, outcome)| SavedRecord { outcome, ..saved };
+                objects.to_saved_record(id).zip(travelling).map(with_values).ok_or(None)
             }
             AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. })
                 if inheritable(objects, id).is_some() =>

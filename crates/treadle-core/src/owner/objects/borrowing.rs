@@ -81,6 +81,17 @@ impl Objects {
         self.borrowers.expire(ctx, &self.barrier);
     }
 
+    /// Releases the borrows of all records but these, for a process whose program has been halted and will never drop
+    /// its refs. A record is borrowed again if a new ref to it arrives.
+    pub fn abandon_borrows_except(&mut self, needed: &Set<RecordId>) {
+        let borrowed = self.table.iter().map(|(id, _)| id).filter(|&id| !self.owns(id) && !needed.contains(&id));
+        for id in borrowed.collect::<Vec<_>>() {
+            if self.table[id].set_abandoned(true) {
+                self.borrowed.on_released(id);
+            }
+        }
+    }
+
     /// Releases every borrow at once, for a process that is exiting and that no other process relies on.
     pub fn release_all_borrows(&mut self, ctx: &mut Context) {
         self.borrowed.release_everything(ctx, &mut self.table);

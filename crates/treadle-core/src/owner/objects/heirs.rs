@@ -309,7 +309,7 @@ impl Objects {
             return;
         }
         self.lookups.note_silent_creator();
-        let needs_creator = !matches!(record.state(), RecordState::Value(_) | RecordState::Failed(_));
+        let needs_creator = !record.is_in_memory() && !matches!(record.state(), RecordState::Failed(_));
         if record.heir() != HeirStatus::Known && needs_creator {
             self.lookups.ask_about(id, health == Health::Dead);
             self.lookups.start_deadline(ctx.now(), id);

@@ -27,7 +27,7 @@ impl Objects {
                 (None | Some(Outcome::Failed(_)), _) => hints.ready.extend(self.is_known_to_be_ready(id).then_some(id)),
                 (Some(_), true) if !fits_in_a_hint(record) => hints.ready.push(id),
                 (Some(outcome), true) => hints.from_driver.0.push((id, outcome)),
-                (Some(Outcome::Value(_)), false) if !fits_in_a_hint(record) => {
+                (Some(Outcome::Value(_) | Outcome::Values(_)), false) if !fits_in_a_hint(record) => {
                     hints.from_creators.0.push((id, Outcome::WithOwner));
                 }
                 (Some(outcome), false) => hints.from_creators.0.push((id, outcome)),

@@ -50,7 +50,7 @@ impl Objects {
         let (id, failed) = (object.record, |cause| Readability::Failed(lost(object, cause)));
         let Some(record) = self.get(id) else { return failed(Loss::Freed) };
         match record.state() {
-            RecordState::Value(_) | RecordState::Pieces(_) => return Readability::Readable,
+            _ if record.is_in_memory() => return Readability::Readable,
             RecordState::Failed(failure) => return Readability::Failed(failure.clone()),
             _ => {}
         }

@@ -21,11 +21,10 @@ mod stripes;
 mod tests;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use self::holder_reports::HolderReports;
 use self::search::ReplicaSearch;
-use self::stripes::{DamagedPieces, StalledDisks, Stripes};
+use self::stripes::{DamagedPieces, Stripes, UnreadableReplicas};
 use super::inheritance::InheritanceProtocol;
 use super::objects::{DeclaredLoss, Objects, Record, RecordScan, SearchResult};
 use super::placement::Placement;
@@ -35,13 +34,15 @@ use crate::Set;
 use crate::protocol::failure::Loss;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{OwnerToNode, OwnerToOwner, RequestId};
+use crate::protocol::message::{OwnerToNode, OwnerToOwner, RequestId, UnreadablePieces};
 
 #[derive(Debug, Default)]
 pub struct Recovery {
     /// The records that have yet to be examined since someone's health last changed.
     scan: RecordScan,
-    stalled_disks: StalledDisks,
+    unreadable: UnreadableReplicas,
+    /// The attempts whose results are being computed again while some holder cannot read them.
+    being_replaced: Set<AttemptId>,
     damaged_pieces: DamagedPieces,
     holder_reports: HolderReports,
     search: ReplicaSearch,
@@ -161,19 +162,21 @@ impl Recovery {
         self.search.on_answer(node, id);
     }
 
-    pub fn on_disk_stalled(
+    pub fn on_unreadable(
         &mut self,
         ctx: &Context,
+        objects: &mut Objects,
         node: NodeId,
-        stalled_for: Duration,
-        replicas: Vec<(AttemptId, Range<u32>)>,
+        reports: Vec<UnreadablePieces>,
     ) {
-        self.stalled_disks.insert(node, ctx.now().earlier_by(stalled_for), replicas);
+        for report in reports {
+            objects.examine_soon(report.attempt_id.record);
+            self.unreadable.set(ctx.now(), node, report);
+        }
     }
 
-    /// The node's disk has made progress, or the node has died.
-    pub fn on_disk_stall_ended(&mut self, objects: &mut Objects, node: NodeId) {
-        self.stalled_disks.remove(node).for_each(|id| objects.examine_soon(id));
+    pub fn on_node_died(&mut self, objects: &mut Objects, node: NodeId) {
+        self.unreadable.remove_node(node).into_iter().for_each(|id| objects.examine_soon(id));
     }
 }
 
@@ -216,7 +219,7 @@ impl Recovery {
     pub fn tick_deadlines(&mut self, ctx: &mut Context, objects: &mut Objects) {
         let now = ctx.now();
         objects.review_withheld_losses(ctx);
-        for id in objects.take_newly_overdue(now).into_iter().chain(self.stalled_disks.tick(now)) {
+        for id in objects.take_newly_overdue(now).into_iter().chain(self.unreadable.tick(now)) {
             if objects.judges_replicas_of(ctx, id) {
                 objects.examine_soon(id);
             } else if objects.unavailable().is_being_located(id) && objects.unavailable().is_overdue(now, id) {
@@ -254,6 +257,15 @@ impl Recovery {
         self.search.tick(ctx, objects);
     }
 
+    /// Keeps tasks off the nodes that cannot read a result which is being computed again, or the rerun would put it back
+    /// on the same disk.
+    pub fn avoid_unreadable_disks(&mut self, ctx: &mut Context, placement: &mut Placement, tasks: &Tasks) {
+        self.being_replaced.retain(|attempt_id| tasks.is_being_computed(attempt_id.record));
+        if ctx.avoid_nodes(self.being_replaced.iter().flat_map(|&it| self.unreadable.holders(it)).collect()) {
+            placement.update_candidates(ctx);
+        }
+    }
+
     /// The number of times that a task has been run again because its result was out of reach.
     pub fn reruns(&self) -> u64 {
         self.reruns
@@ -268,7 +280,7 @@ impl Recovery {
 /// These methods decide whether a record can be read, must be computed again, or is lost.
 impl Recovery {
     fn stripes<'a>(&'a self, ctx: &'a Context, objects: &'a Objects, id: RecordId) -> Stripes<'a> {
-        Stripes::of(ctx, (&self.stalled_disks, &self.damaged_pieces), objects, id)
+        Stripes::of(ctx, (&self.unreadable, &self.damaged_pieces), objects, id)
     }
 
     /// Works out afresh whether a record can be read, from where its replicas are and from the health of their holders.
@@ -311,7 +323,14 @@ impl Recovery {
         }
         if may_rerun && search.is_some() {
             self.reruns += 1;
+            let attempt_id = objects[id].locations().map(|locations| locations.attempt_id(id));
             tasks.rerun(ctx, objects, placement, id);
+            if let Some(attempt_id) = attempt_id.filter(|&it| self.unreadable.holders(it).next().is_some()) {
+                self.being_replaced.insert(attempt_id);
+                if self.unreadable.holders(attempt_id).any(|node| ctx.is_usable(node)) {
+                    self.avoid_unreadable_disks(ctx, placement, tasks);
+                }
+            }
         }
         if let Some(declared) = self.what_is_lost(ctx, objects, id, search) {
             objects.declare_lost(ctx, id, declared);

@@ -1,8 +1,9 @@
 //! The health of each stripe of a stored record, going by what this process believes of its holders and their disks.
 //!
-//! A replica on a disk that has been stalled for [`GIVE_UP_AFTER`] counts like a replica on a node that has been silent for
-//! as long. A piece that some holder has found damaged is judged apart from the rest of its stripe.
+//! A piece that its holder has been unable to read for [`GIVE_UP_AFTER`] counts like one on a node that has been silent for
+//! as long. A piece that is damaged or unreadable at some holder is judged apart from the rest of its stripe.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use smallvec::{SmallVec, smallvec};
@@ -11,53 +12,78 @@ use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::UnreadablePieces;
 use crate::protocol::replica_locations::{Holders, ReplicaLocations};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{GIVE_UP_AFTER, LOSS_DEADLINE};
 use crate::{Map, Set};
 
-/// The nodes that have reported a stalled disk with replicas of this process's records on it.
+/// The pieces that their holders keep, and have reported that they cannot read from their disks.
 #[derive(Debug, Default)]
-pub(super) struct StalledDisks(Map<NodeId, StalledDisk>);
-
-#[derive(Debug)]
-struct StalledDisk {
-    /// When the disk last finished a read or a write.
-    last_good: Time,
-    replicas: Map<AttemptId, Vec<Range<u32>>>,
-    /// Whether a tick has returned all of `replicas` as given up on.
-    is_reported: bool,
+pub(super) struct UnreadableReplicas {
+    by_attempt: Map<AttemptId, Map<NodeId, UnreadableReplica>>,
+    /// When each record will have a replica that has been unreadable for too long.
+    deadlines: BTreeSet<(Time, RecordId)>,
 }
 
-impl StalledDisks {
-    pub fn insert(&mut self, node: NodeId, last_good: Time, replicas: Vec<(AttemptId, Range<u32>)>) {
-        let disk =
-            self.0.entry(node).or_insert(StalledDisk { last_good, replicas: Map::default(), is_reported: false });
-        disk.is_reported = false;
-        replicas
-            .into_iter()
-            .for_each(|(attempt_id, indices)| disk.replicas.entry(attempt_id).or_default().push(indices));
+#[derive(Debug)]
+struct UnreadableReplica {
+    pieces: Vec<Range<u32>>,
+    last_good: Time,
+}
+
+impl UnreadableReplicas {
+    pub fn set(&mut self, now: Time, node: NodeId, report: UnreadablePieces) {
+        let UnreadablePieces { attempt_id, pieces, unreadable_for } = report;
+        let by_holder = self.by_attempt.entry(attempt_id).or_default();
+        if pieces.is_empty() {
+            by_holder.remove(&node);
+        } else {
+            let last_good = now.earlier_by(unreadable_for);
+            by_holder.insert(node, UnreadableReplica { pieces, last_good });
+            self.deadlines.insert((last_good + GIVE_UP_AFTER, attempt_id.record));
+        }
+        if by_holder.is_empty() {
+            self.by_attempt.remove(&attempt_id);
+        }
     }
 
-    /// Returns the records that had replicas on the node's disk.
-    pub fn remove(&mut self, node: NodeId) -> impl Iterator<Item = RecordId> + use<> {
-        self.0.remove(&node).into_iter().flat_map(|disk| disk.replicas.into_keys()).map(|attempt_id| attempt_id.record)
+    /// Returns the records of which the node had unreadable replicas.
+    pub fn remove_node(&mut self, node: NodeId) -> Vec<RecordId> {
+        let mut records = Vec::new();
+        self.by_attempt.retain(|attempt_id, by_holder| {
+            records.extend(by_holder.remove(&node).map(|_| attempt_id.record));
+            !by_holder.is_empty()
+        });
+        records
     }
 
-    /// Returns the records that have a replica on a disk which has now been stalled for too long.
+    /// Returns the records that may have a replica which has now been unreadable for too long.
     pub fn tick(&mut self, now: Time) -> Vec<RecordId> {
         let mut records = Vec::new();
-        for disk in self.0.values_mut().filter(|disk| !disk.is_reported && now - disk.last_good >= GIVE_UP_AFTER) {
-            disk.is_reported = true;
-            records.extend(disk.replicas.keys().map(|attempt_id| attempt_id.record));
+        while self.deadlines.first().is_some_and(|&(at, _)| at <= now) {
+            records.extend(self.deadlines.pop_first().map(|(_, id)| id));
         }
         records
     }
 
-    /// When this node's replica of the piece was last good, if it is on a disk that has stalled.
-    fn stalled_since(&self, node: NodeId, attempt_id: AttemptId, index: u32) -> Option<Time> {
-        let disk = self.0.get(&node)?;
-        disk.replicas.get(&attempt_id)?.iter().any(|indices| indices.contains(&index)).then_some(disk.last_good)
+    /// Lists the nodes that cannot read some of this attempt's output.
+    pub fn holders(&self, attempt_id: AttemptId) -> impl Iterator<Item = NodeId> {
+        self.by_attempt.get(&attempt_id).into_iter().flat_map(Map::keys).copied()
+    }
+
+    /// When this node's replica of the piece was last good, if it cannot be read.
+    fn last_good(&self, node: NodeId, attempt_id: AttemptId, index: u32) -> Option<Time> {
+        let replica = self.by_attempt.get(&attempt_id)?.get(&node)?;
+        replica.pieces.iter().any(|pieces| pieces.contains(&index)).then_some(replica.last_good)
+    }
+
+    /// Cuts a run of pieces wherever some holder's unreadable pieces begin or end.
+    fn split(&self, attempt_id: AttemptId, run: Range<u32>) -> SmallVec<[Range<u32>; 1]> {
+        let Some(by_holder) = self.by_attempt.get(&attempt_id) else { return smallvec![run] };
+        let ends = by_holder.values().flat_map(|it| &it.pieces).flat_map(|pieces| [pieces.start, pieces.end]);
+        let cuts: BTreeSet<u32> = ends.filter(|index| run.contains(index)).chain([run.start, run.end]).collect();
+        cuts.iter().zip(cuts.iter().skip(1)).map(|(&start, &end)| start..end).collect()
     }
 }
 
@@ -103,7 +129,7 @@ impl DamagedPieces {
 /// A read-only view of those stripes of one record that anyone still refers to.
 pub(super) struct Stripes<'a> {
     ctx: &'a Context,
-    disks: &'a StalledDisks,
+    unreadable: &'a UnreadableReplicas,
     damaged: &'a DamagedPieces,
     id: RecordId,
     record: &'a Record,
@@ -112,11 +138,11 @@ pub(super) struct Stripes<'a> {
 impl<'a> Stripes<'a> {
     pub fn of(
         ctx: &'a Context,
-        (disks, damaged): (&'a StalledDisks, &'a DamagedPieces),
+        (unreadable, damaged): (&'a UnreadableReplicas, &'a DamagedPieces),
         objects: &'a Objects,
         id: RecordId,
     ) -> Self {
-        Self { ctx, disks, damaged, id, record: &objects[id] }
+        Self { ctx, unreadable, damaged, id, record: &objects[id] }
     }
 
     /// The health of the best replica of the worst stripe, or `None` if the record needs no holder.
@@ -169,7 +195,13 @@ impl<'a> Stripes<'a> {
         let attempt_id = locations.attempt_id(self.id);
         let runs =
             move |stripe| self.damaged.split(attempt_id, locations.indices_of(stripe), locations.holders(stripe));
-        (0..locations.stripes()).flat_map(runs).filter(|(pieces, _)| self.record.wants_kept_pieces(pieces.clone()))
+        let readable_alike = move |(run, holders): (Range<u32>, Holders)| {
+            self.unreadable.split(attempt_id, run).into_iter().map(move |pieces| (pieces, holders.clone()))
+        };
+        (0..locations.stripes())
+            .flat_map(runs)
+            .flat_map(readable_alike)
+            .filter(|(pieces, _)| self.record.wants_kept_pieces(pieces.clone()))
     }
 
     fn health(&self, locations: &ReplicaLocations, pieces: &Range<u32>, holders: &[NodeId]) -> Health {
@@ -181,10 +213,7 @@ impl<'a> Stripes<'a> {
     }
 
     fn stalled_since(&self, node: NodeId, locations: &ReplicaLocations, pieces: &Range<u32>) -> Option<Time> {
-        if self.disks.0.is_empty() {
-            return None;
-        }
-        self.disks.stalled_since(node, locations.attempt_id(self.id), pieces.start)
+        self.unreadable.last_good(node, locations.attempt_id(self.id), pieces.start)
     }
 }
 
@@ -196,13 +225,15 @@ mod tests {
 
     #[test]
     fn a_stalled_disk_is_given_up_on_when_a_silent_node_would_be() {
-        let (mut disks, node) = (StalledDisks::default(), sample_node(2));
+        let (mut replicas, node) = (UnreadableReplicas::default(), sample_node(2));
         let attempt_id = AttemptId { record: sample_record(1), attempt: Attempt(0) };
-        disks.insert(node, at_second(0), vec![(attempt_id, 2..4)]);
-        assert_eq!([1, 2].map(|index| disks.stalled_since(node, attempt_id, index)), [None, Some(at_second(0))]);
-        let reported_at = (3..100).find(|&second| disks.tick(at_second(second)) == [sample_record(1)]);
+        let report = UnreadablePieces { attempt_id, pieces: vec![2..4, 5..9], unreadable_for: Default::default() };
+        replicas.set(at_second(0), node, report);
+        assert_eq!([1, 2].map(|index| replicas.last_good(node, attempt_id, index)), [None, Some(at_second(0))]);
+        assert_eq!(replicas.split(attempt_id, 0..6)[..], [0..2, 2..4, 4..5, 5..6]);
+        let reported_at = (3..100).find(|&second| replicas.tick(at_second(second)) == [sample_record(1)]);
         assert_eq!(reported_at, Some(GIVE_UP_AFTER.as_secs()));
-        assert!(disks.remove(node).eq([sample_record(1)]));
-        assert_eq!(disks.stalled_since(node, attempt_id, 2), None);
+        assert_eq!(replicas.remove_node(node), [sample_record(1)]);
+        assert_eq!(replicas.last_good(node, attempt_id, 2), None);
     }
 }

@@ -58,6 +58,8 @@ pub struct ClusterHealth {
     newly_accused: Map<NodeId, Time>,
     /// The nodes that this process's node reaches only through relays, because of a partition.
     partitioned: Set<NodeId>,
+    /// The nodes whose disks have failed this process.
+    avoided: Set<NodeId>,
     blackouts: HealthReportGaps,
     /// When this process last looked for owners whose silence has outlasted `LOSS_DEADLINE`.
     ticked_at: Time,
@@ -82,6 +84,7 @@ impl ClusterHealth {
             left_answering: None,
             newly_accused: Map::default(),
             partitioned: Set::default(),
+            avoided: Set::default(),
             blackouts: HealthReportGaps::default(),
             ticked_at: Time(0),
             changes: HealthChanges::default(),
@@ -111,10 +114,13 @@ impl ClusterHealth {
         self.member_states().filter(|state| state.status < MemberStatus::Expired).map(|state| &state.member)
     }
 
-    /// The node's gossiped status, except that a node beyond a partial partition is degraded, so that new work avoids it.
+    /// The node's gossiped status, except that a node beyond a partial partition, or with a failing disk, is degraded, so
+    /// that new work avoids it.
     pub fn status(&self, node: NodeId) -> Option<MemberStatus> {
         self.member_state(node).map(|state| match state.status {
-            MemberStatus::Alive if self.partitioned.contains(&node) => MemberStatus::Degraded,
+            MemberStatus::Alive if self.partitioned.contains(&node) || self.avoided.contains(&node) => {
+                MemberStatus::Degraded
+            }
             status => status,
         })
     }
@@ -255,6 +261,10 @@ impl ClusterHealth {
     pub(super) fn set_partitioned(&mut self, nodes: Vec<NodeId>) {
         self.partitioned = nodes.into_iter().collect();
         self.note_changes(HealthChanges::NODES);
+    }
+
+    pub(super) fn set_avoided(&mut self, nodes: Set<NodeId>) -> bool {
+        mem::replace(&mut self.avoided, nodes) != self.avoided
     }
 
     /// Returns the endpoints whose reported health has changed. Dead endpoints in the report are ignored.

@@ -319,6 +319,11 @@ impl Context {
         self.cluster.status(node) == Some(MemberStatus::Alive) && self.health(node) == Health::Healthy
     }
 
+    /// Has these nodes count as degraded in this process, in place of any earlier ones. Returns whether that is a change.
+    pub fn avoid_nodes(&mut self, nodes: Set<NodeId>) -> bool {
+        self.cluster.set_avoided(nodes)
+    }
+
     pub fn is_usable_or_suspect(&self, node: NodeId) -> bool {
         self.cluster.status(node) == Some(MemberStatus::Alive) && self.health(node) <= Health::Suspect
     }

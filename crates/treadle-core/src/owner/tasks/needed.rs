@@ -57,6 +57,28 @@ impl Tasks {
         found
     }
 
+    /// The records that this worker keeps alive for the sake of other processes, of its unfinished tasks, or of the
+    /// reruns of what those need. Returns `None` while there are refs that nothing lists.
+    pub fn records_kept_for_others(&self, objects: &Objects) -> Option<Set<RecordId>> {
+        if !objects.in_transit().is_empty() || objects.has_uncounted_nested_refs() {
+            return None;
+        }
+        let lent = objects.borrowers().spans().chain(objects.escaped()).map(|span| span.record);
+        let mut to_visit = Vec::from_iter(lent.chain(self.unfinished().map(|(id, _)| id)));
+        let mut found = Set::default();
+        while let Some(id) = to_visit.pop() {
+            if !found.insert(id) {
+                continue;
+            }
+            let inside = objects.get(id).into_iter().flat_map(|it| it.nested_refs()).flat_map(|(_, spans)| spans);
+            to_visit.extend(inside.map(|span| span.record).chain([id.task()]));
+            if let Some(task) = self.get(id) {
+                to_visit.extend(self.arguments_of(task).map(|span| span.record).chain(task.target.actor()));
+            }
+        }
+        Some(found)
+    }
+
     fn arguments_of<'a>(&'a self, task: &'a Task) -> impl Iterator<Item = Span> {
         self.inputs(task).map(|input| input.span()).chain(task.nested_refs().iter().copied())
     }

@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use super::Tasks;
 use crate::owner::objects::{DeclaredLoss, Objects, Watcher};
 use crate::owner::placement::Placement;
@@ -10,7 +12,7 @@ use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{ActorState, AttemptReport, AttemptResult, ChildPolicy, OwnerToNode};
-use crate::protocol::task::{Kind, Strategy, Template};
+use crate::protocol::task::{Kind, Returns, Strategy, Template};
 
 /// A driver in a cluster of four nodes with one CPU each.
 struct Submitter {
@@ -210,4 +212,20 @@ fn calls_keep_their_order_across_a_restart_and_a_call_that_may_have_run_is_not_s
     let sent_again: Vec<_> = driver.poll().into_iter().map(|(_, attempt_id)| attempt_id.record).collect();
     assert_eq!(sent_again, [calls[1], calls[2], later]);
     assert!(matches!(driver.status(calls[0]), Status::Failed(_)));
+}
+
+#[test]
+fn an_item_with_one_replica_on_a_suspect_node_is_never_recorded_as_failed() {
+    let mut driver = Submitter::new();
+    let template = Template { returns: Returns::Stream, ..Template::clone(&sample_template(Kind::Function, 1)) };
+    let task = driver.submit(sample_submission(template.into(), Vec::new()));
+    let (node, attempt_id) = driver.only_attempt();
+    let item = |item| AttemptId { record: RecordId { item, ..task }, ..attempt_id };
+    driver.report((node, item(1)), inline_result("first"));
+    driver.set_health(node, Health::Suspect);
+    let mut locations = stored_on(attempt_id.attempt.0, [1, 2]);
+    Arc::make_mut(&mut locations).home = node;
+    Arc::make_mut(&mut locations).set_holders(0, [node].into_iter().collect());
+    driver.report((node, item(2)), stored_result(locations, 0));
+    assert_eq!(driver.status(item(2).record), Status::Saved);
 }

@@ -129,7 +129,7 @@ impl SavedRecord {
     }
 
     pub(crate) fn value_bytes(&self) -> usize {
-        if let Outcome::Value(piece) = &self.outcome { piece.len() } else { 0 }
+        self.outcome.value_bytes()
     }
 
     /// Returns roughly the bytes that these records keep in memory.

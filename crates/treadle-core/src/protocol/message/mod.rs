@@ -23,7 +23,7 @@ pub use self::nodes::{
     DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult,
     RESERVE_FROM_BYTES, Redirect, RepairOrigin,
 };
-pub use self::notices::{NodeToOwner, RetirePolicy};
+pub use self::notices::{NodeToOwner, RetirePolicy, UnreadablePieces};
 pub use self::observability::{ExplainTarget, Explanation, HistoryPage, PastRun, PendingReason, PrintedLines};
 pub use self::owners::{ActorQuestion, NamedActor, OwnerToOwner, RecordBlock};
 pub use self::pieces::{InputPieces, StreamId};

@@ -60,11 +60,9 @@ pub enum NodeToOwner {
     ReplicaLost { attempt_id: AttemptId, indices: Range<u32> },
     /// To an owner: lists all the pieces of this attempt that this node lacks although it holds their stripes.
     DamagedPieces { attempt_id: AttemptId, pieces: Vec<u32> },
-    /// To an owner: says that these replicas are on a disk that was last known to be readable `stalled_for` ago.
-    /// `DiskRecovered` follows if the disk recovers.
-    DiskStalled { copies: Vec<(AttemptId, Range<u32>)>, stalled_for: Duration },
-    /// To an owner that was sent `DiskStalled`: says that the disk can be read again.
-    DiskRecovered,
+    /// To an owner: says which pieces of these attempts this node cannot read from its disk just now. Each entry replaces
+    /// any earlier one for its attempt.
+    Unreadable(Vec<UnreadablePieces>),
     /// To the owners of this node's replicas, when its store is nearly full: asks them to run Python's cycle collector,
     /// since refs in unreachable cycles keep objects alive.
     CollectGarbage,
@@ -164,4 +162,14 @@ pub enum RetirePolicy {
     OutOfTime,
     /// The worker has been halted, and is about to be killed. It hands over what is saved, and waits for nothing else.
     BeforeItIsKilled,
+}
+
+/// The pieces of one attempt's output that a holder keeps and cannot read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreadablePieces {
+    pub attempt_id: AttemptId,
+    /// This is empty if the pieces can be read again, or are no longer kept.
+    pub pieces: Vec<Range<u32>>,
+    /// How long ago they were last known to be readable.
+    pub unreadable_for: Duration,
 }

@@ -8,11 +8,12 @@ use rustc_hash::FxBuildHasher;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::{Holders, ReplicaLocations, StripeRow};
+use crate::protocol::wire::Blobs;
+use crate::{Map, Set};
 
 /// The index of the wanted piece for each entry of a [`Sources`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +52,12 @@ impl Sources {
     }
 
     /// Returns the size of the values and exceptions that the list itself carries. Consecutive entries that share an
-    /// exception count it once.
+    /// exception count it once, and so do entries that share a record's values.
     pub(super) fn carried_bytes(&self) -> usize {
-        let mut last_failure = None;
-        let bytes = |(_, outcome): &(RecordId, Outcome)| match outcome {
+        let (mut last_failure, mut counted) = (None, Set::default());
+        let bytes = |(record, outcome): &(RecordId, Outcome)| match outcome {
             Outcome::Value(piece) => piece.len(),
+            Outcome::Values(pieces) if counted.insert(*record) => pieces.bytes(),
             Outcome::Failed(failure) if last_failure.replace(Arc::as_ptr(failure)) != Some(Arc::as_ptr(failure)) => {
                 if let Failure::Raised(error) = &**failure {
                     error.len()
@@ -74,6 +76,7 @@ struct Compact<'a> {
     owners: Vec<OwnerId>,
     rows: Vec<StripeRow>,
     failures: Vec<Arc<Failure>>,
+    values: Vec<Arc<Blobs>>,
     entries: Vec<Entry<'a>>,
 }
 
@@ -89,6 +92,7 @@ struct Entry<'a> {
 enum Place<'a> {
     Stored { attempt: Attempt, pieces: u32, bytes: u64, home: NodeId, row: usize, moved: Cow<'a, [(u32, Holders)]> },
     Failed(usize),
+    Values(usize),
     Other(Cow<'a, Outcome>),
 }
 
@@ -102,6 +106,7 @@ impl Serialize for Sources {
         // Failures are deduplicated too, because one exception of any size can be the outcome of a million dependent
         // tasks.
         let mut failures = IndexMap::<*const Failure, &Arc<Failure>, FxBuildHasher>::default();
+        let mut values = IndexMap::<*const Blobs, &Arc<Blobs>, FxBuildHasher>::default();
         let mut entries = Vec::with_capacity(self.0.len());
         for (record, outcome) in &self.0 {
             let place = match outcome {
@@ -113,19 +118,21 @@ impl Serialize for Sources {
                     Place::Stored { attempt, pieces, bytes, home, row, moved: Cow::Borrowed(&locations.moved) }
                 }
                 Outcome::Failed(failure) => Place::Failed(failures.insert_full(Arc::as_ptr(failure), failure).0),
+                Outcome::Values(pieces) => Place::Values(values.insert_full(Arc::as_ptr(pieces), pieces).0),
                 other => Place::Other(Cow::Borrowed(other)),
             };
             let owner = owners.insert_full(record.owner).0;
             entries.push(Entry { owner, serial: record.serial, item: record.item, place });
         }
         let (owners, rows) = (owners.into_iter().collect(), rows.into_iter().cloned().collect());
-        Compact { owners, rows, failures: failures.into_values().cloned().collect(), entries }.serialize(serializer)
+        let (failures, values) = (failures.into_values().cloned().collect(), values.into_values().cloned().collect());
+        Compact { owners, rows, failures, values, entries }.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sources {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Compact { owners, rows, failures, entries } = Compact::deserialize(deserializer)?;
+        let Compact { owners, rows, failures, values, entries } = Compact::deserialize(deserializer)?;
         let expand = |Entry { owner, serial, item, place }| {
             let outcome = match place {
                 Place::Stored { attempt, pieces, bytes, home, row, moved } => {
@@ -140,6 +147,7 @@ impl<'de> Deserialize<'de> for Sources {
                     }))
                 }
                 Place::Failed(failure) => Outcome::Failed(failures.get(failure)?.clone()),
+                Place::Values(pieces) => Outcome::Values(values.get(pieces)?.clone()),
                 Place::Other(outcome) => outcome.into_owned(),
             };
             Some((RecordId { owner: *owners.get(owner)?, serial, item }, outcome))
@@ -147,6 +155,6 @@ impl<'de> Deserialize<'de> for Sources {
         let sources: Option<_> = entries.into_iter().map(expand).collect();
         sources
             .map(Sources)
-            .ok_or_else(|| D::Error::custom("an entry names an owner, row or failure that is not listed"))
+            .ok_or_else(|| D::Error::custom("an entry names an owner, row, failure or value that is not listed"))
     }
 }

@@ -250,7 +250,7 @@ impl ObjectTable {
         let (id, is_created_here) = (span.record, span.record.owner == self.me);
         if let Some(record) = self.get_mut(id) {
             let is_owned = is_created_here || record.counted_by == CountedBy::ThisProcess;
-            let is_new = !is_owned && !record.refs.covers(span.indices());
+            let is_new = !is_owned && (record.set_abandoned(false) || !record.refs.covers(span.indices()));
             record.refs.add(span.indices());
             return is_new.then_some(NewBorrow::MoreObjects);
         }
@@ -408,6 +408,9 @@ impl ObjectTable {
         match state {
             RecordState::Pieces(pieces) if *lineage_refs == 0 || has_nested => {
                 self.value_bytes -= free_unreferenced_pieces(pieces, refs);
+            }
+            RecordState::Values(pieces) => {
+                self.value_bytes -= free_unreferenced_pieces(&mut Arc::make_mut(pieces).0, refs);
             }
             RecordState::Stored(locations) if locations.pieces > 1 => {
                 let (attempt_id, live) = (locations.attempt_id(id), refs.support());

@@ -15,6 +15,7 @@ use crate::protocol::member::Health;
 use crate::protocol::message::RefsByPiece;
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::wire::Blobs;
 use crate::ref_counts::RefCounts;
 
 #[derive(Debug, Default)]
@@ -48,6 +49,8 @@ pub(super) struct RareFields {
     pub registered: RefCounts,
     /// For a borrowed record, the objects that a rerun has borrowed again after this process had released them.
     pub possibly_freed: RefCounts,
+    /// For a borrowed record, its refs belong to a program that has been halted, and so are not registered.
+    pub is_abandoned: bool,
     pub wants_one_replica: bool,
     /// The record has been recomputed, or has released some of the refs inside it, so an heir's copy may be out of date.
     pub has_changed_since_saved: bool,
@@ -71,6 +74,8 @@ pub enum RecordState {
     Value(Bytes),
     /// The record is owned, and its pieces are in this process's memory. A piece that has been freed is empty.
     Pieces(Vec<Bytes>),
+    /// The pieces came in a standby record. No node can fetch them from this process, so they travel with the outcome.
+    Values(Arc<Blobs>),
     /// The record is borrowed, and its pieces are in its owner's memory.
     WithOwner,
     Stored(Arc<ReplicaLocations>),
@@ -199,7 +204,7 @@ impl Record {
     }
 
     pub fn is_in_memory(&self) -> bool {
-        matches!(self.state, RecordState::Value(_) | RecordState::Pieces(_))
+        matches!(self.state, RecordState::Value(_) | RecordState::Pieces(_) | RecordState::Values(_))
     }
 
     /// The bytes of the values that the record keeps in this process's memory.
@@ -273,8 +278,7 @@ impl Record {
 
     /// Whether the piece was deleted from the record's replicas or from this process's memory.
     pub fn has_freed_piece(&self, index: u32) -> bool {
-        self.has_trimmed(index..index + 1)
-            || (matches!(self.state, RecordState::Pieces(_)) && self.piece(index).is_none())
+        self.has_trimmed(index..index + 1) || (self.state.pieces().is_some() && self.piece(index).is_none())
     }
 
     /// Whether these objects have refs, and are known not to have been freed. Refs alone do not prove that, because a
@@ -284,12 +288,14 @@ impl Record {
             RecordState::Failed(failure) => matches!(**failure, Failure::Lost { cause: Loss::Freed, .. }),
             _ => self.is_freed() || indices.clone().any(|index| self.has_freed_piece(index)),
         };
-        !is_gone && self.refs.covers(indices.clone()) && !self.rare_is(|rare| rare.possibly_freed.overlaps(indices))
+        !is_gone
+            && self.refs.covers(indices.clone())
+            && !self.rare_is(|rare| rare.is_abandoned || rare.possibly_freed.overlaps(indices))
     }
 
     /// Whether a rerun would bring back the freed pieces. A task is rerun only for pieces that were in replicas.
     pub fn can_recompute_pieces(&self) -> bool {
-        self.has_task && !matches!(self.state, RecordState::Pieces(_))
+        self.has_task && self.state.pieces().is_none()
     }
 
     /// Whether someone, in practice a rerun, refers to a piece that has been trimmed.
@@ -311,8 +317,7 @@ impl Record {
     pub fn piece_count(&self) -> u32 {
         match &self.state {
             RecordState::Stored(locations) => locations.pieces,
-            RecordState::Pieces(pieces) => pieces.len() as u32,
-            _ => 1,
+            state => state.pieces().map_or(1, |pieces| pieces.len() as u32),
         }
     }
 
@@ -320,8 +325,7 @@ impl Record {
     pub fn piece(&self, index: u32) -> Option<&Bytes> {
         match &self.state {
             RecordState::Value(piece) => Some(piece),
-            RecordState::Pieces(pieces) => pieces.get(index as usize).filter(|piece| !piece.is_empty()),
-            _ => None,
+            state => state.pieces()?.get(index as usize).filter(|piece| !piece.is_empty()),
         }
     }
 
@@ -329,6 +333,7 @@ impl Record {
         match &self.state {
             RecordState::Pending | RecordState::Subscribed | RecordState::Freed => None,
             RecordState::Value(piece) => Some(Outcome::Value(piece.clone().into())),
+            RecordState::Values(pieces) => Some(Outcome::Values(pieces.clone())),
             RecordState::Pieces(_) | RecordState::WithOwner => Some(Outcome::WithOwner),
             RecordState::Stored(locations) => Some(Outcome::Stored(locations.clone())),
             RecordState::Failed(failure) => Some(Outcome::Failed(failure.clone())),
@@ -420,6 +425,15 @@ impl Record {
         self.rare().possibly_freed.add(indices);
     }
 
+    /// Returns whether that is a change.
+    pub fn set_abandoned(&mut self, is_abandoned: bool) -> bool {
+        let is_change = self.rare_is(|rare| rare.is_abandoned) != is_abandoned;
+        if is_change {
+            self.rare().is_abandoned = is_abandoned;
+        }
+        is_change
+    }
+
     pub fn clear_trimmed(&mut self) {
         self.rare().trimmed = RefCounts::default();
     }
@@ -435,10 +449,11 @@ impl Record {
 
     /// Marks exactly the objects that have refs as registered. Returns the objects added, and the objects removed.
     pub fn update_registered(&mut self) -> (Vec<Range<u32>>, Vec<Range<u32>>) {
-        let registered = &mut self.rare.get_or_insert_default().registered;
-        let added = self.refs.without(registered);
+        let RareFields { registered, is_abandoned, .. } = &mut **self.rare.get_or_insert_default();
+        let refs = if *is_abandoned { &RefCounts::default() } else { &self.refs };
+        let added = refs.without(registered);
         added.iter().for_each(|indices| registered.add(indices.clone()));
-        let removed = registered.without(&self.refs);
+        let removed = registered.without(refs);
         removed.iter().for_each(|indices| registered.subtract(indices.clone(), 1));
         (added, removed)
     }
@@ -453,8 +468,16 @@ impl RecordState {
     pub(super) fn bytes(&self) -> usize {
         match self {
             Self::Value(piece) => piece.len(),
-            Self::Pieces(pieces) => pieces.iter().map(Bytes::len).sum(),
-            _ => 0,
+            state => state.pieces().map_or(0, |pieces| pieces.iter().map(Bytes::len).sum()),
+        }
+    }
+
+    /// The pieces of a record that has several in this process's memory.
+    fn pieces(&self) -> Option<&[Bytes]> {
+        match self {
+            Self::Pieces(pieces) => Some(pieces),
+            Self::Values(pieces) => Some(&pieces.0),
+            _ => None,
         }
     }
 }
@@ -463,6 +486,7 @@ impl From<Outcome> for RecordState {
     fn from(outcome: Outcome) -> Self {
         match outcome {
             Outcome::Value(piece) => Self::Value(piece.0),
+            Outcome::Values(pieces) => Self::Values(pieces),
             Outcome::WithOwner => Self::WithOwner,
             Outcome::Stored(locations) => Self::Stored(locations),
             Outcome::Failed(failure) => Self::Failed(failure),
