@@ -23,6 +23,28 @@ fn a_record_that_is_saved_after_the_result_that_names_it_outlives_its_worker_on_
     cluster.run_for(seconds(1));
     assert_eq!(cluster.get(cluster.driver, child.object(1)), Ok(()));
 
+    // The values went to the driver itself, so they depend on no node.
+    cluster.heal();
+    cluster.run_for(GIVE_UP_AFTER);
+    assert_eq!(cluster.replicas(child.object(1)), []);
+    assert_eq!(cluster.get(cluster.driver, child.object(1)), Ok(()));
+}
+
+#[test]
+fn a_record_that_is_stored_for_a_result_on_a_node_that_is_cut_off_gets_its_second_replica_without_its_worker() {
+    let mut cluster = Cluster::start(3);
+    let (parent, creator) = cluster.start_task(cluster.driver, 0);
+    let child = cluster.submit(creator, cluster.template(0, Returns::Fixed(2)));
+    let childs_worker = cluster.start_attempt(child);
+    cluster.cut_off(0);
+    cluster.finish(childs_worker, child, Ending::Returned(output(child, 2, SMALL, &[])));
+    cluster.run_for(TICK);
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(1)])));
+    cluster.run_for(GIVE_UP_AFTER * 2);
+    cluster.kill_worker(creator);
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.get(cluster.driver, child.object(1)), Ok(()));
+
     cluster.heal();
     cluster.run_for(GIVE_UP_AFTER);
     assert!(cluster.replicas(child.object(1)).len() >= 2);

@@ -17,10 +17,11 @@ fn a_small_result_that_was_stored_for_an_heir_survives_damage_to_its_only_replic
     let (parent, creator) = cluster.start_task(cluster.driver, 0);
     let child = cluster.submit(creator, Template { retries: 0, ..cluster.template(0, Returns::Fixed(2)) });
     let childs_worker = cluster.start_attempt(child);
-    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(0)])));
     cluster.cut_off(1);
     cluster.finish(childs_worker, child, Ending::Returned(output(child, 2, SMALL, &[])));
-    cluster.run_for(GIVE_UP_AFTER);
+    cluster.run_for(TICK);
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(0)])));
+    cluster.run_for(GIVE_UP_AFTER * 2);
 
     cluster.damage_files();
     assert_eq!(cluster.replicas(child.object(0)), [(0, false)]);

@@ -785,10 +785,15 @@ impl Cluster {
     }
 
     pub fn test_links(&mut self, ctx: &mut Context) {
+        // A node's last announcement can arrive after it has been given up on, and then supersedes its silence.
+        let lately = ctx.now().earlier_by(GIVE_UP_AFTER);
         let has_fallen_silent = |&node: &NodeId| {
             self.peers.detector.health(node.into()) == Health::GivenUp
-                && self.peers.status(node) == MemberStatus::Degraded
-                && !self.is_degraded_but_heard(ctx, node)
+                && self.peers.silence(ctx, node) >= GIVE_UP_AFTER
+                && match self.peers.status(node) {
+                    MemberStatus::Degraded => true,
+                    status => status.is_running() && !self.peers.membership.has_announced_itself_after(node, lately),
+                }
         };
         for node in self.peers.detector.watched_nodes().filter(has_fallen_silent).collect::<Vec<_>>() {
             self.publish_silence(ctx, node);

@@ -54,6 +54,20 @@ fn a_silent_node_is_listed_as_silent_and_is_told_so_but_is_not_dead() {
 }
 
 #[test]
+fn a_silent_node_is_listed_so_again_if_its_last_announcement_arrives_late() {
+    for status in [MemberStatus::Alive, MemberStatus::Draining] {
+        let (mut ctx, mut cluster) = cluster_with([1, 2].map(node));
+        watch_in_vain(&mut ctx, &mut cluster, node(1), GIVE_UP_AFTER);
+        cluster.on_gossip(&mut ctx, node(2), vec![update(node(1), 7, status)]);
+        for (duration, expected) in [(TICK, status), (GIVE_UP_AFTER, MemberStatus::Silent)] {
+            watch_in_vain(&mut ctx, &mut cluster, node(1), duration);
+            cluster.test_links(&mut ctx);
+            assert_eq!(cluster.peers().status(node(1)), expected);
+        }
+    }
+}
+
+#[test]
 fn a_node_that_returns_from_a_partition_is_not_believed_about_the_silence_of_others() {
     let (mut ctx, mut cluster) = cluster_with([1, 2, 3].map(node));
     watch_in_vain(&mut ctx, &mut cluster, node(1), 2 * SUSPECT_AFTER);
