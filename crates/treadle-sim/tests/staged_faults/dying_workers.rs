@@ -26,7 +26,10 @@ fn a_record_that_is_saved_after_the_result_that_names_it_outlives_its_worker_on_
     // The values went to the driver itself, so they depend on no node.
     cluster.heal();
     cluster.run_for(GIVE_UP_AFTER);
-    assert_eq!(cluster.replicas(child.object(1)), []);
+    for machine in 0..3 {
+        let node = cluster.node_id(machine);
+        cluster.kill_node(node);
+    }
     assert_eq!(cluster.get(cluster.driver, child.object(1)), Ok(()));
 }
 
