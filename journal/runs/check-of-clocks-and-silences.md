@@ -12,6 +12,7 @@ check lacked. [check/PROMISES.md](../../check/PROMISES.md) has the rules as they
 | L | B16, D7 | [A worker that was isolated for an hour freed what it had returned to its driver.](../bugs/isolated-worker-frees-what-its-driver-holds.md) | A staged partition of two hours |
 | M | D58, D88 | [A slow clock kept jobs out of a full history, and made a name stand for an older job.](../bugs/job-history-is-ordered-by-the-time-of-day.md) | Setting a clock back |
 | N | D38, D39 | [A drain waited for a driver that had lost power with its machine.](../bugs/drain-waits-for-a-silent-driver.md) | The check, on two machines |
+| O | B15 | [Results with one copy were not computed again after every disk had been full.](../bugs/full-disks-make-results-unrecoverable.md) | The check, with a dead disk |
 
 ## The rule for a dead predecessor
 
@@ -58,9 +59,12 @@ Each run was made once, with every node as its own process. Other work kept the 
 | d5756aa3 | 1810 | 330 | Five. 15 faults: pauses, suspensions and hasty restarts. | 97,103 | M. |
 | b390f58a | 1813 | 560 | Two. 24 faults, of links, nodes and disks. | 73,659 | N. Three answers took 36 s for a driver on a lossy link, which is known. The other 22 violations were the check's own mistakes: see below. |
 | b390f58a | 1816 | 520 | Five. 33 faults. | 191,360 | 60 violations, all from a full disk. |
+| d5756aa3 | 1825 | 150 | Five. 5 faults: pauses and suspensions. | 46,634 | K, 6 times. This run shows that the workload `replaced_owners` finds it. |
+| b21c8a62 | 1819 | 420 | Five. 16 faults: partitions, pauses, a suspension, clocks, memory, kills and a slow link. | 124,270 | None. |
+| 3c55a6dc | 1822 | 300 | Five. 16 faults: full disks, a dead one, and kills. | 92,593 | 6 violations, all O. |
 
 M showed when these histories were judged with `jobs_stay_in_order`, which was written after them. b390f58a has the fixes
-of K and M.
+of K and M, and b21c8a62 also has those of L and of the one full disk.
 
 The check made three mistakes in seed 1813. Two are corrected.
 

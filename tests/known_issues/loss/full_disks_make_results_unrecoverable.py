@@ -1,0 +1,58 @@
+"""A deterministic task with a large argument makes a result with one copy. Every disk is then full for a moment, and
+has room again before the result's node is killed. The result must be computed again. The control fills no disk.
+"""
+
+import contextlib
+import sys
+import time
+import traceback
+
+import treadle
+from faultkit import Fleet
+from support import KIB, MIB
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+CONTROL = "--control" in sys.argv
+
+
+@treadle.remote(copies=1)
+def shorten(data):
+    return data[: 200 * KIB]
+
+
+def main():
+    with Fleet(object_store_memory="8MiB") as fleet:
+        disks = [fleet.add_disk(100 * MIB) for _ in range(3)]
+        home, _, doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        with treadle.init(home.address):
+            there = NodeAffinitySchedulingStrategy(doomed.node_id, soft=True)
+            result = shorten.options(scheduling_strategy=there).remote(bytes(MIB))
+            treadle.wait([result], fetch_local=False)
+            filled, others = [] if CONTROL else disks, []
+            for disk in filled:
+                disk.fill()
+            with contextlib.suppress(treadle.exceptions.OutOfDiskError):
+                for _ in range(15):
+                    others.append(treadle.put(bytes(2 * MIB)))
+                    treadle.get(others[-1])
+            others.clear()
+            for disk in filled:
+                (disk.path / "filler").unlink()
+            time.sleep(3)
+            fleet.kill(doomed)
+            try:
+                assert treadle.get(result, timeout=60) == bytes(200 * KIB)
+            except treadle.exceptions.ObjectLostError as error:
+                return f"the result was not computed again: {error}"
+    return None
+
+
+if __name__ == "__main__":
+    try:
+        problem = main()
+    except Exception:
+        traceback.print_exc()
+        print("the set-up failed")
+        sys.exit(2)
+    print(f"BUG: {problem}" if problem else "ok: the result was computed again")
+    sys.exit(1 if problem else 0)
