@@ -69,8 +69,8 @@ pub enum Error {
     HistoryNotMoved(String),
     #[error(
         "the node at {address} cannot leave, because it has {workers}. It goes on draining, and will leave once the \
-         tasks and actors that those workers created have ended and their values have found room. To leave without \
-         them, stop their job, or send the node SIGINT"
+         tasks and actors that those workers created have ended, their values have found room, and their driver \
+         answers. To leave without them, stop their job, or send the node SIGINT"
     )]
     StillNeeded { address: String, workers: String },
     #[error(

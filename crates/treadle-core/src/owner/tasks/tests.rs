@@ -217,14 +217,15 @@ fn calls_keep_their_order_across_a_restart_and_a_call_that_may_have_run_is_not_s
 #[test]
 fn an_item_with_one_replica_on_a_suspect_node_is_never_recorded_as_failed() {
     let mut driver = Submitter::new();
-    let template = Template { returns: Returns::Stream, ..Template::clone(&sample_template(Kind::Function, 1)) };
+    let strategy = Strategy::OnNode { node: sample_node(2), soft: true };
+    let template =
+        Template { returns: Returns::Stream, strategy, ..Template::clone(&sample_template(Kind::Function, 1)) };
     let task = driver.submit(sample_submission(template.into(), Vec::new()));
     let (node, attempt_id) = driver.only_attempt();
     let item = |item| AttemptId { record: RecordId { item, ..task }, ..attempt_id };
     driver.report((node, item(1)), inline_result("first"));
     driver.set_health(node, Health::Suspect);
-    let mut locations = stored_on(attempt_id.attempt.0, [1, 2]);
-    Arc::make_mut(&mut locations).home = node;
+    let mut locations = stored_on(attempt_id.attempt.0, [2, 3]);
     Arc::make_mut(&mut locations).set_holders(0, [node].into_iter().collect());
     driver.report((node, item(2)), stored_result(locations, 0));
     assert_eq!(driver.status(item(2).record), Status::Saved);
