@@ -23,5 +23,5 @@ A commit to a local project builds its environment again. Sources are read once 
 
 ## The test
 
-The three tests that follow `test_an_idle_worker_is_not_used_after_an_edit_to_a_project_that_only_metadata_names`, in
+The last three of the four tests that follow `test_an_idle_worker_is_not_used_after_an_edit_to_a_project_that_only_metadata_names`, in
 `tests/api/test_fresh_code.py`.

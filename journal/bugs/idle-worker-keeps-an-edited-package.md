@@ -16,6 +16,8 @@ The digest follows a wheel's metadata, and a project's extras and build requirem
 Where the submitter cannot see everything that uv will read, as with a `setup.py`, a workspace or a path that only the
 nodes have, it gives the environment a digest that no worker has yet.
 
+A package that is named by a URL is treated in the same way.
+
 ## The cost
 
 With such requirements, each result of `.options(...)` starts workers of its own. They share the built environment. A

@@ -26,3 +26,6 @@ hold switches, package names and paths, are still on its command line.
 
 `test_a_build_gets_its_settings_and_no_command_line_shows_them` and
 `test_no_command_line_shows_the_name_of_a_function_or_an_actor`, in `tests/operations/test_local_strangers.py`.
+
+The package names and paths in uv's other options are still open to view, since only some of those options have a
+variable. `tests/known_issues/security/other_users_see_package_names_in_options.py` shows that, and is expected to fail.

@@ -1,10 +1,13 @@
 """A task runs the code and the packages that its job sent, and never what an earlier job or call left in a cache."""
 
+import functools
+import http.server
 import importlib.util
 import os
 import shutil
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -109,6 +112,22 @@ def test_an_idle_worker_is_not_used_after_an_edit_to_a_project_that_only_metadat
     for version in ("1.0", "2.0", "1.0"):
         wheels.source_project(tmp_path / "project", "weft", f"__version__ = '{version}'")
         assert treadle.get(reader().options(runtime_env=runtime_env).remote()) == version
+
+
+@pytest.mark.usefixtures("job")
+def test_an_idle_worker_is_not_used_after_an_edit_to_a_project_that_a_remote_wheel_names(tmp_path):
+    app = Path(app_that_needs_weft(tmp_path, "wheel"))
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=app.parent)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        pip = ["--no-index", f"app @ http://127.0.0.1:{server.server_port}/{app.name}"]
+        runtime_env = {"pip": pip, "env_vars": {"no_proxy": "127.0.0.1"}}
+        try:
+            for version in ("1.0", "2.0"):
+                wheels.source_project(tmp_path / "project", "weft", f"__version__ = '{version}'")
+                assert treadle.get(reader().options(runtime_env=runtime_env).remote()) == version
+        finally:
+            server.shutdown()
 
 
 def test_a_commit_is_installed_although_the_files_beside_it_are_as_they_were(shared_cluster, tmp_path):

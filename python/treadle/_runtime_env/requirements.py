@@ -11,6 +11,9 @@ _DEFAULT_TIMEOUT_SECONDS = 600
 # A project's requirements.txt is likely to list Treadle, but a worker can run only the Treadle that its node has.
 _TREADLE_ITSELF = re.compile(r"\s*treadle(?![\w./-])", re.IGNORECASE)
 
+# The metadata of a package that is named by a URL may name local projects. That of a package from an index may not.
+_REMOTE_PACKAGE = re.compile(r"\s*(-e\s*|[\w.-]+\s*(\[.*?\])?\s*@\s*)?(?!file:)[\w+]+://")
+
 
 class Requirements(NamedTuple):
     """The packages that a worker needs besides those of its node."""
@@ -49,7 +52,8 @@ class Requirements(NamedTuple):
         start = working_dir or os.getcwd()
         variables = {**os.environ, **env_vars, local_files.WORKING_DIR_VARIABLE: start}
         files = local_files.named_by(self.lines, self.options, variables, start)
-        if any(file.may_hide_files() for file in files):
+        statements = [*self.lines, *(line for file in files for line in file.statements())]
+        if any(file.may_hide_files() for file in files) or any(map(_REMOTE_PACKAGE.match, statements)):
             return self._replace(local_digest=os.urandom(16).hex())
         contents = [file.contents() for file in files if not (working_dir and file.path.is_relative_to(working_dir))]
         return self._replace(
