@@ -122,3 +122,24 @@ No job's CPU time grew beyond its allowance.
 The nodes were larger than in earlier soaks, and reached that size in six minutes. The difference was in mimalloc's heap,
 where the commonest text was from the job history's records. It was not measured how much of that heap was live. Memory
 fell as the jobs slowed, and such a fall could hide a leak of 4 MiB, so this run does not show that there is none.
+
+## What grows is the job history, and it stops
+
+This soak ran 7,097 jobs in 41 minutes on a crowded machine, with seed 1, on a build that counted its live allocations. It
+killed 79 workers and 39 nodes, and passed. Each figure is the least live heap in half a minute.
+
+| Minutes | 1 | 10 | 20 | 31 | 35 | 40 |
+|---|---|---|---|---|---|---|
+| The long-lived driver's node (MiB) | 2.0 | 4.0 | 4.8 | 5.7 | 5.7 | 5.7 |
+| The second node (MiB) | 2.0 | | 4.5 | 5.3 | 5.3 | 5.4 |
+
+The heap grew by 3.3 to 3.7 MiB until about the 2,000th driver had come, in the 31st minute, and was then level.
+The job history keeps 2,000 records. So this is the growth of 4 MiB that a soak of 35 minutes had seen: on a slow machine
+the history is still filling after the warm-up. The third node ended at 4.7 MiB, and was still rising slowly.
+
+The nodes' private memory was 24 to 41 MiB, far more than their live heaps. From 5 to 11 MiB was the buffer pool's warm
+pages. A walk over mimalloc's pages found most of the rest in nearly empty pages for blocks of 14 to 80 KiB. Those pages
+are 512 KiB each, and a thread keeps its own for each size, so there were up to eight for a size with a handful of blocks in
+use. That depends on the number of threads and sizes, and not on time: the three nodes took 36.8, 34.3 and 24.2 MiB in
+the second quarter, and 40.4, 34.6 and 24.4 MiB in the last. Trimming the main thread's heap every 2 s saved about a
+quarter of the heap's pages, and was not kept. Which change made the nodes larger than in the earlier soaks was not found.
