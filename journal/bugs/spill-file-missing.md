@@ -12,7 +12,8 @@ reading, and the run itself was not repeated.
 
 ## The fix
 
-The store deletes a file only when no load that is waiting or running names it.
+The store deletes a file only when no load that is waiting or running names it. That let a reader whose machine had
+vanished keep a freed file for good, as a storm of the simulator showed, so such a reader's waiting loads of freed files fail.
 
 ## The cost
 
@@ -20,4 +21,5 @@ A freed file stays on disk until the loads that were asked of it have ended.
 
 ## The test
 
-`a_file_is_not_deleted_until_the_loads_that_were_asked_of_it_have_ended` in the store's unit tests.
+`a_file_is_not_deleted_until_the_loads_that_were_asked_of_it_have_ended` and
+`a_load_that_waits_for_a_silent_reader_does_not_keep_a_freed_file` in the store's unit tests.

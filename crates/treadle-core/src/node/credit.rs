@@ -202,6 +202,21 @@ impl<T> ByteCredit<T> {
         items
     }
 
+    /// Withdraws the items that wait for silent readers and pass the test.
+    pub fn take_waiting_for_silent_readers(&mut self, test: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut items = Vec::new();
+        for pool in [&mut self.small, &mut self.large] {
+            for account in pool.accounts.values_mut().filter(|account| account.is_silent) {
+                let taken: VecDeque<_>;
+                (taken, account.waiting) = account.waiting.drain(..).partition(|(_, item)| test(item));
+                items.extend(taken.into_iter().map(|(_, item)| item));
+            }
+            pool.turns.retain(|consumer| !pool.accounts[consumer].waiting.is_empty());
+            pool.accounts.retain(|_, account| account.held > 0 || !account.waiting.is_empty());
+        }
+        items
+    }
+
     fn pool_for(&mut self, bytes: u64) -> &mut Pool<T> {
         if bytes <= SMALL_ITEM_BYTES { &mut self.small } else { &mut self.large }
     }

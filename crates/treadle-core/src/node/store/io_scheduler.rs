@@ -95,12 +95,7 @@ impl<P> IoScheduler<P> {
     /// them if the disk has stalled.
     pub fn start_granted_loads(&mut self, ctx: &mut Context) -> Vec<(P, Vec<IoResult>)> {
         if self.disk.are_reads_stalled(ctx.now()) {
-            let waiting = self.credit.take_waiting().into_iter();
-            let fail = |(job, purpose)| {
-                self.release_files(files_read_by(&job));
-                (purpose, transient_errors(result_count(&job)))
-            };
-            return waiting.map(fail).collect();
+            return self.credit.take_waiting().into_iter().map(|load| self.fail_unstarted(load)).collect();
         }
         let mut failed = Vec::new();
         while self.disk.reads_running() < IO_JOBS_AT_ONCE
@@ -108,13 +103,27 @@ impl<P> IoScheduler<P> {
         {
             if self.would_hang(&job) {
                 self.credit.release(grant);
-                self.release_files(files_read_by(&job));
-                failed.push((purpose, transient_errors(result_count(&job))));
+                failed.push(self.fail_unstarted((job, purpose)));
             } else {
                 self.run(ctx, job, purpose, Some(grant));
             }
         }
         failed
+    }
+
+    /// Fails and returns the loads of these files that wait for silent readers, which may never be granted credit.
+    pub fn fail_loads_for_silent_readers(&mut self, files: &[FileId]) -> Vec<(P, Vec<IoResult>)> {
+        let reads_one = |(job, _): &(IoJob, P)| files_read_by(job).iter().any(|file| files.contains(file));
+        self.credit
+            .take_waiting_for_silent_readers(reads_one)
+            .into_iter()
+            .map(|load| self.fail_unstarted(load))
+            .collect()
+    }
+
+    fn fail_unstarted(&mut self, (job, purpose): (IoJob, P)) -> (P, Vec<IoResult>) {
+        self.release_files(files_read_by(&job));
+        (purpose, transient_errors(result_count(&job)))
     }
 
     fn run(&mut self, ctx: &mut Context, job: IoJob, purpose: P, grant: Option<Grant>) {

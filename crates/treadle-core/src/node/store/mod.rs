@@ -404,9 +404,12 @@ impl Store {
         self.io.settle_credit(ctx);
     }
 
-    /// Keeps the readers that have fallen silent from using up the other readers' byte credit.
-    pub fn review_credit(&mut self, ctx: &Context, peers: &mut Peers) {
+    /// Keeps the readers that have fallen silent from using up the other readers' byte credit, and from keeping freed
+    /// files on the disk.
+    pub fn review_credit(&mut self, ctx: &mut Context, peers: &mut Peers) {
         self.io.review_credit(ctx, peers);
+        let failed = self.io.fail_loads_for_silent_readers(self.parts.unused_files());
+        failed.into_iter().for_each(|ended| self.on_io_ended(ctx, ended));
     }
 
     /// Returns how long ago the disk was last known to be readable, or zero if there is no sign of trouble.
@@ -428,7 +431,7 @@ impl Store {
     }
 
     fn on_io_ended(&mut self, ctx: &mut Context, (purpose, mut results): (IoPurpose, Vec<IoResult>)) {
-        self.is_dirty |= self.parts.has_unused_files();
+        self.is_dirty |= !self.parts.unused_files().is_empty();
         let mut only_result = || results.pop().expect("this kind of job gives one result");
         match purpose {
             IoPurpose::Spill(spill) => {

@@ -319,8 +319,8 @@ impl PartTable {
         }
     }
 
-    pub(super) fn has_unused_files(&self) -> bool {
-        !self.unused_files.is_empty()
+    pub(super) fn unused_files(&self) -> &[FileId] {
+        &self.unused_files
     }
 
     pub(super) fn take_unused_files(&mut self, may_delete: impl Fn(FileId) -> bool) -> Vec<FileId> {

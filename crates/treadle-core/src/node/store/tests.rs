@@ -7,7 +7,7 @@ use crate::node::cluster::Cluster;
 use crate::node::event::Caching;
 use crate::node::testing::{MIB, attempt, cluster_with, driver, effects, node, sent_to_owners, wait};
 use crate::protocol::ids::RecordId;
-use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_SUSPECT_AFTER};
+use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_SUSPECT_AFTER, GIVE_UP_AFTER, TICK};
 
 const BACKUP: Role = Role::Backup { read_here: 1..2 };
 
@@ -194,6 +194,25 @@ fn a_file_is_not_deleted_until_the_loads_that_were_asked_of_it_have_ended() {
     assert!(!deletes(&mut fixture));
     fixture.store.on_io_done(&mut fixture.ctx, id, vec![Ok(Bytes::new())]);
     assert!(fixture.store.needs_to_make_room() && deletes(&mut fixture));
+}
+
+#[test]
+fn a_load_that_waits_for_a_silent_reader_does_not_keep_a_freed_file() {
+    let (mut fixture, id) = Fixture::loading_from_disk();
+    let Fixture { ctx, cluster, store } = &mut fixture;
+    store.on_io_done(ctx, id, vec![Ok(Bytes::new())]);
+    let job = IoJob::Load(vec![store.parts().of(attempt(0))[0].extent(0..1)]);
+    store.load(ctx, Consumer::Reader(node(1).into()), job, LoadFor::Read(ReadLoad::Reply(node(1), RequestId(2))));
+    store.remove(attempt(0));
+    let end = ctx.now() + GIVE_UP_AFTER;
+    while ctx.now() < end {
+        store.review_credit(ctx, cluster.peers_mut());
+        wait(ctx, TICK);
+        cluster.run_failure_detector(ctx, |_| false);
+    }
+    store.make_room(ctx, cluster.peers());
+    store.check_invariants();
+    assert!(effects(ctx).iter().any(|effect| matches!(effect, Effect::Delete(_))));
 }
 
 #[test]
