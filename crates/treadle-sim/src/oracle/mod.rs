@@ -251,10 +251,6 @@ impl Oracle {
         self.lives[&node.into()].born
     }
 
-    pub fn started_by(&self, node: NodeId, time: Time) -> bool {
-        self.lives[&node.into()].born <= time
-    }
-
     pub fn driver_of(&self, process: OwnerId) -> Option<OwnerId> {
         self.lives[&process.into()].driver
     }

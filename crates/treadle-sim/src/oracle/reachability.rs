@@ -196,6 +196,13 @@ impl Oracle {
         })
     }
 
+    /// Whether news of a node could have reached a driver by this time.
+    pub fn could_hear_of(&self, driver: OwnerId, node: NodeId, time: Time) -> bool {
+        let born = self.born_at(node);
+        let is_connected = |moment| !self.disconnected(self.node_of(driver, moment).into(), node.into(), moment);
+        born == Time(0) || born <= time && self.moments(Period { from: born, until: time }).any(is_connected)
+    }
+
     /// Returns the node to which a process was last attached.
     pub(super) fn node_of(&self, process: OwnerId, time: Time) -> NodeId {
         let mut attachments = self.lives[&process.into()].attachments.iter();

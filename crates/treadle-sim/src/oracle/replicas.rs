@@ -299,7 +299,18 @@ impl Oracle {
     pub(super) fn allowed_destruction(&self, object: ObjectId, time: Time) -> Option<AllowedError> {
         let history = self.piece_history(object, time)?;
         let were_both_damaged = history.first_was_damaged_during_commit && history.second_was_damaged_during_commit;
-        history.destroyed?.or(were_both_damaged.then_some(AllowedError::DestroyedBeforeRepairWasDue))
+        // Whether a second node could be reached is decided when the commit ends, which may be long after the damage.
+        let last_holders = history.intact.iter().rfind(|(_, it)| !it.is_empty()).map_or(&[][..], |(_, it)| it);
+        let was_saved_alone = |at: Time| {
+            let is_alone = |holder: NodeId, time| self.nodes_within_reach(holder.into(), time).all(|it| it == holder);
+            matches!(last_holders[..], [Replica { node: holder, .. }] if self.moments(Period::leading_to(at)).any(|it| is_alone(holder, it)))
+        };
+        let has_no_second_node = || {
+            history.first_was_damaged_during_commit
+                && self.last_saved_at(object.record, time).is_some_and(was_saved_alone)
+        };
+        let destroyed = history.destroyed?.or(were_both_damaged.then_some(AllowedError::DestroyedBeforeRepairWasDue));
+        destroyed.or_else(|| has_no_second_node().then_some(AllowedError::NoSecondNode))
     }
 
     pub(super) fn was_ever_damaged(&self, object: ObjectId) -> bool {

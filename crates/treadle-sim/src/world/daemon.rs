@@ -273,7 +273,12 @@ impl World {
         if now < disk.stalled_until && Disk::is_touched_by(&job) {
             return self.event_queue.at(disk.stalled_until, SimEvent::DoIo(node, id, job));
         }
+        let finds_damage = disk.finds_damage(&job);
         let results = disk.perform(now, job);
+        // A store drops a damaged replica at once, so the oracle might otherwise never see why the replica has gone.
+        if finds_damage {
+            self.observe();
+        }
         self.tell(node, Event::IoDone { id, results });
     }
 

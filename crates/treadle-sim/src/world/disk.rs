@@ -1,6 +1,6 @@
 //! Simulates one node's spill folder, which can fill up, stall, return errors and corrupt its files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -21,6 +21,8 @@ pub struct Disk {
     /// Until this time every read and write gives an error, as when the process has no free descriptor.
     pub failing_until: Time,
     pub reads_failing_until: Time,
+    /// The damaged files that no I/O job has read yet.
+    unread_damage: BTreeSet<FileId>,
 }
 
 impl Disk {
@@ -83,6 +85,18 @@ impl Disk {
     /// Corrupts every file, because most files are never read again and one bad file would seldom be noticed.
     pub fn flip_bytes(&mut self, rng: &mut Rng) {
         self.files.values_mut().for_each(|data| flip_a_byte(data, rng));
+        self.unread_damage.extend(self.files.keys());
+    }
+
+    /// Returns whether this job is the first to read some damaged file.
+    pub fn finds_damage(&mut self, job: &IoJob) -> bool {
+        let extents: Vec<&Extent> = match job {
+            IoJob::Verify(replicas) => replicas.iter().map(|replica| &replica.extent).collect(),
+            IoJob::Spill { extents, .. } | IoJob::Load(extents) | IoJob::Pack(extents) => extents.iter().collect(),
+        };
+        let is_first =
+            |extent: &&Extent| matches!(extent, Extent::Disk { file, .. } if self.unread_damage.remove(file));
+        extents.into_iter().filter(is_first).count() > 0
     }
 }
 

@@ -55,7 +55,7 @@ impl World {
         let has_waiters = self.processes.values().any(|process| process.python.waiters().next().is_some());
         let is_busy =
             has_waiters || self.now() - self.oracle.last_activity < CLEARING_LIMIT || self.multi_step_faults > 0;
-        if is_busy && !self.injected_faults.is_empty() {
+        if has_waiters || is_busy && !self.injected_faults.is_empty() {
             self.observe();
             let drivers = self.processes.iter().filter(|(id, _)| id.is_driver());
             for (&id, driver) in drivers {

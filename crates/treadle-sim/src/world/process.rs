@@ -286,7 +286,9 @@ impl World {
     fn start_node_at_known_address(&mut self, driver: OwnerId) {
         let heard_at = self.processes[&driver].heard_at;
         let is_known = |site| {
-            self.oracle.nodes().any(|node| self.site_of(node.into()) == site && self.oracle.started_by(node, heard_at))
+            self.oracle
+                .nodes()
+                .any(|node| self.site_of(node.into()) == site && self.oracle.could_hear_of(driver, node, heard_at))
         };
         if !self.daemons.values().any(|daemon| is_known(daemon.site)) {
             self.oracle.outage(Outage::DriverOffline(driver), HEARTBEAT_INTERVAL * 3);

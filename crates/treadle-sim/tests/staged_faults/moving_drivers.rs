@@ -6,10 +6,10 @@ use treadle_core::protocol::failure::Failure;
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::Endpoint;
 use treadle_core::protocol::link_quality::LinkSample;
-use treadle_core::protocol::task::{Returns, Strategy, Template};
+use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
 use treadle_core::protocol::timing::{GIVE_UP_AFTER, PROMISED_LIMIT, TICK};
 
-use crate::cluster::{Cluster, LARGE, output, seconds};
+use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
 /// Lets only these machines' nodes reach each other, and returns the machine that the driver is at five seconds later.
 fn leave_connected(cluster: &mut Cluster, machines: &'static [u32]) -> u32 {
@@ -102,4 +102,50 @@ fn a_driver_that_stays_at_an_isolated_node_finds_an_unlisted_replica_there() {
     assert_eq!(cluster.get(driver, object), Ok(()));
     cluster.run_for(GIVE_UP_AFTER * 2);
     assert_eq!(cluster.get(driver, object), Ok(()));
+}
+
+#[test]
+fn a_move_does_not_restart_the_deadline_of_an_input_whose_holder_the_new_node_has_yet_to_watch() {
+    let mut cluster = Cluster::start(3);
+    let (driver, holder) = (cluster.driver, cluster.node_id(1));
+    let input = cluster.submit(driver, Template { second_copy: false, ..cluster.template(1, Returns::Fixed(1)) });
+    let worker = cluster.start_attempt(input);
+    cluster.finish(worker, input, Ending::Returned(output(input, 1, LARGE, &[])));
+    let (unfinished, _) = cluster.start_task(driver, 2);
+    cluster.kill_node(holder);
+    let (fault_at, inputs) = (cluster.now, [input.object(0), unfinished.object(0)]);
+    let task = cluster.submit_with_arguments(driver, cluster.template(0, Returns::Fixed(1)), &inputs, &[]);
+    let get = cluster.start_get(driver, task.object(0));
+    cluster.run_for(seconds(13));
+    // A new node knows nothing of the holder's silence.
+    cluster.start_node(3);
+    cluster.run_for(seconds(1));
+    cluster.move_driver(3);
+    cluster.run_for(TICK * 3);
+    cluster.prove_dead(holder);
+    assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
+    assert!(cluster.now - fault_at < PROMISED_LIMIT);
+}
+
+#[test]
+fn a_driver_whose_node_falls_silent_just_before_giving_up_on_an_actors_node_tells_its_waiters_in_time() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let constructor = Template { kind: Kind::Actor, retries: 0, ..cluster.template(0, Returns::Fixed(1)) };
+    let actor = cluster.submit(driver, constructor);
+    let worker = cluster.start_attempt(actor);
+    cluster.finish(worker, actor, Ending::Returned(output(actor, 1, SMALL, &[])));
+    let call = cluster.call(driver, actor);
+    let get = cluster.start_get(driver, call.object(0));
+    cluster.kill_node(worker.home);
+    let fault_at = cluster.now;
+    cluster.run_for(seconds(10));
+    // This node joins too late to have watched the actor's node.
+    cluster.start_node(3);
+    cluster.run_for(seconds(1));
+    cluster.move_driver(3);
+    cluster.run_for(seconds(7));
+    cluster.paused.insert(cluster.node_id(3).into());
+    assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
+    assert!(cluster.now - fault_at < PROMISED_LIMIT);
 }

@@ -14,7 +14,7 @@ use crate::protocol::frame::HealthReport;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{LATE_AFTER, LOSS_DEADLINE, SUSPECT_AFTER};
+use crate::protocol::timing::{LATE_AFTER, LOSS_DEADLINE, SMALL_READ_DEADLINE, SUSPECT_AFTER};
 use crate::{Map, Set};
 
 /// How long a driver's new node needs to find out afresh whether the driver's old node answers.
@@ -48,8 +48,8 @@ pub struct ClusterHealth {
     has_moved: bool,
     /// The endpoints that are not healthy, each with the time when it was last known to be good.
     unhealthy: Map<Endpoint, (Health, Time)>,
-    /// The node that a driver has just left, and the other nodes of that machine if the driver has left the machine.
-    /// Each stays suspect until it is heard from, or until the new node has had time to judge it.
+    /// The node that a driver has just left, and the other nodes of that machine if the driver has left the machine,
+    /// and the nodes that were unhealthy then. Each stays suspect until it is heard from, or until the new node has had time to judge it.
     just_left: Map<NodeId, Time>,
     /// The node that a driver has last left, and when, if that node was still answering the driver.
     left_answering: Option<(NodeId, Time)>,
@@ -197,6 +197,11 @@ impl ClusterHealth {
         self.unhealthy.is_empty() && self.own_node_health == Health::Healthy
     }
 
+    /// Whether the last report had a suspect whose waiters cannot wait any longer for the node to give up on it.
+    pub(super) fn is_verdict_overdue(&self, now: Time) -> bool {
+        self.unhealthy.values().any(|&(health, at)| health == Health::Suspect && now - at >= SMALL_READ_DEADLINE)
+    }
+
     pub(super) fn set_own_node_health(&mut self, now: Time, health: Health, silent_since: Option<Time>) {
         if health == Health::Healthy && self.own_node_health != Health::Healthy {
             self.end_blackout(now);
@@ -306,7 +311,10 @@ impl ClusterHealth {
         let has_left_the_machine = from.machine() != to.machine();
         let is_left =
             |&node: &NodeId| node != to && (node == from || has_left_the_machine && node.machine() == from.machine());
-        let left = self.members().map(|member| member.id).chain([from]).filter(is_left);
+        // The new node's first reports list nobody, and must not end the deadlines that are running.
+        let was_unhealthy = |&node: &NodeId| node != to && self.reported_health(node.into()) != Health::Healthy;
+        let nodes = self.members().map(|member| member.id).chain([from]);
+        let left = nodes.filter(|node| is_left(node) || was_unhealthy(node));
         self.just_left = left.map(|node| (node, now)).collect();
         // The old node's gossip said who was silent. The new node may never have heard that, and so would never refute it.
         for state in self.member_states.values_mut().filter(|state| state.status == MemberStatus::Silent) {

@@ -102,6 +102,10 @@ impl Link {
         !self.is_broken && self.silence(now) < SUSPECT_AT_THE_LATEST
     }
 
+    pub fn has_long_been_silent(&self, now: Time) -> bool {
+        self.silence(now) >= SUSPECT_AT_THE_LATEST
+    }
+
     pub fn is_broken(&self) -> bool {
         self.is_broken
     }

@@ -311,7 +311,8 @@ impl Session {
 
     /// Records the health of this process's own node. A driver whose node is not healthy looks for another.
     fn judge_link(&mut self, ctx: &mut Context) {
-        let health = self.link.health(ctx.now);
+        let cannot_wait = self.link.has_long_been_silent(ctx.now) && ctx.cluster.is_verdict_overdue(ctx.now);
+        let health = if cannot_wait { Health::GivenUp } else { self.link.health(ctx.now) };
         ctx.cluster.set_own_node_health(ctx.now, health, self.link.unanswered_since());
         let has_left = ctx.cluster.status(ctx.node().id) == Some(MemberStatus::Dead);
         match health {
