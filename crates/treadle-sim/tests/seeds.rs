@@ -44,6 +44,11 @@ fn the_first_seeds_with_slow_machines_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_a_rolling_restart_beside_a_slow_machine_keep_every_promise() {
+    assert_all_pass(7_500_000_000..7_500_000_030_u64);
+}
+
+#[test]
 fn the_first_seeds_with_uneven_machines_and_bad_disks_keep_every_promise() {
     assert_all_pass(8_000_000_000..8_000_000_150_u64);
 }

@@ -265,15 +265,7 @@ impl Oracle {
         let runs = self.tasks.values().flat_map(|task| task.runs.iter().map(move |run| (task, run)));
         let latest =
             runs.filter(|(_, run)| run.worker == worker).max_by_key(|(_, run)| (run.since, run.until.is_none()));
-        // A task that was sent to the worker's node, and never started, may have been on its way to this worker.
-        let was_given = |task: &Task| {
-            let is_unstarted = |sent: &Dispatch| task.runs.iter().all(|run| run.attempt != sent.attempt);
-            task.runs.iter().any(|run| run.worker == worker)
-                || task.attempts.iter().any(|sent| sent.node == worker.home && is_unstarted(sent))
-        };
-        let has_timeout = |task: &Task| task.template.timeout.is_some();
-        latest.is_some_and(|(task, _)| has_timeout(task))
-            || self.tasks.iter().any(|(&id, task)| was_given(task) && self.cancels_of(id).any(|cancel| cancel.force))
+        latest.is_some_and(|(task, _)| task.template.timeout.is_some())
     }
 
     fn has_created_records(&self, worker: OwnerId) -> bool {

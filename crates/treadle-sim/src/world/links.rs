@@ -123,8 +123,8 @@ impl World {
     }
 
     fn is_slow_link(&self, wire: Wire) -> bool {
-        let (Endpoint::Node(from), Endpoint::Node(to)) = (wire.from, wire.to) else { return false };
-        [from, to].iter().filter_map(|node| self.daemons.get(node)).any(|daemon| self.now() < daemon.slow_link_until)
+        let is_slow = |end| matches!(end, Endpoint::Node(node) if self.daemons.get(&node).is_some_and(|it| self.now() < it.slow_link_until));
+        (is_slow(wire.from) || is_slow(wire.to)) && self.site_of(wire.from) != self.site_of(wire.to)
     }
 
     /// Delivers the first frame on a wire. If a fault blocks the wire, this tries again later, or breaks the link once
