@@ -261,3 +261,18 @@ fn a_put_that_waits_for_a_stalled_disk_goes_to_a_full_one_that_has_found_room() 
     cluster.node_with_full_disk = None;
     assert_eq!(cluster.get(driver, object), Ok(()));
 }
+
+#[test]
+fn a_recalled_task_does_not_go_back_to_a_node_whose_results_wait_for_a_stalled_disk() {
+    let mut cluster = Cluster::with_stores_of(2, LARGE as u64 / 2);
+    let (driver, stalled) = (cluster.driver, cluster.node_id(1));
+    let parent =
+        cluster.submit(driver, Template { resources: Default::default(), ..cluster.template(1, Returns::Fixed(1)) });
+    let caller = cluster.start_attempt(parent);
+    cluster.node_with_stalled_disk = Some(stalled);
+    let (first, worker) = cluster.start_task(driver, 1);
+    cluster.finish(worker, first, Ending::Returned(output(first, 1, LARGE, &[])));
+    let task =
+        cluster.submit(caller, Template { strategy: Strategy::Default, ..cluster.template(1, Returns::Fixed(1)) });
+    assert_ne!(cluster.start_attempt(task).home, stalled);
+}

@@ -3,6 +3,7 @@
 use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Ending, Status};
 use treadle_core::protocol::failure::{Interruption, Loss};
+use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::link_quality::StallNotice;
 use treadle_core::protocol::message::{Message, OwnerToOwner};
 use treadle_core::protocol::task::{Kind, Returns, Template};
@@ -114,5 +115,26 @@ fn a_worker_that_hears_a_records_creator_ignores_the_drivers_word_that_the_creat
     // This is what the driver says during a partition, and what arrives as the partition heals.
     let lost = OwnerToOwner::Lost { record: object.record, cause: Loss::OwnerSilent };
     cluster.forge_first_message(driver, reader, Message::OwnerToOwner(lost));
+    assert_eq!(cluster.get(reader, object), Ok(()));
+}
+
+#[test]
+fn a_new_reader_asks_the_driver_although_its_node_has_long_had_a_message_for_the_silent_creator() {
+    let mut cluster = Cluster::start(4);
+    let driver = cluster.driver;
+    let (parent, creator) = cluster.start_task(driver, 1);
+    let (reading, first_reader) = cluster.start_task(driver, 2);
+    let [object, other] = [(); 2].map(|()| cluster.put(creator, LARGE));
+    cluster.run_for(seconds(1));
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[object, other])));
+    cluster.kill_node(creator.home);
+    // The reader's node sends the creator a subscription, but is not asked to watch the creator.
+    let is_watch_request = |frame: &Frame| matches!(frame, Frame::WatchRequest { .. });
+    cluster.loses = Box::new(move |from, _, frame| from == first_reader.into() && is_watch_request(frame));
+    cluster.start_get(first_reader, other);
+    cluster.run_for(seconds(1));
+    cluster.kill_worker(first_reader);
+    cluster.run_for(seconds(22));
+    let reader = cluster.start_attempt(reading);
     assert_eq!(cluster.get(reader, object), Ok(()));
 }

@@ -91,11 +91,11 @@ impl Backpressure {
     }
 
     /// Checks some of the busy resources, and leaves the rest for a moment later.
-    pub fn signal_available(&mut self, ctx: &mut Context, has_room: impl Fn(OwnerId, &Resources) -> bool) {
+    pub fn signal_available(&mut self, ctx: &mut Context, has_room: impl Fn(&Context, OwnerId, &Resources) -> bool) {
         for _ in 0..self.unchecked.min(CHECKS_AT_ONCE) {
             let key = self.check_order.pop_front().expect("no more are unchecked than there are");
             self.unchecked -= 1;
-            if has_room(key.0, &key.1) {
+            if has_room(ctx, key.0, &key.1) {
                 self.signalled_busy.remove(&key);
                 ctx.send_to_owner(key.0, NodeToOwner::ResourcesAvailable(key.1));
             } else {

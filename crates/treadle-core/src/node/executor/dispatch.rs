@@ -47,8 +47,8 @@ impl Executor {
 
     fn signal_available(&mut self, ctx: &mut Context) {
         let job_of = |owner| self.clients.get(&owner).and_then(Client::job);
-        self.backpressure.signal_available(ctx, |owner, resources| {
-            job_of(owner).is_none_or(|job| self.scheduler.could_start_at_once(job, resources))
+        self.backpressure.signal_available(ctx, |ctx, owner, resources| {
+            job_of(owner).is_none_or(|job| self.scheduler.could_start_at_once(ctx, job, resources))
         });
     }
 

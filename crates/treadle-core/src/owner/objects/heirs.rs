@@ -61,7 +61,7 @@ impl Objects {
             HeirStatus::Known => {
                 (record.is_pending() || self.unavailable.contains(id)).then(|| self.current_owner(ctx, id))
             }
-            heir if heir.is_awaited(ctx.health(id.owner)) => Some(ctx.driver_id()),
+            heir if heir.is_awaited(ctx.health_for_waiters(id.owner)) => Some(ctx.driver_id()),
             _ => Some(id.owner),
         }
     }

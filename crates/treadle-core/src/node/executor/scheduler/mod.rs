@@ -333,8 +333,10 @@ impl Scheduler {
 
     /// Returns whether a new task of the job would find a free slot and no queue. That is also true if the job has
     /// ended.
-    pub fn could_start_at_once(&self, job: JobId, resources: &Resources) -> bool {
-        self.jobs.get(&job).is_none_or(|job| self.slots.fits(resources) && job.queue(resources).is_none())
+    pub fn could_start_at_once(&self, ctx: &Context, job: JobId, resources: &Resources) -> bool {
+        self.jobs.get(&job).is_none_or(|job| {
+            self.slots.fits(resources) && job.queue(resources).is_none() && !has_too_much_uncommitted(ctx, job)
+        })
     }
 
     pub fn only_job_with_queued_tasks(&self) -> Option<JobId> {
