@@ -19,7 +19,7 @@ For everything else, a remote driver tells a lossy link from a slow one by its k
 forwarder too (`owner/session/packet_loss.rs`). A link is lossy if it loses one segment in six, has no queue, and is slow.
 
 - Once the link has been lossy for 20 s, a get of any size fails when it is 28 s old. Its read goes on, and the same get takes
-  the read over when it is tried again.
+  the read over when it is tried again. A put of that age stays in the driver's memory, and counts as saved.
 - While the link is lossy, the node times echoes that wait behind the driver's other messages. It gives up on the driver when
   an echo takes 15 s, which gives a transient error to those who wait for the driver, and to the driver's own waiters. Such
   a driver is not listed as silent, so its job never expires.

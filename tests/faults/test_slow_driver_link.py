@@ -41,9 +41,10 @@ except treadle.exceptions.OwnerDiedError:
     say("told while the transfer went on:", transfer.is_alive())
 os._exit(0)
 """
+RUN_A_TASK = "assert treadle.get(treadle.remote(lambda: 7).remote(), timeout=30) == 7"
 TRANSFERS = {
-    "get": ("treadle.get(large)", "assert treadle.get(treadle.remote(lambda: 7).remote(), timeout=30) == 7"),
-    "put": ("treadle.wait([treadle.put(os.urandom(100_000_000))])", ""),
+    "get": ("treadle.get(large)", RUN_A_TASK),
+    "put": ("treadle.wait([treadle.put(os.urandom(100_000_000))])", RUN_A_TASK),
 }
 
 
@@ -123,9 +124,10 @@ import os, time
 treadle.init({address!r})
 value = os.urandom(8 << 20)
 say("ready")
-input()
-treadle.wait([treadle.put(value)], timeout=60, fetch_local=False)
-say(time.monotonic())
+while True:
+    input()
+    treadle.wait([treadle.put(value)], timeout=35, fetch_local=False)
+    say(time.monotonic())
 """
 
 
@@ -137,10 +139,11 @@ def test_puts_are_at_full_speed_again_soon_after_their_slow_link_has_recovered()
         program = WRITER.format(address=node.address)
         writers = [stack.enter_context(driver(program, fleet.remote_environment())) for _ in range(12)]
         assert [writer.hear() for writer in writers] == ["ready"] * 12
-        fleet.network.throttle(node.host, mbit_s=4)
-        for writer in writers:
-            writer.resume()
-        time.sleep(12)
-        fleet.network.unthrottle(node.host)
-        recovered_at = time.monotonic()
-        assert max(float(writer.hear()) for writer in writers) - recovered_at <= 5
+        for _ in range(3):
+            fleet.network.throttle(node.host, mbit_s=4)
+            for writer in writers:
+                writer.resume()
+            time.sleep(12)
+            fleet.network.unthrottle(node.host)
+            recovered_at = time.monotonic()
+            assert max(float(writer.hear()) for writer in writers) - recovered_at <= 5

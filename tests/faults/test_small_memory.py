@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +14,7 @@ from faultkit import Fleet
 from support import MIB, eventually
 from support.control_groups import MemoryGroups
 from support.needs import need
+from support.processes import driver
 from treadle.exceptions import OutOfDiskError, OutOfMemoryError
 
 pytestmark = [pytest.mark.treadle_only("starts Treadle's own nodes"), pytest.mark.disruptive]
@@ -255,3 +257,68 @@ def test_a_small_node_relays_a_value_that_is_larger_than_its_memory():
             assert treadle.get(total.options(resources={"reader": 1}).remote(large), timeout=60) == 7
             assert relay.is_running()
             assert relay.metrics()["relayed_bytes_total"] >= 700 * MIB
+
+
+MOVING_DRIVER = """
+import numpy, treadle
+
+treadle.init(address={address!r})
+stored = treadle.remote(resources=dict(large=1), copies=1)(lambda: numpy.ones(700 << 20, numpy.uint8)).remote()
+treadle.wait([stored], fetch_local=False)
+say("ready")
+input()
+try:
+    {transfer}
+except treadle.exceptions.RayError:
+    pass
+say("ended")
+input()
+say(treadle.get(treadle.remote(resources=dict(large=1))(lambda: 7).remote()))
+"""
+TRANSFERS = {"get": "treadle.get(stored)", "put": "treadle.wait([treadle.put(numpy.ones(700 << 20, numpy.uint8))])"}
+
+
+@pytest.mark.parametrize("transfer", TRANSFERS.values(), ids=TRANSFERS)
+def test_a_huge_transfer_does_not_follow_a_driver_that_moves_to_a_small_node(transfer):
+    need(networked=True)
+    with MemoryGroups() as groups, Fleet(networked=True, object_store_memory="2GiB") as fleet:
+        [large], laptop = fleet.start(1, resources="large=1"), fleet.network.add_host()
+        with groups.new(LIMIT):
+            [small] = fleet.start(1, object_store_memory="100MiB")
+        program = MOVING_DRIVER.format(address=large.address, transfer=transfer)
+        with laptop.entered(), driver(program, fleet.remote_environment()) as moving:
+            assert moving.hear() == "ready"
+            fleet.network.throttle(laptop, mbit_s=40)
+            moving.resume()
+            eventually(lambda: bytes_carried(moving.process.pid) > 5 * MIB, within_s=60)
+            fleet.network.cut([laptop], [large.host])
+            fleet.network.unthrottle(laptop)
+            assert moving.hear() == "ended"
+            moving.resume()
+            assert moving.hear() == "7"
+            time.sleep(5)  # The old transfer would arrive meanwhile.
+            assert small.is_running()
+
+
+def bytes_carried(pid):
+    fields = next(line for line in Path(f"/proc/{pid}/net/dev").read_text().splitlines() if "eth0" in line).split()
+    return int(fields[1]) + int(fields[9])
+
+
+HUGE_FUNCTION = """
+import os, treadle
+
+treadle.init(address={address!r})
+captured = os.urandom(1 << 20) * 700
+say(treadle.get(treadle.remote(resources=dict(large=1))(lambda: len(captured) >> 20).remote(), timeout=90))
+"""
+
+
+def test_a_small_node_passes_on_a_function_that_is_larger_than_its_memory():
+    with MemoryGroups() as groups, Fleet() as fleet:
+        with groups.new(LIMIT):
+            [small] = fleet.start(1)
+        fleet.start(1, resources="large=1")
+        with driver(HUGE_FUNCTION.format(address=small.address), fleet.remote_environment()) as client:
+            assert client.hear() == "700"
+            assert small.is_running()

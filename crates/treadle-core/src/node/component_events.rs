@@ -113,9 +113,15 @@ impl Node {
             ClusterEvent::DemandChanged { demand, had_demand } => sharing.on_demand_changed(ctx, &demand, had_demand),
             ClusterEvent::ProcessAttached(owner) => {
                 router.on_process_attached(owner);
+                if owner.is_driver() {
+                    reader.on_driver_moved(ctx, owner);
+                }
                 executor.on_worker_attached(ctx, owner);
             }
-            ClusterEvent::DriverMovedAway(driver) => router.on_driver_moved_away(driver),
+            ClusterEvent::DriverMovedAway(driver) => {
+                router.on_driver_moved_away(driver);
+                reader.on_driver_moved(ctx, driver);
+            }
             ClusterEvent::ProcessHealthChanged(owner, health) => executor.on_worker_health(ctx, owner, health),
             ClusterEvent::HealthChanged => {
                 replicator.review_pushes(ctx, cluster.peers_mut(), store);

@@ -223,6 +223,8 @@ impl Node {
                 executor.job_of(owner).into_iter().for_each(|job| replicator.set_stripe_row(job, row.clone()));
             }
 
+            // This read was sent before its driver moved, and has been repeated at the new node.
+            OwnerToNode::Read { .. } if owner.is_driver() && !cluster.peers().processes().is_hosted(owner) => {}
             OwnerToNode::Read { id, sources, input_indices, verify } => {
                 reader.read(ctx, cluster.peers(), store, (owner, id), &sources.into(), &input_indices, verify);
             }

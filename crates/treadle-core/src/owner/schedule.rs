@@ -296,6 +296,7 @@ impl Owner {
             Periodic::Retransmission => session.tick_transport(ctx),
             Periodic::RegistrationDeferral => objects.tick_registration_deferral(ctx, || reads.oldest_read()),
             Periodic::Link => {
+                objects.keep_puts_if_out_of_touch(ctx);
                 if objects.has_large_upload() {
                     session.excuse_lag(ctx);
                 }

@@ -10,8 +10,9 @@ use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::{Health, Isolation};
 use crate::protocol::message::Message;
+use crate::protocol::portion::Portion;
 use crate::protocol::time::Time;
-use crate::protocol::wire::{Blob, Blobs};
+use crate::protocol::wire::Blob;
 
 /// The size of a test of whether a link or a path carries large transfers. It is many packets even with jumbo frames.
 pub(crate) const TEST_TRANSFER_BYTES: usize = 128 << 10;
@@ -143,10 +144,7 @@ pub struct Fragment {
     /// The sender numbers the frames that it cuts, and the fragments within each frame.
     pub serial: u64,
     pub index: u64,
-    /// The first fragment has the lengths of the encoding's head and of each of its attachments.
-    pub lengths: Vec<u64>,
-    /// The next bytes. No slice lies in two attachments.
-    pub bytes: Blobs,
+    pub portion: Portion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,7 +188,7 @@ impl SourceRoutedBody {
     pub(crate) fn weight(&self) -> usize {
         match self {
             Self::Frame(frame) => frame.weight(),
-            Self::Fragment(fragment) => fragment.bytes.bytes(),
+            Self::Fragment(fragment) => fragment.portion.bytes(),
             _ => 0,
         }
     }

@@ -12,6 +12,7 @@ pub mod message;
 pub mod outcome;
 pub mod output_tail;
 pub mod piece;
+pub mod portion;
 pub mod progress;
 pub mod replica_locations;
 pub mod report;

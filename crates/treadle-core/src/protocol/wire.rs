@@ -26,6 +26,8 @@ pub trait Buffer: DerefMut<Target = [u8]> + fmt::Debug + Send + Sync {
 /// Returns a buffer of exactly this length, or `None` if there is no memory for it.
 pub type Allocator = fn(usize) -> Option<Box<dyn Buffer>>;
 
+pub(crate) const ON_THE_HEAP: Allocator = |len| Some(Box::new(vec![0; len]));
+
 impl Buffer for Vec<u8> {
     fn freeze(self: Box<Self>) -> Bytes {
         (*self).into()

@@ -13,8 +13,10 @@ use std::time::Duration;
 use crate::protocol::frame::{Lane, Packet, PacketFlags};
 use crate::protocol::ids::Endpoint;
 use crate::protocol::message::Message;
+use crate::protocol::portion::{Joined, LARGEST_WHOLE_BYTES, PartialValue, Portion};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{HEARTBEAT_INTERVAL, LONGEST_PROBE_BACKOFF};
+use crate::protocol::wire::ON_THE_HEAP;
 
 /// The flow-control window. No new packet is sent while this many bytes are unacknowledged.
 const WINDOW_BYTES: usize = 16 << 20;
@@ -26,8 +28,8 @@ const ACKNOWLEDGE_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Channel {
-    /// The messages that have not been put in a packet yet, each with its weight.
-    waiting: VecDeque<(Message, usize)>,
+    /// The messages that have not been put in a packet yet, each with its weight. A withdrawn one leaves its weight.
+    waiting: VecDeque<(Option<Message>, usize)>,
     waiting_bytes: usize,
     /// The total weight of every message that has ever been queued.
     sent_bytes: u64,
@@ -54,6 +56,8 @@ pub(crate) struct Channel {
     bytes_to_acknowledge: usize,
     /// The sequence number of the missing packet that this end has already asked for.
     gap_reported: Option<u64>,
+    /// The large message whose portions are arriving.
+    partial: Option<Box<PartialValue>>,
     /// The flags for the next packet.
     flags: PacketFlags,
     acknowledge_due: bool,
@@ -78,9 +82,17 @@ struct InFlight {
 
 impl Channel {
     pub fn send(&mut self, message: Message, weight: usize) {
+        // The window then bounds what the sender's node holds of the message.
+        if weight > LARGEST_WHOLE_BYTES && message.is_forwarded_unreserved() {
+            for portion in Portion::cut(&message).into_iter().map(Message::Portion) {
+                let weight = portion.weight();
+                self.send(portion, weight);
+            }
+            return;
+        }
         self.waiting_bytes += weight;
         self.sent_bytes += weight as u64;
-        self.waiting.push_back((message, weight));
+        self.waiting.push_back((Some(message), weight));
     }
 
     pub fn probe(&mut self, now: Time) {
@@ -103,9 +115,10 @@ impl Channel {
         self.flags.probe = true;
     }
 
-    /// Removes obsolete messages from the packets that may have to be sent again. The packets keep their sequence numbers
-    /// and their weights.
+    /// Removes obsolete messages from the queue, and from the packets that may have to be sent again. The packets keep their
+    /// sequence numbers and their weights.
     pub fn withdraw(&mut self, is_obsolete: impl Fn(&Message) -> bool) {
+        self.waiting.iter_mut().for_each(|(message, _)| _ = message.take_if(|message| is_obsolete(message)));
         for packet in self.in_flight.iter_mut().filter(|packet| packet.messages.iter().any(&is_obsolete)) {
             Arc::make_mut(&mut packet.messages).retain(|message| !is_obsolete(message));
         }
@@ -140,7 +153,7 @@ impl Channel {
 
     pub fn undelivered_messages(&self) -> impl Iterator<Item = &Message> {
         let in_flight = self.in_flight.iter().flat_map(|packet| packet.messages.iter());
-        in_flight.chain(self.waiting.iter().map(|(message, _)| message))
+        in_flight.chain(self.waiting.iter().filter_map(|(message, _)| message.as_ref()))
     }
 
     pub fn needs_ticks(&self) -> bool {
@@ -194,9 +207,24 @@ impl Channel {
             if packet.sequence == self.received {
                 self.received += 1;
                 delivery.messages = Arc::unwrap_or_clone(messages);
+                if delivery.messages.iter().any(|message| matches!(message, Message::Portion(_))) {
+                    delivery.messages = delivery.messages.into_iter().filter_map(|it| self.join(it)).collect();
+                }
             }
         }
         delivery
+    }
+
+    /// Returns the message to deliver, which for a portion is the message that it completes.
+    fn join(&mut self, message: Message) -> Option<Message> {
+        let Message::Portion(portion) = message else { return Some(message) };
+        match self.partial.take().unwrap_or_default().add(portion, ON_THE_HEAP)? {
+            Joined::Whole(message) => Some(message),
+            Joined::Partly(partial) => {
+                self.partial = Some(partial.into());
+                None
+            }
+        }
     }
 
     pub fn flush(&mut self, now: Time, (from, to, lane): (Endpoint, Endpoint, Lane), out: &mut Vec<Packet>) {
@@ -243,7 +271,7 @@ impl Channel {
         while bytes < PACKET_BYTES
             && let Some((message, weight)) = self.waiting.pop_front()
         {
-            messages.push(message);
+            messages.extend(message);
             bytes += weight;
         }
         if self.in_flight.is_empty() {

@@ -70,6 +70,16 @@ impl Transport {
             message if weight >= BULK_FROM_BYTES && message.may_be_overtaken() => Lane::Bulk,
             _ => Lane::Main,
         };
+        self.send_on(to, lane, message, weight);
+    }
+
+    /// Queues a message that means the same whatever it overtakes, and whatever overtakes it.
+    pub fn send_in_bulk(&mut self, to: Endpoint, message: Message) {
+        let weight = message.weight();
+        self.send_on(to, Lane::Bulk, message, weight);
+    }
+
+    fn send_on(&mut self, to: Endpoint, lane: Lane, message: Message, weight: usize) {
         self.messages_sent += 1;
         if let Some(channel) = self.channel(to, lane) {
             channel.send(message, weight);
@@ -140,14 +150,16 @@ impl Transport {
         !self.needing_ticks.is_empty()
     }
 
-    /// Whether the main lane to this peer has room in its window. A sender of optional or bulky messages should wait
-    /// until it has.
-    /// Stops the retransmission of the messages on the main lane that `is_obsolete` picks. The peer may still receive such
-    /// a message from an earlier transmission, but never twice or out of order.
+    /// Stops the transmission of the messages that `is_obsolete` picks. The peer may still receive such a message from an
+    /// earlier transmission, but never twice or out of order.
     pub fn withdraw(&mut self, peer: Endpoint, is_obsolete: impl Fn(&Message) -> bool) {
-        self.channels.entry((peer, Lane::Main)).and_modify(|channel| channel.withdraw(is_obsolete));
+        for lane in [Lane::Main, Lane::Bulk] {
+            self.channels.entry((peer, lane)).and_modify(|channel| channel.withdraw(&is_obsolete));
+        }
     }
 
+    /// Whether the main lane to this peer has room in its window. A sender of optional or bulky messages should wait
+    /// until it has.
     pub fn has_credit(&self, to: Endpoint) -> bool {
         self.channels.get(&(to, Lane::Main)).is_none_or(Channel::has_credit)
     }

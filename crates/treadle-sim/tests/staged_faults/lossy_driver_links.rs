@@ -89,3 +89,14 @@ fn a_workers_read_from_a_driver_on_a_lossy_link_fails_in_time_and_the_job_outliv
     trickle(&mut cluster, &get, 0, seconds(5));
     assert_eq!(cluster.get(worker, object), Ok(()));
 }
+
+#[test]
+fn a_put_waits_for_a_slow_link_but_stays_in_the_driver_when_a_lossy_one_has_held_it_up() {
+    let mut cluster = cluster_with_remote_driver();
+    let driver = cluster.driver;
+    cluster.loses = Box::new(move |from, _, frame| from == driver.into() && frame.lane() == Lane::Bulk);
+    let object = cluster.put(driver, HUGE);
+    let get = cluster.start_get(driver, object);
+    assert!(trickle(&mut cluster, &get, 0, 3 * PROMISED_LIMIT).is_none());
+    assert!(matches!(trickle(&mut cluster, &get, 1, PROMISED_LIMIT), Some(Answer::Pieces(..))));
+}

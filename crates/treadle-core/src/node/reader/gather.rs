@@ -159,6 +159,11 @@ impl Gathers {
         self.may_have_resumed |= self.open.remove(&Purpose::Task(attempt_id)).is_some();
     }
 
+    pub fn abandon_reads_of(&mut self, process: OwnerId) {
+        self.open.retain(|&purpose, _| !matches!(purpose, Purpose::Get(reader, _) if reader == process));
+        self.may_have_resumed = true;
+    }
+
     pub fn set_recipient(&mut self, attempt_id: AttemptId, worker: Option<OwnerId>) {
         self.open.entry(Purpose::Task(attempt_id)).and_modify(|gather| gather.recipient = worker);
         self.may_have_resumed = true;

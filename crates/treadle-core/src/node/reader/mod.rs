@@ -45,7 +45,7 @@ use crate::node::event::{Extent, IoResult};
 use crate::node::store::{LoadFor, ReadLoad, Store};
 use crate::protocol::ids::{AttemptId, InputListId, NodeId, ObjectId, OwnerId};
 use crate::protocol::member::Member;
-use crate::protocol::message::{FetchOptions, FetchStatus, InputIndices, Redirect, RequestId, Sources};
+use crate::protocol::message::{FetchOptions, FetchStatus, InputIndices, Message, Redirect, RequestId, Sources};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::time::Time;
@@ -104,6 +104,13 @@ impl Reader {
 
     pub fn abandon_inputs(&mut self, attempt_id: AttemptId) {
         self.gathers.abandon(attempt_id);
+    }
+
+    /// A driver that has made a new link repeats its reads. The old answers must not follow it, because its new node has
+    /// reserved no memory for them, and they would hold up the new ones.
+    pub fn on_driver_moved(&mut self, ctx: &mut Context, driver: OwnerId) {
+        self.gathers.abandon_reads_of(driver);
+        ctx.transport.withdraw(driver.into(), Message::answers_read);
     }
 
     pub fn set_input_recipient(&mut self, attempt_id: AttemptId, worker: Option<OwnerId>) {

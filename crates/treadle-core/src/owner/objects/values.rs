@@ -70,7 +70,7 @@ impl Objects {
 
     /// With no node to take them in time, the values that were on their way to the store stay in memory, and count as saved.
     pub fn keep_puts_if_out_of_touch(&mut self, ctx: &mut Context) {
-        if !ctx.is_out_of_touch() {
+        if !ctx.is_out_of_touch() && !self.puts.is_overdue(ctx) {
             return;
         }
         for (id, piece) in self.puts.take_unstored() {

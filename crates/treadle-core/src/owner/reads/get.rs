@@ -16,7 +16,7 @@ use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, LOSS_DEADLINE, SMALL_READ_DEADLINE};
+use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, SMALL_READ_DEADLINE};
 use crate::protocol::wire::Blobs;
 
 /// A read within both of these limits takes a few seconds at most on any link that works.
@@ -128,9 +128,7 @@ impl Get {
 
     /// Returns the object to report as lost, if the get is reading over a link that has long been lossy, and is overdue.
     fn check_read_under_loss(&self, ctx: &Context) -> Option<ObjectId> {
-        ctx.cluster().link_lossy_for().filter(|&duration| duration >= LOSS_DEADLINE)?;
-        let (object, _) = self.first_being_read()?;
-        (ctx.now() - self.began_at >= SMALL_READ_DEADLINE).then_some(object)
+        ctx.is_overdue_under_loss(self.began_at).then(|| self.being_read().next())?
     }
 
     fn is_reading_more_than(&self, objects: &Objects, bytes: u64) -> bool {

@@ -218,7 +218,7 @@ impl ClusterHealth {
     }
 
     /// For how long packet loss has nearly stopped a remote driver's link, if it is doing so now.
-    pub fn link_lossy_for(&self) -> Option<Duration> {
+    pub(super) fn link_lossy_for(&self) -> Option<Duration> {
         self.link_lossy_for
     }
 

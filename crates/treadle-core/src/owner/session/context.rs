@@ -15,11 +15,10 @@ use crate::Set;
 use crate::owner::types::{Answer, Effect};
 use crate::protocol::ids::{AttemptId, Endpoint, JobId, NodeId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::{Health, Member, MemberStatus};
-use crate::protocol::message::{Inheritance, OwnerToNode, OwnerToOwner, RequestId};
+use crate::protocol::message::{Inheritance, Message, OwnerToNode, OwnerToOwner, RequestId};
 use crate::protocol::task::Job;
 use crate::protocol::time::{RunningClock, Time};
-use crate::protocol::timing::FORGET_AFTER;
-use crate::protocol::timing::LOSS_DEADLINE;
+use crate::protocol::timing::{FORGET_AFTER, LOSS_DEADLINE, SMALL_READ_DEADLINE};
 
 #[derive(Debug)]
 pub struct Context {
@@ -143,6 +142,12 @@ impl Context {
 impl Context {
     pub fn send_to_node(&mut self, node: NodeId, message: OwnerToNode) {
         self.outbox.send_to_node(node, message);
+    }
+
+    /// Sends a large value that the node has invited, so that no other message waits behind it.
+    pub fn upload_to_own_node(&mut self, message: OwnerToNode) {
+        let node = self.node().id;
+        self.outbox.transport_mut().send_in_bulk(node.into(), Message::OwnerToNode(message));
     }
 
     pub fn send_to_own_node(&mut self, message: OwnerToNode) {
@@ -312,6 +317,11 @@ impl Context {
     /// Whether no news can reach this process in time, so that its waiters cannot be left to wait for any.
     pub fn is_out_of_touch(&self) -> bool {
         self.has_no_node() || self.cluster.lag() == Lag::Unexplained
+    }
+
+    /// Whether a transfer that began at this time must be waited for no longer, because this driver's link has long been lossy.
+    pub fn is_overdue_under_loss(&self, began_at: Time) -> bool {
+        self.cluster.link_lossy_for() >= Some(LOSS_DEADLINE) && self.now - began_at >= SMALL_READ_DEADLINE
     }
 
     /// Whether a node should be given tasks and replicas.

@@ -261,8 +261,12 @@ impl Session {
     pub fn on_reattached(&mut self, ctx: &mut Context, node: Arc<Member>) {
         self.link = Link::default();
         self.failover.on_attached();
+        // Every put is offered again. The new node has reserved no memory for the values that were meant for the old one.
+        let (old_node, is_put) =
+            (ctx.node().id.into(), |it: &Message| matches!(it, Message::OwnerToNode(OwnerToNode::Put { .. })));
         ctx.cluster.on_moved(ctx.now, node);
         let transport = ctx.outbox.transport_mut();
+        transport.withdraw(old_node, is_put);
         ctx.cluster.nodes_just_left().for_each(|node| transport.probe(ctx.now, node.into()));
         transport.resend(|_| true);
         ctx.is_subscribed_to_membership = false;

@@ -35,6 +35,7 @@ pub use self::work::{
     ActorCall, ActorState, AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NestedRefs, OutputBody,
     ReadMiss, RefsByPiece, TaskOutput, TaskSpec,
 };
+use crate::protocol::portion::Portion;
 
 /// The most entries in one message's list, so that no message takes long to handle.
 pub const LIST_LIMIT: usize = 4096;
@@ -48,6 +49,8 @@ pub enum Message {
     NodeToOwner(NodeToOwner),
     NodeToNode(NodeToNode),
     OwnerToOwner(OwnerToOwner),
+    /// A part of a large message. Only channels see it.
+    Portion(Portion),
 }
 
 /// Matches an answer to its request. Each endpoint numbers its own requests.
@@ -105,6 +108,7 @@ impl Message {
             Self::OwnerToOwner(OwnerToOwner::LookForActors(questions)) => questions.len() * ENTRY,
             Self::OwnerToOwner(OwnerToOwner::Printed(printed)) => printed.bytes(),
             Self::NodeToOwner(NodeToOwner::History(_, page)) => page.runs.len() * ENTRY,
+            Self::Portion(portion) => portion.bytes(),
             _ => 0,
         };
         4 * ENTRY + payload
@@ -118,6 +122,11 @@ impl Message {
             self,
             Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs { .. } | RepairStatus { .. } | JobHistory(_))
         )
+    }
+
+    /// Whether a process sends this message, which may have any size, through a node that has no memory reserved for it.
+    pub(crate) fn is_forwarded_unreserved(&self) -> bool {
+        matches!(self, Self::OwnerToNode(OwnerToNode::DefineFunction(..) | OwnerToNode::Fetched { .. }))
     }
 
     /// Whether this message has pieces that a process is reading.

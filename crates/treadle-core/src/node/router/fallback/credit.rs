@@ -13,12 +13,13 @@ use std::collections::VecDeque;
 use crate::Map;
 use crate::protocol::frame::{Credit, Lane, SourceRoutedBody as Body};
 use crate::protocol::ids::NodeId;
+use crate::protocol::portion::LARGEST_WHOLE_BYTES;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{HEARTBEAT_INTERVAL, TICK, UNACKNOWLEDGED_LIMIT};
 
 pub(super) const RELAY_LIMIT_BYTES: u64 = 32 << 20;
-/// A flow asks for no more than this at a time. A larger frame must be cut into fragments.
-pub(super) const GRANT_BYTES: u64 = 4 << 20;
+/// A flow asks for no more than this at a time.
+const GRANT_BYTES: u64 = LARGEST_WHOLE_BYTES as u64;
 /// A flow may always have this much under way, so that small messages do not wait for a round trip.
 const UNRESERVED_BYTES: u64 = 64 << 10;
 /// What a frame is charged on top of its messages.

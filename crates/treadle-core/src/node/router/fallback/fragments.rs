@@ -1,48 +1,19 @@
 //! Cuts a large frame into fragments at the first node of a fallback path, and joins them at the last.
 //!
-//! A relay takes in a whole frame before it passes that on, and only the two ends have reserved memory for a value. So no
-//! frame on a path may be large. Cutting copies nothing, and joining needs the memory of one value.
-//!
 //! A frame that has lost a fragment is dropped whole, and its channel sends it again.
-
-use std::collections::VecDeque;
-
-use bytes::Bytes;
 
 use crate::Map;
 use crate::protocol::frame::{Fragment, Lane, RoutedFrame};
 use crate::protocol::ids::NodeId;
+use crate::protocol::portion::{Joined, PartialValue, Portion};
 use crate::protocol::time::Time;
 use crate::protocol::timing::KEEP_ROUTE_FOR;
-use crate::protocol::wire::{self, Allocator, Blobs, Buffer};
-
-/// This is below the size for shared memory, so that a relay makes no file for a fragment.
-const FRAGMENT_BYTES: usize = 512 << 10;
+use crate::protocol::wire::{Allocator, ON_THE_HEAP};
 
 /// Returns the fragments of a frame, in order. `serial` must be higher than that of any earlier frame of this node.
 pub(super) fn cut(frame: &RoutedFrame, serial: u64) -> Vec<Fragment> {
-    let wire::Encoded { head, attachments, .. } = wire::encode(frame);
-    let mut fragments = Vec::new();
-    let buffers = [[Bytes::from(head)].into()].into_iter().chain(attachments);
-    let mut room = 0;
-    let mut lengths = Vec::new();
-    for slices in buffers {
-        lengths.push(slices.iter().map(|slice| slice.len() as u64).sum());
-        for mut slice in slices {
-            while !slice.is_empty() {
-                if room == 0 {
-                    let (lane, index) = (frame.lane(), fragments.len() as u64);
-                    fragments.push(Fragment { lane, serial, index, lengths: Vec::new(), bytes: Blobs::default() });
-                    room = FRAGMENT_BYTES;
-                }
-                let portion = slice.split_to(room.min(slice.len()));
-                room -= portion.len();
-                fragments.last_mut().expect("there is one with room").bytes.0.push(portion);
-            }
-        }
-    }
-    fragments[0].lengths = lengths;
-    fragments
+    let fragment = |(index, portion)| Fragment { lane: frame.lane(), serial, index, portion };
+    (0..).zip(Portion::cut(frame)).map(fragment).collect()
 }
 
 /// The frames that have partly arrived, at most one for each sender and lane.
@@ -57,15 +28,12 @@ struct PartialFrame {
     serial: u64,
     next_index: u64,
     grown_at: Time,
-    /// The lengths of the buffers that are not complete, beginning with the one that is being filled.
-    lengths: VecDeque<u64>,
-    filling: Option<(Box<dyn Buffer>, usize)>,
-    complete: Vec<Bytes>,
+    value: PartialValue,
 }
 
 impl Default for Reassembly {
     fn default() -> Self {
-        Self { allocator: |len| Some(Box::new(vec![0; len])), partial: Map::default() }
+        Self { allocator: ON_THE_HEAP, partial: Map::default() }
     }
 }
 
@@ -76,27 +44,24 @@ impl Reassembly {
 
     /// Returns the frame that this fragment completes, if it completes one.
     pub fn add(&mut self, now: Time, sender: NodeId, fragment: Fragment) -> Option<RoutedFrame> {
-        let Fragment { lane, serial, index, lengths, bytes } = fragment;
+        let Fragment { lane, serial, index, portion } = fragment;
         // Fragments that took an old path may arrive among those of a later frame.
         if self.partial.get(&(sender, lane)).is_some_and(|frame| frame.serial > serial) {
             return None;
         }
-        let first = || {
-            let (filling, complete) = Default::default();
-            PartialFrame { serial, next_index: 0, grown_at: now, lengths: lengths.into(), filling, complete }
-        };
-        let mut frame = self.partial.remove(&(sender, lane)).filter(|it| it.serial == serial).unwrap_or_else(first);
-        if frame.next_index != index {
+        let so_far = self.partial.remove(&(sender, lane)).filter(|frame| frame.serial == serial);
+        let (next_index, value) = so_far.map(|frame| (frame.next_index, frame.value)).unwrap_or_default();
+        if next_index != index {
             return None;
         }
-        (frame.next_index, frame.grown_at) = (index + 1, now);
-        bytes.0.iter().try_for_each(|slice| frame.append(slice, self.allocator))?;
-        if !frame.lengths.is_empty() {
-            self.partial.insert((sender, lane), frame);
-            return None;
+        match value.add(portion, self.allocator)? {
+            Joined::Whole(frame) => Some(frame),
+            Joined::Partly(value) => {
+                self.partial
+                    .insert((sender, lane), PartialFrame { serial, next_index: index + 1, grown_at: now, value });
+                None
+            }
         }
-        let mut buffers = frame.complete.into_iter();
-        wire::decode(&buffers.next()?, buffers.collect()).ok()
     }
 
     /// Call this when the preferred path to a node is back, because the node will send its frames again over that path.
@@ -114,23 +79,6 @@ impl Reassembly {
     }
 }
 
-impl PartialFrame {
-    /// Returns `None` if there is no memory for the bytes, or if they do not fit the frame's lengths.
-    fn append(&mut self, slice: &[u8], allocator: Allocator) -> Option<()> {
-        let length = usize::try_from(*self.lengths.front()?).ok()?;
-        let (mut buffer, start) = self.filling.take().or_else(|| Some((allocator(length)?, 0)))?;
-        let end = start + slice.len();
-        buffer.get_mut(start..end)?.copy_from_slice(slice);
-        if end < length {
-            self.filling = Some((buffer, end));
-        } else {
-            self.lengths.pop_front();
-            self.complete.push(buffer.freeze());
-        }
-        Some(())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -138,6 +86,8 @@ mod tests {
     use super::*;
     use crate::protocol::frame::Packet;
     use crate::protocol::message::{FetchStatus, Message, NodeToNode, RequestId};
+    use crate::protocol::portion::PORTION_BYTES;
+    use crate::protocol::wire::{self, Blobs};
 
     fn sender() -> NodeId {
         NodeId::from_bits(1)
@@ -145,8 +95,7 @@ mod tests {
 
     fn frame() -> RoutedFrame {
         let piece = |len: usize| (0..len).map(|at| (at % 251) as u8).collect();
-        let pieces =
-            Blobs([0, 5, 3 * FRAGMENT_BYTES + 1, 9000, FRAGMENT_BYTES, 2 * FRAGMENT_BYTES, 7].map(piece).into());
+        let pieces = Blobs([0, 5, 3 * PORTION_BYTES + 1, 9000, PORTION_BYTES, 2 * PORTION_BYTES, 7].map(piece).into());
         let message = Message::NodeToNode(NodeToNode::Fetched { id: RequestId(0), pieces, status: FetchStatus::Whole });
         let (from, to, messages) = (sender().into(), sender().into(), Some(Arc::new(vec![message])));
         let flags = Default::default();

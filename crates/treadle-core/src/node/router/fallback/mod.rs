@@ -26,7 +26,7 @@ mod tests;
 
 use std::mem;
 
-use self::credit::{Flow, GRANT_BYTES, RelayCredit, SendWindow};
+use self::credit::{Flow, RelayCredit, SendWindow};
 use self::fragments::Reassembly;
 use self::search::{Search, Step};
 use crate::node::cluster::Relays;
@@ -34,6 +34,7 @@ use crate::protocol::frame::{
     CheckPurpose, Lane, PathCheck, Probe, RoutedFrame, SourceRouted, SourceRoutedBody as Body, full_size_padding,
 };
 use crate::protocol::ids::NodeId;
+use crate::protocol::portion::LARGEST_WHOLE_BYTES;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{HEARTBEAT_INTERVAL, KEEP_SUGGESTION_FOR, PATH_ANSWERS_WITHIN, WATCH_FOR};
 use crate::protocol::wire::Allocator;
@@ -151,7 +152,7 @@ impl FallbackPaths {
     pub fn send(&mut self, now: Time, node: NodeId, frame: RoutedFrame) {
         let lane = frame.lane();
         let Some(window) = self.in_use.get_mut(&node).map(|path| &mut path.windows[lane as usize]) else { return };
-        if frame.weight() as u64 <= GRANT_BYTES {
+        if frame.weight() <= LARGEST_WHOLE_BYTES {
             window.push(Body::Frame(frame));
         } else {
             self.frames_cut += 1;

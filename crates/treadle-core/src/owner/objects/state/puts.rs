@@ -13,6 +13,7 @@ use crate::owner::session::Context;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, RecordId};
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::segment::Segment;
+use crate::protocol::time::Time;
 use crate::protocol::timing::BYTES_WITHIN_DEADLINE;
 
 const SMALL_PUT_BYTES: usize = 64 << 10;
@@ -44,6 +45,7 @@ struct LargePut {
     attempt: Attempt,
     piece: Bytes,
     second_copy: bool,
+    made_at: Time,
 }
 
 fn may_keep_in_memory(table: &ObjectTable, piece_bytes: usize) -> bool {
@@ -58,6 +60,11 @@ impl Puts {
     /// Whether so much is on its way to the node that a slow link may need longer for it than a waiter's deadline.
     pub fn has_large_upload(&self) -> bool {
         !self.is_idle() && self.peak_bytes > BYTES_WITHIN_DEADLINE
+    }
+
+    /// Whether a lossy link has held up some value for as long as anybody may be left to wait for it.
+    pub fn is_overdue(&self, ctx: &Context) -> bool {
+        self.storing.values().any(|put| ctx.is_overdue_under_loss(put.made_at))
     }
 
     /// The attempt under which this record's value is on its way to the store.
@@ -117,7 +124,7 @@ impl Puts {
         } else {
             table[id].set_wants_one_replica(!second_copy);
             ctx.subscribe_to_membership();
-            self.store(ctx, id, LargePut { attempt: Attempt::default(), piece, second_copy });
+            self.store(ctx, id, LargePut { attempt: Attempt::default(), piece, second_copy, made_at: ctx.now() });
         }
     }
 
@@ -146,7 +153,8 @@ impl Puts {
     pub fn send(&self, ctx: &mut Context, attempt_id: AttemptId) {
         if let Some(put) = self.storing.get(&attempt_id.record).filter(|put| put.attempt == attempt_id.attempt) {
             let segment = Segment::single(put.piece.clone());
-            ctx.send_to_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: put.second_copy });
+            let put = OwnerToNode::Put { attempt_id, segment, second_copy: put.second_copy };
+            if ctx.is_remote { ctx.upload_to_own_node(put) } else { ctx.send_to_own_node(put) }
         }
     }
 
