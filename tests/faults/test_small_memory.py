@@ -318,7 +318,7 @@ def test_a_small_node_passes_on_a_function_that_is_larger_than_its_memory():
     with MemoryGroups() as groups, Fleet() as fleet:
         with groups.new(LIMIT):
             [small] = fleet.start(1)
-        fleet.start(1, resources="large=1")
+        fleet.start(1, resources="large=1", object_store_memory="2GiB")
         with driver(HUGE_FUNCTION.format(address=small.address), fleet.remote_environment()) as client:
             assert client.hear() == "700"
             assert small.is_running()
