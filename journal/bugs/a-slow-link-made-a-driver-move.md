@@ -18,12 +18,13 @@ There were three causes.
 
 ## The fix
 
-The kernel may hold 256 KiB. The driver samples its socket, and segments that arrive behind a gap count as signs of life
+The kernel may hold what the path carries in 2 s, up to 256 KiB (`treadle-net/src/link/progress.rs`).
+The driver samples its socket, and segments that arrive behind a gap count as signs of life
 (`owner/session/mod.rs`). The dial's limit applies to each of the node's answers (`treadle-net/src/bridge.rs`).
 
 ## The cost
 
-News can wait 2 s behind a large value at 1 Mbit/s. A remote driver's bridge thread wakes four times a second.
+News can wait 2 s longer behind a large value. A remote driver's bridge thread wakes four times a second.
 
 ## The test
 

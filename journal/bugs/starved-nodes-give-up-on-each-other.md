@@ -20,6 +20,11 @@ The limit cannot be stretched for a starved node. To that node, a peer whose mes
 arrive looks the same as a peer whose TCP is dropped, and the waiters of that peer must be told within 30 s. Making a
 round trip cheaper would move the threshold, and was not tried.
 
+A heartbeat now counts as a round trip while [a transfer makes progress](a-node-behind-a-slow-link-was-given-up-on.md), and
+that did not cure this case. On a busy machine the six nodes that were not starved gave up on the starved ones too, and
+handshakes between starved nodes outlasted their 10 s. Such a node answers nobody for 15 s, which no observer can tell from
+a pause, and a paused node must be given up on.
+
 ## The cost
 
 Waiters may get an error that is not final, and a task on such a node may spend a retry. Nothing is deleted.

@@ -48,7 +48,7 @@ pub(crate) fn open(
         match dial(&address, &key, &hello, timeout).await {
             Ok((stream, welcome)) => {
                 let socket = stream.get_ref().0.as_fd();
-                socket::limit_unsent(socket);
+                socket::limit_unsent(socket, FRAGMENT_BYTES);
                 // The task ends with this thread's runtime.
                 let _sampling = socket.try_clone_to_owned().map(|socket| tokio::spawn(sample(socket, sampled)));
                 let _ = report.send(Ok(welcome));
@@ -83,9 +83,9 @@ async fn dial(
     Ok((stream, welcome))
 }
 
-/// Sampling also makes the kernel measure the path again, after the path has been slow.
+/// Sampling also tunes the socket to the path.
 async fn sample(socket: OwnedFd, sampled: mpsc::SyncSender<DriverLinkSample>) {
-    let mut meter = DriverLinkMeter::default();
+    let mut meter = DriverLinkMeter::new();
     while let Some(sample) = meter.sample(socket.as_fd(), LINK_SAMPLE_PERIOD) {
         let _ = sampled.try_send(sample);
         tokio::time::sleep(LINK_SAMPLE_PERIOD).await;

@@ -17,9 +17,6 @@ use treadle_core::protocol::timing::{CONNECT_LIMIT, LONGEST_RETRANSMISSION_TIMEO
 use crate::error::{Error, Result};
 
 const BUFFER_BYTES: usize = 4 << 20;
-/// This takes two seconds at 1 Mbit/s. With much less the kernel runs dry between two writes. BBR then takes the sender for
-/// the bottleneck, never learns that a link is slow, and overflows its queue for as long as the transfer lasts.
-const MOST_UNSENT_BYTES: libc::c_int = 256 << 10;
 const BACKLOG: u32 = 4096;
 
 /// Setting a TCP buffer's size turns off the kernel's own tuning, so it is done only where the whole size is granted.
@@ -54,10 +51,10 @@ fn limit_retransmission_backoff(socket: &TcpSocket) {
     };
 }
 
-/// Keeps the kernel from queueing much behind the bytes that it has sent, so that the sender can still put a short frame
+/// Keeps the kernel from queueing more than this behind the bytes that it has sent, so that the sender can still put a short frame
 /// first. The bytes in flight are not limited.
-pub(crate) fn limit_unsent(socket: impl AsFd) {
-    let (descriptor, limit) = (socket.as_fd().as_raw_fd(), MOST_UNSENT_BYTES);
+pub(crate) fn limit_unsent(socket: impl AsFd, bytes: usize) {
+    let (descriptor, limit) = (socket.as_fd().as_raw_fd(), bytes as libc::c_int);
     let length = size_of_val(&limit) as libc::socklen_t;
     // SAFETY: the kernel reads `length` bytes, which is the one integer that this option takes.
     unsafe {

@@ -25,7 +25,7 @@ pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;
 use crate::error::Result;
-use crate::framing::{FrameReader, FrameWriter, Received};
+use crate::framing::{FRAGMENT_BYTES, FrameReader, FrameWriter, Received};
 use crate::memory::Buffer;
 use crate::socket;
 
@@ -84,7 +84,7 @@ impl Link {
     /// Makes the lanes take turns, if this link crosses a network. This is for a link that carries both lanes.
     pub fn interleave_lanes(&mut self) {
         if let LinkSocket::Tls(tls) = &self.socket_kind {
-            socket::limit_unsent(&tls.socket);
+            socket::limit_unsent(&tls.socket, FRAGMENT_BYTES);
             self.writer.interleave_lanes();
         }
     }

@@ -9,9 +9,18 @@ use std::time::Duration;
 use rustix::net::sockopt;
 use treadle_core::protocol::link_quality::{DriverLinkSample, LinkSample, Segments};
 
+use crate::framing::FRAGMENT_BYTES;
+use crate::socket;
+
 /// A path is measured again once it has had data waiting for this long, and has lost none. A link that has recovered
 /// must be back at full speed well within the five seconds that are promised.
 const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// On a link whose lanes take turns, the kernel may hold what the path carries in this time, within the limits below. With
+/// more, short frames wait too long. With much less, the kernel runs dry between two writes. BBR then takes the sender for
+/// the bottleneck, never learns that the path is slow, and overflows its queue for as long as the transfer lasts.
+const UNSENT_FOR: Duration = Duration::from_secs(2);
+const MOST_UNSENT_BYTES: usize = 256 << 10;
 
 /// The counters of one socket as they were at its last sample.
 #[derive(Debug, Default)]
@@ -22,9 +31,18 @@ pub struct ProgressMeter {
     busy_micros: u64,
     /// For how long every sample has found data unsent, although the path lost nothing and the receiver had room.
     held_back_for: Duration,
+    /// The bytes that have reached the far end, including those that wait there behind a gap.
+    arrived_bytes: u64,
+    /// On a link whose lanes take turns, roughly the bytes that have arrived in the last [`UNSENT_FOR`].
+    recent_bytes: Option<f64>,
 }
 
 impl ProgressMeter {
+    /// Returns a meter that also fits the kernel's queue to the path, for a link whose lanes take turns.
+    pub fn for_interleaved_lanes() -> Self {
+        Self { recent_bytes: Some(0.0), ..Self::default() }
+    }
+
     /// Describes what has happened on the socket since the last call, which is taken to have lasted for `period`.
     /// Returns `None` if the socket is not TCP, or the kernel does not keep these counters.
     pub fn sample(&mut self, socket: BorrowedFd<'_>, period: Duration) -> Option<LinkSample> {
@@ -36,8 +54,18 @@ impl ProgressMeter {
             retransmitted_segments: info.tcpi_total_retrans,
             busy_micros: info.tcpi_busy_time.saturating_sub(info.tcpi_rwnd_limited),
             held_back_for: Duration::ZERO,
+            arrived_bytes: self
+                .arrived_bytes
+                .max(info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss)),
+            recent_bytes: self.recent_bytes,
         };
         let before = mem::replace(self, now);
+        let has_backlog = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
+        if let Some(recent) = &mut self.recent_bytes {
+            let kept = *recent * (1.0 - period.div_duration_f64(UNSENT_FOR));
+            *recent = if has_backlog { kept + (self.arrived_bytes - before.arrived_bytes) as f64 } else { 0.0 };
+            socket::limit_unsent(socket, (*recent as usize).clamp(FRAGMENT_BYTES, MOST_UNSENT_BYTES));
+        }
         // A receiver that is paused or behind closes its window, and the kernel's timers then say nothing of the path.
         let reports_window = length > offset_of!(libc::tcp_info, tcpi_snd_wnd);
         let is_window_open =
@@ -63,7 +91,7 @@ impl ProgressMeter {
             // A packet that this machine's own firewall drops is never in flight, so it is the probe timer that sends
             // the packet again.
             is_timing_out: info.tcpi_retransmits > 0 || info.tcpi_probes > 0,
-            has_backlog: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+            has_backlog,
         })
     }
 }
@@ -79,6 +107,10 @@ pub(crate) struct DriverLinkMeter {
 }
 
 impl DriverLinkMeter {
+    pub fn new() -> Self {
+        Self { sending: ProgressMeter::for_interleaved_lanes(), ..Self::default() }
+    }
+
     /// Works like [`ProgressMeter::sample`]. The counters that an older kernel lacks stay at zero.
     pub fn sample(&mut self, socket: BorrowedFd<'_>, period: Duration) -> Option<DriverLinkSample> {
         let (sending, (info, _)) = (self.sending.sample(socket, period)?, tcp_info(socket)?);

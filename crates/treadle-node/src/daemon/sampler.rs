@@ -2,7 +2,7 @@
 //!
 //! A link is sampled only while it has data to deliver. The core is given bad samples, and all samples while a test
 //! transfer is under way. Otherwise it hears only of a long transfer's progress. A driver's link is sampled only so that
-//! its meter can make the kernel measure the path again.
+//! its meter can tune the socket to the path.
 
 use std::os::fd::AsFd;
 use std::pin::Pin;
@@ -27,7 +27,8 @@ pub struct LinkSampler {
 
 impl LinkSampler {
     pub fn new(peer: Option<(NodeId, Lane)>) -> Self {
-        let (meter, timer) = (ProgressMeter::default(), Box::pin(sleep(LINK_SAMPLE_PERIOD)));
+        let meter = if peer.is_some() { ProgressMeter::default() } else { ProgressMeter::for_interleaved_lanes() };
+        let timer = Box::pin(sleep(LINK_SAMPLE_PERIOD));
         Self { peer, meter, timer, is_running: false, is_under_test: false }
     }
 
