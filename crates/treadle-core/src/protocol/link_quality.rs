@@ -94,8 +94,8 @@ pub struct DriverLinkSample {
     pub sent: Segments,
     pub received: Segments,
     pub shortest_round_trip: Duration,
-    /// Segments that were sent have arrived, and wait at the far end for one that was lost.
-    pub has_delivered_past_a_gap: bool,
+    /// Segments that were sent have arrived, while later ones are unsent or wait at the far end for one that was lost.
+    pub is_working_off_a_backlog: bool,
 }
 
 /// The TCP segments of one direction of a link.

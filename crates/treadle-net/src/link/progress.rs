@@ -134,7 +134,7 @@ impl DriverLinkMeter {
                 },
             },
             shortest_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
-            has_delivered_past_a_gap: has_delivered && info.tcpi_sacked > 0,
+            is_working_off_a_backlog: has_delivered && (info.tcpi_sacked > 0 || info.tcpi_notsent_bytes > 0),
         })
     }
 }

@@ -201,7 +201,7 @@ impl Session {
         if sample.received.after_a_loss > 0 {
             self.on_sign_of_life(ctx, true);
             self.acknowledge_bytes(ctx, false);
-        } else if sample.has_delivered_past_a_gap {
+        } else if sample.is_working_off_a_backlog {
             // The kernel of a node that is paused takes in bytes too.
             self.on_sign_of_life(ctx, false);
         }
