@@ -22,6 +22,10 @@ The kernel may hold what the path carries in 2 s, up to 256 KiB (`treadle-net/sr
 The driver samples its socket, and segments that arrive behind a gap count as signs of life
 (`owner/session/mod.rs`). The dial's limit applies to each of the node's answers (`treadle-net/src/bridge.rs`).
 
+One case is still open. At 0.3 Mbit/s, with a queue of 3.5 s, TCP can hold back every byte for longer than the driver may wait
+for news, so the driver still moves, or gives an error that is not final. A proxy that buffers 15 s of data has the same
+effect. The cure would be a window of Treadle's own, which keeps such queues short.
+
 ## The cost
 
 News can wait 2 s longer behind a large value. A remote driver's bridge thread wakes four times a second.
@@ -31,3 +35,4 @@ News can wait 2 s longer behind a large value. A remote driver's bridge thread w
 `test_a_large_read_at_one_megabit_ends_and_fails_no_other_waiter` in `tests/faults/test_slow_driver_link.py`, and
 `a_node_that_is_far_away_is_reached_although_the_whole_handshake_takes_longer_than_the_timeout` in
 `crates/treadle-net/tests/links.rs`.
+`tests/known_issues/promise/link_with_a_queue_of_seconds_gives_errors.py` shows the open case.

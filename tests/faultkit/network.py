@@ -157,7 +157,7 @@ class Network:
     def plug_in(self, host: Host) -> None:
         self._router.run("nft -f -", f"delete element ip faults unplugged {{ {host.ip} }}")
 
-    def throttle(self, host: Host, mbit_s: int) -> None:
+    def throttle(self, host: Host, mbit_s: float) -> None:
         """Slows what this host sends, and what it is sent."""
         bucket = f"root tbf rate {mbit_s}mbit burst 128kb latency 100ms"
         host.run(f"tc qdisc replace dev eth0 {bucket}")
