@@ -1,6 +1,7 @@
 //! Measures a TCP link's progress from the kernel's own counters (`TCP_INFO`), which costs the data path nothing.
 //!
-//! It also makes the kernel measure a path again, when the kernel holds back data for a path that it remembers as slow.
+//! It also tunes the socket: it keeps a link open while bytes arrive, and makes the kernel measure a path again when the
+//! kernel holds back data for a path that it remembers as slow.
 
 use std::mem::{self, offset_of};
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use rustix::net::sockopt;
 use treadle_core::protocol::link_quality::{DriverLinkSample, LinkSample, Segments};
+use treadle_core::protocol::timing::UNACKNOWLEDGED_LIMIT;
 
 use crate::framing::FRAGMENT_BYTES;
 use crate::socket;
@@ -22,6 +24,14 @@ const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const UNSENT_FOR: Duration = Duration::from_secs(2);
 const MOST_UNSENT_BYTES: usize = 256 << 10;
 
+/// The kernel closes a link whose recovery from losses has lasted for `UNACKNOWLEDGED_LIMIT`, even if bytes arrive throughout,
+/// as they do behind a queue that stays full. So a link that makes progress has this limit instead.
+const LIMIT_DURING_PROGRESS: Duration = Duration::from_secs(600);
+
+/// The retransmission timer is capped, so behind a long queue it expires before any answer could have come. It counts only
+/// when nothing has arrived for this many round trips.
+const STALLED_AFTER_ROUND_TRIPS: u32 = 4;
+
 /// The counters of one socket as they were at its last sample.
 #[derive(Debug, Default)]
 pub struct ProgressMeter {
@@ -35,6 +45,10 @@ pub struct ProgressMeter {
     arrived_bytes: u64,
     /// On a link whose lanes take turns, roughly the bytes that have arrived in the last [`UNSENT_FOR`].
     recent_bytes: Option<f64>,
+    /// For how long there has been a backlog of which no byte has arrived.
+    stalled_for: Duration,
+    /// Whether the link has [`LIMIT_DURING_PROGRESS`].
+    is_progressing: bool,
 }
 
 impl ProgressMeter {
@@ -58,9 +72,22 @@ impl ProgressMeter {
                 .arrived_bytes
                 .max(info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss)),
             recent_bytes: self.recent_bytes,
+            stalled_for: Duration::ZERO,
+            is_progressing: false,
         };
         let before = mem::replace(self, now);
         let has_backlog = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
+        let has_progressed = self.arrived_bytes > before.arrived_bytes;
+        if has_backlog && !has_progressed {
+            self.stalled_for = before.stalled_for + period;
+        }
+        self.is_progressing = has_backlog
+            && (has_progressed || before.is_progressing)
+            && self.stalled_for + period < UNACKNOWLEDGED_LIMIT;
+        if self.is_progressing != before.is_progressing {
+            let limit = if self.is_progressing { LIMIT_DURING_PROGRESS } else { UNACKNOWLEDGED_LIMIT };
+            let _ = sockopt::set_tcp_user_timeout(socket, limit.as_millis() as u32);
+        }
         if let Some(recent) = &mut self.recent_bytes {
             let kept = *recent * (1.0 - period.div_duration_f64(UNSENT_FOR));
             *recent = if has_backlog { kept + (self.arrived_bytes - before.arrived_bytes) as f64 } else { 0.0 };
@@ -90,7 +117,8 @@ impl ProgressMeter {
             queueing: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
             // A packet that this machine's own firewall drops is never in flight, so it is the probe timer that sends
             // the packet again.
-            is_timing_out: info.tcpi_retransmits > 0 || info.tcpi_probes > 0,
+            is_timing_out: (info.tcpi_retransmits > 0 || info.tcpi_probes > 0)
+                && self.stalled_for + period >= Duration::from_micros(info.tcpi_rtt.into()) * STALLED_AFTER_ROUND_TRIPS,
             has_backlog,
         })
     }
@@ -173,6 +201,23 @@ mod tests {
     use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 
     use super::*;
+
+    #[test]
+    fn a_link_is_closed_for_a_lack_of_progress_and_not_for_a_long_recovery() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let _receiver = listener.accept().unwrap();
+        sender.set_nonblocking(true).unwrap();
+        while sender.write(&[0; 1 << 16]).is_ok() {}
+
+        let mut meter = ProgressMeter::default();
+        let mut limit_after = |period| {
+            meter.sample(sender.as_fd(), period).unwrap();
+            Duration::from_millis(sockopt::tcp_user_timeout(&sender).unwrap().into())
+        };
+        assert_eq!(limit_after(LINK_SAMPLE_PERIOD), LIMIT_DURING_PROGRESS);
+        assert!((0..1000).any(|_| limit_after(UNACKNOWLEDGED_LIMIT / 4) == UNACKNOWLEDGED_LIMIT));
+    }
 
     #[test]
     fn a_receiver_that_stops_reading_does_not_make_its_link_bad() {
