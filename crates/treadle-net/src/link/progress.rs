@@ -97,12 +97,15 @@ impl ProgressMeter {
         let reports_window = length > offset_of!(libc::tcp_info, tcpi_snd_wnd);
         let is_window_open =
             if reports_window { info.tcpi_snd_wnd >= info.tcpi_snd_mss } else { info.tcpi_unacked > 0 };
-        if info.tcpi_notsent_bytes > 0 && is_window_open && self.retransmitted_segments == before.retransmitted_segments
-        {
+        let is_path_empty = info.tcpi_unacked + info.tcpi_retrans <= info.tcpi_sacked + info.tcpi_lost;
+        // Segments that were lost before the path recovered are sent again at the old rate too, and then arrive at once.
+        let has_lost_nothing =
+            self.retransmitted_segments == before.retransmitted_segments || (has_progressed && is_path_empty);
+        if info.tcpi_notsent_bytes > 0 && is_window_open && has_lost_nothing {
             self.held_back_for = before.held_back_for + period;
         }
         // With nothing in flight, it is only the kernel's idea of the path that keeps the data waiting.
-        if self.held_back_for >= MEASURE_AGAIN_AFTER && info.tcpi_unacked == 0 {
+        if self.held_back_for >= MEASURE_AGAIN_AFTER && is_path_empty {
             self.held_back_for = Duration::ZERO;
             restart_bbr(socket);
         }
