@@ -13,7 +13,7 @@ and keeps to the rate that it had for 48 round trips. `ss` showed megabytes unse
 
 ## The fix
 
-When a link has had data unsent for a second, has lost nothing and has nothing in flight, the node makes BBR start afresh
+When a link has had data unsent for a second, has lost nothing new and has nothing in flight, the node makes BBR start afresh
 (`treadle-net/src/link/progress.rs`). It does so for its links to nodes and to drivers, and a remote driver does the
 same for what it sends. Other algorithms are left alone.
 

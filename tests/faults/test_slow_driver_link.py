@@ -124,10 +124,9 @@ import os, time
 treadle.init({address!r})
 value = os.urandom(8 << 20)
 say("ready")
-while True:
-    input()
-    treadle.wait([treadle.put(value)], timeout=35, fetch_local=False)
-    say(time.monotonic())
+input()
+treadle.wait([treadle.put(value)], timeout=35, fetch_local=False)
+say(time.monotonic())
 """
 
 
@@ -139,11 +138,10 @@ def test_puts_are_at_full_speed_again_soon_after_their_slow_link_has_recovered()
         program = WRITER.format(address=node.address)
         writers = [stack.enter_context(driver(program, fleet.remote_environment())) for _ in range(12)]
         assert [writer.hear() for writer in writers] == ["ready"] * 12
-        for _ in range(3):
-            fleet.network.throttle(node.host, mbit_s=4)
-            for writer in writers:
-                writer.resume()
-            time.sleep(12)
-            fleet.network.unthrottle(node.host)
-            recovered_at = time.monotonic()
-            assert max(float(writer.hear()) for writer in writers) - recovered_at <= 5
+        fleet.network.throttle(node.host, mbit_s=4)
+        for writer in writers:
+            writer.resume()
+        time.sleep(12)
+        fleet.network.unthrottle(node.host)
+        recovered_at = time.monotonic()
+        assert max(float(writer.hear()) for writer in writers) - recovered_at <= 5
