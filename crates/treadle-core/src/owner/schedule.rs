@@ -95,6 +95,7 @@ steps! {
         SchedulingClasses,
         Demand,
         Functions,
+        Lineage,
         SupersededAttempts,
         Actors,
         Loans,
@@ -215,7 +216,7 @@ impl Owner {
             }
             Worklist::RecordsToInherit => {
                 if let Some(id) = inheritance.inherit_one(ctx, objects) {
-                    tasks.on_record_inherited(ctx, objects, id);
+                    tasks.on_record_inherited(objects, id);
                 }
             }
             Worklist::CreatorScan => objects.scan_one_creator(ctx),
@@ -343,6 +344,7 @@ impl Owner {
             Periodic::SchedulingClasses => placement.tick_classes(ctx),
             Periodic::Demand => placement.tick_demand(ctx, objects, tasks.unfinished_count()),
             Periodic::Functions => tasks.forget_unused_functions(ctx),
+            Periodic::Lineage => tasks.tick_lineage(ctx, objects),
             Periodic::SupersededAttempts => tasks.expire_superseded_attempts(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Loans => actors.review_loans(ctx, objects),
@@ -388,6 +390,7 @@ impl Owner {
             | Periodic::Trimming
             | Periodic::SchedulingClasses
             | Periodic::Functions
+            | Periodic::Lineage
             | Periodic::Actors
             | Periodic::Loans
             | Periodic::Calls => false,
@@ -469,7 +472,7 @@ impl Owner {
 
 /// Returns the records that other processes may need, with the tasks that could make them again and the other records
 /// that those tasks need.
-fn estate(objects: &Objects, tasks: &mut Tasks) -> Estate {
+fn estate(objects: &mut Objects, tasks: &mut Tasks) -> Estate {
     let mut records = tasks.lent_records(objects);
     let lineage = tasks.bequeath(objects, records.iter().copied().collect());
     records.extend(tasks.records_held_by_driver());

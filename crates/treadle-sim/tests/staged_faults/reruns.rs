@@ -187,6 +187,31 @@ fn heirs_pass_a_task_on_to_a_driver_that_its_creator_never_reached() {
 }
 
 #[test]
+fn a_small_result_that_is_stored_for_an_heir_after_its_inputs_were_dropped_is_computed_again() {
+    let mut cluster = Cluster::start(7);
+    let (parent, creator) = cluster.start_task(cluster.driver, 1);
+    let (large, small) = (cluster.put(cluster.driver, LARGE), cluster.put(creator, SMALL));
+    cluster.owner(creator).acquire(&[large.span()], Default::default());
+    let child = cluster.submit_with_arguments(creator, cluster.template(1, Returns::Fixed(2)), &[large, small], &[]);
+    let worker = cluster.start_attempt(child);
+    cluster.finish(worker, child, Ending::Returned(output(child, 2, SMALL, &[])));
+    cluster.owner(creator).release(small.span());
+    release(&mut cluster, creator, large);
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(1)])));
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.replicas(large).len(), 2);
+
+    let holders: Vec<usize> = cluster.replicas(child.object(1)).iter().map(|&(machine, _)| machine).collect();
+    cluster.move_driver((2..7).find(|machine| !holders.contains(machine)).expect("some node has no replica"));
+    let nodes: Vec<_> = holders.iter().map(|&machine| cluster.node_id(machine)).collect();
+    nodes.iter().for_each(|&node| cluster.kill_node(node));
+    nodes.iter().for_each(|&node| cluster.prove_dead(node));
+    let (worker, Assignment { task, .. }) = cluster.start_next_attempt();
+    cluster.finish(worker, task, Ending::Returned(output(child, 2, SMALL, &[])));
+    assert_eq!(cluster.get(cluster.driver, child.object(1)), Ok(()));
+}
+
+#[test]
 fn a_small_result_that_was_stored_for_an_heir_is_computed_again() {
     let mut cluster = Cluster::start(4);
     let (parent, creator) = cluster.start_task(cluster.driver, 1);

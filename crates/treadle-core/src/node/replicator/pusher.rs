@@ -218,7 +218,7 @@ impl Pusher {
         match self.next_step(ctx, peers, store, &push) {
             NextStep::SendTo(node) => self.send(ctx, peers, store, push, Some(node)),
             NextStep::Wait => self.send(ctx, peers, store, push, None),
-            NextStep::GiveUp if push.ask_for_room(ctx, store) => self.try_next_target(ctx, peers, store, push),
+            NextStep::GiveUp if push.ask_for_room(ctx, peers, store) => self.try_next_target(ctx, peers, store, push),
             NextStep::GiveUp => self.end(push, None),
         }
     }
@@ -417,9 +417,15 @@ impl Push {
     }
 
     /// No node is left to try. Asks the full nodes that can to make room, and returns whether any is worth trying again.
-    fn ask_for_room(&mut self, ctx: &mut Context, store: &Store) -> bool {
+    fn ask_for_room(&mut self, ctx: &mut Context, peers: &Peers, store: &Store) -> bool {
         let attempt_id = self.replica.stripe.attempt_id;
-        let is_needed = self.is_required() || matches!(self.reason, PushReason::Repair(_));
+        if self.could_make_room.as_ref().is_none_or(Vec::is_empty) {
+            return false;
+        }
+        // A repair does not wait for a suspect node, which may have room when the repair is next tried.
+        let is_any_suspect =
+            || peers.within_reach(ctx).any(|node| !self.except.contains(&node) && !peers.is_healthy(ctx, node));
+        let is_needed = self.is_required() || (matches!(self.reason, PushReason::Repair(_)) && !is_any_suspect());
         let nodes = self.could_make_room.take().filter(|_| is_needed && !store.is_abandoned(ctx, attempt_id));
         let nodes = nodes.unwrap_or_default();
         nodes.iter().for_each(|&node| ctx.send_to_node(node, NodeToNode::MakeRoom(attempt_id)));

@@ -372,7 +372,7 @@ impl Creator {
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
-        bequeath: impl FnOnce(&Objects, Vec<RecordId>) -> Bequest,
+        bequeath: impl FnOnce(&mut Objects, Vec<RecordId>) -> Bequest,
     ) {
         let batches = mem::take(&mut self.without_lineage);
         let records = batches.iter().flat_map(|batch| &batch.saved).map(|saved| saved.id).collect();

@@ -209,7 +209,7 @@ impl InheritanceProtocol {
         ctx: &mut Context,
         objects: &mut Objects,
         may_lend_more: bool,
-        estate: impl FnOnce(&Objects) -> Estate,
+        estate: impl FnOnce(&mut Objects) -> Estate,
     ) {
         let is_busy = self.creator.is_waiting_for_store(ctx.now()) || self.creator.has_batches_without_lineage();
         if self.has_handover_begun() || is_busy {
@@ -249,7 +249,7 @@ impl InheritanceProtocol {
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
-        bequeath: impl FnOnce(&Objects, Vec<RecordId>) -> Bequest,
+        bequeath: impl FnOnce(&mut Objects, Vec<RecordId>) -> Bequest,
     ) {
         let me = ctx.id();
         self.creator.queue_lineage(ctx, objects, |objects, records| {

@@ -45,6 +45,24 @@ impl Objects {
         }
     }
 
+    /// Whether these are small values of this process that have no refs, and are kept only because some task names them.
+    pub fn can_revive(&self, span: Span) -> bool {
+        let record =
+            self.get(span.record).filter(|it| self.owns(span.record) && it.is_in_memory() && it.is_in_lineage());
+        record.is_some_and(|it| {
+            !it.refs().covers(span.indices()) && span.indices().all(|index| it.piece(index).is_some())
+        })
+    }
+
+    /// Counts a ref to each object if [`Self::can_revive`] allows that, and returns whether it did.
+    pub fn revive(&mut self, span: Span) -> bool {
+        let can_revive = self.can_revive(span);
+        if can_revive {
+            self.table.add_refs(span);
+        }
+        can_revive
+    }
+
     pub fn release(&mut self, ctx: &Context, span: Span) {
         // A borrowed record is removed at once, so that a task that has dropped its arguments is seen to have kept nothing.
         if self.table.release(span) {

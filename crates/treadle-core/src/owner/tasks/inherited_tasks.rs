@@ -33,7 +33,7 @@ impl Tasks {
     }
 
     /// Returns what the driver lacks in order to make these records again, and the records inside them.
-    pub fn bequeath(&mut self, objects: &Objects, mut to_visit: Vec<RecordId>) -> Bequest {
+    pub fn bequeath(&mut self, objects: &mut Objects, mut to_visit: Vec<RecordId>) -> Bequest {
         let mut seen = Set::default();
         while let Some(id) = to_visit.pop() {
             if !objects.owns(id) || self.bequeathed.contains(id) || !seen.insert(id) {
@@ -55,12 +55,13 @@ impl Tasks {
                 let Some(task) = self.to_saved_task(objects, id.task()) else { continue };
                 let held = Set::from_iter(task.held.iter().map(|span| span.record).filter(|&it| objects.owns(it)));
                 records.extend(&held);
-                self.bequeathed.insert(id.task(), held.into_iter().collect());
+                let revived = Vec::from_iter(task.held.iter().copied().filter(|&span| objects.revive(span)));
+                self.bequeathed.insert(id.task(), held.into_iter().collect(), revived);
                 self.bequeathed.queue(LineageEntry::Task(task.into()));
                 self.bequeath_result(objects, id.task());
             }
             if let Some(digest) = self.streams.digest_of(id) {
-                self.bequeathed.insert(id, Box::default());
+                self.bequeathed.insert(id, Box::default(), Vec::new());
                 self.bequeathed.queue(LineageEntry::Result { id, digest });
             }
         }
@@ -92,7 +93,9 @@ impl Tasks {
         };
         let leaves = inputs.iter().filter(|input| !can_be_made(input)).map(|input| input.span());
         let held: Vec<Span> = leaves.chain(task.nested_refs().iter().copied()).collect();
-        let is_alive = |span: &Span| objects.get(span.record).is_some_and(|it| it.keeps_alive(span.indices()));
+        let is_alive = |span: &Span| {
+            objects.get(span.record).is_some_and(|it| it.keeps_alive(span.indices())) || objects.can_revive(*span)
+        };
         (held.iter().all(is_alive) && may_hold(objects, id, &held)).then(|| SavedTask {
             id,
             template: task.template.clone(),
@@ -128,7 +131,7 @@ impl Tasks {
                 LineageEntry::Result { id, digest } => {
                     self.inherited.insert_result(id, digest);
                     if objects.owns(id) {
-                        self.on_record_inherited(ctx, objects, id);
+                        self.on_record_inherited(objects, id);
                         objects.examine_soon(id);
                     }
                 }
@@ -139,13 +142,10 @@ impl Tasks {
     }
 
     /// The driver has become the owner of a dead worker's record.
-    pub fn on_record_inherited(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId) {
+    pub fn on_record_inherited(&mut self, objects: &mut Objects, id: RecordId) {
         if self.inherited.get(id).is_some() {
             objects.set_has_task(id, true);
             self.inherited.mark_wanted(id);
-        }
-        if self.inherited.len() > 0 {
-            self.announce_lineage(ctx, objects);
         }
     }
 
@@ -210,7 +210,7 @@ impl Tasks {
         for input in inputs.iter().filter(|input| input.record.owner == record.owner) {
             if !objects.contains(input.record) {
                 objects.inherit_as_freed(ctx, input.record);
-                self.on_record_inherited(ctx, objects, input.record);
+                self.on_record_inherited(objects, input.record);
             }
         }
         objects.add_refs(ctx, &spans);

@@ -58,22 +58,23 @@ impl Tasks {
     }
 
     /// Enters a task that is finishing in the lineage. Call this while the task still keeps its dependencies alive. If
-    /// its result is only in this process's memory, a rerun is so unlikely that the task keeps nothing alive.
+    /// its result is not stored, it is a worker's, which may yet store the result for an heir.
     pub(super) fn add_to_lineage(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId, is_stored: bool) {
         let (task, mut needs) = (&self.table[id], Needs::default());
         for span in self.inputs(task).map(|input| input.span()) {
             let record = &objects[span.record];
-            // The driver keeps its small values for as long as any task names them. A worker may have to hand them over.
-            let can_be_had = if record.is_in_memory() { ctx.is_driver() } else { record.has_task() };
+            // A small value stays for as long as any task names it, but its own task does not. So a chain of small results
+            // keeps only what its last task needs. A worker keeps a ref to what it is likely to hand over.
+            let can_be_had = if record.is_in_memory() { ctx.is_driver() || !is_stored } else { record.has_task() };
             if span.record.owner == ctx.id() && can_be_had && !record.has_refs_inside() {
                 continue;
             }
-            let is_held = is_stored && may_hold(objects, id, &[span]);
+            let is_held = may_hold(objects, id, &[span]);
             if is_held { needs.held.push(span) } else { needs.unheld.push(span) }
         }
         let nested = task.nested_refs();
-        needs.holds_nested_refs = is_stored && !nested.is_empty() && may_hold(objects, id, nested);
-        if is_stored && !needs.holds_nested_refs {
+        needs.holds_nested_refs = !nested.is_empty() && may_hold(objects, id, nested);
+        if !needs.holds_nested_refs {
             needs.held.extend(nested.iter().filter(|&&span| may_hold(objects, id, &[span])));
         }
         objects.keep_alive(ctx, &needs.held);
@@ -113,6 +114,13 @@ impl Tasks {
         let keeps_an_actor = |span: &Span| objects.get(span.record).is_some_and(Record::keeps_an_actor);
         for id in self.inherited.keeping(keeps_an_actor).collect::<Vec<_>>() {
             self.give_up_on_inherited(ctx, objects, id);
+        }
+    }
+
+    /// What the lineage keeps alive may have been copied to further nodes since the last task finished.
+    pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &Objects) {
+        if self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
+            self.announce_lineage(ctx, objects);
         }
     }
 

@@ -540,7 +540,7 @@ impl Worker {
         objects: &mut Objects,
         inheritance: &mut InheritanceProtocol,
         own_tasks: OwnTasks,
-        estate: impl FnOnce(&Objects) -> Estate,
+        estate: impl FnOnce(&mut Objects) -> Estate,
     ) {
         let Some(policy) = self.retirement.policy() else { return };
         let in_transit = objects.in_transit();

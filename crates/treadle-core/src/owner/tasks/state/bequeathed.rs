@@ -3,13 +3,15 @@
 use std::mem;
 
 use crate::Map;
-use crate::protocol::ids::RecordId;
+use crate::protocol::ids::{RecordId, Span};
 use crate::protocol::message::LineageEntry;
 
 #[derive(Debug, Default)]
 pub struct BequeathedTasks {
     /// Each task and each item, with this worker's own records that the driver keeps alive for it.
     all: Map<RecordId, Box<[RecordId]>>,
+    /// The small values that had no refs left when a task was bequeathed. Each has one ref for the task's sake.
+    revived: Map<RecordId, Vec<Span>>,
     unsent: Vec<LineageEntry>,
 }
 
@@ -18,7 +20,8 @@ impl BequeathedTasks {
         !self.all.is_empty() && self.all.contains_key(&id)
     }
 
-    pub fn insert(&mut self, id: RecordId, held: Box<[RecordId]>) {
+    pub fn insert(&mut self, id: RecordId, held: Box<[RecordId]>, revived: Vec<Span>) {
+        self.revived.extend((!revived.is_empty()).then_some((id, revived)));
         self.all.insert(id, held);
     }
 
@@ -31,6 +34,11 @@ impl BequeathedTasks {
         if !self.all.is_empty() && self.all.remove(&id).is_some() {
             self.unsent.push(LineageEntry::Forgotten(id));
         }
+    }
+
+    /// Returns the objects to release, when a task has been forgotten.
+    pub fn take_revived(&mut self, id: RecordId) -> Vec<Span> {
+        if self.revived.is_empty() { Vec::new() } else { self.revived.remove(&id).unwrap_or_default() }
     }
 
     pub fn queue(&mut self, entry: LineageEntry) {
