@@ -1,5 +1,5 @@
-"""A deterministic task's result is followed by a chain of 200,000 tasks that each have nearly 1 KiB of arguments, and its
-only copy is then destroyed. The disks have room, so the result must be computed again. The control has a chain of 2,000.
+"""A deterministic task's result is followed by 200,000 tasks, in chains, that each have nearly 1 KiB of arguments, and its
+only copy is then destroyed. The disks have room, so the result must be computed again. The control has only 2,000.
 """
 
 import random
@@ -31,11 +31,10 @@ def main():
         there = NodeAffinitySchedulingStrategy(holder.node_id, soft=True)
         oldest = treadle.remote(copies=1, scheduling_strategy=there)(noise).remote("oldest")
         treadle.wait([oldest], fetch_local=False)
-        state, advance = noise("state", 40 * KIB), pinned(treadle.remote(copies=1)(step), home)
-        for _ in range(STEPS // 1000):
-            for _ in range(1000):
-                state = advance.remote(state, bytes(950))
-            treadle.wait([state], fetch_local=False)
+        states, advance = [noise("state", 40 * KIB)] * 1000, pinned(treadle.remote(copies=1)(step), home)
+        for _ in range(STEPS // len(states)):
+            states = [advance.remote(state, bytes(950)) for state in states]
+            treadle.wait(states, num_returns=len(states), fetch_local=False)
         fleet.restart(holder, "none")
         deadline = time.monotonic() + 60
         while time.monotonic() < deadline:
