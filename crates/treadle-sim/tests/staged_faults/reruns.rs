@@ -6,7 +6,7 @@ use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{ObjectId, OwnerId};
 use treadle_core::protocol::task::{Returns, Template};
-use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT};
+use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT, LOSS_DEADLINE};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
@@ -209,6 +209,30 @@ fn a_small_result_that_is_stored_for_an_heir_after_its_inputs_were_dropped_is_co
     let (worker, Assignment { task, .. }) = cluster.start_next_attempt();
     cluster.finish(worker, task, Ending::Returned(output(child, 2, SMALL, &[])));
     assert_eq!(cluster.get(cluster.driver, child.object(1)), Ok(()));
+}
+
+#[test]
+fn an_input_that_its_dead_creator_had_trimmed_is_computed_again() {
+    let mut cluster = Cluster::start(4);
+    let (parent, creator) = cluster.start_task(cluster.driver, 1);
+    let pair = cluster.submit(creator, cluster.template(2, Returns::Fixed(2)));
+    let worker = cluster.start_attempt(pair);
+    cluster.finish(worker, pair, Ending::Returned(output(pair, 2, LARGE, &[])));
+    let last = run_task(&mut cluster, creator, 1, &[pair.object(1)], &[]);
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[pair.object(0), last])));
+    cluster.run_for(seconds(1));
+    cluster.owner(creator).release(pair.object(1).span());
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.replicas(pair.object(1)), []);
+
+    destroy(&mut cluster, 1);
+    let destroyed_at = cluster.now;
+    let (worker, Assignment { task, template, .. }) = cluster.start_next_attempt();
+    assert_eq!(template.replaces.map(|replaced| replaced.record), Some(pair));
+    assert!(cluster.now - destroyed_at < LOSS_DEADLINE / 2, "it took {:?}", cluster.now - destroyed_at);
+    cluster.finish(worker, task, Ending::Returned(output(pair, 2, LARGE, &[])));
+    run_again(&mut cluster, last);
+    read(&mut cluster, parent.owner, last);
 }
 
 #[test]

@@ -34,12 +34,12 @@ impl Objects {
     }
 
     /// Counts one more ref to each input of a task that is run again. The task has had no refs since it ended, so the
-    /// owner of a borrowed input may have freed that input already.
+    /// owner of a borrowed input may have freed that input already. So may the creator of an inherited one.
     pub fn add_refs_for_rerun(&mut self, ctx: &Context, inputs: &[Span]) {
         for &input in inputs {
             let was_kept = self.get(input.record).is_some_and(|record| record.refs().covers(input.indices()));
             self.add_refs(ctx, &[input]);
-            if !was_kept && !self.owns(input.record) {
+            if !was_kept && input.record.owner != ctx.id() {
                 self.table[input.record].mark_possibly_freed(input.indices());
             }
         }

@@ -58,7 +58,13 @@ impl HolderReports {
         let Some(locations) = locations_of(objects, attempt_id) else {
             return self.early.retain(|report| (report.0, report.1) != (node, attempt_id));
         };
-        if objects[attempt_id.record].has_trimmed(indices.clone()) {
+        // An heir is not told which pieces their creator trims. It finds out when a rerun reads one of them.
+        let (id, is_one_piece) = (attempt_id.record, indices.len() == 1 && locations.pieces > 1);
+        if is_one_piece && objects.owns(id) && objects[id].is_possibly_freed(indices.clone()) {
+            objects.on_piece_freed(id.object(indices.start));
+            objects.examine_soon(id);
+        }
+        if objects[id].has_trimmed(indices.clone()) {
             return;
         }
         for stripe in locations.stripes_with(indices) {

@@ -213,7 +213,7 @@ impl Tasks {
                 self.on_record_inherited(objects, input.record);
             }
         }
-        objects.add_refs(ctx, &spans);
+        objects.add_refs_for_rerun(ctx, &spans);
         inputs.iter().for_each(|&input| objects.recompute_if_freed(ctx.now(), input));
 
         let replaces = Some(AttemptId { record, attempt: self.inherited.begin_rerun(record) });

@@ -47,7 +47,7 @@ pub(super) struct RareFields {
     pub trimmed: RefCounts,
     /// For a borrowed record, the objects that this process has registered as borrowed.
     pub registered: RefCounts,
-    /// For a borrowed record, the objects that a rerun has borrowed again after this process had released them.
+    /// For another process's record, the objects that a rerun has taken refs to when this process had none.
     pub possibly_freed: RefCounts,
     /// For a borrowed record, its refs belong to a program that has been halted, and so are not registered.
     pub is_abandoned: bool,
@@ -268,6 +268,10 @@ impl Record {
         !self.nested_refs().is_empty()
     }
 
+    pub fn is_possibly_freed(&self, indices: Range<u32>) -> bool {
+        self.rare_is(|rare| rare.possibly_freed.covers(indices))
+    }
+
     pub fn has_trimmed_any(&self) -> bool {
         self.rare_is(|rare| !rare.trimmed.is_empty())
     }
@@ -435,7 +439,7 @@ impl Record {
     }
 
     pub fn clear_trimmed(&mut self) {
-        self.rare().trimmed = RefCounts::default();
+        (self.rare().trimmed, self.rare().possibly_freed) = Default::default();
     }
 
     /// Marks these objects as registered. Returns those that were not registered before.
