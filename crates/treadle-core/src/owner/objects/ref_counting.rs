@@ -54,13 +54,9 @@ impl Objects {
         })
     }
 
-    /// Counts a ref to each object if [`Self::can_revive`] allows that, and returns whether it did.
-    pub fn revive(&mut self, span: Span) -> bool {
-        let can_revive = self.can_revive(span);
-        if can_revive {
-            self.table.add_refs(span);
-        }
-        can_revive
+    /// Counts one more ref to each of these objects, which this process owns.
+    pub fn add_own_refs(&mut self, spans: &[Span]) {
+        spans.iter().for_each(|&span| _ = self.table.add_refs(span));
     }
 
     pub fn release(&mut self, ctx: &Context, span: Span) {

@@ -219,7 +219,7 @@ impl Tasks {
         let Some(task) = self.table.remove(id) else { return };
         self.forget_items_after(objects, id, 0);
         self.bequeathed.forget(id);
-        objects.release_all(ctx, &self.bequeathed.take_revived(id));
+        objects.release_all(ctx, &self.bequeathed.take_refs(id));
         debug_assert!(!task.is_unfinished());
         objects.set_has_task(id, false);
         if let Some(list) = task.input_list() {

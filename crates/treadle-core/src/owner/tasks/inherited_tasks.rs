@@ -55,8 +55,12 @@ impl Tasks {
                 let Some(task) = self.to_saved_task(objects, id.task()) else { continue };
                 let held = Set::from_iter(task.held.iter().map(|span| span.record).filter(|&it| objects.owns(it)));
                 records.extend(&held);
-                let revived = Vec::from_iter(task.held.iter().copied().filter(|&span| objects.revive(span)));
-                self.bequeathed.insert(id.task(), held.into_iter().collect(), revived);
+                // The driver's borrows come later, and the lineage has no ref of its own to some of these objects.
+                let is_plain = |span: &Span| objects.owns(span.record) && !objects[span.record].has_refs_inside();
+                let small = task.held.iter().filter(|span| objects[span.record].is_in_memory());
+                let refs = Vec::from_iter(small.chain(&task.nested).copied().filter(is_plain));
+                objects.add_own_refs(&refs);
+                self.bequeathed.insert(id.task(), held.into_iter().collect(), refs);
                 self.bequeathed.queue(LineageEntry::Task(task.into()));
                 self.bequeath_result(objects, id.task());
             }

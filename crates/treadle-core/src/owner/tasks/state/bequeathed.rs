@@ -10,8 +10,8 @@ use crate::protocol::message::LineageEntry;
 pub struct BequeathedTasks {
     /// Each task and each item, with this worker's own records that the driver keeps alive for it.
     all: Map<RecordId, Box<[RecordId]>>,
-    /// The small values that had no refs left when a task was bequeathed. Each has one ref for the task's sake.
-    revived: Map<RecordId, Vec<Span>>,
+    /// The objects that have one ref for the sake of each task, so that they last until the driver has borrowed them.
+    refs: Map<RecordId, Vec<Span>>,
     unsent: Vec<LineageEntry>,
 }
 
@@ -20,8 +20,8 @@ impl BequeathedTasks {
         !self.all.is_empty() && self.all.contains_key(&id)
     }
 
-    pub fn insert(&mut self, id: RecordId, held: Box<[RecordId]>, revived: Vec<Span>) {
-        self.revived.extend((!revived.is_empty()).then_some((id, revived)));
+    pub fn insert(&mut self, id: RecordId, held: Box<[RecordId]>, refs: Vec<Span>) {
+        self.refs.extend((!refs.is_empty()).then_some((id, refs)));
         self.all.insert(id, held);
     }
 
@@ -37,8 +37,8 @@ impl BequeathedTasks {
     }
 
     /// Returns the objects to release, when a task has been forgotten.
-    pub fn take_revived(&mut self, id: RecordId) -> Vec<Span> {
-        if self.revived.is_empty() { Vec::new() } else { self.revived.remove(&id).unwrap_or_default() }
+    pub fn take_refs(&mut self, id: RecordId) -> Vec<Span> {
+        if self.refs.is_empty() { Vec::new() } else { self.refs.remove(&id).unwrap_or_default() }
     }
 
     pub fn queue(&mut self, entry: LineageEntry) {
