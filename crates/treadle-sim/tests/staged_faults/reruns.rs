@@ -4,7 +4,7 @@ use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Assignment, Ending, Status};
 use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::frame::Frame;
-use treadle_core::protocol::ids::{ObjectId, OwnerId};
+use treadle_core::protocol::ids::{ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::task::{Returns, Template};
 use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT, LOSS_DEADLINE};
 
@@ -233,6 +233,35 @@ fn an_input_that_its_dead_creator_had_trimmed_is_computed_again() {
     cluster.finish(worker, task, Ending::Returned(output(pair, 2, LARGE, &[])));
     run_again(&mut cluster, last);
     read(&mut cluster, parent.owner, last);
+}
+
+#[test]
+fn a_small_input_that_is_dropped_before_the_driver_has_borrowed_it_outlives_its_creator() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let parent = cluster.submit(driver, cluster.template(1, Returns::Stream));
+    let creator = cluster.start_attempt(parent);
+    let [first, second] = [1, 2].map(|item| RecordId { item, ..parent });
+    // The driver becomes the small value's heir, and is therefore told when it is freed.
+    let small = cluster.put(creator, SMALL);
+    cluster.owner(creator).yield_item(parent, output(first, 1, SMALL, &[small]));
+    cluster.run_for(seconds(1));
+    let item = cluster.owner(driver).next_item(parent);
+    cluster.owner(driver).release(item.span());
+    cluster.run_for(seconds(1));
+    let child = cluster.submit_with_arguments(creator, cluster.template(2, Returns::Fixed(40)), &[small], &[]);
+    let worker = cluster.start_attempt(child);
+    cluster.finish(worker, child, Ending::Returned(output(child, 40, 100, &[])));
+    cluster.loses = Box::new(move |_, _, frame| is_packet_between(frame, driver, creator));
+    cluster.owner(creator).yield_item(parent, output(second, 1, SMALL, &[child.object(1)]));
+    cluster.run_for(seconds(1));
+    cluster.owner(creator).release(small.span());
+    cluster.run_for(seconds(1));
+    cluster.heal();
+    cluster.run_for(seconds(5));
+    cluster.kill_worker(creator);
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.get(driver, small), Ok(()));
 }
 
 #[test]
