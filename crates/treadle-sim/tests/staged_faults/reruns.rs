@@ -261,7 +261,8 @@ fn a_small_input_that_is_dropped_before_the_driver_has_borrowed_it_outlives_its_
     cluster.run_for(seconds(5));
     cluster.kill_worker(creator);
     cluster.run_for(seconds(3));
-    assert_eq!(cluster.get(driver, small), Ok(()));
+    let (worker, _) = cluster.start_next_attempt();
+    assert_eq!(cluster.get(worker, small), Ok(()));
 }
 
 #[test]
