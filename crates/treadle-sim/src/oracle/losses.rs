@@ -121,7 +121,9 @@ impl Oracle {
     pub(super) fn owner_died_without_heir(&self, object: ObjectId) -> bool {
         let died = |owner: OwnerId| self.lives[&owner.into()].ended.is_some_and(|(_, end)| end != End::Requested);
         let owner = object.record.owner;
-        let is_gone = died(owner) || !self.is_alive(owner.into()) && self.callers_given(object).any(died);
+        let is_gone = died(owner)
+            || self.died_with_a_cancelled_task(object)
+            || !self.is_alive(owner.into()) && self.callers_given(object).any(died);
         is_gone && self.heirs(object).next().is_none()
     }
 

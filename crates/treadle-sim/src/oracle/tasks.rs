@@ -268,6 +268,16 @@ impl Oracle {
         latest.is_some_and(|(task, _)| task.template.timeout.is_some())
     }
 
+    /// Whether a forced cancel may have ended the object's owner, and the object was made since the cancelled task began.
+    /// What the worker's earlier tasks had made must be handed over.
+    pub(super) fn died_with_a_cancelled_task(&self, object: ObjectId) -> bool {
+        let (owner, task) = (object.record.owner, self.tasks.get(&object.record.task()));
+        let made_at = self.puts.get(&object).map(|put| put.at).or(task.map(|task| task.submitted_at));
+        let was_running = |task: &Task| task.runs.iter().any(|run| run.worker == owner && Some(run.since) <= made_at);
+        !self.is_alive(owner.into())
+            && self.tasks.iter().any(|(&id, task)| was_running(task) && self.cancels_of(id).any(|it| it.force))
+    }
+
     fn has_created_records(&self, worker: OwnerId) -> bool {
         self.records.keys().any(|record| record.owner == worker)
     }

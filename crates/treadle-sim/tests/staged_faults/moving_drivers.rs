@@ -149,3 +149,25 @@ fn a_driver_whose_node_falls_silent_just_before_giving_up_on_an_actors_node_tell
     assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
     assert!(cluster.now - fault_at < PROMISED_LIMIT);
 }
+
+#[test]
+fn a_holder_that_is_first_reported_after_a_long_blackout_does_not_get_a_whole_new_deadline() {
+    let mut cluster = Cluster::start(3);
+    let (driver, holder) = (cluster.driver, cluster.node_id(1));
+    let input = cluster.submit(driver, Template { second_copy: false, ..cluster.template(1, Returns::Fixed(1)) });
+    let worker = cluster.start_attempt(input);
+    cluster.finish(worker, input, Ending::Returned(output(input, 1, LARGE, &[])));
+    let (unfinished, _) = cluster.start_task(driver, 2);
+    let inputs = [input.object(0), unfinished.object(0)];
+    let task = cluster.submit_with_arguments(driver, cluster.template(0, Returns::Fixed(1)), &inputs, &[]);
+    let (get, fault_at) = (cluster.start_get(driver, task.object(0)), cluster.now);
+    cluster.run_for(TICK);
+    cluster.kill_node(holder);
+    cluster.loses = Box::new(move |_, to, _| to == driver.into());
+    cluster.run_for(seconds(13));
+    let now = cluster.now;
+    cluster.owner(driver).handle(now, Frame::KeepAlive);
+    cluster.heal();
+    assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
+    assert!(cluster.now - fault_at < PROMISED_LIMIT);
+}

@@ -183,9 +183,10 @@ impl<'a> Stripes<'a> {
         let of_stripe = |(pieces, holders): (Range<u32>, Holders)| {
             let of_replica =
                 |node| self.ctx.last_known_good(node).min(self.stalled_since(node, locations, &pieces).unwrap_or(now));
-            // A silence as old as `LOSS_DEADLINE` was noticed long ago, so a better replica must have been removed just
-            // now.
-            holders.into_iter().map(of_replica).max().filter(|&at| now - at < LOSS_DEADLINE)
+            // A silence as old as `LOSS_DEADLINE` may have been hidden by a blackout, and its waiters have little time left.
+            // Or a better replica has been removed just now, and a rerun needs some time.
+            let last_good = holders.into_iter().map(of_replica).max()?;
+            Some(if now - last_good < LOSS_DEADLINE { last_good } else { now.earlier_by(LOSS_DEADLINE / 2) })
         };
         self.wanted(locations).filter_map(of_stripe).min().unwrap_or(now)
     }
