@@ -145,6 +145,8 @@ pub struct Fragment {
     pub serial: u64,
     pub index: u64,
     pub portion: Portion,
+    /// The last fragment has the weight of the whole frame, because a relay counts a frame once it has passed all of it on.
+    pub completed_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

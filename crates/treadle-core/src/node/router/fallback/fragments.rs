@@ -12,8 +12,10 @@ use crate::protocol::wire::{Allocator, ON_THE_HEAP};
 
 /// Returns the fragments of a frame, in order. `serial` must be higher than that of any earlier frame of this node.
 pub(super) fn cut(frame: &RoutedFrame, serial: u64) -> Vec<Fragment> {
-    let fragment = |(index, portion)| Fragment { lane: frame.lane(), serial, index, portion };
-    (0..).zip(Portion::cut(frame)).map(fragment).collect()
+    let fragment = |(index, portion)| Fragment { lane: frame.lane(), serial, index, portion, completed_bytes: 0 };
+    let mut fragments: Vec<Fragment> = (0..).zip(Portion::cut(frame)).map(fragment).collect();
+    fragments.last_mut().expect("an encoding has a head").completed_bytes = frame.weight() as u64;
+    fragments
 }
 
 /// The frames that have partly arrived, at most one for each sender and lane.
@@ -44,7 +46,7 @@ impl Reassembly {
 
     /// Returns the frame that this fragment completes, if it completes one.
     pub fn add(&mut self, now: Time, sender: NodeId, fragment: Fragment) -> Option<RoutedFrame> {
-        let Fragment { lane, serial, index, portion } = fragment;
+        let Fragment { lane, serial, index, portion, .. } = fragment;
         // Fragments that took an old path may arrive among those of a later frame.
         if self.partial.get(&(sender, lane)).is_some_and(|frame| frame.serial > serial) {
             return None;

@@ -253,7 +253,8 @@ impl FallbackPaths {
             Body::CreditReply(grant) => {
                 self.credit.reserve(now, Flow { from: last, to: first, lane: grant.lane }, grant)
             }
-            carried @ (Body::Frame(_) | Body::Fragment(_)) => self.bytes_relayed += carried.weight() as u64,
+            Body::Frame(carried) => self.bytes_relayed += carried.weight() as u64,
+            Body::Fragment(fragment) => self.bytes_relayed += fragment.completed_bytes,
             Body::Probe(_) | Body::Check(_) | Body::CheckReply(_) => {}
         }
         let next = frame.path[place + 1];
