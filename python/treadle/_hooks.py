@@ -11,7 +11,7 @@ from treadle._serialization.imports import import_module
 from treadle._serialization.pickling import pickle_parts
 from treadle._serialization.tables import polars_frame_maker, polars_survives_arrow
 from treadle._session.current import coroutine_task
-from treadle._session.lifecycle import ensure_connected
+from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.process import encode_error
 
 if TYPE_CHECKING:
@@ -24,6 +24,7 @@ __all__ = [
     "coroutine_task",
     "encode_error",
     "ensure_connected",
+    "ensure_job",
     "failure_error",
     "lost_error",
     "pickle_parts",
@@ -39,6 +40,7 @@ T = TypeVar("T")
 _PROBLEMS: dict[_Problem, type[exceptions.RayError]] = {
     "timeout": exceptions.GetTimeoutError,
     "backpressure": exceptions.BackpressureError,
+    "pending_calls": exceptions.PendingCallsLimitExceeded,
     "stale_ref": exceptions.StaleReferenceError,
     "disconnected": exceptions.RaySystemError,
     "stopped": exceptions.JobStoppedError,

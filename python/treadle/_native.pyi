@@ -29,6 +29,7 @@ VERSION: str
 _Problem: TypeAlias = Literal[
     "timeout",  # `get` ran out of time.
     "backpressure",  # The backlog stayed full for ten seconds. Nothing was submitted.
+    "pending_calls",  # This process has as many unfinished calls to the actor as it may. Nothing was submitted.
     "stale_ref",  # The ref is nil, or comes from another cluster, an ended session, or the parent of a fork.
     "disconnected",  # The session ended during the call.
     "stopped",  # The cluster has ended this job. Every call raises this, until `disconnect`.
@@ -44,6 +45,9 @@ class Hooks(Protocol):
 
     def ensure_connected(self) -> None:
         """Connects to a cluster, or raises. This is called when a call that needs a session finds none."""
+
+    def ensure_job(self) -> None:
+        """Does the same, and also waits for an `init` that another thread has not finished."""
 
     def pickle_parts(
         self, value: object, classes: dict[type, Any] | None, result_name: str | None, /
@@ -133,7 +137,7 @@ def is_connected() -> bool:
 def identity() -> Identity: ...
 def job_setup() -> bytes | None: ...
 def set_job_setup(setup: bytes) -> None:
-    """Replaces the job's setup. Only a driver that has submitted nothing yet may call this."""
+    """Replaces the job's setup. A driver calls this once, and can submit nothing until it has."""
 
 # ---- Objects
 
@@ -302,10 +306,10 @@ class Stream:
     def is_decided(self, item: ObjectRef[Any]) -> bool:
         """Whether this item has been yielded, or the task has ended without it."""
 
-    def mark_item_read(self) -> None:
-        """Counts one more item as read, which may let a generator with backpressure go on."""
+    def take(self, item: ObjectRef[Any]) -> bool:
+        """Counts the upcoming item as read, and moves on. Returns false if another reader has taken this item."""
 
-    def next_ref(self) -> ObjectRef[Any]:
+    def upcoming(self) -> ObjectRef[Any]:
         """Returns the next item's ref at once, even if it is pending. A ref past the end fails as "end_of_stream".
 
         If the task fails, the first item that it did not yield carries the failure, and the item after that is the end.
@@ -368,7 +372,7 @@ class Template:
         Returns `None` for no returns, a ref for one, a list for more, and a `Stream` if it streams.
         """
 
-    def bind(self, actor: ObjectRef[Any]) -> Template:
+    def bind(self, actor: ObjectRef[Any], max_pending_calls: int | None = None) -> Template:
         """Returns a method's template for one actor, which it keeps alive. A method can be called only once bound."""
 
     def create_actor(
@@ -387,9 +391,6 @@ def find_actor(name: str) -> tuple[ObjectRef[Any], bytes] | None:
 
 def actor_names() -> list[str]:
     """Returns the names of this job's living actors."""
-
-def unfinished_calls(actor: ObjectRef[Any]) -> int:
-    """Returns how many of this process's calls to the actor have not ended."""
 
 def mark_actor(actor: ObjectRef[Any]) -> None: ...
 def kill_actor(actor: ObjectRef[Any], restart: bool) -> None: ...
@@ -524,6 +525,9 @@ def label_output(label: str) -> None:
 
 def print_at_driver(label: str, line: str) -> None:
     """Sends a line to the driver's standard error, whatever `log_to_driver` says. A forked child sends nothing."""
+
+def flush_c_streams() -> None:
+    """Writes out what C code has buffered in its open files."""
 
 def drain_output() -> None:
     """Returns once what has been printed so far has been passed on. The end of a task does this by itself."""

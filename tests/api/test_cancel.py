@@ -458,3 +458,21 @@ def test_a_forced_recursive_cancellation_reaches_the_calls_that_the_task_made(ga
     time.sleep(1)
     gate.open()
     assert treadle.get(keeper.all.remote()) == []
+
+
+@pytest.mark.treadle_only("Ray raises its interruption only once")
+def test_a_task_that_is_cancelled_while_it_runs_a_finalizer_is_interrupted(gate):
+    class Slow:
+        def __del__(self):
+            gate.hold()
+
+    @treadle.remote
+    def work():
+        Slow()
+        time.sleep(600)
+
+    ref = work.remote()
+    gate.wait_for()
+    treadle.cancel(ref)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(ref, timeout=30)

@@ -24,7 +24,7 @@ from support.tasks import Keeper, after, echo
 pytestmark = [pytest.mark.usefixtures("job"), pytest.mark.treadle_only("Ray makes no such promise")]
 
 PRELUDE = """
-import concurrent.futures, dataclasses, gc, os, signal, sys, threading, time
+import concurrent.futures, dataclasses, gc, itertools, os, signal, sys, threading, time
 import treadle
 
 class Garbage:
@@ -33,6 +33,28 @@ class Garbage:
 
     def __del__(self):
         self.finalize()
+
+def interrupted_at_each_step(call, interrupt, within="/treadle/"):
+    # Yields what `call` returns. Each time, `interrupt` runs one step later, as a signal handler could.
+    for step in itertools.count():
+        steps = itertools.count()
+
+        def on_event(frame, event, _):
+            if event in ("call", "c_return") and within in frame.f_code.co_filename and next(steps) == step:
+                interrupt()
+
+        sys.setprofile(on_event)
+        try:
+            result = call()
+        finally:
+            sys.setprofile(None)
+        if next(steps) <= step:
+            return
+        yield result
+
+def on_another_thread(call):
+    with concurrent.futures.ThreadPoolExecutor(1) as threads:
+        return threads.submit(call).result()
 
 treadle.init(sys.argv[1], log_to_driver=False)
 echo = treadle.remote(lambda value=None: value)
@@ -112,6 +134,103 @@ def test_a_finalizer_may_use_an_executor_during_a_submit(run):
 
         assert executor.submit(abs, Closing()).result() == 0
         assert [future.result(0) for future in cleaned] == [1] * 500
+    """)
+
+
+def test_each_item_of_a_generator_goes_to_one_reader_however_they_interleave(run):
+    run("""
+        items, read = treadle.remote(lambda: (yield from range(200))).remote(), []
+        take = lambda: read.append(next(items))
+        assert len(list(interrupted_at_each_step(take, take))) > 3
+        assert sorted(treadle.get([*read, *items])) == list(range(200))
+    """)
+
+
+def test_a_finalizer_may_use_a_pool_in_the_middle_of_a_map(run):
+    run("""
+        from treadle.util.multiprocessing import Pool
+        pool, extra = Pool(2), []
+
+        def use():
+            extra.append(pool.apply_async(abs, [-1]))
+            try:
+                extra[-1].wait()
+            except treadle.exceptions.RaySystemError as error:
+                assert "would wait for ever" in str(error)
+
+        for result in interrupted_at_each_step(lambda: pool.map_async(abs, [-1, -2, -3], 1), use, "/multiprocessing/"):
+            assert result.get(20) == [1, 2, 3]
+        pool.close()
+        pool.join()
+        assert {result.get(0) for result in extra} == {1}
+    """)
+
+
+def test_a_signal_handler_may_end_a_pool_while_it_sends_a_call(run):
+    run("""
+        from treadle.util.multiprocessing import Pool
+        pool = Pool(1)
+
+        class Ending:
+            def __reduce__(self):
+                pool.terminate()
+                pool.join()
+                return int, ()
+
+        result = pool.apply_async(abs, [Ending()])
+        pool.join()
+        assert not result.successful()
+    """)
+
+
+def test_a_finalizer_may_wait_for_another_thread_that_calls_an_actor_with_a_limit(run):
+    run("""
+        actor = treadle.remote(max_pending_calls=5)(type("Idle", (), {})).remote()
+        call = lambda value=None: actor.__ray_call__.remote(lambda *_: 1, value)
+
+        class Waiting:
+            def __reduce__(self):
+                on_another_thread(call)
+                return int, ()
+
+        assert treadle.get(call(Waiting())) == 1
+    """)
+
+
+def test_a_finalizer_may_wait_for_another_thread_while_a_result_with_a_set_is_pickled(run):
+    run("""
+        from treadle._serialization.pickling import pickle_parts
+        pickle_set = lambda: pickle_parts({object(), object()}, None, "result")
+        assert all(interrupted_at_each_step(pickle_set, lambda: on_another_thread(pickle_set), "/sets.py"))
+    """)
+
+
+@pytest.mark.parametrize("caller", ["another thread", "a finalizer"])
+def test_a_call_in_the_middle_of_init_never_starts_a_worker_without_the_jobs_code(run, tmp_path, caller):
+    (tmp_path / "shipped.py").write_text("")
+    run(f"""
+        treadle.shutdown()
+        has_code = treadle.remote(lambda: os.path.exists("shipped.py"))
+        set_job_setup, threads = treadle._native.set_job_setup, concurrent.futures.ThreadPoolExecutor(1)
+        answers = []
+
+        def ask():
+            try:
+                return treadle.get(has_code.remote())
+            except treadle.exceptions.RaySystemError as error:
+                return {caller == "a finalizer"} and "interrupted init" in str(error)
+
+        def interrupted(setup):
+            if {caller == "a finalizer"}:
+                answers.append(threads.submit(bool, ask()))
+            else:
+                answers.append(threads.submit(ask))
+                concurrent.futures.wait(answers, 1)
+            set_job_setup(setup)
+
+        treadle._native.set_job_setup = interrupted
+        treadle.init(sys.argv[1], runtime_env={{"working_dir": "{tmp_path}"}})
+        assert answers[0].result() and treadle.get(has_code.remote())
     """)
 
 

@@ -2,6 +2,7 @@
 
 import gc
 import itertools
+import json
 import operator
 import os
 import time
@@ -248,3 +249,55 @@ def test_a_shuffled_partition_computes_and_changes_as_the_original_does(enabled)
     lazy = dd.from_pandas(frame, npartitions=2)
     assert lazy.shuffle("key").map_partitions(use, meta=(None, str)).compute().equals(use(frame.copy()))
     assert lazy.step.cumsum().compute().equals(frame.step.copy().cumsum())
+
+
+def two_keys(kind):
+    def first(): ...
+
+    class Plain: ...
+
+    return {
+        "functions of the script": [first, lambda: None],
+        "plain instances": [Plain(), object()],
+        "tuples of them": [(1, first), (1, Plain())],
+        "importable functions": [json.dumps, json.loads],
+    }[kind]
+
+
+def bag_of_keys(keys):
+    return dask.bag.from_sequence(keys * 20, npartitions=8)
+
+
+def frame_of_keys(keys, partitions=8):
+    return dd.from_pandas(pd.DataFrame({"key": pd.Series(keys * 20, dtype=object)}), npartitions=partitions, sort=False)
+
+
+MATCHING = {
+    "groupby": lambda keys: bag_of_keys(keys).groupby(lambda key: key),
+    "frequencies": lambda keys: bag_of_keys(keys).frequencies(),
+    "distinct": lambda keys: bag_of_keys(keys).map(lambda key: {"key": key}).distinct("key"),
+    "foldby": lambda keys: bag_of_keys(keys).foldby(lambda key: key, lambda one, _: one),
+    "join": lambda keys: bag_of_keys(keys).join(keys, lambda key: key),
+    "drop_duplicates": lambda keys: frame_of_keys(keys).drop_duplicates(),
+    "drop_duplicates in a tree": lambda keys: frame_of_keys(keys).drop_duplicates(split_out=1),
+    "unique": lambda keys: frame_of_keys(keys).key.unique(split_out=1),
+    "merge": lambda keys: frame_of_keys(keys).merge(frame_of_keys(keys, 7), on="key"),
+    "broadcast merge": lambda keys: frame_of_keys(keys).merge(frame_of_keys(keys, 1), on="key"),
+}
+
+
+@pytest.mark.parametrize("kind", ["functions of the script", "plain instances", "tuples of them"])
+def test_a_key_that_is_not_equal_to_its_copy_is_refused(enabled, kind):
+    with dask.config.set({"dataframe.convert-string": False}):
+        for query in MATCHING.values():
+            with pytest.raises(UnsupportedError, match="cannot be a key"):
+                query(two_keys(kind)).compute()
+
+
+def test_rows_are_matched_by_importable_functions_and_may_carry_any_object(enabled):
+    with dask.config.set({"dataframe.convert-string": False}):
+        for name, query in MATCHING.items():
+            keys = two_keys("importable functions")
+            assert len(query(keys).compute()) == {"join": 40, "merge": 800, "broadcast merge": 800}.get(name, 2), name
+        carrying = frame_of_keys(two_keys("plain instances")).assign(number=1)
+        assert len(carrying.drop_duplicates("number").merge(carrying, on="number").compute()) == 40

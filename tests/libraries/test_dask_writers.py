@@ -252,6 +252,12 @@ def test_store_fills_the_users_own_target_from_chunks_that_the_cluster_computed(
     assert stored.compute().tolist() == pids.tolist() and not {0, os.getpid()} & set(pids)
 
 
+def test_store_that_returns_its_target_gives_it_with_every_chunk_stored(enabled):
+    target = np.zeros(4, int)
+    stored = da.store(da.arange(1, 5, chunks=1), target, compute=False, return_stored=True, load_stored=False)
+    assert stored.compute().tolist() == [1, 2, 3, 4] * 4 and target.tolist() == [1, 2, 3, 4]
+
+
 def test_store_refuses_a_copy_that_a_task_has_made_of_its_target(enabled, tmp_path):
     np.save(path := tmp_path / "block.npy", np.zeros(4))
     with pytest.raises(UnsupportedError, match="only a copy"):

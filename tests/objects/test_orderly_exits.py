@@ -1,12 +1,18 @@
 """A worker or an actor that ends in good order finishes what it has accepted, and hands over what others need."""
 
+import asyncio
 import concurrent.futures
+import ctypes
 import gzip
+import io
 import os
 import pickle
 import sys
 import time
+import zipfile
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import treadle
@@ -163,3 +169,39 @@ def test_a_worker_that_ends_finishes_its_writes(job, log, tmp_path, way):
     await_retirement(log)
     with open_output(path, "rt") as file:
         assert file.read() == "data"
+
+
+def test_a_worker_that_ends_finishes_the_writes_of_libraries_and_of_c_code(job, log, tmp_path):
+    def write():
+        table, libc = pa.table({"number": [1]}), ctypes.CDLL(None)
+        libc.fopen.restype = ctypes.c_void_p
+        libc.fputs(b"data", ctypes.c_void_p(libc.fopen(bytes(tmp_path / "c"), b"w")))
+        parquet, archive = pq.ParquetWriter(tmp_path / "parquet", table.schema), zipfile.ZipFile(tmp_path / "zip", "w")
+        member = io.TextIOWrapper(archive.open("member", "w"))
+        parquet.write_table(table)
+        member.write("data")
+        sys.kept_open = parquet, archive, member
+
+    treadle.get(run_and_retire.remote(log, write))
+    await_retirement(log)
+    assert (tmp_path / "c").read_text() == "data"
+    assert pq.read_table(tmp_path / "parquet").num_rows == 1
+    with zipfile.ZipFile(tmp_path / "zip") as archive:
+        assert archive.read("member") == b"data"
+
+
+def test_an_async_actor_that_ends_lets_its_own_asyncio_tasks_clean_up(job, log):
+    @treadle.remote
+    class Batcher:
+        async def start(self):
+            self.saving = asyncio.create_task(self.save_now_and_then())
+            await asyncio.sleep(0)
+
+        async def save_now_and_then(self):
+            try:
+                await asyncio.sleep(600)
+            finally:
+                log.add("saved")
+
+    treadle.get(Batcher.remote().start.remote())
+    assert log.wait_for(1) == ["saved"]

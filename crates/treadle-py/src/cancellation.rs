@@ -17,6 +17,8 @@ impl Cancellation {
     const REQUESTED: u8 = 1;
     /// Set while the task's own code is running and has not been interrupted yet.
     const INTERRUPTIBLE: u8 = 2;
+    /// Set while the task's own code is running and has been interrupted.
+    const INTERRUPTED: u8 = 4;
 
     /// Requests the cancellation. Each call signals the main thread again, until the task has been interrupted. This
     /// does not need the GIL.
@@ -39,20 +41,25 @@ impl Cancellation {
         let result = if requested { Err(interruption()) } else { body() };
         // The task may have seen that it was cancelled, and returned before the signal arrived. It is still cancelled.
         let returned_first =
-            self.0.fetch_and(!Self::INTERRUPTIBLE, Ordering::SeqCst) == Self::REQUESTED | Self::INTERRUPTIBLE;
+            self.0.fetch_and(Self::REQUESTED, Ordering::SeqCst) == Self::REQUESTED | Self::INTERRUPTIBLE;
         result.and_then(|value| if returned_first { Err(interruption()) } else { Ok(value) })
     }
 
-    /// Whether the signal handler should raise now. This is true at most once while [`Self::run_interruptibly`] runs.
+    /// Whether the signal handler should raise now. The task's code is given at most one interruption while
+    /// [`Self::run_interruptibly`] runs.
     pub fn take_interrupt(&self) -> bool {
-        self.0
-            .compare_exchange(
-                Self::REQUESTED | Self::INTERRUPTIBLE,
-                Self::REQUESTED,
-                Ordering::SeqCst,
-                Ordering::SeqCst,
-            )
-            .is_ok()
+        self.change_if_requested(Self::INTERRUPTIBLE, Self::INTERRUPTED)
+    }
+
+    /// The interruption never reached the task's code, so the next signal must raise it again. Returns whether one had
+    /// been raised.
+    pub fn restore_interrupt(&self) -> bool {
+        self.change_if_requested(Self::INTERRUPTED, Self::INTERRUPTIBLE)
+    }
+
+    fn change_if_requested(&self, from: u8, to: u8) -> bool {
+        let (from, to) = (Self::REQUESTED | from, Self::REQUESTED | to);
+        self.0.compare_exchange(from, to, Ordering::SeqCst, Ordering::SeqCst).is_ok()
     }
 }
 

@@ -23,6 +23,7 @@ pub fn error<'py>(py: Python<'py>, name: &str, arguments: impl Arguments<'py>) -
 pub enum Problem {
     Timeout,
     Backpressure,
+    PendingCalls,
     StaleRef,
     Disconnected,
     Stopped,
@@ -38,6 +39,7 @@ impl Problem {
         let name = match self {
             Self::Timeout => "timeout",
             Self::Backpressure => "backpressure",
+            Self::PendingCalls => "pending_calls",
             Self::StaleRef => "stale_ref",
             Self::Disconnected => "disconnected",
             Self::Stopped => "stopped",

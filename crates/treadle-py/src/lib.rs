@@ -37,7 +37,7 @@ use pyo3::prelude::*;
 mod _native {
     #[pymodule_export]
     use crate::calls::{
-        actors::{actor_names, find_actor, kill_actor, mark_actor, unfinished_calls},
+        actors::{actor_names, find_actor, kill_actor, mark_actor},
         cluster::{census, check_label, membership, reports},
         completion_queue::CompletionQueue,
         failure::Failure,
@@ -64,7 +64,7 @@ mod _native {
     };
     #[pymodule_export]
     use crate::worker::{
-        output::{drain_output, label_output, print_at_driver, relay_output},
+        output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{exit_actor, hand_over, serve, set_concurrency},
         task::{Task, running::current_task},
         zeroed_arrays::zero_new_arrays,

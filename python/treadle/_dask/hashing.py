@@ -1,12 +1,14 @@
-"""Makes equal frozen sets in a data frame hash alike, so that a shuffle brings their rows together.
+"""Makes equal objects in a data frame hash alike, so that a shuffle brings their rows together.
 
-pandas hashes such a value by its text, which lists the members in the order of their own hashes. That order differs
-between nodes if a hash is an address, as that of `None` is, and it can change when the set is stored and read again.
-Importing this module replaces the hash that Dask uses.
+pandas hashes an object by its text. The text of a function has an address, which differs between processes. That of a
+frozen set lists the members in the order of their own hashes. That order differs between nodes if a hash is an address,
+as that of `None` is, and it can change when the set is stored and read again. Importing this module replaces the hash
+that Dask uses.
 """
 
 from __future__ import annotations
 
+import re
 from typing import Any
 
 import numpy as np
@@ -14,30 +16,39 @@ import pandas as pd
 from dask.dataframe.backends import hash_object_pandas
 from dask.dataframe.dispatch import hash_object_dispatch
 
+from treadle._dask import keys
+
+_ADDRESS = re.compile(" at 0x[0-9a-f]+")
+
 
 def _hash_rows(rows: Any, *arguments: Any, **options: Any) -> Any:
+    keys.check_rows(rows)
     if isinstance(rows, pd.DataFrame):
         rows = rows.copy(deep=False)
         for position in np.flatnonzero(rows.dtypes == np.dtype(object)):
-            rows.isetitem(position, _with_ordered_sets(rows.iloc[:, position]))
+            rows.isetitem(position, _with_stable_text(rows.iloc[:, position]))
     elif rows.dtype == object and not isinstance(rows, pd.MultiIndex):
-        rows = _with_ordered_sets(rows)
+        rows = _with_stable_text(rows)
     return hash_object_pandas(rows, *arguments, **options)
 
 
-def _with_ordered_sets(column: Any) -> Any:
-    if not any(issubclass(kind, frozenset | tuple) for kind in set(map(type, column.to_numpy()))):
+def _with_stable_text(column: Any) -> Any:
+    if all(map(keys.is_scalar, set(map(type, column.to_numpy())))):
         return column
-    values = np.fromiter(map(_ordered, column.to_numpy()), object, len(column))
+    values = np.fromiter(map(_stable, column.to_numpy()), object, len(column))
     if isinstance(column, pd.Index):
         return pd.Index(values, dtype=object, tupleize_cols=False)
     return pd.Series(values, column.index, dtype=object)
 
 
-def _ordered(value: Any) -> Any:
+def _stable(value: Any) -> Any:
     if isinstance(value, frozenset):
-        return repr(sorted(repr(_ordered(member)) for member in value))
-    return tuple(map(_ordered, value)) if isinstance(value, tuple) else value
+        return repr(sorted(repr(_stable(member)) for member in value))
+    if isinstance(value, tuple):
+        return tuple(map(_stable, value))
+    if keys.is_scalar(type(value)) or not _ADDRESS.search(text := repr(value)):
+        return value
+    return _ADDRESS.sub("", text)
 
 
 hash_object_dispatch.register((pd.DataFrame, pd.Series, pd.Index), _hash_rows)

@@ -42,12 +42,10 @@ class Layout:
         self.column = column  # The column that holds the number of each row's new partition.
         self.ignore_index = ignore_index
         self.dtypes = [column.dtype for column in _columns_of(meta, ignore_index)]
-
-    @functools.cached_property
-    def _pickled(self) -> bytes:
-        return pickling.dumps((self.meta, self.column, self.ignore_index))
+        self._pickled: bytes | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
+        self._pickled = self._pickled or pickling.dumps((self.meta, self.column, self.ignore_index))
         return _restore_layout, (self._pickled,)
 
 

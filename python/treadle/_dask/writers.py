@@ -53,6 +53,7 @@ def make_safe(graph: Mapping[Key, Any]) -> tuple[dict[Key, Any], list[StagingFol
     rewriter = _Rewriter(graph)
     for key, node in graph.items():
         rewriter.add(key, node)
+    rewriter.add_finished_targets()
     return rewriter.nodes, list(rewriter.folders.values())
 
 
@@ -60,6 +61,8 @@ class _Rewriter:
     def __init__(self, graph: Mapping[Key, Any]) -> None:
         self.nodes = dict(graph)
         self.folders: dict[tuple[Any, str], StagingFolder] = {}
+        # Each target that `store` is to return, by its id, with the keys that give it.
+        self._returned_targets: dict[int, tuple[Any, list[Key]]] = {}
 
     def add(self, key: Key, node: Any) -> None:
         writers = {name for task in _tasks_in(node) if (name := self._callee_of(task)) in _WRITERS}
@@ -74,10 +77,24 @@ class _Rewriter:
         # The graph's own values are put into the node, so that a writer is given the user's target and not a copy.
         data = {source: self._data(source) for source in node.dependencies}
         node = node.substitute({source: value for source, value in data.items() if value is not None})
-        if writers & _IN_PLACE:
+        if _returns_its_target(node):
+            target = _literal(node.args[1])
+            self._returned_targets.setdefault(id(target), (target, []))[1].append(key)
+            self.nodes[key] = Task(key, node.func, *node.args, **node.kwargs | {"return_stored": False})
+        elif writers & _IN_PLACE:
             self.nodes[key] = InDriver(key, _identity, _with_checked_target(node))
         elif (staged := self._staged(node)) is not node:
             self.nodes[key] = Write(key, _identity, staged)
+
+    def add_finished_targets(self) -> None:
+        """Other tasks can only be given a copy of a target, so that copy is made when every chunk has been stored."""
+        for target, keys in self._returned_targets.values():
+            whole = f"store-{uuid.uuid4().hex}"
+            stores = [(f"{whole}-chunk", position) for position in range(len(keys))]
+            for key, store in zip(keys, stores, strict=True):
+                self.nodes[store] = InDriver(store, _identity, self.nodes[key])
+                self.nodes[key] = Alias(key, whole)
+            self.nodes[whole] = InDriver(whole, _first, DataNode(None, target), *map(TaskRef, stores))
 
     def _data(self, key: Key) -> Any:
         """Returns the node that gives the key a value which is in this process, if there is one."""
@@ -158,6 +175,17 @@ class _Diverted:
             with fs.open(target, "wb") as file:
                 return writer(file, *arguments[1:], **keywords)
         return writer(*map(diverted, arguments), **keywords)
+
+
+def _returns_its_target(node: Any) -> bool:
+    """Whether the node stores a chunk into a target that this process has, and then gives the whole target."""
+    if _name_of(node.func) != _STORE or isinstance(node.args[1], Task | TaskRef | Alias):
+        return False
+    return bool(_literal(node.kwargs.get("return_stored")) and not _literal(node.kwargs.get("load_stored")))
+
+
+def _first(value: Any, *_awaited: Any) -> Any:
+    return value
 
 
 def _with_checked_target(node: Any) -> Any:

@@ -17,18 +17,20 @@ class ObjectRefGenerator(Generic[T_co]):
     """Gives a ref for each item as the task yields it, to `for` or `async for`. An exception comes as the last ref.
 
     While a non-final loss holds the task up, `next` raises that error. No item is skipped, so call `next` again.
+    If several threads read one generator, each item goes to one of them.
     """
 
     def __init__(self, stream: _native.Stream) -> None:
         self._stream = stream
-        self._upcoming: ObjectRef[T_co] | None = None
 
     def __iter__(self) -> ObjectRefGenerator[T_co]:
         return self
 
     def __next__(self) -> ObjectRef[T_co]:
-        self._wait(timeout=None)
-        return self._take(StopIteration)
+        while True:
+            item = self._stream.upcoming()
+            if self._wait(item, timeout=None) and self._take(item, StopIteration):
+                return item
 
     def __aiter__(self) -> ObjectRefGenerator[T_co]:
         return self
@@ -36,9 +38,12 @@ class ObjectRefGenerator(Generic[T_co]):
     async def __anext__(self) -> ObjectRef[T_co]:
         from treadle._objects.asyncio_futures import readiness
 
-        while not self._wait(timeout=0):
-            await readiness(self._ref_to_wait_on())
-        return self._take(StopAsyncIteration)
+        while True:
+            item = self._stream.upcoming()
+            if not self._wait(item, timeout=0):
+                await readiness(item)
+            elif self._take(item, StopAsyncIteration):
+                return item
 
     def completed(self) -> ObjectRef[None]:
         """Returns a ref that is ready once the task has ended, and that fails if the task did."""
@@ -46,11 +51,13 @@ class ObjectRefGenerator(Generic[T_co]):
 
     def next_ready(self) -> bool:
         """Whether `next` would give a ref at once."""
-        return self._wait(timeout=0) and not self._at_end()
+        item = self._stream.upcoming()
+        return self._wait(item, timeout=0) and not _is_end(item)
 
     def is_finished(self) -> bool:
         """Whether the task has ended and every item has been taken."""
-        return self._wait(timeout=0) and self._at_end()
+        item = self._stream.upcoming()
+        return self._wait(item, timeout=0) and _is_end(item)
 
     def _refuse_generator_method(self, *_arguments: object) -> NoReturn:
         raise UnsupportedError("Nothing can be sent or thrown into a remote generator. To stop it, use cancel().")
@@ -63,29 +70,26 @@ class ObjectRefGenerator(Generic[T_co]):
 
     def _ref_to_wait_on(self) -> ObjectRef[T_co]:
         """Returns the ref of the next item, which stands for this generator in `wait`."""
-        if self._upcoming is None:
-            self._upcoming = self._stream.next_ref()
-        return self._upcoming
+        return self._stream.upcoming()
 
-    def _wait(self, timeout: float | None) -> bool:
+    def _wait(self, item: ObjectRef[Any], timeout: float | None) -> bool:
         # A lost item is handed out like any other, and raises when it is read.
         try:
-            return bool(_native.wait([self._ref_to_wait_on()], 1, timeout)[0])
+            return bool(_native.wait([item], 1, timeout)[0])
         except ObjectLostError:
-            if self._stream.is_decided(self._ref_to_wait_on()):
+            if self._stream.is_decided(item):
                 return True
             raise
 
-    def _at_end(self) -> bool:
-        failure = _native.failure_of(self._ref_to_wait_on())
-        return failure is not None and failure.kind == "end_of_stream"
-
-    def _take(self, end: type[Exception]) -> ObjectRef[Any]:
-        if self._at_end():
+    def _take(self, item: ObjectRef[Any], end: type[Exception]) -> bool:
+        if _is_end(item):
             raise end
-        ref, self._upcoming = self._ref_to_wait_on(), None
-        self._stream.mark_item_read()
-        return ref
+        return self._stream.take(item)
+
+
+def _is_end(item: ObjectRef[Any]) -> bool:
+    failure = _native.failure_of(item)
+    return failure is not None and failure.kind == "end_of_stream"
 
 
 class DynamicObjectRefGenerator:

@@ -9,7 +9,6 @@ Members that are alike are sorted by where else they are in the value.
 from __future__ import annotations
 
 import contextlib
-import functools
 from collections.abc import Collection
 from itertools import islice
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType, WrapperDescriptorType
@@ -30,6 +29,7 @@ class Orderer:
     def __init__(self, value: object) -> None:
         self._value = value
         self._fingerprints = _Fingerprints()
+        self._places: dict[int, tuple[int, object]] = {}
 
     def in_order(self, members: Collection[Any]) -> list[Any]:
         if set(map(type, members)) in _COMPARABLE:
@@ -37,6 +37,7 @@ class Orderer:
         prints = {id(member): self._fingerprints.of(member, _DEPTH) for member in members}
         if len(set(prints.values())) == len(prints):
             return sorted(members, key=lambda member: prints[id(member)])
+        self._places = self._places or self._find_places()
         return sorted(members, key=lambda member: (prints[id(member)], self._place_of(member)))
 
     def _place_of(self, member: object) -> tuple[int, ...]:
@@ -44,8 +45,7 @@ class Orderer:
             return tuple(place for item in member for place in self._place_of(item))
         return () if type(member) in _SCALARS else (self._places.get(id(member), (-1,))[0],)
 
-    @functools.cached_property
-    def _places(self) -> dict[int, tuple[int, object]]:
+    def _find_places(self) -> dict[int, tuple[int, object]]:
         """Numbers the objects that can be reached from the value without passing through a set."""
         places: dict[int, tuple[int, object]] = {}
         pending: list[Any] = [self._value]

@@ -7,11 +7,12 @@ so that an embedded node and its files never outlive the driver.
 from __future__ import annotations
 
 import atexit
+import contextlib
 import os
 import pickle
 import threading
 import weakref
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Protocol
 
 from treadle import _native, _options
@@ -58,6 +59,17 @@ class _Driver:
         self.embedded: Node | None = None
         self.output_printer: OutputPrinter | None = None
         self.exiting = False
+        # Whether the thread that holds the lock is in the middle of starting or ending a job.
+        self.is_changing = False
+
+    @contextlib.contextmanager
+    def changing(self) -> Iterator[None]:
+        was_changing = self.is_changing
+        try:
+            self.is_changing = True
+            yield
+        finally:
+            self.is_changing = was_changing
 
 
 _driver = _Driver()
@@ -137,15 +149,21 @@ def init(
     if not isinstance(address, str | None):
         raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
     with _driver.lock:
-        if not _native.is_connected():
-            packed = PackedRuntimeEnv.of(runtime_env)
-            search_first = list(job_config.code_search_path)
-            setup = JobSetup.of_this_process(packed.env_vars, namespace, bool(log_to_driver), _as_ray, search_first)
-            key_path = None if key_file is None else os.fspath(key_file)
-            _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
-            _begin_job(setup, packed)
-        elif not ignore_reinit_error:
-            raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
+        if _driver.is_changing:
+            raise RaySystemError(
+                "There is no job to use yet, because a finalizer or a signal handler has interrupted init() or "
+                "shutdown(). Try again once that has returned."
+            )
+        with _driver.changing():
+            if not _native.is_connected():
+                packed = PackedRuntimeEnv.of(runtime_env)
+                search_first = list(job_config.code_search_path)
+                setup = JobSetup.of_this_process(packed.env_vars, namespace, bool(log_to_driver), _as_ray, search_first)
+                key_path = None if key_file is None else os.fspath(key_file)
+                _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
+                _begin_job(setup, packed)
+            elif not ignore_reinit_error:
+                raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
         return Context()
 
 
@@ -243,8 +261,11 @@ def _start_embedded_node(size: dict[str, Any], setup: JobSetup) -> None:
 
 
 def ensure_connected() -> None:
-    if _native.is_connected():
-        return
+    if not _native.is_connected():
+        ensure_job()
+
+
+def ensure_job() -> None:
     if _driver.exiting:
         raise RaySystemError("This process is exiting, and has already left its cluster.")
     init(ignore_reinit_error=True)
@@ -260,7 +281,7 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
     `init` may be called again afterwards. Inside a task or an actor, this does nothing. It always waits for the
     node that it stops, whatever `wait_for_processes` says.
     """
-    with _driver.lock:
+    with _driver.lock, _driver.changing():
         if _native.is_connected() and _native.identity()["is_worker"]:
             return
         error, exit_status = job_ending.describe(_driver.exiting)

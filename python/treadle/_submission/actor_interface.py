@@ -5,7 +5,6 @@ from __future__ import annotations
 import functools
 import inspect
 import pickle
-import threading
 from collections.abc import Callable, Hashable
 from typing import Any, NamedTuple
 
@@ -15,7 +14,6 @@ from treadle._serialization.pickling import dumps
 from treadle._session.current import ActorExit
 from treadle._submission import templates
 from treadle._submission.signature import Signature, is_async, yields
-from treadle.exceptions import PendingCallsLimitExceeded
 
 # The attribute in which `@method` stores its options on a function.
 OPTIONS_ATTRIBUTE = "__treadle_options__"
@@ -81,8 +79,6 @@ class Interface:
         self._class_id = class_id
         self._defaults = defaults
         self._templates: dict[Hashable, tuple[_native.Template, bool]] = {}
-        # This makes checking `max_pending_calls` and submitting the call one step.
-        self._submitting = threading.RLock()
 
     def encode(self) -> bytes:
         return dumps((self.class_name, self._class_id, self.methods, self._defaults))
@@ -100,20 +96,8 @@ class Interface:
                 self._templates.clear()
             cached = self._templates[key] = self._template(name, overrides)
         template, streaming = cached
-        submit = templates.submitter(template.bind(actor), streaming)
         limit = self._defaults.get("max_pending_calls", -1)
-        return submit if limit < 1 else functools.partial(self._submit_within_limit, actor, limit, submit)
-
-    def _submit_within_limit(
-        self, actor: _native.ObjectRef[Any], limit: int, submit: Callable[..., Any], /, *args: Any, **kwargs: Any
-    ) -> Any:
-        with self._submitting:
-            if _native.unfinished_calls(actor) >= limit:
-                raise PendingCallsLimitExceeded(
-                    f"This process already has {limit} unfinished calls to this {self.class_name}, which is its "
-                    "max_pending_calls. Wait for one of them, and then call again."
-                )
-            return submit(*args, **kwargs)
+        return templates.submitter(template.bind(actor, limit if limit > 0 else None), streaming)
 
     def _template(self, name: str, overrides: Options) -> tuple[_native.Template, bool]:
         method = self.methods[name]

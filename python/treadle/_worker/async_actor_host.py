@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import concurrent.futures
 import inspect
 import threading
 from collections.abc import AsyncIterable, Callable
@@ -14,6 +15,9 @@ from treadle._worker.actor_host import ActorHost, crash_worker
 
 if TYPE_CHECKING:
     from treadle._native import Task
+
+# The rest of a worker's winding down must not wait for ever for a coroutine that will not end.
+_CANCEL_WITHIN_SECONDS = 3
 
 
 class AsyncHost(ActorHost):
@@ -42,6 +46,14 @@ class AsyncHost(ActorHost):
         # The call may not have reached its loop yet, so every loop is asked.
         for loop in self._loops:
             loop.call_soon_threadsafe(self._interrupt, task_id)
+
+    def close(self) -> None:
+        """Also ends the actor's own asyncio tasks, as `asyncio.run` would, so that their `finally` blocks run."""
+        try:
+            super().close()
+        finally:
+            endings = [asyncio.run_coroutine_threadsafe(_end_other_tasks(), loop) for loop in self._loops]
+            concurrent.futures.wait(endings, _CANCEL_WITHIN_SECONDS)
 
     def _clean_up(self, method: Callable[[], object]) -> None:
         self._on_loop(method)
@@ -118,6 +130,14 @@ class AsyncHost(ActorHost):
                 if task.cancelled:
                     raise asyncio.CancelledError
         return None
+
+
+async def _end_other_tasks() -> None:
+    others = asyncio.all_tasks() - {asyncio.current_task()}
+    for task in others:
+        task.cancel()
+    await asyncio.gather(*others, return_exceptions=True)
+    await asyncio.get_running_loop().shutdown_asyncgens()
 
 
 def _run_loop(loop: asyncio.AbstractEventLoop) -> None:

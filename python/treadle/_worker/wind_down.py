@@ -10,11 +10,17 @@ import sys
 import threading
 import traceback
 from collections.abc import Callable
+from types import FunctionType, ModuleType
 from typing import Any
+
+from treadle import _native
 
 # A worker that has not wound down after 25 s is halted, so the threads get less, and the later steps still run.
 _WAIT_FOR_THREADS_SECONDS = 20
 _IO_BASE = io.IOBase.__mro__[1]
+# These bound the search for the file that a writer writes to.
+_MOST_LINKS = 3
+_MOST_MEMBERS = 64
 
 
 def wind_down(close_actor: Callable[[], None]) -> None:
@@ -71,12 +77,45 @@ def _flush(files: list[Any]) -> None:
 
 
 def _finish_files() -> None:
-    """Flushes every file. A compressed file or an archive writes its ending only when it is closed."""
+    """Flushes every file. A compressed file, an archive or a library's writer adds its ending when it is closed."""
     files = _writable_files()
     _flush(files)
-    archives = getattr(sys.modules.get("zipfile"), "ZipFile", ()), getattr(sys.modules.get("tarfile"), "TarFile", ())
-    wrappers = [file for file in files if type(file).__module__ != "_io"]
-    for wrapper in [*(it for it in gc.get_objects() if issubclass(type(it), archives)), *wrappers]:
+    everything, archive = gc.get_objects(), getattr(sys.modules.get("tarfile"), "TarFile", ())
+    self_closing = {kind for kind in set(map(type, everything)) if _closes_itself(kind)}
+    writers = [it for it in everything if type(it) in self_closing or issubclass(type(it), archive)]
+    for writer in _outermost_first([*files, *writers]):
         with contextlib.suppress(Exception):
-            wrapper.close()
+            if type(writer) in self_closing:
+                writer.__del__()
+            elif type(writer).__module__ == "_io":
+                writer.flush()
+            else:
+                writer.close()
     _flush(files)
+    _native.flush_c_streams()
+
+
+def _closes_itself(kind: type) -> bool:
+    """Whether the class is like a file, and has a finalizer. Other finalizers may free what a daemon thread uses."""
+    members = {name: member for base in reversed(kind.__mro__) for name, member in vars(base).items()}
+    is_like_a_file = ("close" in members or "flush" in members) and not issubclass(kind, _IO_BASE)
+    return is_like_a_file and type(members.get("__del__")) is FunctionType
+
+
+def _outermost_first(writers: list[Any]) -> list[Any]:
+    """Puts each writer before those that it refers to, since it may write to them as it is closed."""
+    unvisited, ordered = {id(writer) for writer in writers}, []
+
+    def visit(holder: object, links_left: int) -> None:
+        if is_writer := id(holder) in unvisited:
+            unvisited.remove(id(holder))
+            links_left = _MOST_LINKS
+        if links_left and not issubclass(type(holder), type | ModuleType | FunctionType):
+            for held in filter(gc.is_tracked, gc.get_referents(holder)[:_MOST_MEMBERS]):
+                visit(held, links_left - 1)
+        if is_writer:
+            ordered.append(holder)
+
+    for writer in writers:
+        visit(writer, 0)
+    return ordered[::-1]

@@ -16,6 +16,7 @@ from dask.local import nested_get
 from dask.utils import is_dataframe_like, is_series_like
 
 import treadle
+from treadle._dask.keys import with_checks
 from treadle._dask.nodes import Key, Persisted
 from treadle._dask.plan import plan
 from treadle._dask.run import run
@@ -83,7 +84,7 @@ def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, Obj
         nodes = convert_legacy_graph(dict(graph.__dask_graph__() if hasattr(graph, "__dask_graph__") else graph))
     _refuse_shuffles_on_disk(nodes)
     outputs = dict.fromkeys(flatten([keys]))
-    nodes, folders = make_safe(nodes)
+    nodes, folders = make_safe(with_checks(nodes))
     steps = plan(nodes, outputs)
     with Staging(folders) as staging:
         return run(steps, outputs, staging)

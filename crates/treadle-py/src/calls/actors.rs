@@ -75,12 +75,6 @@ pub fn mark_actor(actor: &ObjectRef) {
 }
 
 #[pyfunction]
-pub fn unfinished_calls(actor: &ObjectRef) -> PyResult<usize> {
-    let (object, session) = actor.locate()?;
-    Ok(session.with(|owner| owner.unfinished_calls(object.record))?)
-}
-
-#[pyfunction]
 pub fn kill_actor(actor: &ObjectRef, restart: bool) -> PyResult<()> {
     let (object, session) = actor.locate()?;
     session.with(|owner| owner.kill_actor(object.record, restart))?;

@@ -1,6 +1,6 @@
 //! The caller's side of a generator task, which hands out a ref for each item that the task yields.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
 use treadle_core::protocol::ids::RecordId;
@@ -8,12 +8,15 @@ use treadle_core::protocol::ids::RecordId;
 use crate::refs::ObjectRef;
 use crate::session::Session;
 use crate::session::drop_queue::{DropQueue, Dropped};
+use crate::sync::lock;
 
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
 pub struct Stream {
     task: RecordId,
     drop_queue: Arc<DropQueue>,
+    /// This changes only while the GIL is held and no Python code runs, so each item goes to exactly one reader.
+    upcoming: Mutex<Option<Py<ObjectRef>>>,
     #[pyo3(get)]
     completed: Py<ObjectRef>,
 }
@@ -22,25 +25,30 @@ impl Stream {
     /// Takes over the reference count that the owner gave for a task that was just submitted.
     pub fn adopt(py: Python<'_>, session: &Session, task: RecordId) -> PyResult<Self> {
         let completed = Py::new(py, ObjectRef::adopt(session, task.object(0)))?;
-        Ok(Self { task, drop_queue: Arc::clone(&session.drop_queue), completed })
+        Ok(Self { task, drop_queue: Arc::clone(&session.drop_queue), upcoming: Mutex::default(), completed })
     }
 }
 
 #[pymethods]
 impl Stream {
-    fn next_ref(&self) -> PyResult<ObjectRef> {
+    fn upcoming(&self, py: Python<'_>) -> PyResult<Py<ObjectRef>> {
+        if let Some(item) = &*lock(&self.upcoming) {
+            return Ok(item.clone_ref(py));
+        }
         let (_, session) = self.completed.get().locate()?;
-        let item = session.with(|owner| owner.next_item(self.task))?;
+        let item = Py::new(py, ObjectRef::adopt(&session, session.with(|owner| owner.next_item(self.task))?))?;
+        *lock(&self.upcoming) = Some(item.clone_ref(py));
         session.flush_later();
-        Ok(ObjectRef::adopt(&session, item))
+        Ok(item)
     }
 
-    fn mark_item_read(&self) -> PyResult<()> {
+    fn take(&self, item: &Bound<'_, ObjectRef>) -> PyResult<bool> {
         let (_, session) = self.completed.get().locate()?;
-        if session.with(|owner| owner.mark_item_read(self.task))? {
+        let taken = lock(&self.upcoming).take_if(|upcoming| upcoming.is(item));
+        if taken.is_some() && session.with(|owner| owner.mark_item_read(self.task))? {
             session.flush();
         }
-        Ok(())
+        Ok(taken.is_some())
     }
 
     fn is_decided(&self, item: &ObjectRef) -> PyResult<bool> {

@@ -23,6 +23,7 @@ use treadle_core::protocol::task::{self, Kind, Returns, Strategy};
 use super::actors;
 use super::stream::Stream;
 use crate::convert::parse_node_id;
+use crate::hooks::Problem;
 use crate::interpreter;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
@@ -113,6 +114,7 @@ struct Prepared {
 pub struct Template {
     prepared: Arc<Prepared>,
     actor: Option<Py<ObjectRef>>,
+    max_pending_calls: Option<usize>,
 }
 
 #[pymethods]
@@ -196,11 +198,13 @@ impl Template {
         Ok(Self {
             prepared: Arc::new(Prepared { template, function, archives, returns_nothing, check, accepted }),
             actor: None,
+            max_pending_calls: None,
         })
     }
 
-    fn bind(&self, actor: Py<ObjectRef>) -> Self {
-        Self { prepared: Arc::clone(&self.prepared), actor: Some(actor) }
+    #[pyo3(signature = (actor, max_pending_calls = None))]
+    fn bind(&self, actor: Py<ObjectRef>, max_pending_calls: Option<usize>) -> Self {
+        Self { prepared: Arc::clone(&self.prepared), actor: Some(actor), max_pending_calls }
     }
 
     #[pyo3(signature = (*args, **kwargs))]
@@ -210,7 +214,8 @@ impl Template {
         let session = self.session(py)?;
         // `arguments` keeps the refs that the task needs alive until the task has been submitted.
         let mut arguments = Arguments::encode(&session, args, kwargs)?;
-        let task = session.submit(py, self.submission(py, &session, &mut arguments)?)?;
+        let submission = self.submission(py, &session, &mut arguments)?;
+        let task = session.submit(py, submission, || self.check_pending_calls(&session))?;
         match self.prepared.template.returns {
             Returns::Fixed(1) if self.prepared.returns_nothing => {
                 session.drop_queue.release(task.span(0..1));
@@ -242,8 +247,20 @@ impl Template {
     fn session(&self, py: Python<'_>) -> PyResult<Arc<Session>> {
         match &self.actor {
             Some(actor) => Ok(actor.get().locate()?.1),
-            None => session::connect::current(py),
+            None => session::connect::current_with_job(py),
         }
+    }
+
+    fn check_pending_calls(&self, session: &Session) -> PyResult<()> {
+        let Some((actor, limit)) = self.actor.as_ref().zip(self.max_pending_calls) else { return Ok(()) };
+        if session.with(|owner| owner.unfinished_calls(actor.get().object().record))? < limit {
+            return Ok(());
+        }
+        Err(Problem::PendingCalls.error(format_args!(
+            "{}() was refused, because this process already has {limit} unfinished calls to the actor, which is its \
+             max_pending_calls. Wait for one of them, and then call again.",
+            self.prepared.template.name
+        )))
     }
 
     /// Raises if the arguments do not fit the signature. Python is asked only about calls whose shape may be new.

@@ -2,7 +2,7 @@
 //! own.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, Once};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -53,6 +53,15 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Session>> {
     }
     hooks::call(py, "ensure_connected", ())?;
     existing().ok_or_else(|| Problem::Disconnected.error("Treadle is not connected. Call init() first."))
+}
+
+/// Returns the current session. If `init` is still setting the job up, this waits for that.
+pub fn current_with_job(py: Python<'_>) -> PyResult<Arc<Session>> {
+    if let Some(session) = existing().filter(|session| session.has_job.load(Ordering::Relaxed)) {
+        return Ok(session);
+    }
+    hooks::call(py, "ensure_job", ())?;
+    current(py)
 }
 
 #[pyfunction]
@@ -125,6 +134,7 @@ fn start(
         warnings: Arc::default(),
         last_active: AtomicU64::new(0),
         stopped: AtomicBool::new(false),
+        has_job: AtomicBool::new(is_worker),
         failover,
     });
     background::start(Arc::clone(&session))?;
@@ -243,10 +253,13 @@ pub fn identity(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
 
 #[pyfunction]
 pub fn set_job_setup(py: Python<'_>, setup: Vec<u8>) -> PyResult<()> {
-    Ok(current(py)?.with(|owner| owner.amend_setup(setup.into()))?)
+    let session = current(py)?;
+    session.with(|owner| owner.amend_setup(setup.into()))?;
+    session.has_job.store(true, Ordering::Relaxed);
+    Ok(())
 }
 
 #[pyfunction]
 pub fn job_setup(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
-    Ok(current(py)?.with(|owner| owner.job().map(|job| job.setup.to_vec()))?)
+    Ok(current_with_job(py)?.with(|owner| owner.job().map(|job| job.setup.to_vec()))?)
 }

@@ -70,6 +70,8 @@ pub struct Session {
     /// Whether the cluster has stopped the job. The session then stays until `shutdown`, so that no call silently
     /// starts a new job.
     stopped: AtomicBool,
+    /// Whether the job's setup is complete. A worker that was started before then would lack the job's code.
+    has_job: AtomicBool,
     /// `None` for a worker, which never outlives its node.
     failover: Option<Failover>,
 }

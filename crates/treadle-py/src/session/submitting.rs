@@ -19,11 +19,17 @@ const BACKLOG_FULL: &str = "This task was not submitted, because too many earlie
 
 impl Session {
     /// Queues a task, and first waits for room if the backlog is full. The caller gets one reference count on each
-    /// object that the task returns.
-    pub fn submit(&self, py: Python<'_>, submission: Submission) -> PyResult<RecordId> {
+    /// object that the task returns. No Python code runs between a successful `check` and the queueing of the task.
+    pub fn submit(
+        &self,
+        py: Python<'_>,
+        submission: Submission,
+        check: impl Fn() -> PyResult<()>,
+    ) -> PyResult<RecordId> {
         let mut submission = Some(submission);
         loop {
             self.check_open()?;
+            check()?;
             if let Some(task) = self.submit_queue.try_push(&mut submission) {
                 self.flush_soon();
                 return Ok(task);

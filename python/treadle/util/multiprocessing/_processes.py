@@ -3,6 +3,9 @@
 A chunk is a list of items for one function. Each chunk goes to the actor that has the least to do, so a slow chunk
 holds up at most one other. Every chunk's callback is called exactly once, even if its actor dies. A chunk never runs
 twice. The pool's public rules, such as what may be submitted when, are left to `pool`.
+
+A finalizer or a signal handler may call the pool in the middle of any step here. It may submit work or end the pool.
+It may not wait for the pool, because the step that it has interrupted cannot go on until it returns.
 """
 
 from __future__ import annotations
@@ -11,14 +14,14 @@ import contextlib
 import multiprocessing.pool
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 import treadle
 from treadle._objects.callbacks import when_ready
-from treadle.exceptions import ActorDiedError, RayActorError, RayError
+from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError
 from treadle.util.multiprocessing._globals import keep_globals_between_calls
 
 # An actor is sent its next chunk while it works on one, so that it does not idle for a round trip in between.
@@ -33,13 +36,14 @@ class PoolTaskError(Exception):
         self.underlying = underlying
 
 
-class Chunk(NamedTuple):
+@dataclass(eq=False)
+class Chunk:
     function: Any  # A function, or a ref to one.
     items: list[Any]
     unpack: bool  # Whether each item is a list of arguments, as in `starmap`.
     on_done: Callable[[list[Any]], object]
 
-    def failed(self, error: Exception) -> list[PoolTaskError]:
+    def failed(self, error: BaseException) -> list[PoolTaskError]:
         return [PoolTaskError(error)] * len(self.items)
 
 
@@ -74,6 +78,11 @@ class _Process:
     chunks_unfinished: int = 0
 
 
+class _ThreadState(threading.local):
+    is_in_step = False  # The thread has a chunk in hand, on which no other thread can work.
+    is_awaited = False  # The thread is running a callback or reading an input, for which `join` would wait.
+
+
 class Processes:
     """Keeps up to `size` actors. An actor that has died, or has had `most_chunks` chunks, is replaced when needed."""
 
@@ -84,16 +93,18 @@ class Processes:
         self._changed = threading.Condition()
         self._processes = [_Process(start_actor()) for _ in range(size)]
         self._queued: deque[Chunk] = deque()
-        # The number of chunks that have been submitted, and whose callbacks have not yet returned.
-        self._unfinished = 0
+        # The chunks whose callbacks have not yet returned, each with a lock that whoever calls the callback takes.
+        self._unfinished: dict[Chunk, threading.Lock] = {}
+        self._is_sending = self._is_send_due = False
+        self._this_thread = _ThreadState()
         self._stop_when_idle = False
         self._killed = False
         treadle.get([process.actor.__ray_ready__.remote() for process in self._processes])
 
     def submit(self, chunk: Chunk) -> None:
         with self._changed:
+            self._unfinished[chunk] = threading.Lock()
             self._queued.append(chunk)
-            self._unfinished += 1
         self._send_queued()
 
     def stop_when_idle(self) -> None:
@@ -113,6 +124,24 @@ class Processes:
                 treadle.kill(process.actor)
         self._send_queued()
 
+    def can_wait(self) -> bool:
+        """Whether chunks can finish while this thread waits."""
+        return not self._this_thread.is_in_step and not self._changed._is_owned()  # type: ignore[attr-defined]
+
+    def can_wait_until_idle(self) -> bool:
+        return self.can_wait() and not self._this_thread.is_awaited
+
+    @contextlib.contextmanager
+    def marking_thread(self, *, is_in_step: bool) -> Iterator[None]:
+        """Marks this thread as one for which the pool's work is waiting."""
+        state = self._this_thread
+        before = state.is_in_step, state.is_awaited
+        try:
+            state.is_in_step, state.is_awaited = state.is_in_step or is_in_step, True
+            yield
+        finally:
+            state.is_in_step, state.is_awaited = before
+
     def wait_until_idle(self) -> None:
         with self._changed:
             self._changed.wait_for(lambda: not self._unfinished)
@@ -123,19 +152,36 @@ class Processes:
             self._changed.wait_for(lambda: not self._queued)
 
     def _send_queued(self) -> None:
-        unsendable = []
-        with self._changed:
-            while self._queued:
-                try:
-                    if (process := self._process_with_room()) is None:
-                        break
-                    self._send(self._queued[0], process)
-                except Exception as error:
-                    unsendable.append((self._queued[0], error))
+        unsendable: list[tuple[Chunk, BaseException]] = []
+        try:
+            with self._changed:
+                # A call that has interrupted the sending leaves its own sending to the interrupted call.
+                self._is_send_due = True
+                while self._is_send_due and not self._is_sending:
+                    try:
+                        self._is_sending, self._is_send_due = True, False
+                        self._send_while_there_is_room(unsendable)
+                    finally:
+                        self._is_sending = False
+                self._changed.notify_all()
+        finally:
+            for chunk, reason in unsendable:
+                self._finish(chunk, chunk.failed(reason))
+
+    def _send_while_there_is_room(self, unsendable: list[tuple[Chunk, BaseException]]) -> None:
+        while self._queued:
+            chunk = self._queued[0]
+            try:
+                if (process := self._process_with_room()) is None:
+                    return
+                self._send(chunk, process)
+            except BaseException as error:
+                unsendable.append((chunk, error))
                 self._queued.popleft()
-            self._changed.notify_all()
-        for chunk, reason in unsendable:
-            self._finish(chunk, chunk.failed(reason))
+                if not isinstance(error, Exception):
+                    raise
+            else:
+                self._queued.popleft()
 
     def _process_with_room(self) -> _Process | None:
         if self._killed:
@@ -154,25 +200,36 @@ class Processes:
 
     def _on_ready(self, chunk: Chunk, process: _Process, ref: treadle.ObjectRef[list[Any]], _error: object) -> None:
         has_died = False
-        try:
-            results = treadle.get(ref)
-        except Exception as error:
-            results, has_died = chunk.failed(error), isinstance(error, RayActorError)
-        with self._changed:
-            process.chunks_unfinished -= 1
-            is_used_up = process.chunks_sent == self._most_chunks and not process.chunks_unfinished
-            if (has_died or is_used_up) and process in self._processes:
-                self._processes.remove(process)  # The actor ends when its handle is dropped.
-        self._send_queued()
+        with self.marking_thread(is_in_step=True):
+            try:
+                results = treadle.get(ref)
+            except BaseException as error:  # Unpickling runs the results' own code, which may raise anything.
+                results, has_died = chunk.failed(error), isinstance(error, RayActorError)
+            with self._changed, contextlib.suppress(ValueError):  # The process may have been removed already.
+                process.chunks_unfinished -= 1
+                if has_died or (process.chunks_sent == self._most_chunks and not process.chunks_unfinished):
+                    self._processes.remove(process)  # The actor ends when its handle is dropped.
+            self._send_queued()
         self._finish(chunk, results)
 
     def _finish(self, chunk: Chunk, results: list[Any]) -> None:
+        # A chunk whose sending was interrupted has failed, and may yet be answered.
+        if (claim := self._unfinished.get(chunk)) is None or not claim.acquire(blocking=False):
+            return
         try:
-            chunk.on_done(results)
+            with self.marking_thread(is_in_step=False):
+                chunk.on_done(results)
         finally:
             with self._changed:
-                self._unfinished -= 1
+                del self._unfinished[chunk]
                 if not self._unfinished:
                     self._changed.notify_all()
                     if self._stop_when_idle:
                         self._processes.clear()
+
+
+def cannot_wait() -> RaySystemError:
+    return RaySystemError(
+        "This call would wait for ever, because it was made from a finalizer, a signal handler, a callback or an input "
+        "for which the pool is itself waiting. The pool's work goes on, so wait for it later."
+    )

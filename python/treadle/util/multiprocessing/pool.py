@@ -10,6 +10,7 @@ import queue
 import threading
 import time
 import traceback
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
 from functools import partial
@@ -18,7 +19,7 @@ from typing import Any, Self
 
 import treadle
 from treadle.exceptions import ClusterUnreachableError
-from treadle.util.multiprocessing._processes import POOL_ACTOR, Chunk, PoolTaskError, Processes
+from treadle.util.multiprocessing._processes import POOL_ACTOR, Chunk, PoolTaskError, Processes, cannot_wait
 
 __all__ = ["AsyncResult", "IMapIterator", "Pool", "PoolTaskError", "TimeoutError"]
 
@@ -31,13 +32,16 @@ _DEFAULT_CHUNKS_PER_PROCESS = 4
 class AsyncResult:
     """The result of `apply_async`, `map_async` or `starmap_async`. It is ready once every call has ended."""
 
-    def __init__(self, chunks: int, is_single: bool, callback: Callback | None, error_callback: Callback | None):
+    def __init__(self, processes: Processes, chunks: int, is_single: bool, *callbacks: Callback | None):
+        self._processes = weakref.ref(processes)
         self._chunks: list[list[Any]] = [[]] * chunks
-        self._chunks_missing = chunks
+        self._chunks_done = itertools.count(1)
         self._is_single = is_single
-        self._callbacks = callback, error_callback
-        self._lock = threading.Lock()
-        self._ready = threading.Event()
+        self._callbacks = callbacks
+        self._is_ready = False
+        # This is held until the result is ready. An event could not be set by a handler that had interrupted its wait.
+        self._latch = threading.Lock()
+        self._latch.acquire()
         self._value: Any = None
         self._error: BaseException | None = None
         if not chunks:
@@ -45,18 +49,27 @@ class AsyncResult:
 
     def wait(self, timeout: float | None = None) -> None:
         """Returns when the result is ready, or after `timeout` seconds."""
-        self._ready.wait(timeout)
+        if self._is_ready:
+            return
+        if timeout is None and (processes := self._processes()) and not processes.can_wait():
+            raise cannot_wait()
+        # Each waiter takes the latch in turn. One that is interrupted as it does so delays the others only briefly.
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        while not self._is_ready and (left := deadline - time.monotonic()) > 0:
+            if self._latch.acquire(timeout=min(left, 1)):
+                self._latch.release()
 
     def get(self, timeout: float | None = None) -> Any:
         """Returns the result, or raises the first call's exception. Raises `TimeoutError` after `timeout` seconds."""
-        if not self._ready.wait(timeout):
+        self.wait(timeout)
+        if not self._is_ready:
             raise TimeoutError
         if self._error is not None:
             raise self._error
         return self._value
 
     def ready(self) -> bool:
-        return self._ready.is_set()
+        return self._is_ready
 
     def successful(self) -> bool:
         """Whether no call failed. Raises `ValueError` if the result is not ready."""
@@ -65,12 +78,9 @@ class AsyncResult:
         return self._error is None
 
     def _set_chunk(self, index: int, results: list[Any]) -> None:
-        with self._lock:
-            self._chunks[index] = results
-            self._chunks_missing -= 1
-            if self._chunks_missing:
-                return
-        self._complete()
+        self._chunks[index], total = results, len(self._chunks)
+        if next(self._chunks_done) == total:
+            self._complete()
 
     def _complete(self) -> None:
         results, self._chunks = list(itertools.chain.from_iterable(self._chunks)), []
@@ -84,7 +94,8 @@ class AsyncResult:
                 callback(argument)
         except Exception:
             traceback.print_exc()
-        self._ready.set()
+        self._is_ready = True
+        self._latch.release()
 
 
 class IMapIterator:
@@ -123,6 +134,8 @@ class IMapIterator:
         return result
 
     def _receive_chunk(self, timeout: float | None) -> None:
+        if timeout is None and self._feed.arrivals.empty() and not self._feed.processes.can_wait():
+            raise cannot_wait()
         try:
             arrival = self._feed.arrivals.get(timeout=timeout)
         except queue.Empty:
@@ -140,7 +153,7 @@ class _Feed:
         # Each chunk's position and results arrive here, and `None` arrives once `total` is known.
         self.arrivals: queue.SimpleQueue[tuple[int, list[Any]] | None] = queue.SimpleQueue()
         self.total: int | None = None
-        self._processes, self._function, self._chunks, self._unfinished = processes, function, chunks, unfinished
+        self.processes, self._function, self._chunks, self._unfinished = processes, function, chunks, unfinished
         self._submitted = 0
         self._lock = threading.Lock()
         self._is_running_ahead = False
@@ -155,13 +168,13 @@ class _Feed:
     def submit_the_rest(self, is_wanted: Callable[[], bool]) -> None:
         self._is_running_ahead = True
         while self.total is None and is_wanted():
-            self._processes.wait_for_room()
+            self.processes.wait_for_room()
             self._submit_next()
         self._is_running_ahead = False
         self._submit_next()  # After `terminate`, this failing chunk tells the reader that the rest will not come.
 
     def _submit_next(self) -> None:
-        with self._lock:
+        with self.processes.marking_thread(is_in_step=False), self._lock:
             if self.total is not None:
                 return
             index, arrivals = self._submitted, self.arrivals
@@ -177,7 +190,7 @@ class _Feed:
                 arrivals.put(None)
                 return
             self._submitted += 1
-        self._processes.submit(Chunk(self._function, items, False, lambda results: arrivals.put((index, results))))
+        self.processes.submit(Chunk(self._function, items, False, lambda results: arrivals.put((index, results))))
 
 
 class Pool:
@@ -237,7 +250,7 @@ class Pool:
     ) -> AsyncResult:
         """Starts `func(*args, **kwargs)`. Later, `callback` gets its result, or `error_callback` its exception."""
         self._check_open()
-        result = AsyncResult(1, True, *self._one_at_a_time(callback, error_callback))
+        result = AsyncResult(self._processes, 1, True, *self._one_at_a_time(callback, error_callback))
         function = partial(func, **(kwargs or {}))
         self._processes.submit(Chunk(function, [tuple(args or ())], True, partial(result._set_chunk, 0)))
         return result
@@ -296,6 +309,10 @@ class Pool:
         """Waits until the work that was submitted has ended. Call `close` or `terminate` first."""
         if self._is_open:
             raise ValueError("Pool is still running")
+        if not self._processes.can_wait_until_idle():
+            if self._is_terminated:
+                return
+            raise cannot_wait()
         if not self._is_terminated:
             self._closer.join()
         self._processes.wait_until_idle()
@@ -320,7 +337,8 @@ class Pool:
         self._check_open()
         items = list(iterable)
         chunks = list(_in_chunks(iter(items), self._chunk_size(items, chunksize)))
-        function, result = treadle.put(func), AsyncResult(len(chunks), False, *self._one_at_a_time(*callbacks))
+        function = treadle.put(func)
+        result = AsyncResult(self._processes, len(chunks), False, *self._one_at_a_time(*callbacks))
         for index, chunk in enumerate(chunks):
             self._processes.submit(Chunk(function, chunk, unpack, partial(result._set_chunk, index)))
         return result

@@ -91,6 +91,12 @@ pub fn drain_output(py: Python<'_>) {
 }
 
 #[pyfunction]
+pub fn flush_c_streams(py: Python<'_>) {
+    // SAFETY: a null pointer stands for all the open streams, each of which is locked while it is flushed.
+    py.detach(|| unsafe { libc::fflush(std::ptr::null_mut()) });
+}
+
+#[pyfunction]
 pub fn print_at_driver(label: String, line: String) {
     let printed = PrintedLines { label, is_stderr: true, lines: vec![line], omitted: 0 };
     if let Some(session) = session::connect::existing()

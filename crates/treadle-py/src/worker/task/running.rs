@@ -3,12 +3,13 @@
 use std::cell::RefCell;
 use std::sync::Mutex;
 
+use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
 
 use super::Task;
 use crate::cancellation::{interrupt_signal, interruption};
 use crate::sync::lock;
-use crate::{hooks, session, threads};
+use crate::{hooks, interpreter, session, threads};
 
 thread_local! {
     static RUNNING: RefCell<Option<Py<Task>>> = const { RefCell::new(None) };
@@ -45,7 +46,18 @@ pub fn current_task(py: Python<'_>) -> PyResult<Option<Py<Task>>> {
 
 pub fn listen_for_interrupts(py: Python<'_>) -> PyResult<()> {
     py.import("signal")?.call_method1("signal", (interrupt_signal(), wrap_pyfunction!(on_interrupt, py)?))?;
-    Ok(())
+    py.import("sys")?.setattr("unraisablehook", wrap_pyfunction!(on_unraisable, py)?)
+}
+
+/// Python discards an exception that is raised in a finalizer. If that was the interruption, the task is interrupted
+/// when the signal is repeated.
+#[pyfunction]
+fn on_unraisable(report: Bound<'_, PyAny>) -> PyResult<()> {
+    let restore = |task: &Option<Py<Task>>| task.as_ref().is_some_and(|it| it.get().cancellation.restore_interrupt());
+    if report.getattr("exc_value")?.is_instance_of::<PyKeyboardInterrupt>() && RUNNING.with_borrow(restore) {
+        return Ok(());
+    }
+    interpreter::call(&report.py().import("sys")?.getattr("__unraisablehook__")?, (report,), None).map(drop)
 }
 
 /// Handles the interrupt signal. An interrupted import would leave half-initialised modules behind, which would fail

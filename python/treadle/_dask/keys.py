@@ -1,0 +1,163 @@
+"""Refuses the keys by which rows cannot be matched on a cluster.
+
+Each task has its own copies of its rows. So a key that is not equal to its copy, such as a plain instance or a function
+of the user's script, would make a group of its own in each partition, and would join nothing.
+"""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
+from typing import Any
+
+from dask._task_spec import DataNode, Task
+from dask.utils import methodcaller
+
+from treadle._dask.nodes import Key
+from treadle._serialization.imports import loads
+from treadle._serialization.pickling import dumps
+from treadle.exceptions import UnsupportedError
+
+_SCALARS = {str, int, float, complex, bytes, bool, type(None)}
+# Some of these libraries' scalars stand for missing values, and are not even equal to themselves.
+_LIBRARIES = {"datetime", "decimal", "numpy", "pandas", "uuid"}
+
+
+def is_scalar(kind: type) -> bool:
+    return kind in _SCALARS or str(kind.__module__).partition(".")[0] in _LIBRARIES
+
+
+def check(keys: Collection[Any]) -> None:
+    suspects = [*{id(key): key for key in _suspects_in(keys)}.values()]
+    for key, copy in zip(suspects, loads(dumps(suspects)) if suspects else (), strict=True):
+        if copy not in {key}:
+            raise UnsupportedError(
+                f"{key!r} cannot be a key on a cluster, because a copy of it is not equal to it, so its rows would not "
+                "be brought together. Use its name or a number as the key, or give its class `__eq__` and `__hash__`."
+            )
+
+
+def _suspects_in(keys: Collection[Any]) -> Iterator[Any]:
+    kinds = {kind for kind in set(map(type, keys)) if not is_scalar(kind) and kind.__hash__ is not None}
+    nested = {kind for kind in kinds if issubclass(kind, tuple | frozenset)}
+    if nested:
+        yield from _suspects_in([member for key in keys if type(key) in nested for member in key])
+    if kinds := kinds - nested:
+        yield from (key for key in keys if type(key) in kinds)
+
+
+def check_rows(rows: Any) -> None:
+    """Checks the values of a data frame, a series or an index."""
+    if hasattr(type(rows), "columns"):
+        columns = [column for _, column in rows.items()]
+    else:
+        columns = rows.levels if hasattr(type(rows), "levels") else [rows]
+    for column in columns:
+        values = getattr(column.dtype, "categories", column)
+        if values.dtype == object:
+            check(values.to_numpy())
+
+
+def with_checks(graph: Mapping[Key, Any]) -> dict[Key, Any]:
+    """Returns the graph, in which each of Dask's functions that match rows by their keys also checks those keys."""
+    return {key: _with_checks(node) for key, node in graph.items()}
+
+
+def _with_checks(node: Any) -> Any:
+    if not isinstance(node, Task):
+        return node
+    function, arguments = _checking(node.func), [*map(_with_checks, node.args)]
+    if node.has_subgraph():
+        inner = {key: _with_checks(task) for key, task in node.args[0].items()}
+        if any(inner[key] is not task for key, task in node.args[0].items()):
+            arguments[0] = inner
+    elif _name_of(function) == "dask.bag.core.empty_safe_apply":
+        reduction = arguments[0].value if isinstance(arguments[0], DataNode) else arguments[0]
+        if (checking := _checking(reduction)) is not reduction:
+            arguments[0] = checking
+    if function is node.func and all(new is old for new, old in zip(arguments, node.args, strict=True)):
+        return node
+    return Task(node.key, function, *arguments, **node.kwargs)
+
+
+def _name_of(function: Any) -> str:
+    if type(function) is functools.partial:
+        return _name_of(function.func)
+    if type(function) is methodcaller:
+        return f"method.{function.method}"
+    named = function if isinstance(getattr(function, "__qualname__", None), str) else type(function)
+    return f"{getattr(named, '__module__', '')}.{named.__qualname__}".removeprefix("cy")
+
+
+def _checking(function: Any) -> Any:
+    name = _name_of(function)
+    caller = _call_checking_index if name.startswith(_OF_GROUPS) else _CALLERS.get(name)
+    return function if caller is None else functools.partial(caller, function)
+
+
+def _call_checking_items(function: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    check(result := function(*arguments, **keywords))
+    return result
+
+
+def _call_checking_index(function: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    result = function(*arguments, **keywords)
+    for part in result if type(result) is tuple else [result]:
+        if hasattr(part, "iloc"):
+            check_rows(part.index)
+    return result
+
+
+def _call_checking_rows(function: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    result, subset = function(*arguments, **keywords), keywords.get("subset")
+    if subset is not None and hasattr(type(result), "columns"):
+        check_rows(result.loc[:, result.columns.isin([subset, *subset] if type(subset) is tuple else _listed(subset))])
+    else:
+        check_rows(result)
+    return result
+
+
+def _call_distinct(function: Any, items: Any, /) -> Any:
+    result, key = function(items), getattr(function, "keywords", {}).get("key")
+    check(result if key is None else [*map(_getter(key), result)])
+    return result
+
+
+def _call_join(function: Any, left_key: Any, left: Any, /, *arguments: Any) -> Any:
+    check([*map(_getter(left_key), items := list(left))])
+    return function(left_key, items, *arguments)
+
+
+def _call_merge(function: Any, left: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    if hasattr(type(left), "columns"):
+        labels = _listed(keywords.get("left_on"))
+        check_rows(left.loc[:, left.columns.isin([label for label in labels if isinstance(label, Hashable)])])
+        if keywords.get("left_index") or any(name in left.index.names for name in labels if isinstance(name, str)):
+            check_rows(left.index)
+    return function(left, *arguments, **keywords)
+
+
+def _listed(labels: Any) -> list[Any]:
+    if labels is None:
+        return []
+    return [*labels] if type(labels).__hash__ is None else [labels]
+
+
+def _getter(key: Any) -> Callable[[Any], Any]:
+    if callable(key):
+        return key  # type: ignore[no-any-return]
+    return lambda item: tuple(item[index] for index in _listed(key))
+
+
+_OF_GROUPS = ("dask.dataframe.groupby.", "dask.dataframe.dask_expr._groupby.")
+_CALLERS: dict[str, Callable[..., Any]] = {
+    "dask.bag.core.chunk_distinct": _call_distinct,
+    "dask.dataframe.dask_expr._reductions.ReductionConstantDim.chunk": _call_checking_index,
+    "dask.dataframe.methods.unique": _call_checking_rows,
+    "dask.dataframe.multi.merge_chunk": _call_merge,
+    "method.drop_duplicates": _call_checking_rows,
+    "toolz.itertoolz.frequencies": _call_checking_items,
+    "toolz.itertoolz.groupby": _call_checking_items,
+    "toolz.itertoolz.join": _call_join,
+    "toolz.itertoolz.reduceby": _call_checking_items,
+}
