@@ -7,6 +7,7 @@ import asyncio
 import concurrent.futures
 import gc
 import pathlib
+import signal
 import subprocess
 import sys
 import textwrap
@@ -141,7 +142,7 @@ def test_each_item_of_a_generator_goes_to_one_reader_however_they_interleave(run
     run("""
         items, read = treadle.remote(lambda: (yield from range(200))).remote(), []
         take = lambda: read.append(next(items))
-        assert len(list(interrupted_at_each_step(take, take))) > 3
+        assert len(list(interrupted_at_each_step(take, lambda: (take(), items.next_ready())))) > 3
         assert sorted(treadle.get([*read, *items])) == list(range(200))
     """)
 
@@ -272,6 +273,26 @@ def test_a_finalizer_may_wait_for_the_future_that_its_thread_is_settling(gate, m
     monkeypatch.setattr(concurrent.futures.Future, "set_result", interrupted)
     gate.open()
     eventually(lambda: seen == [1])
+
+
+@pytest.mark.parametrize("caller", ["a finalizer", "a signal handler"])
+def test_a_worker_may_wait_for_a_task_between_two_of_its_own(log, caller):
+    captured = [treadle.put("A function that has captured a ref is dropped after each task.")]
+
+    class Resource:
+        def __del__(self):
+            log.add(treadle.get(echo.options(resources={"a": 1}).remote("released")))
+
+    @treadle.remote(resources={"a": 1})
+    def work():
+        if caller == "a finalizer":
+            captured.append(Resource())
+        else:
+            signal.signal(signal.SIGALRM, lambda *_: Resource())
+            signal.setitimer(signal.ITIMER_REAL, 0.3)
+
+    treadle.get(work.remote())
+    assert log.wait_for(1) == ["released"]
 
 
 def test_threads_may_meet_a_library_at_the_same_moment():

@@ -192,6 +192,7 @@ impl Node {
             OwnerToNode::ExitActor => executor.on_exit_actor(ctx, owner),
             OwnerToNode::ProgramStopped => executor.on_program_stopped(ctx, owner),
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),
+            OwnerToNode::WorkerOccupied => executor.on_worker_occupied(ctx, owner),
             OwnerToNode::WorkerOwnsRecords => executor.on_worker_owns_records(owner),
             OwnerToNode::WorkerHasDependents(has_any) => executor.on_worker_has_dependents(owner, has_any),
             OwnerToNode::OfferPut { attempt_id, bytes } => {

@@ -103,6 +103,7 @@ steps! {
         UnreadErrors,
         Printing,
         Interrupts,
+        UnstartedFunctions,
         Retirement,
     }
 }
@@ -352,6 +353,7 @@ impl Owner {
             Periodic::UnreadErrors => self.printing.print_errors(ctx, &objects.unread_errors_mut().take_dropped()),
             Periodic::Printing => self.printing.tick(ctx),
             Periodic::Interrupts => worker.repeat_interrupts(ctx),
+            Periodic::UnstartedFunctions => worker.step_aside_if_occupied(ctx),
             Periodic::Retirement => self.exit_if_ready(),
         }
     }
@@ -375,6 +377,7 @@ impl Owner {
             Periodic::Printing => self.printing.needs_ticks(),
             Periodic::SupersededAttempts => !tasks.superseded().is_empty(),
             Periodic::Interrupts => worker.has_interrupted_tasks(),
+            Periodic::UnstartedFunctions => worker.has_function_to_start(),
             Periodic::Retirement => worker.retire_policy().is_some(),
             // These steps matter only while there is a record or an operation, for which `Link` needs ticks anyway.
             Periodic::RegistrationDeferral

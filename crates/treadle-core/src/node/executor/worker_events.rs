@@ -228,6 +228,10 @@ impl Executor {
         self.workers.retire(ctx, worker, RetirePolicy::OutOfTime);
     }
 
+    pub fn on_worker_occupied(&mut self, ctx: &mut Context, worker: OwnerId) {
+        self.workers.retire(ctx, worker, RetirePolicy::WhenUnneeded);
+    }
+
     pub fn on_worker_owns_records(&mut self, worker: OwnerId) {
         self.workers.note_owns_records(worker);
     }

@@ -38,6 +38,7 @@ use crate::protocol::message::{
 };
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
+use crate::protocol::timing::{SUSPECT_AFTER, TICK};
 
 #[derive(Debug, Default)]
 pub struct Worker {
@@ -50,6 +51,10 @@ pub struct Worker {
     is_tainted: bool,
     /// The children of that function, once it has ended.
     children_of_orphan: Vec<RecordId>,
+    /// For how many ticks a function has been queued while no task was running.
+    ticks_without_a_start: u32,
+    /// The program is busy with something that is no task, so this worker starts no other task.
+    is_occupied: bool,
     /// The node has been told that this worker has created a record.
     owns_records: bool,
     /// The node was last told that this worker has unfinished tasks or living actors.
@@ -140,7 +145,7 @@ impl Worker {
         }
         self.queue.push(ctx, batch, executions);
         self.unread_items.wake_generators_if_a_caller_is_silent(ctx);
-        if self.is_tainted || would_endanger_records {
+        if self.is_tainted || self.is_occupied || would_endanger_records {
             self.queue.hand_back(ctx, AttemptResult::NotStarted);
         } else if self.retirement.refuses_tasks() {
             self.queue.hand_back(ctx, AttemptResult::ActorGone { may_have_run: false });
@@ -252,6 +257,7 @@ impl Worker {
         }
         let AttemptId { record: task, attempt } = attempt_id;
         (self.tasks_started, self.last_started_at) = (self.tasks_started + 1, ctx.now());
+        self.ticks_without_a_start = 0;
         if self.running.is_empty() {
             self.latest_concurrent_calls.clear();
         } else {
@@ -495,6 +501,20 @@ impl Worker {
 
     pub fn hand_back_if_overdue(&mut self, ctx: &mut Context) {
         if self.hand_back_at(ctx).is_some_and(|at| at <= ctx.now()) {
+            self.queue.hand_back(ctx, AttemptResult::NotStarted);
+        }
+    }
+
+    pub fn has_function_to_start(&self) -> bool {
+        self.running.is_empty() && self.queue.has_function()
+    }
+
+    /// A finalizer or a signal handler may hold the program up between two tasks, and may even wait for the queued one.
+    pub fn step_aside_if_occupied(&mut self, ctx: &mut Context) {
+        self.ticks_without_a_start = if self.has_function_to_start() { self.ticks_without_a_start + 1 } else { 0 };
+        if TICK * self.ticks_without_a_start > SUSPECT_AFTER {
+            self.is_occupied = true;
+            ctx.send_to_own_node(OwnerToNode::WorkerOccupied);
             self.queue.hand_back(ctx, AttemptResult::NotStarted);
         }
     }

@@ -83,6 +83,10 @@ impl TaskQueue {
         self.tasks.is_empty()
     }
 
+    pub fn has_function(&self) -> bool {
+        self.tasks.front().is_some_and(|(batch, ..)| batch.template.kind == Kind::Function)
+    }
+
     pub fn has_tasks_of_others(&self, than: OwnerId) -> bool {
         self.tasks.iter().any(|(.., queued)| queued.attempt_id.record.owner != than)
     }

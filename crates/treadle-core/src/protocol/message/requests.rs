@@ -150,6 +150,8 @@ pub enum OwnerToNode {
     ExitActor,
     /// From a worker: says that it has interrupted a task that no user had cancelled, and so will run no other.
     WorkerTainted,
+    /// From a worker: says that its program is busy with something that is no task, so it must be given no more tasks.
+    WorkerOccupied,
     /// From a worker: says that it has created a record, which others may come to need. It takes no task with a timeout
     /// from now on, because such a task is stopped by killing its worker.
     WorkerOwnsRecords,
