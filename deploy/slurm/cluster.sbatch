@@ -12,17 +12,25 @@
 set -euo pipefail
 
 shared=$(mktemp --directory "$PWD/treadle-$SLURM_JOB_ID.XXXX")
-export TREADLE_KEY_FILE=$shared/cluster.key
+# Others may be able to replace the shared folder. So each machine keeps the key in a folder of its own, and never reads it
+# from there. The copy in the shared folder is for you to connect with.
+private=$(mktemp --directory)
+export TREADLE_KEY_FILE=$private/cluster.key
 # Ending srun would kill the nodes at once. They are sent SIGINT instead, so that they delete their files.
-trap 'scancel --quiet --signal=INT "$SLURM_JOB_ID" || true; wait; rm -r "$shared"' EXIT
+trap 'scancel --quiet --signal=INT "$SLURM_JOB_ID" || true; wait; rm -r "$private" "$shared"' EXIT
 treadle key "$TREADLE_KEY_FILE" >/dev/null
+install --mode=600 "$TREADLE_KEY_FILE" "$shared/cluster.key"
 
 # This function runs on each machine. A node takes any free port and prints its address, so clusters can share machines.
 node() {
-    # The history ends with the cluster. It stays out of the shared folder, which a whole team may be able to change.
-    history=$(mktemp --directory)
-    trap 'rm -r "$history"' EXIT
-    local options=(--listen 0.0.0.0 --cpus "$SLURM_CPUS_ON_NODE" --history-dir "$history")
+    # The history ends with the cluster.
+    private=$(mktemp --directory)
+    trap 'rm -r "$private"' EXIT
+    export TREADLE_KEY_FILE=$private/cluster.key
+    (umask 077 && echo "$CLUSTER_KEY" >"$TREADLE_KEY_FILE")
+    unset CLUSTER_KEY
+    set -o noclobber # A link that someone has left in the shared folder must not lead to the loss of a file.
+    local options=(--listen 0.0.0.0 --cpus "$SLURM_CPUS_ON_NODE" --history-dir "$private/history")
     if ((SLURM_NODEID > 0)); then
         until [[ -s $1/address-0 ]]; do sleep 0.2; done
         options+=(--join "$(head -n 1 "$1/address-0")")
@@ -32,7 +40,8 @@ node() {
 }
 export -f node
 # No machine is special once it has joined, so the others carry on when one fails.
-srun --whole --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL bash -c 'node "$0"' "$shared" &
+CLUSTER_KEY=$(<"$TREADLE_KEY_FILE") \
+    srun --whole --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL bash -c 'node "$0"' "$shared" &
 
 until (($(find "$shared" -name 'address-*' -size +0 | wc -l) == SLURM_JOB_NUM_NODES)); do
     if ((SECONDS > 120)) || [[ -z $(jobs -rp) ]]; then
@@ -43,6 +52,6 @@ until (($(find "$shared" -name 'address-*' -size +0 | wc -l) == SLURM_JOB_NUM_NO
 done
 TREADLE_ADDRESS=$(head -n 1 "$shared/address-0")
 export TREADLE_ADDRESS
-echo "export TREADLE_ADDRESS=$TREADLE_ADDRESS TREADLE_KEY_FILE=$TREADLE_KEY_FILE"
+echo "export TREADLE_ADDRESS=$TREADLE_ADDRESS TREADLE_KEY_FILE=$shared/cluster.key"
 
 if (($# > 0)); then "$@"; else wait; fi

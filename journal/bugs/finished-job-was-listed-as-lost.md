@@ -15,14 +15,14 @@ outlived the driver to repeat the report.
 A node calls a report safe only when another machine has the record, or another node if there is one machine. A driver
 that must exit before that leaves `treadle last-report` behind, which goes on trying for up to an hour
 (`treadle-net/src/courier.rs`). That process holds none of the driver's pipes or locks, and stops if the key file is
-deleted. If it is killed too, as when the driver's container ends, nobody has the outcome, and the job stays lost.
+deleted.
 
 A refused connection ends the attempt only on the driver's own machine, since elsewhere it may be a firewall's doing.
 
 ## The cost
 
 A shutdown waits for the record to reach a replica's disk, for up to a second. A small process can outlive a driver
-during a fault. The answer to `Hello::ExitingDriver` is now a `Receipt`.
+during a fault, and while every other machine is silent each job leaves one. The answer to `Hello::ExitingDriver` is now a `Receipt`.
 
 ## The test
 

@@ -18,12 +18,16 @@ The history has a clock of its own (`job_history/clock.rs`), which advances stea
 that the node has. A node takes its cluster's reading as it joins, and a replica's whenever it sends records. A driver
 reports its job's age, so a move or a late report does not make the job look newer.
 
+That was not enough. A node that keeps no copy of the history learned that the clock had jumped, as it does when an old
+disk brings later stamps, only after it had stamped its next job, which then counted as the oldest for good. So stamps are
+provisional until a replica has answered, and move forward with the clock until then.
+
 ## The cost
 
 Records have two new fields, and older records count as the oldest. `DriverReport` and the history's requests changed,
-and a join takes one more round trip. Two nodes' readings can drift apart by as much as their steady clocks do between
-two jobs.
+and a join takes one more round trip. A job on a lagging node is out of order until a replica has answered. If the clock
+jumps while a node is cut off, that node's jobs from the partition count as later than the others' from before the jump.
 
 ## The test
 
-`tests/faults/test_job_order.py`, and two unit tests in `job_history/recorder.rs`.
+`tests/faults/test_job_order.py`, and three unit tests in `job_history/recorder.rs`.

@@ -10,12 +10,23 @@ uv gets the requirement on its standard input, but puts the URL on git's command
 
 ## The fix
 
-The login is taken out of the URL, and a credential helper reads it from a variable (`git_logins.py`). A nested
-requirements file or a local project cannot be rewritten, so one that has such a login is refused, with advice.
+The login is taken out of the URL, and a credential helper reads it from a variable (`git_logins.py`). A file that
+is included with `-r` and leads to a login is replaced by its lines, and so is treated in the same way.
+
+uv reads a constraints file, and a local project's or wheel's dependencies and `tool.uv.sources`, for itself. A login there
+is refused, with advice, because such a package cannot be installed as it is with the login hidden:
+
+- A wrapper around git comes too late, since Linux shows the arguments from the moment that the wrapper starts.
+- An override replaces every package's requirement of that name, with its extras and markers, so other packages might be
+  installed than were asked for. It does not reach a build's requirements either.
+- In a rewritten copy of a project, relative paths and a version that comes from git would mean something else.
 
 ## The cost
 
-That refusal. A login that only a remote package's own metadata holds is not seen, and so is not hidden.
+That refusal, which also meets a mere user name, since a token looks the same, and an extra that is not installed.
+
+**Still open.** A login that only a downloaded package's own metadata holds is not known before uv starts git, and so is
+not hidden. `tests/known_issues/security/other_users_see_a_login_in_remote_metadata.py` shows that.
 
 ## The test
 

@@ -14,18 +14,31 @@ line, and uv repeats them in the script that it gives to `python -c` for a build
 
 A title says only `TASK`, `ACTOR` or `IDLE`, unless the operator starts the node with `TREADLE_PUBLIC_TITLES=1`. uv is
 given random placeholders for the settings, and a `sitecustomize` module starts each build script again with the true
-ones, from a variable (`build_settings.py`). A settings file would not have been enough, because of the script.
+ones, from a variable (`build_settings.py`). A settings file would not have been enough, because of the script. Paths go to uv in
+its variables, and `--no-binary` and `--only-binary` among the requirements.
+
+Two promises met here: that `ps` names a worker's task, and that another user learns no names. No title keeps both.
+
+- `ps` reads `/proc/PID/cmdline` and `comm`. Linux checks no permission for either, and gives every reader the same
+  bytes, even for a process that is not dumpable or that is in namespaces of its own.
+- Only `hidepid` hides them, and it belongs to one mount of `/proc`. A node cannot rely on its own mount having it, since
+  a service or a container often has such a mount while the machine's other users have an open one.
+- `/proc/PID/environ` is private, but a name there is no title. Plain `ps`, `top` and `pgrep` would not show it.
+
+So the secret wins by default, since a leak cannot be undone, and an operator who knows the machine can have the titles.
 
 ## The cost
 
 By default `ps` no longer names a worker's function, even to its own user. A build that has settings is never taken from
-uv's cache. The fix relies on uv running build hooks with `python -c`, which the test checks. uv's other options, which
-hold switches, package names and paths, are still on its command line.
+uv's cache. The fix relies on uv running build hooks with `python -c`, which the test checks. uv's other options are still
+on its command line.
 
 ## The test
 
-`test_a_build_gets_its_settings_and_no_command_line_shows_them` and
+`test_a_build_gets_its_settings_and_no_command_line_shows_them`,
+`test_uv_gets_the_paths_and_the_choices_of_binaries_and_no_command_line_shows_them` and
 `test_no_command_line_shows_the_name_of_a_function_or_an_actor`, in `tests/operations/test_local_strangers.py`.
 
-The package names and paths in uv's other options are still open to view, since only some of those options have a
-variable. `tests/known_issues/security/other_users_see_package_names_in_options.py` shows that, and is expected to fail.
+The values of uv's other options are still open to view, and so is a path that has its variable's separator in it. A
+settings file could hold most of them, but would displace the node's and the job's own. And a build's compiler shows a
+package's name in any case. `tests/known_issues/security/other_users_see_package_names_in_options.py` shows that, and is expected to fail.

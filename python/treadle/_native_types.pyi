@@ -7,6 +7,7 @@ class Identity(TypedDict):
     job_id: str | None  # This is None only in a worker that has not had a task yet.
     node_id: str
     address: str  # The address of this process's node.
+    is_beside_node: bool  # Whether this process attached to a node on its own machine.
     is_worker: bool
     cluster_id: str  # The fingerprint of the cluster's key.
 

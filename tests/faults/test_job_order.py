@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from support import ON_RAY
+from support import ON_RAY, eventually
 from support.command import ask, past_job
 
 pytestmark = pytest.mark.treadle_only("Treadle's own job history")
@@ -22,11 +22,11 @@ def run_job(node, name, last_statement="", environment=None):
     subprocess.run([sys.executable, "-c", program], env=variables, capture_output=True)
 
 
-def start_with(fleet, clock):
+def start_with(fleet, clock, **options):
     with pytest.MonkeyPatch.context() as patch:
         for name, value in clock.environment.items():
             patch.setenv(name, value)
-        return fleet.start()[0]
+        return fleet.start(**options)[0]
 
 
 @pytest.mark.parametrize("whose", ["the machine's", "the driver's"])
@@ -51,3 +51,22 @@ def test_jobs_are_listed_in_order_although_every_node_has_another_time_of_day(tm
         for nth, node in enumerate(nodes * 2):
             run_job(node, str(nth))
         assert [job["name"] for job in ask("jobs", "--all", "--address", nodes[0].address)["jobs"]] == [*"0123456789"]
+
+
+def test_jobs_are_listed_in_order_after_an_old_disk_has_moved_the_historys_clock(tmp_path):
+    """That disk was written while the time of day was ahead. Only the nodes that keep the history see its records."""
+    clock = Clock(tmp_path / "clock")
+    clock.set_wrong_by(7200)
+    with Fleet() as fleet:
+        old = start_with(fleet, clock, history_dir=tmp_path / "history")
+        run_job(old, "0")
+        old.drain()
+        nodes = fleet.start(5)
+        nodes.insert(0, fleet.restart(old))
+        for nth, node in enumerate(nodes, 1):
+            run_job(node, str(nth))
+
+        def names():
+            return [job["name"] for job in ask("jobs", "--all", "--address", nodes[0].address)["jobs"]]
+
+        eventually(lambda: names() == [*"0123456"])

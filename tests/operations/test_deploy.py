@@ -63,14 +63,14 @@ raise SystemExit(7)
 """
 
 
-def slurm(folder, *program, meanwhile=":"):
+def slurm(folder, *program, meanwhile=":", path=PATH):
     """Submits the script, and returns what the session printed once the job has ended."""
     for name in ("slurmctld", "slurmd", "sbatch", "ip"):
         tool(name)
     if subprocess.run([*BOX, "true"], capture_output=True).returncode != 0:
         pytest.skip("only root can give Slurm namespaces of its own")
     (folder / "slurm.conf").write_text(SLURM_CONF.format(folder=folder))
-    environment = os.environ | {"PATH": PATH, "SLURM_CONF": str(folder / "slurm.conf")}
+    environment = os.environ | {"PATH": path, "SLURM_CONF": str(folder / "slurm.conf")}
     session = [*BOX, "sh", "-ec", SLURM_SESSION, meanwhile, DEPLOY / "slurm" / "cluster.sbatch", *program]
     return subprocess.check_output(session, cwd=folder, env=environment, text=True, timeout=100)
 
@@ -88,6 +88,29 @@ def test_the_sbatch_script_runs_in_a_folder_that_a_team_shares(monkeypatch):
         monkeypatch.setenv("TMPDIR", str(temporary))
         assert "ExitCode=7:0" in slurm(folder, "python", "-c", SLURM_PROGRAM), (folder / "job.log").read_text()
         assert [*folder.glob("treadle-*"), *temporary.iterdir()] == []
+
+
+def test_whoever_can_change_the_submit_folder_cannot_choose_the_clusters_key(tmp_path):
+    """A wrapper of `srun` leaves the folder as if the other user had swapped it just before the nodes start."""
+    known = "k" * 64
+    swap = f"""#!/bin/bash
+        echo {known} > treadle-*/cluster.key && chown -R {STRANGER} treadle-* && touch swapped
+        exec {tool("srun")} "$@"
+    """
+    (tmp_path / "srun").write_text(swap)
+    (tmp_path / "srun").chmod(0o755)
+    program = (
+        "import os, pathlib, treadle\n"
+        "def key(): return pathlib.Path(os.environ['TREADLE_KEY_FILE']).read_text().strip()\n"
+        "print('the keys are', key(), treadle.get(treadle.remote(key).remote()))"
+    )
+    with public_folder() as folder:
+        os.chown(folder, 0, STRANGER)
+        folder.chmod(0o2775)
+        slurm(folder, "python", "-c", program, path=f"{tmp_path}:{PATH}")
+        log = (folder / "job.log").read_text()
+        assert (folder / "swapped").exists()
+    assert "the keys are" in log and known not in log, log
 
 
 def test_with_no_program_the_cluster_stays_until_its_job_is_cancelled(tmp_path, home):

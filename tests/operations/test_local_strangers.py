@@ -1,8 +1,6 @@
 """Another user of a node's machine can get nothing run by the node, and can read nothing of its jobs'."""
 
-import base64
 import ctypes
-import http.server
 import json
 import os
 import secrets
@@ -11,7 +9,6 @@ import subprocess
 import sys
 import sysconfig
 import textwrap
-import threading
 import urllib.request
 from pathlib import Path
 
@@ -20,8 +17,8 @@ import pytest
 import treadle
 from support import MIB, eventually, wheels
 from support.command import COMMAND, past_job, refusal, run, up
+from support.git_server import private_repository
 from support.strangers import STRANGER, as_stranger, plant, public_folder
-from support.tools import check
 from treadle.exceptions import RuntimeEnvSetupError, WorkerCrashedError
 
 pytestmark = [pytest.mark.treadle_only("Ray trusts the other users of its machines"), pytest.mark.usefixtures("down")]
@@ -323,37 +320,69 @@ def test_a_build_gets_its_settings_and_no_command_line_shows_them(public, tmp_pa
 @pytest.mark.usefixtures("environments")
 @pytest.mark.parametrize("login", ["${TOKEN}", "user:${TOKEN}%40"])
 def test_git_gets_a_requirements_login_and_no_command_line_shows_it(public, tmp_path, login):
-    token, seen = secrets.token_hex(), []
-    expected = base64.b64encode((f"user:{token}@" if "user" in login else f"{token}:").encode()).decode()
-    project = wheels.source_project(tmp_path / "weft", "weft", "__version__ = '1.0'")
-    for command in (["init"], ["add", "."], ["commit", "-m", "first"], ["update-server-info"]):
-        check("git", "-C", project, "-c", "user.name=a", "-c", "user.email=a@example.com", *command)
-
-    class Repository(http.server.SimpleHTTPRequestHandler):
-        def translate_path(self, path):
-            return f"{project}/.git/{path.removeprefix('/weft.git/').partition('?')[0]}"
-
-        def do_GET(self):
-            seen.append(command_lines())
-            if self.headers["Authorization"] == f"Basic {expected}":
-                return super().do_GET()
-            self.send_response(401)
-            self.send_header("WWW-Authenticate", "Basic")
-            self.end_headers()
-
+    token = secrets.token_hex()
     up(SMALL)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Repository) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            line = f"weft @ git+http://{login}@127.0.0.1:{server.server_port}/weft.git"
-            variables = {"TOKEN": token, "no_proxy": "127.0.0.1"}
-            assert version_of_weft({"pip": ["--no-index", line], "env_vars": variables}) == "1.0"
-            (tmp_path / "nested").write_text(line)
-            assert "weft.git" in "".join(seen) and token not in "".join(seen)
+    with private_repository(tmp_path / "weft", f"user:{token}@" if "user" in login else f"{token}:") as (place, seen):
+        line = f"weft @ git+http://{login}@{place}"
+        variables = {"TOKEN": token, "no_proxy": "127.0.0.1"}
+        assert version_of_weft({"pip": ["--no-index", line], "env_vars": variables}) == "1.0"
+
+        wheels.wheel(tmp_path / "lists/wheels", "warp", "1.0")
+        (tmp_path / "lists/outer").write_text("-f wheels\nwarp  # A comment.\n-c pins\n-r inner\n")
+        (tmp_path / "lists/pins").write_text("warp==1.0")
+        (tmp_path / "lists/inner").write_text(f"-r outer\n{line}")
+        assert version_of_weft({"pip": ["--no-index", f"-r {tmp_path}/lists/outer"], "env_vars": variables}) == "1.0"
+        assert "weft.git" in "".join(seen) and token not in "".join(seen)
+
+        app = wheels.source_project(tmp_path / "app", "app", "")
+        with open(f"{app}/pyproject.toml", "a") as settings:
+            settings.write(f"[tool.uv.sources]\nweft = {{git = 'http://{token}@{place}'}}")
+        for lines in ([wheels.wheel(tmp_path, "app", "1.0", requires=line)], [f"-c {tmp_path}/lists/inner", "weft"]):
             with pytest.raises(RuntimeEnvSetupError, match="a git URL with a login"):
-                version_of_weft({"pip": ["--no-index", f"-r {tmp_path}/nested"], "env_vars": variables})
-        finally:
-            server.shutdown()
+                version_of_weft({"pip": ["--no-index", *lines], "env_vars": variables})
+        with pytest.raises(RuntimeEnvSetupError, match="a git URL with a login"):
+            version_of_weft({"pip": ["--no-index", "."], "working_dir": app})
+
+
+@pytest.mark.usefixtures("environments")
+def test_uv_gets_the_paths_and_the_choices_of_binaries_and_no_command_line_shows_them(public, tmp_path, gate):
+    secret = f"s{secrets.token_hex(8)}"
+    for version in ("1.0", "2.0"):
+        wheels.wheel(tmp_path / secret, "weft", version)
+    (tmp_path / secret / "pins").write_text("weft<2")
+    options = ["--no-index", "-f", f"{tmp_path}/{secret}", f"--constraint={tmp_path}/{secret}/pins"]
+    options += ["--no-binary", "weft", f"--no-binary=:none:,{secret}", f"--only-binary=weft,{secret}2"]
+    pip = {"packages": [wheels.slow_project(tmp_path / "slow", "warp", gate), "weft"], "pip_install_options": options}
+    with treadle.init(up(SMALL), runtime_env={"pip": pip}):
+        ref = treadle.remote(lambda: __import__("weft").__version__).remote()
+        gate.wait_for(1)
+        seen = command_lines()
+        gate.open()
+        assert treadle.get(ref) == "1.0"
+    assert "--requirement=-" in seen and secret not in seen
+    with pytest.raises(RuntimeEnvSetupError, match="no-binary"):
+        version_of_weft({"pip": {"packages": ["weft"], "pip_install_options": [*options[:3], "--no-binary=a,weft"]}})
+
+
+@pytest.mark.usefixtures("environments")
+def test_an_idle_worker_is_not_used_after_an_edit_to_the_nodes_own_copy_of_a_project(public, tmp_path):
+    run("key", tmp_path / "key")
+    address = up(SMALL, "--key-file", tmp_path / "key")
+    project = wheels.source_project(public / "nightly", "weft", "__version__ = '1.0'")
+    shutil.copytree(project, tmp_path / "copy")
+    program = f"""
+        import pathlib, treadle
+        treadle.init({address!r}, key_file="{tmp_path}/key")
+        pip = ["--no-index", "{project}"]
+        read = treadle.remote(runtime_env=dict(pip=pip))(lambda: __import__("weft").__version__)
+        edit = treadle.remote(lambda: pathlib.Path("{project}/src/weft.py").write_text("__version__ = '2.0'"))
+        print(treadle.get(read.options().remote()))
+        treadle.get(edit.remote())
+        print(treadle.get(read.options().remote()))
+    """
+    script = f"cp -r {tmp_path}/copy/. . && cd / && TREADLE_HOME={tmp_path}/laptop {sys.executable} -"
+    done = on_a_laptop(public, script, textwrap.dedent(program))
+    assert done.stdout.split() == ["1.0", "2.0"], done.stderr
 
 
 def test_no_command_line_shows_the_name_of_a_function_or_an_actor(public):

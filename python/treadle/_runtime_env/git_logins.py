@@ -7,17 +7,34 @@ out of the URL, and git is told to read it from variables.
 from __future__ import annotations
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from urllib.parse import unquote
 
 from treadle._runtime_env import local_files
 
 _URL = re.compile(r"git\+(?P<scheme>https?://)(?P<login>[^/\s]+)@(?P<host>[^/\s@]+)(?P<path>/[^\s@#?;]*)?")
+_INCLUDES = re.compile(r"\s*(-r|--requirements?\b)")
 _SETTINGS = "GIT_CONFIG_PARAMETERS"
 
 
 def has_login(line: str, variables: Mapping[str, str]) -> bool:
     return _URL.search(local_files.expanded(re.sub(r"(^|\s)#.*", "", line), variables)) is not None
+
+
+def is_held_by(file: local_files.LocalFile, variables: Mapping[str, str]) -> bool:
+    return any(has_login(line, variables) for line in file.statements())
+
+
+def unfolded(
+    lines: Iterable[str], variables: Mapping[str, str], start: str, above: tuple[local_files.LocalFile, ...] = ()
+) -> Iterator[str]:
+    """Replaces each `-r FILE` that leads to a login with that file's lines, so that the login can be `moved`."""
+    for line in lines:
+        files = local_files.named_by([line], [], variables, start) if _INCLUDES.match(line) else []
+        if not any(is_held_by(file, variables) for file in files) or files[0].path.suffix == ".toml":
+            yield line
+        elif files[0] not in above:
+            yield from unfolded(files[0].portable_lines(variables, start), variables, start, (*above, files[0]))
 
 
 def moved(lines: list[str], variables: Mapping[str, str]) -> tuple[list[str], dict[str, str]]:

@@ -101,9 +101,19 @@ class LocalFile(NamedTuple):
         """Returns the lines of a requirements file, or the requirements of a wheel or a project."""
         return [*self._lines(), *self._dependencies()]
 
-    def uv_sources(self) -> dict[str, Any]:
-        """Returns the table in which a project tells uv where its dependencies are."""
-        return dict(self._pyproject().get("tool", {}).get("uv", {}).get("sources", {}))
+    def uv_sources(self) -> list[dict[str, Any]]:
+        """Returns the entries of the table in which a project tells uv where its dependencies are."""
+        table = self._pyproject().get("tool", {}).get("uv", {}).get("sources", {})
+        return [source for entry in table.values() for source in (entry if isinstance(entry, list) else [entry])]
+
+    def portable_lines(self, variables: Mapping[str, str], start: str) -> Iterator[str]:
+        """Yields the lines of a requirements file, in a form that means the same outside that file's folder."""
+        for line in _plain_text(self._lines()).splitlines():
+            option, value = _split_option(line.strip())
+            if _OPTIONS.get(option) in ("requirements", "links"):
+                named = _named_in([f"{option} {value}"], variables, self.path.parent, start)
+                line = next((f"{option} {file.path}" for file in named), line)
+            yield line
 
     def _pyproject(self) -> dict[str, Any]:
         try:
@@ -135,10 +145,9 @@ class LocalFile(NamedTuple):
         if self.kind in ("package", "requirements"):
             folder = self.path if os.path.isdir(self.path) else self.path.parent
             yield from _named_in(self._dependencies(), {**variables, "PROJECT_ROOT": str(folder)}, folder, start)
-            for sources in self.uv_sources().values():
-                for source in sources if isinstance(sources, list) else [sources]:
-                    if "path" in source:
-                        yield LocalFile(Path(os.path.abspath(folder / source["path"])), "package")
+            for source in self.uv_sources():
+                if "path" in source:
+                    yield LocalFile(Path(os.path.abspath(folder / source["path"])), "package")
 
 
 def named_by(lines: Iterable[str], options: Iterable[str], variables: Mapping[str, str], start: str) -> list[LocalFile]:
@@ -183,10 +192,14 @@ def _split_option(statement: str) -> tuple[str, str]:
     return (match[1], match[2]) if match else ("", statement)
 
 
+def _plain_text(lines: Iterable[str]) -> str:
+    """Joins the lines of a requirements file, without its comments and with each statement on one line."""
+    return re.sub(r"(^|\s)#.*", r"\1", "\n".join(lines)).replace("\\\n", " ")
+
+
 def _named_in(lines: Iterable[str], variables: Mapping[str, str], folder: Path, start: str) -> Iterator[LocalFile]:
     """Yields what the lines of a requirements file name. That file is in `folder`."""
-    text = re.sub(r"(^|\s)#.*", r"\1", "\n".join(lines)).replace("\\\n", " ")
-    for statement in re.split(r"\n|\s+(?=--\w|-\w\s)", expanded(text, variables)):
+    for statement in re.split(r"\n|\s+(?=--\w|-\w\s)", expanded(_plain_text(lines), variables)):
         option, value = _split_option(statement.strip())
         kind = _OPTIONS.get(option) if option else "package"
         if kind is None or (path := _path_in(value.strip("'\""), kind, is_certain=bool(option))) is None:

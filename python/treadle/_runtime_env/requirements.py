@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 _DEFAULT_TIMEOUT_SECONDS = 600
@@ -39,11 +39,14 @@ class Requirements(NamedTuple):
         check = bool(settings.get(f"{field}_check"))
         return Requirements(field, lines, list(options), check, timeout) if lines else None
 
-    def with_local_digest(self, working_dir: str | None, env_vars: Mapping[str, str]) -> Requirements:
+    def with_local_digest(
+        self, working_dir: str | None, env_vars: Mapping[str, str], has_every_node: Callable[[], bool]
+    ) -> Requirements:
         """Adds a digest of the files that these requirements name on this machine, other than in a `working_dir`.
 
         A worker keeps the packages that it started with, so a task whose files have changed must not look as if it had
         the same environment. If this process cannot see all of those files, the digest is one that no worker has yet.
+        Each node reads its own files, so this process sees them only if its machine `has_every_node`.
         """
         import hashlib
 
@@ -55,7 +58,10 @@ class Requirements(NamedTuple):
         statements = [*self.lines, *(line for file in files for line in file.statements())]
         if any(file.may_hide_files() for file in files) or any(map(_REMOTE_PACKAGE.match, statements)):
             return self._replace(local_digest=os.urandom(16).hex())
-        contents = [file.contents() for file in files if not (working_dir and file.path.is_relative_to(working_dir))]
+        unshipped = [file for file in files if not (working_dir and file.path.is_relative_to(working_dir))]
+        if any(file.kind != "index" for file in unshipped) and not has_every_node():
+            return self._replace(local_digest=os.urandom(16).hex())
+        contents = [file.contents() for file in unshipped]
         return self._replace(
             local_digest=hashlib.sha256(repr(contents).encode()).hexdigest()[:32] if any(contents) else ""
         )

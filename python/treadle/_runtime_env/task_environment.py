@@ -81,12 +81,19 @@ def template_keywords(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) 
         setup = packed.laid_over(setup, refs)
         if packed.requirements is not None:
             working_dir = setup.runtime_env().get("working_dir")
-            setup = setup._replace(requirements=packed.requirements.with_local_digest(working_dir, setup.env_vars))
+            requirements = packed.requirements.with_local_digest(working_dir, setup.env_vars, _has_every_node)
+            setup = setup._replace(requirements=requirements)
     return {
         "environment": b"" if setup == job else setup.encode_environment(),
         "installs_packages": setup.requirements is not None,
         "archives": [refs[name] for name in _archive_names(setup) & refs.keys()],
     }
+
+
+def _has_every_node() -> bool:
+    """Whether the whole cluster is on this process's machine."""
+    hosts = {member["host"] for member in _native.membership() if member["status"] != "dead"}
+    return _native.identity()["is_beside_node"] and len(hosts) == 1
 
 
 def names_files(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) -> bool:

@@ -1,8 +1,8 @@
 """Works out all that uv is given for one build, and all that it may read.
 
 Left to itself, uv looks for settings and workspaces in every folder above a project, which includes /tmp. It must read
-only what the job, the node's user or root controls, and its command line, which every user can see, must hold no URL
-and no setting for a build.
+only what the job, the node's user or root controls, and its command line, which every user can see, must hold no URL,
+no setting for a build, and nothing else that uv can take in another way.
 """
 
 from __future__ import annotations
@@ -23,7 +23,8 @@ from treadle._runtime_env.requirements import Requirements
 _SETTINGS_FILES = ("uv.toml", "pyproject.toml")
 # uv, and the programs that it starts, read settings and cached packages from these folders.
 _FOLDER_VARIABLES = ("HOME", "XDG_CONFIG_HOME", "XDG_CONFIG_DIRS", "UV_CACHE_DIR")
-_LONG_NAMES = {"-i": "--index-url", "-f": "--find-links"}
+_LONG_NAMES = {"-i": "--index-url", "-f": "--find-links", "-c": "--constraints", "-b": "--build-constraints"}
+_LONG_NAMES |= {name: f"{name}s" for name in ("--constraint", "--build-constraint", "--override", "--exclude")}
 # An environment outlives the folder that it was built from, so it gets a copy of a project and never a link to it.
 _EDITABLE = re.compile(r"^\s*(-e|--editable)[\s=]*(?=[./$~]|file:)")
 
@@ -44,9 +45,8 @@ class UvInputs:
         self.install_options: list[str] = []
         self._build_settings = BuildSettings(options)
         self._take_options(self._build_settings.options)
-        self.lines, logins = git_logins.moved(self.lines, self._variables)
-        self._variables |= logins
         self._check_files()
+        self._hide_git_logins()
         self.common_options, self._settings_files = self._choose_settings()
 
     def digest(self) -> str:
@@ -87,12 +87,20 @@ class UvInputs:
         return variables | self._build_settings.prepare(scratch, variables)
 
     def _take_options(self, options: list[str]) -> None:
-        """Moves each URL, since it may hold a password, from the command line to a variable or to the requirements."""
+        """Moves URLs, which may hold passwords, and what paths and names it can, to variables or the requirements."""
         moved: dict[str, list[str]] = {}
-        groups = local_files.grouped(options)
-        hidden = {_LONG_NAMES.get(group[0], group[0]) for group in groups if "://" in group[-1]}
+        groups = local_files.grouped(self._take_binary_choices(options))
         for group in groups:
-            option = _LONG_NAMES.get(group[0], group[0])
+            group[0] = _LONG_NAMES.get(group[0], group[0])
+        # An option on the command line overrides its variable, so all of an option's values go the same way.
+        with_url = {group[0] for group in groups if "://" in group[-1]}
+        hidden = with_url | {
+            option
+            for option, (_, separator) in local_files.VARIABLES.items()
+            if not any(group[0] == option and separator in group[-1] for group in groups)
+        }
+        for group in groups:
+            option = group[0]
             if option in hidden and option in local_files.VARIABLES and len(group) == 2:
                 moved.setdefault(option, []).append(group[1])
             elif "://" in group[-1] and (len(group) == 2 or not option.startswith("-")):
@@ -105,15 +113,38 @@ class UvInputs:
         if "--index-url" in moved:  # The node's variable would otherwise override the job's option.
             self._variables.pop("UV_DEFAULT_INDEX", None)
 
-    def _check_files(self) -> None:
-        for file in self._files:
-            if spot := self._places.weak_spot_of_named(str(file.path)):
-                raise PermissionError(_unsafe(file.path, spot))
-            if any(git_logins.has_login(line, self._variables) for line in file.statements()):
+    def _take_binary_choices(self, options: list[str]) -> list[str]:
+        """Moves `--no-binary` and `--only-binary` to the requirements, and returns the other options."""
+        chosen: dict[str, list[str]] = {"--no-binary": [], "--only-binary": []}
+        others, words = [], iter(options)
+        for word in words:
+            option, _, value = word.partition("=")
+            if option not in chosen:
+                others.append(word)
+                continue
+            for name in (value or next(words, "")).split(","):
+                chosen[option] = [] if name == ":none:" else [*chosen[option], name]
+        self.lines += [f"{option} {name}" for option, names in chosen.items() for name in names]
+        return others
+
+    def _hide_git_logins(self) -> None:
+        start = str(self._folder)
+        lines = [_EDITABLE.sub("", line) for line in git_logins.unfolded(self.lines, self._variables, start)]
+        self.lines, logins = git_logins.moved(lines, self._variables)
+        self._variables |= logins
+        for file in local_files.named_by(self.lines, self.install_options, self._variables, start):
+            sources = [] if "--no-sources" in self.install_options else file.uv_sources()
+            urls = (f"git+{source.get('git')}" for source in sources)
+            if git_logins.is_held_by(file, self._variables) or any(git_logins.has_login(url, {}) for url in urls):
                 raise PermissionError(
                     f"{file.path} has a git URL with a login, which every user of the node would see. Leave the login "
                     "out there, and give the URL with it among the runtime_env's own requirements."
                 )
+
+    def _check_files(self) -> None:
+        for file in self._files:
+            if spot := self._places.weak_spot_of_named(str(file.path)):
+                raise PermissionError(_unsafe(file.path, spot))
             is_project = (file.kind == "package" and file.path.is_dir()) or file.path.name == "pyproject.toml"
             if is_project and not self._is_shipped(file.path) and (spot := self._weak_spot_above(file.path.parent)):
                 # A workspace further up could send the project's dependencies elsewhere.

@@ -1,5 +1,5 @@
 """docs/cluster.md says that another user of a node's machine can do only what anyone who reaches its ports can do. But
-the package names and paths in `pip_install_options`, as for `--no-binary`, are on uv's command line while it
+the package names in some `pip_install_options`, such as `--reinstall-package`, are on uv's command line while it
 builds an environment. `--control` gives the secret in `env_vars`.
 """
 
@@ -18,7 +18,7 @@ with tempfile.TemporaryDirectory() as folder:
     gate = Gate(Path(folder, "gate"))
     pip = {
         "packages": [wheels.slow_project(Path(folder, "project"), "warp", gate)],
-        "pip_install_options": [] if is_control else [f"--no-binary={secret}"],
+        "pip_install_options": [] if is_control else [f"--reinstall-package={secret}"],
     }
     runtime_env = {"pip": pip, "env_vars": {"LICENCE": secret}}
     with treadle.init(num_cpus=1, object_store_memory=64 << 20, runtime_env=runtime_env):

@@ -14,12 +14,12 @@ use serde::{Deserialize, Serialize};
 use super::clock::{Clock, Stamp};
 use super::record::{JobRecord, JobState};
 use super::table::Table;
-use crate::Map;
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::job::{DriverReport, JobEnding, JobOrigin};
 use crate::protocol::output_tail::KEPT_OUTPUT_BYTES;
 use crate::protocol::progress::FailureGroup;
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// A running job that has nothing new to report is published this often, which keeps its `last_seen_ms` roughly right.
@@ -54,6 +54,9 @@ pub struct Recorder {
     table: Table,
     /// The jobs for which this node is or was the writer, until it hears that they have ended.
     active: Map<JobId, ActiveJob>,
+    /// The jobs that have begun here since a replica last gave its reading of the clock. This node's clock may have been
+    /// behind the cluster's when it stamped them.
+    provisional: Set<JobId>,
     milestones: Vec<Milestone>,
 }
 
@@ -70,7 +73,8 @@ struct ActiveJob {
 
 impl Recorder {
     pub fn new(node: NodeId) -> Self {
-        Self { node, clock: Clock::default(), table: Table::default(), active: Map::default(), milestones: Vec::new() }
+        let (clock, table, active, provisional, milestones) = Default::default();
+        Self { node, clock, table, active, provisional, milestones }
     }
 
     pub fn table(&self) -> &Table {
@@ -87,9 +91,30 @@ impl Recorder {
         self.clock.set(reading);
     }
 
-    /// Moves the history's clock forward if another node's is ahead of it.
+    /// Takes a replica's reading of the history's clock, which is later than every record that the replica has.
     pub fn observe_clock(&mut self, reading: Stamp) {
+        self.catch_up_with(reading);
+        self.provisional.clear();
+    }
+
+    /// Moves the clock forward if it is behind the reading, and the provisional stamps with it.
+    fn catch_up_with(&mut self, reading: Stamp) {
+        let lag = reading.0.saturating_sub(self.clock.reading().0);
         self.clock.observe(reading);
+        let restamp = |record: &mut JobRecord| {
+            (record.started_at.0, record.last_seen_at.0) = (record.started_at.0 + lag, record.last_seen_at.0 + lag);
+            record.revision += 1;
+        };
+        for &job in self.provisional.iter().filter(|_| lag > 0) {
+            if let Some(active) = self.active.get_mut(&job) {
+                restamp(&mut active.record);
+                self.table.merge(active.record.clone().into());
+            } else if let Some(ended) = self.table.get(job).filter(|record| record.node == self.node) {
+                let mut record = JobRecord::clone(ended);
+                restamp(&mut record);
+                self.table.merge(record.into());
+            }
+        }
     }
 
     pub fn read_clock(&self) -> Stamp {
@@ -98,10 +123,8 @@ impl Recorder {
 
     /// Takes in records from another node, or from the disk.
     pub fn merge(&mut self, records: Vec<Arc<JobRecord>>) {
-        for record in records {
-            self.clock.observe(record.last_seen_at);
-            self.table.merge(record);
-        }
+        self.catch_up_with(records.iter().map(|record| record.last_seen_at).max().unwrap_or_default());
+        records.into_iter().for_each(|record| self.table.merge(record));
     }
 
     /// Lists the records that this node is still writing.
@@ -220,6 +243,8 @@ impl Recorder {
     }
 
     fn begin(&mut self, record: JobRecord) {
+        self.provisional.retain(|&job| self.table.get(job).is_some() || self.active.contains_key(&job));
+        self.provisional.extend(self.table.get(record.id).is_none().then_some(record.id));
         let started_at = self.table.get(record.id).map_or_else(|| self.clock.stamp(), |known| known.started_at);
         let record = JobRecord { started_at, ..record };
         self.active
@@ -313,6 +338,21 @@ mod tests {
         restarted.merge(recorder.table().records().cloned().collect());
         restarted.set_clock(Stamp(0));
         run(&mut restarted, 2002, 0);
+    }
+
+    #[test]
+    fn jobs_that_began_on_a_lagging_clock_move_forward_with_it_once() {
+        let ended = JobId { driver: OwnerId::driver(NodeId::from_bits(1), 1) };
+        let mut writer = attached(0);
+        writer.on_driver_report(0, ended, report(0, Some(JobEnding::default())));
+        let mut replica = Recorder::new(NodeId::from_bits(99));
+        replica.merge(writer.table().records().cloned().collect());
+        for reading in [1000, 5000] {
+            writer.observe_clock(Stamp(reading));
+            replica.merge(writer.table().records().cloned().collect());
+            let starts = [job(), ended].map(|job| replica.query(Query::Job(job))[0].started_at.0);
+            assert!(990 < starts[0] && starts[0] < starts[1] && starts[1] <= 1000, "{starts:?}");
+        }
     }
 
     #[test]

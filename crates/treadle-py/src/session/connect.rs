@@ -246,6 +246,7 @@ pub fn identity(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
     dict.set_item("job_id", job.map(|job| job.id.driver.to_string()))?;
     dict.set_item("node_id", node.id.to_string())?;
     dict.set_item("address", node.address())?;
+    dict.set_item("is_beside_node", session.arena.is_some())?;
     dict.set_item("is_worker", !id.is_driver())?;
     dict.set_item("cluster_id", format!("{:016x}", u64::from_be_bytes(session.cluster)))?;
     Ok(dict)

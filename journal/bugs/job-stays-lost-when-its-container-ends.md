@@ -1,0 +1,24 @@
+# A job stays lost when its container ends in a partition
+
+## How it showed
+
+A remote driver succeeded during a partition. It was the first process of its container, so the kernel killed the
+[`treadle last-report`](finished-job-was-listed-as-lost.md) that it left behind. After the heal the job stayed lost.
+
+## The cause
+
+Only the driver's machine ever knew the outcome, and nothing of Treadle's runs there any more.
+
+## The fix
+
+None is possible while an exit is held up for at most 12 s. No message leaves the container in that time, and no process or
+file outlives it. The cluster sees exactly what it would have seen if the driver had failed, so `lost` is the only answer
+that cannot be wrong.
+
+## The cost
+
+None.
+
+## The test
+
+`tests/known_issues/promise/job_stays_lost_when_its_container_ends.py`, which is expected to fail.
