@@ -24,5 +24,5 @@ These are single runs at e4747ce, with nothing to compare them with.
 `bench/faults.py kill-on-a-network cut` passed in both forms on 32 nodes. It strikes at a random moment, and the kills
 came 2.2 s into a job of 2.7 s, and 3.5 s into one of 5.1 s.
 
-Each file in `journal/bugs` gives the other costs of its fix. The protocol's version is now 11, so these nodes refuse
+Each file in `journal/bugs` gives the other costs of its fix. The protocol's version became 11, so these nodes refuse
 older ones.
