@@ -113,3 +113,27 @@ fn a_borrower_whose_deadline_passes_can_still_read_the_stripes_that_are_within_r
     cluster.run_for(seconds(3));
     assert_eq!(cluster.get(borrower, near), Ok(()));
 }
+
+/// This is a known issue. An owner tells its borrowers that a task is blocked only once it has given up on the input. If
+/// it dies just before that, their wait for the owner begins afresh.
+#[test]
+#[should_panic(expected = "the waiter was told after")]
+fn the_death_of_an_owner_whose_task_waits_for_a_silent_input_does_not_restart_the_wait_of_its_borrowers() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let [(_, holder), (_, owner)] = [1, 2].map(|machine| cluster.start_task(driver, machine));
+    let input = cluster.submit(holder, cluster.template(1, Returns::Fixed(1)));
+    cluster.start_attempt(input);
+    cluster.owner(owner).acquire(&[input.object(0).span()], Default::default());
+    let task = cluster.submit_with_arguments(owner, cluster.template(2, Returns::Fixed(1)), &[input.object(0)], &[]);
+    let get = cluster.start_get(driver, task.object(0));
+    cluster.run_for(seconds(2));
+    let fault_at = cluster.now;
+    cluster.kill_node(holder.home);
+    cluster.run_for(seconds(13));
+    // The next node is silent for a while before its death is proved, and the driver then waits for any heirs.
+    cluster.kill_node(owner.home);
+    cluster.run_for(seconds(8));
+    cluster.prove_dead(owner.home);
+    assert_is_told_in_time(&mut cluster, get, fault_at);
+}

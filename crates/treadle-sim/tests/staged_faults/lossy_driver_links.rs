@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use treadle_core::owner::Answer;
+use treadle_core::owner::{Answer, Step};
 use treadle_core::protocol::frame::{Frame, Lane, Packet};
 use treadle_core::protocol::ids::OwnerId;
 use treadle_core::protocol::link_quality::{DriverLinkSample, Segments};
@@ -99,4 +99,19 @@ fn a_put_waits_for_a_slow_link_but_stays_in_the_driver_when_a_lossy_one_has_held
     let get = cluster.start_get(driver, object);
     assert!(trickle(&mut cluster, &get, 0, 3 * PROMISED_LIMIT).is_none());
     assert!(matches!(trickle(&mut cluster, &get, 1, PROMISED_LIMIT), Some(Answer::Pieces(..))));
+}
+
+#[test]
+fn a_get_that_has_yet_to_begin_its_read_because_it_waits_for_a_task_fails_in_time_on_a_lossy_link() {
+    let mut cluster = cluster_with_remote_driver();
+    let driver = cluster.driver;
+    let object = cluster.put(driver, HUGE);
+    let (task, _) = cluster.start_task(driver, 1);
+    cluster.run_for(seconds(1));
+    let for_the_task = cluster.start_get(driver, task.object(0));
+    let Step::Pending(operation) = cluster.owner(driver).get(&[object.span(), task.object(0).span()], None) else {
+        panic!("the task has not ended")
+    };
+    assert!(is_transient(trickle(&mut cluster, &Get::Waiting(driver, operation), 1, PROMISED_LIMIT)));
+    assert!(trickle(&mut cluster, &for_the_task, 1, PROMISED_LIMIT).is_none(), "a slow task has lost nothing");
 }

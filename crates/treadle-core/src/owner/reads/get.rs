@@ -126,9 +126,11 @@ impl Get {
         Some(self.first_being_read()?.0)
     }
 
-    /// Returns the object to report as lost, if the get is reading over a link that has long been lossy, and is overdue.
-    fn check_read_under_loss(&self, ctx: &Context) -> Option<ObjectId> {
-        ctx.is_overdue_under_loss(self.began_at).then(|| self.being_read().next())?
+    /// Returns the object to report as lost, if the get needs it to cross a link that has long been lossy, and is overdue.
+    fn check_read_under_loss(&self, ctx: &Context, objects: &Objects) -> Option<ObjectId> {
+        let is_stored = |span: &&Span| objects.get(span.record).is_some_and(|it| it.locations().is_some());
+        let yet_to_read = || self.spans.iter().find(is_stored).map(|span| span.first());
+        ctx.is_overdue_under_loss(self.began_at).then(|| self.being_read().next().or_else(yet_to_read))?
     }
 
     fn is_reading_more_than(&self, objects: &Objects, bytes: u64) -> bool {
@@ -348,13 +350,15 @@ impl Gets {
         if !overdue.is_empty() && self.unanswered.values().any(|get| get.is_reading_more_than(objects, bytes)) {
             overdue.clear();
         }
-        let check = |(&operation, get): (&OperationId, &Get)| Some((operation, get.check_read_under_loss(ctx)?));
+        let check =
+            |(&operation, get): (&OperationId, &Get)| Some((operation, get.check_read_under_loss(ctx, objects)?));
         overdue.extend(self.unanswered.iter().filter_map(check));
         for (operation, object) in overdue {
-            if let Some(get @ Get { state: GetState::Reading { id, .. }, .. }) = self.unanswered.get(&operation) {
-                self.overdue_reads.insert(*id, get.being_read().collect());
-                self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
+            let Some(get) = self.unanswered.get(&operation) else { continue };
+            if let GetState::Reading { id, .. } = get.state {
+                self.overdue_reads.insert(id, get.being_read().collect());
             }
+            self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
         }
     }
 
