@@ -137,3 +137,21 @@ fn the_death_of_an_owner_whose_task_waits_for_a_silent_input_does_not_restart_th
     cluster.prove_dead(owner.home);
     assert_is_told_in_time(&mut cluster, get, fault_at);
 }
+
+#[test]
+fn a_small_read_from_an_owner_that_was_suspect_for_a_moment_and_never_answers_it_fails_in_time() {
+    let mut cluster = Cluster::start(2);
+    let driver = cluster.driver;
+    let (_, reader) = cluster.start_task(driver, 1);
+    let object = cluster.put(driver, SMALL * 20);
+    let hints = cluster.owner(driver).hints(&[object.span()]);
+    cluster.owner(reader).acquire(&[object.span()], hints);
+    // The reader's node reports no miss.
+    cluster.loses = Box::new(move |_, to, frame| to == reader.into() && matches!(frame, Frame::Packet(_)));
+    let (get, fault_at) = (cluster.start_get(reader, object), cluster.now);
+    cluster.run_for(seconds(2));
+    cluster.paused.insert(driver.into());
+    cluster.run_for(seconds(5));
+    cluster.paused.clear();
+    assert_is_told_in_time(&mut cluster, get, fault_at);
+}

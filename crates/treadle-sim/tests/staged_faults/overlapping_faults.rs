@@ -276,3 +276,19 @@ fn a_recalled_task_does_not_go_back_to_a_node_whose_results_wait_for_a_stalled_d
         cluster.submit(caller, Template { strategy: Strategy::Default, ..cluster.template(1, Returns::Fixed(1)) });
     assert_ne!(cluster.start_attempt(task).home, stalled);
 }
+
+#[test]
+fn a_result_that_waits_for_its_nodes_stalled_disk_goes_to_a_node_that_has_come_back() {
+    for cut_off in [2, 0] {
+        let mut cluster = Cluster::with_stores_of(3, LARGE as u64 / 2);
+        let driver = cluster.driver;
+        cluster.node_with_stalled_disk = Some(cluster.node_id(0));
+        cluster.cut_off(cut_off);
+        let object = cluster.put(driver, LARGE);
+        cluster.run_for(GIVE_UP_AFTER * 2);
+        assert_eq!(cluster.owner(driver).status(object.record), Status::Pending);
+        cluster.heal();
+        assert_eq!(cluster.get(driver, object), Ok(()));
+        assert_eq!(cluster.replicas(object), [(1, true), (2, true)]);
+    }
+}

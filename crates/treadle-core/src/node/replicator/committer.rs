@@ -15,6 +15,8 @@ use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId};
 use crate::protocol::ids::{AttemptId, JobId};
 use crate::protocol::replica_locations::{Holders, ReplicaLocations, StripeRow};
 use crate::protocol::segment::Segment;
+use crate::protocol::time::Time;
+use crate::protocol::timing::RETRY_REPAIR_AFTER;
 use crate::{Map, Set};
 
 /// Asks for a result to be stored.
@@ -40,6 +42,7 @@ pub(super) struct Committer {
     under_way: Map<AttemptId, Commit>,
     /// The commits that wait for nothing but this node's disk, to move or to be given room.
     stalled: Set<AttemptId>,
+    offer_again_at: Time,
     ended: VecDeque<(AttemptId, Result<ReplicaLocations, NoRoom>)>,
 }
 
@@ -218,6 +221,35 @@ impl Committer {
         let commit = self.under_way.remove(&attempt_id).expect("only a commit that is under way ends");
         let lacks_room = commit.lacks_first_replica || commit.lacks_room_for_second_replica;
         self.ended.push_back((attempt_id, if lacks_room { Err(NoRoom) } else { Ok(commit.locations) }));
+    }
+
+    /// Offers the first replicas that no node took again, since a node may have come back while the disk is stalled.
+    pub fn offer_stalled_again(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, pusher: &mut Pusher) {
+        if ctx.now() < self.offer_again_at || !store.are_writes_stalled(ctx) {
+            return;
+        }
+        self.offer_again_at = ctx.now() + RETRY_REPAIR_AFTER;
+        for attempt_id in std::mem::take(&mut self.stalled) {
+            let commit = self.commit_mut(attempt_id);
+            let (locations, segment) = (&commit.locations, commit.segment.as_ref().expect("a refused replica is kept"));
+            let wanted = if locations.row.is_empty() { 1 } else { 2 };
+            (commit.is_first_replica_pushed, commit.lacks_first_replica) = (true, false);
+            for stripe in 0..locations.stripes() {
+                let others: Holders =
+                    locations.holders(stripe).into_iter().filter(|&it| it != locations.home).collect();
+                // A stripe that lacks both of its replicas gets one now, and the other the next time.
+                commit.lacks_first_replica |= others.len() + 1 < wanted;
+                if others.len() < wanted {
+                    let replica = Replica::slice(attempt_id, segment, locations.indices_of(stripe));
+                    let set = ReplicaSet::new(others, commit.second_copy);
+                    pusher.push_first_replica(ctx, peers, store, replica, (stripe, false), &set);
+                    commit.answers_awaited += 1;
+                }
+            }
+            if commit.answers_awaited == 0 {
+                self.end(attempt_id);
+            }
+        }
     }
 
     /// Gives the first replicas of the stalled commits to the store again, once its disk has moved. Returns their

@@ -202,6 +202,8 @@ impl Replicator {
         for (stripe, set) in self.committer.resume_stalled(ctx, store) {
             self.track(ctx, peers, store, stripe, set);
         }
+        self.committer.offer_stalled_again(ctx, peers, store, &mut self.pusher);
+        self.handle_ended_pushes(ctx, peers, store);
     }
 
     pub fn pushes_in_flight(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {

@@ -110,11 +110,16 @@ impl Get {
 
     /// Returns the object to report as lost, if the get's read has met a fault and is now overdue. Under heavy packet loss
     /// a link goes on delivering a few bytes now and then, so no node would ever report that read as missed.
-    fn check_read(&mut self, ctx: &Context) -> Option<ObjectId> {
+    fn check_read(&mut self, ctx: &Context, objects: &Objects) -> Option<ObjectId> {
         let GetState::Reading { since, .. } = self.state else { return None };
         let is_lagging = ctx.cluster().is_link_lagging();
         let is_link_failing = is_lagging || ctx.health(ctx.node().id) != Health::Healthy;
-        if is_link_failing && self.outage.age_for_read(ctx.now(), since).is_none() {
+        let is_served_by_a_suspect = |span: &Span| {
+            objects.get(span.record).is_some_and(|it| it.locations().is_none() && it.piece(span.start).is_none())
+                && ctx.health(span.record.owner) != Health::Healthy
+        };
+        let is_owner_failing = || !ctx.cluster().is_all_healthy() && self.spans.iter().any(is_served_by_a_suspect);
+        if (is_link_failing || is_owner_failing()) && self.outage.age_for_read(ctx.now(), since).is_none() {
             self.outage.add_miss(ctx.now(), self.first_being_read()?.0.record, ctx.now() - since);
         }
         let outage_age = self.outage.age_for_read(ctx.now(), since)?;
@@ -344,7 +349,7 @@ impl Gets {
 
     /// A large read may take any time on a link that is only slow, and so may the reads that are queued behind it.
     pub fn fail_overdue_reads(&mut self, ctx: &mut Context, objects: &Objects) {
-        let check = |(&operation, get): (&OperationId, &mut Get)| Some((operation, get.check_read(ctx)?));
+        let check = |(&operation, get): (&OperationId, &mut Get)| Some((operation, get.check_read(ctx, objects)?));
         let mut overdue: Vec<_> = self.unanswered.iter_mut().filter_map(check).collect();
         let bytes = if ctx.cluster().is_link_lagging() { BYTES_WITHIN_DEADLINE } else { SMALL_READ_BYTES };
         if !overdue.is_empty() && self.unanswered.values().any(|get| get.is_reading_more_than(objects, bytes)) {
