@@ -96,23 +96,75 @@ final. [The last section](#what-still-fails) says which causes remain.
 Storm seed 3005052394 at a92818d seems to have been the oracle's mistake. The piece that it took to be damaged passed its
 verification, and that oracle counted damage by part.
 
+## Later searches
+
+These took seeds from 20,000,000 above the start of each range, and no seed twice. Each round had 800 storms, 400 or 500
+plain seeds, 400 with operational faults, and 100 or 150 from each other range but that of the hour-long silences.
+
+| Code | Ordinary seeds | Failed | Storms | Failed |
+|---|---|---|---|---|
+| d5756aa3 | 18,100 | 6 | 9,600 | 29 |
+| Four builds on the way to 460a0ba2 | 24,800 | 8 | 14,000 | 34 |
+| 460a0ba2, and a build on the way to 1fd35328 | 15,600 | 6 | 8,800 | 21 |
+| 1fd35328 | 8,300 | 3 | 4,400 | 9 |
+| Two builds beside 86af114c | 8,350 | 3 | 4,800 | 5 |
+| 372a8e01 | 4,000 | 0 | 2,400 | 4 |
+
+No run gave a wrong answer or a panic. The middle rows include final losses in the reruns of inherited tasks, which were
+new then. Each cause that was fixed has its own account in [bugs](../bugs).
+
+### What changed in the oracle
+
+It excuses less:
+
+- The end of an actor's worker excuses a loss only if a program killed that actor.
+- A forced cancel excuses only what its worker made after the cancelled task began. It used to excuse any worker.
+- A task with a timeout, or one that is tied to a node that is still there, must be computed again.
+
+It was wrong against [the promises](../../docs/promises.md) in these cases, and now accepts them:
+
+- A recorded exception is a saved result, even if no program has seen it yet.
+- A replica that was damaged during its commit had no second copy, if no second node could be reached when the commit ended.
+- No node can run a task while results cannot have two replicas without a stalled disk. That counted nodes, and now counts
+  machines too.
+- The replica on a driver's own node is within its reach over a lossy link, until the driver moves.
+- The simulated operator stops at a drain that waits for an actor whose handle is inside a value. The operator also starts
+  a node for a driver that was cut off before it could hear of any that is left.
+
+It also looks at the stores when damage is first read, and while anyone waits, since it had missed why a replica had gone.
+
+Two excuses go beyond the letter of the promises, because no design could do better. A repair is not due while no other
+node has room, or the only replica cannot be read. And a generator whose second run differs from its first fails.
+
+### The oldest unresolved seeds
+
+Each was replayed at its commit. The tests are staged ones.
+
+| Seed and commit | Cause | Test |
+|---|---|---|
+| 403380 at ea10925 | A loss was called final while a replica was on its way to a paused node. | `a_loss_is_not_called_final_while_a_replica_is_still_on_its_way` |
+| 404619 at ea10925 | A driver had no node for 10 s, and its read then met a stalled disk. The 10 s were not counted. | `the_time_that_a_driver_has_no_node_counts_towards_a_read_that_then_meets_a_stalled_disk` |
+| 504684 at ea10925 | The oracle was wrong. A task was tied to a node that had died behind a partition. | `a_task_that_is_tied_to_a_node_that_died_behind_a_partition_waits_for_the_proof_and_then_fails` |
+| 3000503965 and 3000600749 at ea10925 | A driver stayed at a lossy node, which had a replica that the driver had not listed. | `a_driver_that_stays_at_an_isolated_node_finds_an_unlisted_replica_there` |
+| 3000500206 at ea10925 | A driver never left a node that dropped large packets. | `a_driver_leaves_a_node_whose_heartbeats_pass_while_its_transfers_stall` |
+| 2000703165 at 2ef65e9 | The oracle was wrong. The reader's own node was paused for 16 s while the creator's node was drained. | `a_worker_whose_node_was_paused_reads_what_a_worker_that_was_drained_meanwhile_had_returned` |
+| 3000702937 at 2ef65e9 | The oracle was wrong. A constructor had been given to a frozen worker. | `an_actor_whose_constructor_was_given_to_a_frozen_worker_takes_calls_when_the_worker_thaws` |
+
+These tests pass with no new fix. They were not run at those commits.
+
 ## What still fails
 
 | What you would see | Cause |
 |---|---|
-| A waiter, usually a driver, has neither its value nor an error after 30 s. | In the runs that were studied, a driver's own link was losing packets. Only links between nodes are judged by their progress, so a driver's link that delivers a few bytes now and then counts as healthy. Only a small read that has met some other sign of the fault has a deadline of its own. |
-| An error that is not final, although the owner could have been reached. | Known causes are that a driver which has tried another node, and fared no better, stays on the lossy one for up to a minute, and that a node stays given up on for a second or two after a fault has ended. The other runs have not been studied. |
-| A node gives up on a healthy peer that is partitioned from all nodes but one. | In a grid, that peer may take over 10 s to find its only bridge. |
-| A restarted node stays "catching up". Seed 3011100969 showed it. | An object's only copy was on a node that was killed and never restarted, and the new node waits for that one. |
-| An error that is not final, in seeds 1000020363 and 9000022545 at d600a1c. | The first seed has a paused creator whose heir is alive. The other has a partition that one node bridges, which must cause no error. They have not been studied. |
-
-Eight seeds that failed at earlier commits are unresolved. A seed draws a different run after any change to the core, so
-replay each at the commit that is named here: `cargo run --profile checked -p treadle-sim -- replay SEED`.
-
-- Seeds 403380, 404619, 504684 and 3000503965 fail at ea10925, and seeds 2000703165 and 3000702937 fail at 2ef65e9. In each
-  run the promises seem to allow the error, and the simulator's account seems to be at fault, but that is not settled.
-- Seeds 3000600749 and 3000500206 give an error that is not final at ea10925. They have not been studied.
+| An error that is not final, within a few seconds of a driver's move. Storms 5020054047 and 5020111265 showed it. | One fault had kept an object out of reach for nearly 20 s, and a second hit the driver's node. The oracle allows no time for the move, and the driver needs 2 to 6 s. |
+| A worker has no answer from its driver after 30 s, as in storms 5020062239 and 5020106289. | The driver's link loses packets. Its echoes still pass, or it dials again every few seconds, and so it counts as healthy while the answer waits. |
+| A borrower is told of a loss after more than 30 s. | [The owner died](../bugs/owner-dies-before-telling-its-borrowers.md) while its task waited for a silent input. |
+| An error that is not final, 7 s after a fault has ended, in storm 5020095295. | A fetch stayed with a failing holder although another had recovered meanwhile. |
+| A task fails with `NoRoom` although a third node has room, in seed 3020078174. | That node had been back for only 0.2 s. The task's four attempts took 70 ms. |
+| A restarted node stays "catching up", as in seed 8020024031. | It waits for a vanished driver, or for an only copy on a vanished node. |
+| The oracle finds no excuse for a loss that is allowed, in storm 5020033012. | It takes a caller to be an heir, although the caller had dropped the ref before the object was saved. |
 
 Two errors were once seen on real processes, and could not be reproduced again. One was an error that is not final, 5.6
 to 10 s after packet loss had ended (`make check-promises SEED=7` at afb3d21). The other was an `OwnerDiedError` for a ref
-that the driver had inherited, 25 s after its maker's machine lost power (once in 230 faults at 90d13ea).
+that the driver had inherited, 25 s after its maker's machine lost power (once in 230 faults at 90d13ea). That one matches
+[a bug that is now fixed](../bugs/inherited-ref-fails-before-the-driver-is-asked.md).
