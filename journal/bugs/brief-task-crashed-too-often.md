@@ -11,7 +11,7 @@ The retry that followed went into a batch again.
 
 ## The fix
 
-A task that has spent a retry runs alone. Before it starts a task, a worker writes the attempt's fingerprint to the memory
+A task that has spent a retry runs alone, also if its retries are unlimited. Before it starts a task, a worker writes the attempt's fingerprint to the memory
 that it shares with its node, where the node finds it after a crash. That task spends a retry, and so do the unreported
 tasks before it, which have run. The tasks behind it spend nothing.
 
@@ -22,5 +22,6 @@ too few descriptors to make an arena cannot say what it started, so a crash amid
 
 ## The test
 
+`test_a_brief_task_that_keeps_crashing_costs_its_neighbours_one_run_at_most`,
 `test_the_retries_of_a_brief_task_are_all_counted` and `test_a_brief_task_that_crashes_amid_a_batch_spends_a_retry` in
 `tests/api/test_retries.py`.

@@ -12,11 +12,12 @@ The node killed the worker at once.
 ## The fix
 
 Every worker that must end in order to stop one task is treated as [a memory kill's victim](memory-kill-lost-earlier-objects.md)
-is. If it may own what earlier tasks created, it is halted, and has 2 s to hand that over.
+is. If it may own what earlier tasks created, it is halted, and has 2 s to hand that over. If they have left tasks or
+actors running, the halted process stays for those.
 
 ## The cost
 
-Native code in such a task may run for up to 2 s after its cancellation.
+Native code in such a task may run for up to 2 s after its cancellation, or until it returns in a process that stays.
 
 ## The test
 

@@ -17,7 +17,7 @@ over. The oracle excuses only an actor that its program has killed or asked to e
 
 ## The cost
 
-`HaltActor` is a new message. A replaced instance keeps its memory until the tasks that it submitted have ended, and native
+`HaltActor` is a new message. A replaced instance keeps its memory until its calls, and the tasks whose refs it has passed on, have ended, and native
 code that it is running stops only when the process exits.
 
 ## The test

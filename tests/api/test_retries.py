@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+from collections import Counter
 
 import pytest
 
@@ -77,6 +78,30 @@ def test_a_brief_task_that_crashes_amid_a_batch_spends_a_retry(tmp_path):
         with pytest.raises(WorkerCrashedError):
             treadle.get(refs.pop(500))
         assert (treadle.get(refs), runs.read_text()) == ([None] * 2999, "xx")
+
+
+@pytest.mark.treadle_only("Ray does not batch tasks")
+def test_a_brief_task_that_keeps_crashing_costs_its_neighbours_one_run_at_most(tmp_path):
+    [cpus] = [node["Resources"]["CPU"] for node in treadle.nodes() if "a" in node["Resources"]]
+
+    @treadle.remote(max_retries=-1, num_cpus=cpus, resources={"a": 100})
+    def work(path=None, index=None):
+        if path:
+            file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+            os.write(file, b"%d " % index)
+            os.close(file)
+        if index == 500:
+            os._exit(1)
+
+    for runs in (tmp_path / str(nth) for nth in range(3)):
+        treadle.get([work.remote() for _ in range(3000)])
+        refs = [work.remote(str(runs), index) for index in range(600)]
+        crashing = refs.pop(500)
+        treadle.wait(refs, num_returns=len(refs), timeout=60)
+        treadle.cancel(crashing)
+        treadle.wait([crashing])
+        counts = Counter(map(int, runs.read_text().split()))
+        assert {counts[index] for index in range(600) if index != 500} <= {1, 2}
 
 
 def test_retries_may_be_unlimited(log):

@@ -138,6 +138,34 @@ def test_an_actor_that_was_replaced_during_a_pause_hands_over_what_it_put(gate, 
         assert treadle.get(read, timeout=60) == sizes
 
 
+def test_an_actor_that_was_replaced_during_a_pause_waits_only_for_the_tasks_that_others_need(tmp_path, log):
+    serving, gate = Gate(tmp_path / "serving"), Gate(tmp_path / "gate")
+
+    @treadle.remote(num_cpus=0, max_restarts=1)
+    class Server:
+        def __init__(self, keeper, home):
+            self.loop = after.options(num_cpus=1, **home).remote(serving)
+            treadle.get(keeper.add.remote([after.options(num_cpus=0, **home).remote(gate, "lent")]))
+            log.add(os.getpid())
+
+    with connected_fleet(3, cpus=1) as fleet:
+        home, paused, _ = fleet.members
+        keeper = Keeper.options(num_cpus=0, **near(home)).remote()
+        only_at_home = {"scheduling_strategy": NodeAffinitySchedulingStrategy(home.node_id, soft=False)}
+        server = Server.options(**near(paused)).remote(keeper, only_at_home)
+        treadle.get(server.__ray_ready__.remote())
+        serving.wait_for()
+        gate.wait_for()
+        paused.freeze()
+        eventually(lambda: len(log.lines()) == 2, 60)
+        paused.thaw()
+        gate.open()
+        assert treadle.get(keeper.call.remote(lambda items: get_patiently(items[0][0])), timeout=60) == "lent"
+        # The new instance's loop needs the CPU that the old one's has.
+        eventually(lambda: len(serving.arrivals()) == 2, 60)
+        eventually(lambda: not psutil.pid_exists(int(log.lines()[0])), 60)
+
+
 @pytest.mark.parametrize("calls_first", [False, True])
 def test_a_call_that_is_made_after_kill_runs_on_the_next_instance(calls_first):
     @treadle.remote(max_retries=0)

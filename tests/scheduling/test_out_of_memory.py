@@ -12,6 +12,7 @@ import pytest
 
 import treadle
 from support import command, eventually, metrics
+from support.processes import is_gone
 from support.signals import Gate, Log
 from support.tasks import Keeper
 from treadle.exceptions import ActorDiedError, OutOfMemoryError, TaskCancelledError
@@ -291,3 +292,89 @@ def test_an_idle_worker_that_must_stay_answers_for_its_own_memory(cluster, gate)
     gate.open()
     eventually(lambda: kills() > 0, 60)
     assert treadle.get([bystander.all.remote(), saved, hold.remote(1, gate)], timeout=30) == [["state"], "saved", 1]
+
+
+def leave_running(keeper, kind: str, gate: Gate) -> int:
+    """Passes on an actor or an unfinished task, which needs this worker, and returns the worker's process id."""
+    left = Keeper.options(num_cpus=0).remote("state") if kind == "actor" else hold.options(num_cpus=0).remote(1, gate)
+    treadle.get(keeper.add.remote([left]))
+    return os.getpid()
+
+
+def read_all_that_was_left(items):
+    return treadle.get([left if isinstance(left, treadle.ObjectRef) else left.all.remote() for [left] in items])
+
+
+def fill_the_node_with_needed_workers(cluster, kind: str, gate: Gate):
+    """Returns an actor that holds what the workers have left running, and their process ids. The next task must share one."""
+    cluster.add_node(num_cpus=1, memory=2 * LIMIT, object_store_memory=100 * MIB)
+    cluster.connect()
+    keeper, pids = Keeper.options(num_cpus=0).remote(), []
+    while len(set(pids)) == len(pids):
+        pids.append(treadle.get(treadle.remote(leave_running).remote(keeper, kind, gate)))
+    return keeper, pids
+
+
+def leak_into(kept: list, runs: Log) -> None:
+    runs.add(os.getpid())
+    for _ in range(100):
+        kept.append(b"x" * (10 * MIB))
+        time.sleep(0.01)
+    time.sleep(60)
+
+
+@enforced
+@pytest.mark.disruptive
+@pytest.mark.parametrize("end", ["memory", "cancel", "cancel alone"])
+@pytest.mark.parametrize("kind", ["task", "actor"])
+def test_stopping_a_task_spares_what_earlier_tasks_left_running_in_its_worker(cluster, tmp_path: Path, kind, end):
+    gate, started, runs = Gate(tmp_path / "gate"), Gate(tmp_path / "started"), Log(tmp_path / "runs")
+    keeper, pids = fill_the_node_with_needed_workers(cluster, kind, gate)
+    if end == "memory":
+        # A retry would wait for the unfinished tasks, which it competed with.
+        ref = treadle.remote(max_retries=int(kind == "actor"))(lambda: leak_into([], runs)).remote()
+        pid = int(runs.wait_for(1)[0])
+    else:
+        ref = hold.remote(1, started)
+        [pid] = started.wait_for()
+        treadle.cancel(ref, force=True, recursive=end == "cancel")
+    with pytest.raises(OutOfMemoryError if end == "memory" else TaskCancelledError):
+        treadle.get(ref, timeout=60)
+    assert pid in pids
+    gate.open()
+    left = treadle.get(keeper.call.remote(read_all_that_was_left), timeout=60)
+    assert left == [["state"] if kind == "actor" else 1] * len(pids)
+    treadle.get(keeper.clear.remote())
+    eventually(lambda: is_gone(pid), 90)
+
+
+@enforced
+@pytest.mark.disruptive
+def test_a_needed_worker_that_keeps_the_memory_of_its_stopped_task_is_killed(cluster, gate, log):
+    _keeper, pids = fill_the_node_with_needed_workers(cluster, "task", gate)
+    ref = treadle.remote(max_retries=0)(lambda: leak_into(sys.__dict__.setdefault("leaked", []), log)).remote()
+    with pytest.raises(OutOfMemoryError):
+        treadle.get(ref, timeout=60)
+    [pid] = map(int, log.lines())
+    assert pid in pids
+    eventually(lambda: is_gone(pid))
+
+
+@pytest.mark.treadle_only("Ray loses what a killed worker owns")
+def test_cancelling_a_short_task_by_force_spares_the_children_of_those_before_it(cluster, tmp_path: Path):
+    gate, started = Gate(tmp_path / "gate"), Gate(tmp_path / "started")
+
+    @treadle.remote
+    def step(action=None):
+        return started.hold() if action == "hang" else action and [hold.options(num_cpus=0).remote(1, gate)]
+
+    cluster.add_node(num_cpus=1, object_store_memory=100 * MIB)
+    cluster.connect()
+    treadle.get([step.remote() for _ in range(500)])
+    refs = [step.remote(action) for action in [None] * 50 + ["leave", "hang"]]
+    started.wait_for()
+    [child] = treadle.get(refs[-2])
+    treadle.cancel(refs[-1], force=True)
+    assert treadle.wait(refs[-1:], timeout=30)[0]
+    gate.open()
+    assert treadle.get(child, timeout=40) == 1

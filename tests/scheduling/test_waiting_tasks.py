@@ -142,6 +142,31 @@ def test_a_task_that_is_busy_elsewhere_or_asleep_beside_a_future_keeps_its_cpu(c
     assert all(earlier[1] <= later[0] for earlier, later in itertools.pairwise(runs))
 
 
+@pytest.mark.disruptive
+def test_a_task_whose_threads_poll_on_a_crowded_core_releases_its_cpu(cluster):
+    def poll(future):
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), 19)
+        while not future.done():
+            time.sleep(0.001)
+
+    @treadle.remote
+    def parent(core):
+        os.sched_setaffinity(0, [core])
+        future = size.remote("weft").future()
+        with concurrent.futures.ThreadPoolExecutor(32) as pool:
+            list(pool.map(poll, [future] * 32))
+        return future.result()
+
+    start(cluster, num_cpus=1)
+    core = max(os.sched_getaffinity(0))
+    with subprocess.Popen([sys.executable, "-S", "-c", "while True: pass"]) as crowd:
+        try:
+            os.sched_setaffinity(crowd.pid, [core])
+            assert treadle.get(parent.remote(core), timeout=60) == 4
+        finally:
+            crowd.kill()
+
+
 def test_a_task_with_many_waiting_threads_releases_its_cpu(cluster):
     @treadle.remote
     def parent():

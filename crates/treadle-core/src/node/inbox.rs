@@ -12,7 +12,9 @@ use super::router::Arrival;
 use super::store::{LivePieces, PartId, StripeId};
 use crate::protocol::frame::{Frame, Packet};
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
-use crate::protocol::message::{FetchStatus, GossipUpdate, Message, NodeToNode, NodeToOwner, OwnerToNode, PushResult};
+use crate::protocol::message::{
+    FetchStatus, GossipUpdate, Message, NodeToNode, NodeToOwner, OwnerToNode, PushResult, RetirePolicy,
+};
 use crate::protocol::timing::TICK;
 
 impl Node {
@@ -170,7 +172,7 @@ impl Node {
                 executor.recall_queued_tasks(ctx, owner, resources, constraint, most)
             }
             OwnerToNode::Cancel { attempt_id, force, children } => executor.cancel(ctx, attempt_id, force, children),
-            OwnerToNode::HaltActor { actor, epoch } => executor.halt_actor(ctx, actor, epoch),
+            OwnerToNode::HaltActor { actor, epoch } => executor.halt_actor(ctx, actor, epoch, RetirePolicy::Replaced),
             OwnerToNode::StopActor { actor, epoch, force } => executor.stop_actor(ctx, actor, epoch, force),
             OwnerToNode::CrashActor { actor, epoch } => executor.crash_actor(ctx, actor, epoch),
             OwnerToNode::ActorUnreferenced { actor, epoch, is_unreferenced } => {

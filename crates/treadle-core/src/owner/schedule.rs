@@ -406,7 +406,9 @@ impl Owner {
             RetirePolicy::WhenIdle if self.worker.children_of_halted_tasks().next().is_none() => {
                 self.tasks.unfinished_count() > self.actors.living_count()
             }
-            RetirePolicy::WhenIdle | RetirePolicy::OutOfTime => self.end_unneeded_tasks(policy),
+            RetirePolicy::WhenIdle | RetirePolicy::OutOfTime | RetirePolicy::Replaced => {
+                self.end_unneeded_tasks(policy)
+            }
             _ => self.tasks.unfinished_count() > 0,
         };
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
@@ -414,7 +416,7 @@ impl Owner {
         // does not wait for a node that has been given up on, which may be gone for good.
         let is_draining = ctx.cluster().member_state(ctx.node().id).is_some_and(MemberState::has_begun_to_drain)
             || policy == RetirePolicy::BeforeItsNodeLeaves;
-        let awaits_superseded = policy != RetirePolicy::OutOfTime
+        let awaits_superseded = policy < RetirePolicy::OutOfTime
             && tasks.superseded().nodes().any(|node| !(is_draining && ctx.is_given_up(node)));
         let are_any_awaited = are_any_awaited || awaits_superseded;
         let are_any_unfinished = tasks.unfinished_count() > 0 || awaits_superseded;
@@ -430,8 +432,10 @@ impl Owner {
             return tasks.unfinished_count() > 0;
         }
         let children: Set<RecordId> = worker.children_of_halted_tasks().collect();
-        let accepted =
-            tasks.unfinished().map(|(id, _)| id).filter(|&id| !children.contains(&id) && !actors.is_alive(id));
+        // A replaced actor's next instance submits its own tasks, but nobody makes its calls again.
+        let is_replaced = |kind| policy == RetirePolicy::Replaced && kind == Kind::Function;
+        let accepted = tasks.unfinished().filter(|(_, task)| !is_replaced(task.template.kind)).map(|(id, _)| id);
+        let accepted = accepted.filter(|&id| !children.contains(&id) && !actors.is_alive(id));
         let mut wanted = tasks.lent_records(objects);
         let reachable = tasks.reachable_records(objects, &actors.processes(), &children);
         wanted.retain(|&id| !actors.is_alive(id) || (policy == RetirePolicy::OutOfTime && reachable.contains(&id)));

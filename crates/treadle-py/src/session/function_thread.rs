@@ -29,6 +29,9 @@ const IDLE_AFTER_SAMPLES: u8 = 2;
 const OUR_NAMES: &[u8] = b"(treadle-";
 /// A look at the other threads and processes is believed for this many times as long as it took.
 const LOOK_LASTS_FOR_TIMES: u32 = 20;
+/// A thread that blocks after less work than this, on average, is polling. On a crowded machine it is often runnable
+/// nonetheless, because it has woken and waits for a core.
+const LEAST_WORK: Duration = Duration::from_micros(250);
 
 /// The threads that are waiting on the function's behalf. They wake only to take samples, which is not computing.
 static WAITERS: Mutex<BTreeSet<i32>> = Mutex::new(BTreeSet::new());
@@ -58,8 +61,24 @@ struct Look {
     function: u64,
     taken_at: Time,
     believed_until: Time,
-    cpu_times: BTreeMap<i32, Duration>,
+    threads: BTreeMap<i32, Usage>,
+    /// Each thread as the first look at it found it.
+    at_first: BTreeMap<i32, Usage>,
     idle_looks: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Usage {
+    is_runnable: bool,
+    cpu_time: Duration,
+    times_blocked: u64,
+}
+
+impl Usage {
+    fn has_polled_since(self, earlier: Self) -> bool {
+        let times_blocked = u32::try_from(self.times_blocked.saturating_sub(earlier.times_blocked)).unwrap_or(u32::MAX);
+        self.cpu_time.saturating_sub(earlier.cpu_time) < LEAST_WORK * times_blocked
+    }
 }
 
 /// Lists the thread that made it as a waiter, until it is dropped.
@@ -121,14 +140,14 @@ fn cpu_time() -> Duration {
 fn is_in_first_sleep(function: u64) -> bool {
     let read = |name| fs::read_to_string(format!("/proc/self/{name}")).unwrap_or_default();
     let is_asleep = || read("syscall").split(' ').next() == Some(&libc::SYS_clock_nanosleep.to_string());
-    let times_blocked = || {
-        let status = read("status");
-        status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:")?.trim().parse().ok())
-    };
-    let Some(times_blocked) = is_asleep().then(times_blocked).flatten() else { return false };
+    let Some(times_blocked) = is_asleep().then(|| times_blocked(&read("status"))).flatten() else { return false };
     let mut first = lock(&FIRST_SLEEP);
     first.take_if(|(earlier, _)| *earlier != function);
     *first.get_or_insert((function, times_blocked)) == (function, times_blocked)
+}
+
+fn times_blocked(status: &str) -> Option<u64> {
+    status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:")?.trim().parse().ok())
 }
 
 fn do_others_compute(function: u64) -> bool {
@@ -136,21 +155,23 @@ fn do_others_compute(function: u64) -> bool {
     latest.take_if(|look| look.function != function);
     let (look, now) = (latest.get_or_insert_with(|| Look { function, ..Look::default() }), clock::now());
     if now >= look.believed_until {
-        let (is_any_runnable, cpu_times) = other_threads();
-        let since_then = |(id, time): (&i32, &Duration)| Some(time.saturating_sub(*look.cpu_times.get(id)?));
-        let used: Duration = cpu_times.iter().filter_map(since_then).sum();
-        let is_idle = !is_any_runnable && 3 * used < now - look.taken_at;
+        let threads = other_threads();
+        let at_first: BTreeMap<_, _> =
+            threads.iter().map(|(&id, it)| (id, *look.at_first.get(&id).unwrap_or(it))).collect();
+        let since_then = |(id, it): (&i32, &Usage)| Some(it.cpu_time.saturating_sub(look.threads.get(id)?.cpu_time));
+        let used: Duration = threads.iter().filter_map(since_then).sum();
+        let wants_a_core = |(id, it): (&i32, &Usage)| it.is_runnable && !it.has_polled_since(at_first[id]);
+        let is_idle = !threads.iter().any(wants_a_core) && 3 * used < now - look.taken_at;
         let idle_looks = if is_idle { IDLE_AFTER_SAMPLES.min(look.idle_looks + 1) } else { 0 };
         let believed_until = now + ((clock::now() - now) * LOOK_LASTS_FOR_TIMES).clamp(LEAST_INTERVAL, MOST_INTERVAL);
-        *look = Look { function, taken_at: now, believed_until, cpu_times, idle_looks };
+        *look = Look { function, taken_at: now, believed_until, threads, at_first, idle_looks };
     }
     look.idle_looks < IDLE_AFTER_SAMPLES
 }
 
-/// Looks at the threads of this process and of its descendants, except the waiters and Treadle's own. Returns whether any
-/// is runnable, and the CPU time of each.
-fn other_threads() -> (bool, BTreeMap<i32, Duration>) {
-    let (mut processes, mut is_any_runnable, mut cpu_times) = (vec!["self".to_owned()], false, BTreeMap::new());
+/// Looks at the threads of this process and of its descendants, except the waiters and Treadle's own.
+fn other_threads() -> BTreeMap<i32, Usage> {
+    let (mut processes, mut threads) = (vec!["self".to_owned()], BTreeMap::new());
     while let Some(process) = processes.pop() {
         for thread in fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten() {
             let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
@@ -159,13 +180,14 @@ fn other_threads() -> (bool, BTreeMap<i32, Duration>) {
             let Some(id) = id.filter(|id| !lock(&WAITERS).contains(id)) else { continue };
             let stat = stat(&thread.path());
             if !stat.windows(OUR_NAMES.len()).any(|name| name == OUR_NAMES) {
-                is_any_runnable |= is_runnable(&stat);
                 let nanos = read("schedstat").split(' ').next().and_then(|nanos| nanos.parse().ok());
-                cpu_times.insert(id, Duration::from_nanos(nanos.unwrap_or(0)));
+                let (cpu_time, times_blocked) =
+                    (Duration::from_nanos(nanos.unwrap_or(0)), times_blocked(&read("status")).unwrap_or(0));
+                threads.insert(id, Usage { is_runnable: is_runnable(&stat), cpu_time, times_blocked });
             }
         }
     }
-    (is_any_runnable, cpu_times)
+    threads
 }
 
 fn stat(thread: &Path) -> Vec<u8> {

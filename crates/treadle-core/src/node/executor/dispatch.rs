@@ -9,7 +9,7 @@ use super::{Executor, ExecutorEvent};
 use crate::BUDGET;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, OwnerId};
-use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner};
+use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner, RetirePolicy};
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{EXTRA_SLOT_DELAY, TICK};
@@ -123,7 +123,7 @@ impl Executor {
     fn host_actor(&mut self, ctx: &mut Context, constructor: AttemptId, worker: OwnerId) {
         let actor = constructor.record;
         if let Some(earlier_epoch) = self.actors.epoch_of(actor) {
-            self.halt_actor(ctx, actor, earlier_epoch);
+            self.halt_actor(ctx, actor, earlier_epoch, RetirePolicy::Replaced);
         }
         self.workers.set_actor(worker, actor);
         self.actors.add(ctx, actor, constructor.attempt, worker);

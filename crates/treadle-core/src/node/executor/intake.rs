@@ -53,7 +53,7 @@ impl Executor {
     /// that the process made to other owners' actors still run.
     pub fn on_process_died(&mut self, ctx: &mut Context, owner: OwnerId) {
         for (actor, epoch) in self.actors.remove_lease_of(owner) {
-            self.halt_actor(ctx, actor, epoch);
+            self.halt_actor(ctx, actor, epoch, RetirePolicy::WhenIdle);
         }
         self.job_of(owner).into_iter().for_each(|job| self.jobs.close_progress(job, owner));
         if self.clients.remove(&owner).is_some() {
@@ -203,13 +203,14 @@ impl Executor {
         }
     }
 
-    /// Ends an actor at once, but lets its process hand over what it owns.
-    pub fn halt_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt) {
+    /// Ends an actor at once, but lets its process stay as `policy` says, and hand over what it owns.
+    pub fn halt_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt, policy: RetirePolicy) {
         let is_attached = |&worker: &OwnerId| self.workers.get(worker).is_some_and(|it| it.is_attached);
         let Some(worker) = self.actors.worker_of(actor, epoch).filter(is_attached) else {
             return self.stop_actor(ctx, actor, epoch, true);
         };
         ctx.send_to_owner(worker, NodeToOwner::Halt);
+        self.workers.retire(ctx, worker, policy);
         self.retire_actor(ctx, worker, None);
     }
 

@@ -162,6 +162,13 @@ impl MemoryMonitor {
         Some(WorkersToKill { idle_workers, victim })
     }
 
+    /// Returns why a victim was chosen, if its memory no longer has to be freed. It then counts as any other worker does.
+    pub fn spare_if_there_is_room(&mut self, victim: OwnerId, sample: &MemorySample) -> Option<MemoryKill> {
+        let staying = sample.workers.iter().filter(|(id, _)| *id == victim || !self.leaving.contains_key(id));
+        let has_room = staying.map(|&(_, bytes)| bytes).sum::<u64>() <= sample.limit_after_freeing(0);
+        has_room.then(|| self.leaving.remove(&victim))??.kill
+    }
+
     /// Returns why a worker that has exited was killed, if it was killed for its memory.
     pub fn on_worker_exited(&mut self, worker: OwnerId) -> Option<MemoryKill> {
         self.leaving.get_mut(&worker)?.kill.take()
@@ -175,6 +182,10 @@ impl MemoryMonitor {
         // The kernel's victim need not be the cause, so its task is always tried alone at least once.
         let may_fit_alone = !competitors.is_empty() || task.is_some_and(|it| !tasks[it].must_run_alone);
         MemoryKill { task, bytes, limit: None, competitors, may_fit_alone }
+    }
+
+    pub fn is_victim(&self, worker: OwnerId) -> bool {
+        self.leaving.get(&worker).is_some_and(|it| it.kill.is_some())
     }
 
     pub fn used_by(&self, worker: OwnerId) -> u64 {

@@ -7,7 +7,7 @@ use super::memory_monitor::{MemoryKill, running_tasks};
 use super::result_batcher::ResultBatcher;
 use super::result_reporter::Storage;
 use super::tasks::{Inputs, TaskState};
-use super::worker_pool::{Release, Worker};
+use super::worker_pool::{Release, Stopping, Worker};
 use super::{Executor, ExecutorEvent};
 use crate::Set;
 use crate::node::cluster::Peers;
@@ -72,7 +72,7 @@ impl Executor {
             return;
         };
         // A halt cancels the task's children, so the way in which the task ends afterwards means nothing.
-        if self.workers.get(worker).is_some_and(|worker| worker.is_halted_before_kill) {
+        if self.workers.get(worker).is_some_and(|worker| worker.stopping.is_some()) {
             return;
         }
         let (job, kind, second_copy) = (task.job, task.batch.template.kind, task.batch.template.second_copy);
@@ -186,10 +186,10 @@ impl Executor {
 
     /// Kills a worker whose killing was delayed, unless another task's result still waits for its records.
     pub fn kill_if_nothing_is_awaited(&mut self, ctx: &mut Context, id: OwnerId) {
-        let worker = self.workers.get(id).filter(|worker| !worker.is_halted_before_kill);
+        let worker = self.workers.get(id).filter(|worker| worker.stopping.is_none());
         let stopped_task = worker.and_then(|worker| worker.killed_to_stop.as_ref()).map(|(task, _)| *task);
         if stopped_task.is_some_and(|task| self.results.tasks_awaiting_records_from(id).all(|other| other == task)) {
-            self.workers.kill_after_handover(ctx, id);
+            self.stop_worker(ctx, id);
         }
     }
 
@@ -251,8 +251,14 @@ impl Executor {
     /// A worker will run no more user code, but stays to hand over what it owns. Its tasks and its actor end as they would
     /// with this node, and its slot comes free.
     pub fn on_program_stopped(&mut self, ctx: &mut Context, id: OwnerId) {
-        // The tasks of a worker that is about to be killed end when it has exited, since its memory is not free until then.
-        let Some(worker) = self.workers.get(id).filter(|worker| !worker.is_halted_before_kill) else { return };
+        let Some(worker) = self.workers.get(id) else { return };
+        match worker.stopping {
+            // The tasks of a worker that is about to exit end when it has, since its memory is not free until then.
+            Some(Stopping::ToExit) => return,
+            Some(Stopping::ToStay) => return self.spare(ctx, id, None),
+            Some(Stopping::ToShrink | Stopping::Shrunk { .. }) => return self.workers.note_shrunk(id, false),
+            None => {}
+        }
         let actor = worker.actor;
         for attempt_id in self.tasks.in_order_sent(&worker.sent) {
             let template = &self.tasks[attempt_id].batch.template;
@@ -354,10 +360,11 @@ impl Executor {
         while let Some((id, worker)) = self.workers.next_overdue(ctx.now()) {
             let timeout = |&attempt_id: &AttemptId| Some((attempt_id, self.tasks[attempt_id].batch.template.timeout?));
             match worker.sent.iter().find_map(timeout) {
-                Some((attempt_id, timeout)) => {
+                _ if worker.stopping == Some(Stopping::ToShrink) => self.workers.kill_after_handover(ctx, id),
+                Some((attempt_id, timeout)) if worker.killed_to_stop.is_none() => {
                     self.kill_worker_to_stop(ctx, id, attempt_id, Failure::TimedOut(timeout))
                 }
-                None => self.workers.kill(ctx, id),
+                _ => self.workers.kill(ctx, id),
             }
         }
     }
@@ -365,6 +372,7 @@ impl Executor {
     /// Retires the idle workers and kills at most one other worker, if the workers use more memory than they may.
     pub fn on_memory_sampled(&mut self, ctx: &mut Context, sample: &MemorySample) {
         self.scheduler.set_memory_short(ctx, sample.are_workers_near_their_limit());
+        self.judge_shrunk_workers(ctx, sample);
         let resources_of = |worker| self.scheduler.resources_of(worker);
         let Some(relief) = self.memory.on_sample(ctx.now(), sample, &self.workers, &self.tasks, resources_of) else {
             return;
@@ -376,9 +384,27 @@ impl Executor {
             let now = ctx.now();
             ctx.memory.want(now, kill.bytes);
         }
+        let may_shrink =
+            |task| self.workers.get(id).is_some_and(|it| it.has_live_dependents() && it.sent.contains(&task));
         match kill.task {
+            Some(task) if may_shrink(task) => {
+                self.workers.mark_killed_to_stop(id, task, self.failure_of(ctx, task, &kill));
+                self.workers.interrupt_and_keep(ctx, id);
+            }
             Some(task) => self.kill_worker_to_stop(ctx, id, task, self.failure_of(ctx, task, &kill)),
             None => self.workers.kill_after_handover(ctx, id),
+        }
+    }
+
+    fn judge_shrunk_workers(&mut self, ctx: &mut Context, sample: &MemorySample) {
+        let stopping: Vec<_> = self.workers.iter().filter_map(|(id, worker)| Some((id, worker.stopping?))).collect();
+        for (id, stopping) in stopping {
+            let Stopping::Shrunk { has_been_sampled } = stopping else { continue };
+            match self.memory.spare_if_there_is_room(id, sample) {
+                Some(kill) => self.spare(ctx, id, Some(&kill)),
+                None if has_been_sampled => self.workers.kill_after_handover(ctx, id),
+                None => self.workers.note_shrunk(id, true),
+            }
         }
     }
 
@@ -421,13 +447,54 @@ impl Executor {
     /// otherwise fail through no fault of its own.
     pub(super) fn kill_worker_to_stop(&mut self, ctx: &mut Context, id: OwnerId, task: AttemptId, failure: Failure) {
         let owes_records = self.results.tasks_awaiting_records_from(id).any(|other| other != task);
-        let is_first_reason = self.workers.mark_killed_to_stop(id, task, failure);
-        if is_first_reason && owes_records && !self.workers.get(id).is_some_and(Worker::may_own_earlier_tasks_records) {
+        // The worker is on its way out already, and a second reason must not cut its handover short.
+        if !self.workers.mark_killed_to_stop(id, task, failure) {
+            return;
+        }
+        if owes_records && !self.workers.get(id).is_some_and(Worker::may_own_earlier_tasks_records) {
             self.workers.set_deadline(id, Some(ctx.now() + SUSPECT_AFTER));
-        } else if is_first_reason {
-            self.workers.kill_after_handover(ctx, id);
         } else {
-            self.workers.kill(ctx, id);
+            self.stop_worker(ctx, id);
+        }
+    }
+
+    /// Stops a worker's code at once. Its process stays if it has dependents, unless the node needs its memory.
+    fn stop_worker(&mut self, ctx: &mut Context, id: OwnerId) {
+        if self.workers.get(id).is_some_and(Worker::has_live_dependents) && !self.memory.is_victim(id) {
+            self.workers.halt_and_keep(ctx, id);
+        } else {
+            self.workers.kill_after_handover(ctx, id);
+        }
+    }
+
+    /// The tasks of a worker that has been stopped end as if it had been killed, but its process stays.
+    fn spare(&mut self, ctx: &mut Context, id: OwnerId, memory_kill: Option<&MemoryKill>) {
+        let Some((stopped, failure)) = self.workers.spare(id) else { return };
+        let sent = self.workers.get(id).map(|worker| self.tasks.in_order_sent(&worker.sent));
+        for attempt_id in sent.into_iter().flatten() {
+            if attempt_id == stopped {
+                self.end_stopped_task(ctx, id, stopped, &failure, memory_kill);
+            } else {
+                self.tasks.require_to_run_alone(attempt_id);
+                self.requeue(ctx, id, attempt_id);
+            }
+        }
+    }
+
+    /// Ends the task that a worker was stopped for, unless it lacked memory and may fit alone.
+    fn end_stopped_task(
+        &mut self,
+        ctx: &mut Context,
+        worker: OwnerId,
+        task: AttemptId,
+        failure: &Failure,
+        memory_kill: Option<&MemoryKill>,
+    ) {
+        let kill = memory_kill.filter(|kill| kill.may_fit_alone);
+        if !kill.is_some_and(|kill| self.retry_alone(ctx, worker, task, kill.competitors.clone())) {
+            let retryable = self.tasks[task].has_yielded && kill.is_some();
+            let result = AttemptResult::Failed { failure: failure.clone(), retryable };
+            self.end_task_with(ctx, AttemptReport { borrower: Some(worker), ..AttemptReport::new(task, result) });
         }
     }
 
@@ -505,12 +572,8 @@ impl Executor {
         for (position, attempt_id) in sent.into_iter().enumerate() {
             let result = match &worker.killed_to_stop {
                 Some((stopped, failure)) if *stopped == attempt_id => {
-                    let kill = memory_kill.filter(|kill| kill.may_fit_alone);
-                    if kill.is_some_and(|kill| self.retry_alone(ctx, id, attempt_id, kill.competitors.clone())) {
-                        continue;
-                    }
-                    let retryable = self.tasks[attempt_id].has_yielded && kill.is_some();
-                    AttemptResult::Failed { failure: failure.clone(), retryable }
+                    self.end_stopped_task(ctx, id, attempt_id, failure, memory_kill);
+                    continue;
                 }
                 _ if self.tasks[attempt_id].batch.call.is_some() => AttemptResult::ActorGone { may_have_run: true },
                 _ if position >= crashed && self.jobs.contains(worker.job) => {

@@ -14,7 +14,7 @@ use crate::node::context::Context;
 use crate::node::event::Effect;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, FunctionId, JobId, OwnerId, RecordId};
-use crate::protocol::message::{NodeToOwner, RetirePolicy};
+use crate::protocol::message::{ChildPolicy, NodeToOwner, RetirePolicy};
 use crate::protocol::resources::GPU;
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
@@ -74,8 +74,8 @@ pub(super) struct Worker {
     pub has_ended_a_task: bool,
     /// The kernel has killed the worker for lack of memory.
     pub is_killed_by_kernel: bool,
-    /// The worker has a moment in which to hand over its records, and is then killed.
-    pub is_halted_before_kill: bool,
+    /// The worker's code is being stopped. It is killed at its deadline, unless it has exited or been spared by then.
+    pub stopping: Option<Stopping>,
     /// The worker has created a record, which would be lost if the worker were killed to stop some later task.
     owns_records: bool,
     /// The worker's earlier tasks have left unfinished tasks or living actors, which it cannot hand over.
@@ -95,6 +95,19 @@ pub(super) struct Worker {
     function_bytes: usize,
     /// How often the worker has run each function that has a `max_calls`.
     calls: Map<FunctionId, u32>,
+}
+
+/// How a worker that owns something is stopped instead of being killed at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stopping {
+    /// It has been halted, and exits as soon as it has handed over its records.
+    ToExit,
+    /// It has been halted, and is spared for its dependents' sake when it confirms that.
+    ToStay,
+    /// Its task has been interrupted. It is spared for its dependents' sake if that relieves the shortage of memory.
+    ToShrink,
+    /// Its program has stopped since, so it has freed all that it ever will. The first sample may have been taken earlier.
+    Shrunk { has_been_sampled: bool },
 }
 
 /// Says why a task is leaving a worker.
@@ -119,7 +132,7 @@ impl Worker {
             idle_since: now,
             has_ended_a_task: false,
             is_killed_by_kernel: false,
-            is_halted_before_kill: false,
+            stopping: None,
             owns_records: false,
             has_dependents: false,
             last_started: None,
@@ -139,6 +152,11 @@ impl Worker {
 
     pub fn may_own_earlier_tasks_records(&self) -> bool {
         self.owns_records && self.has_ended_a_task && !self.is_frozen
+    }
+
+    /// Whether killing the worker would end tasks or actors that its earlier tasks have left running.
+    pub fn has_live_dependents(&self) -> bool {
+        self.has_dependents && !self.is_frozen
     }
 
     fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
@@ -190,7 +208,7 @@ impl WorkerPool {
     }
 
     /// An actor always gets a new process. A process that has run tasks may own objects, which would die with the
-    /// actor. Likewise any task may cost its worker's life, so a worker with dependents is used only if its job has too
+    /// actor. Likewise any task may crash its worker, so a worker with dependents is used only if its job has too
     /// many of those.
     fn best_idle(&self, ctx: &Context, job: JobId, template: &Template, gpus: &[u32]) -> Option<OwnerId> {
         if template.kind != Kind::Function {
@@ -333,7 +351,9 @@ impl WorkerPool {
             if worker.is_available() {
                 self.idle.push(now, worker.job, id);
             }
-            self.set_deadline(id, None);
+            if worker.killed_to_stop.is_none() && worker.stopping.is_none() {
+                self.set_deadline(id, None);
+            }
         }
         self.set_on_last_task(id, is_on_last_task);
         has_no_work
@@ -434,19 +454,56 @@ impl WorkerPool {
 
     pub fn kill(&mut self, ctx: &mut Context, id: OwnerId) {
         self.stop_using(id);
+        // Nothing that the worker has yet to say can spare it now.
+        self.workers.entry(id).and_modify(|worker| worker.stopping = worker.stopping.and(Some(Stopping::ToExit)));
         ctx.emit(Effect::KillWorker(id));
     }
 
-    /// Kills a worker, unless it may own what earlier tasks or calls have created. Such a worker's code is stopped at once. It exits
-    /// when it has handed over its records, and is killed if that takes long.
+    /// Kills a worker, unless it may own what earlier tasks or calls have created. Such a worker's code is stopped at once.
+    /// It exits when it has handed over its records, and is killed if that takes long.
     pub fn kill_after_handover(&mut self, ctx: &mut Context, id: OwnerId) {
         if !self.known(id).may_own_earlier_tasks_records() {
             return self.kill(ctx, id);
         }
-        self.known(id).is_halted_before_kill = true;
+        self.halt(ctx, id, Stopping::ToExit, RetirePolicy::BeforeItIsKilled);
+    }
+
+    /// Stops a worker's code for good, but keeps its process for as long as its dependents are needed.
+    pub fn halt_and_keep(&mut self, ctx: &mut Context, id: OwnerId) {
+        self.halt(ctx, id, Stopping::ToStay, RetirePolicy::OutOfTime);
+    }
+
+    fn halt(&mut self, ctx: &mut Context, id: OwnerId, stopping: Stopping, policy: RetirePolicy) {
+        self.known(id).stopping = Some(stopping);
         ctx.send_to_owner(id, NodeToOwner::Halt);
-        self.retire(ctx, id, RetirePolicy::BeforeItIsKilled);
+        self.retire(ctx, id, policy);
         self.set_deadline(id, Some(ctx.now() + SUSPECT_AFTER));
+    }
+
+    /// Ends a worker's tasks with an exception, which frees their memory as a halt would not. The worker halts itself if
+    /// they go on.
+    pub fn interrupt_and_keep(&mut self, ctx: &mut Context, id: OwnerId) {
+        let worker = self.known(id);
+        worker.stopping = Some(Stopping::ToShrink);
+        for &attempt_id in &worker.sent {
+            ctx.send_to_owner(id, NodeToOwner::Interrupt { attempt_id, children: ChildPolicy::Orphaned });
+        }
+        self.retire(ctx, id, RetirePolicy::OutOfTime);
+        self.set_deadline(id, Some(ctx.now() + 2 * SUSPECT_AFTER));
+    }
+
+    /// From now on the samples of memory decide whether an interrupted worker is killed.
+    pub fn note_shrunk(&mut self, id: OwnerId, has_been_sampled: bool) {
+        self.known(id).stopping = Some(Stopping::Shrunk { has_been_sampled });
+        self.set_deadline(id, None);
+    }
+
+    /// Calls off the killing of a worker whose program has stopped. Returns the task that it was to be killed for.
+    pub fn spare(&mut self, id: OwnerId) -> Option<(AttemptId, Failure)> {
+        self.set_deadline(id, None);
+        let worker = self.known(id);
+        worker.stopping = None;
+        worker.killed_to_stop.take()
     }
 
     /// Records why a worker is about to be killed, and returns whether this is the first such reason.

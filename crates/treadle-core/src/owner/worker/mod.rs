@@ -571,7 +571,7 @@ impl Worker {
             RetirePolicy::WhenUnneeded => may_lend_more,
             // A grace period can outlast a drain. The records that are pinned for one are handed over, and the driver
             // keeps them for a grace period of its own.
-            RetirePolicy::BeforeItsNodeLeaves | RetirePolicy::WhenIdle => {
+            RetirePolicy::BeforeItsNodeLeaves | RetirePolicy::WhenIdle | RetirePolicy::Replaced => {
                 own_tasks.are_any_awaited || in_transit.awaits_any_receiver()
             }
             RetirePolicy::OutOfTime => own_tasks.are_any_awaited,

@@ -41,7 +41,7 @@ impl Retirement {
     }
 
     pub fn refuses_tasks(&self) -> bool {
-        self.policy == Some(RetirePolicy::WhenIdle)
+        matches!(self.policy, Some(RetirePolicy::WhenIdle | RetirePolicy::Replaced))
     }
 
     pub fn has_program_stopped(&self) -> bool {

@@ -160,6 +160,9 @@ pub enum RetirePolicy {
     /// The node's drain has run out of time, or the worker's task has lost its owner. The worker ends those of its actors,
     /// and of its stopped tasks' children, that no other process needs. It exits when the rest have ended.
     OutOfTime,
+    /// The worker's actor has been halted, and its next instance may need what this one's tasks hold. The worker waits only
+    /// for its calls, and for the tasks whose results it has lent. The rest end with it, as after a crash.
+    Replaced,
     /// The worker has been halted, and is about to be killed. It hands over what is saved, and waits for nothing else.
     BeforeItIsKilled,
 }

@@ -250,3 +250,35 @@ fn a_task_that_the_kernel_kills_is_tried_alone_and_then_fails_for_lack_of_memory
         assert_eq!((fixture.poll(), fixture.out_of_memory()), (started, failed));
     }
 }
+
+#[test]
+fn a_forced_cancellation_does_not_cut_short_the_handover_of_a_victim() {
+    let mut fixture = Fixture::with_tasks(1);
+    let worker = fixture.worker_of(0);
+    fixture.executor.on_worker_owns_records(worker);
+    fixture.report(0, succeeded(1));
+    fixture.submit(task(1), 1..2);
+    assert_eq!((fixture.poll(), fixture.worker_of(1)), (vec![1], worker));
+    assert_eq!(fixture.measure(&[(1, 2000)]), []);
+    fixture.executor.cancel(&mut fixture.ctx, attempt(1), true, ChildPolicy::Unwanted);
+    assert_eq!(fixture.measure(&[(1, 2000)]), []);
+    wait(&mut fixture.ctx, Duration::from_secs(3));
+    fixture.executor.kill_overdue_workers(&mut fixture.ctx);
+    assert_eq!(fixture.measure(&[(1, 2000)]), [1]);
+}
+
+#[test]
+fn a_victim_with_dependents_is_killed_only_if_ending_its_task_has_not_freed_enough() {
+    for (mib_left, killed) in [(20, vec![]), (2000, vec![0])] {
+        let mut fixture = Fixture::with_tasks(1);
+        let worker = fixture.worker_of(0);
+        fixture.executor.on_worker_has_dependents(worker, true);
+        assert_eq!(fixture.measure(&[(0, 2000)]), []);
+        fixture.executor.on_program_stopped(&mut fixture.ctx, worker);
+        assert_eq!(fixture.measure(&[(0, 2000)]), []);
+        assert_eq!(fixture.measure(&[(0, mib_left)]), killed);
+        wait(&mut fixture.ctx, Duration::from_secs(10));
+        assert_eq!((fixture.poll(), fixture.out_of_memory()), (vec![], vec![0]));
+        assert_eq!(fixture.executor.workers.get(worker).is_none(), killed == [0]);
+    }
+}

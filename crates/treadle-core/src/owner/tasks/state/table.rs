@@ -150,7 +150,9 @@ impl Task {
     /// Spends one retry, and returns whether there was one to spend.
     pub fn take_retry(&mut self) -> bool {
         let may_retry = self.may_retry();
-        self.retries_left -= u32::from(may_retry && self.retries_left != u32::MAX);
+        // Of unlimited retries only the first is counted, which shows that there has been one.
+        let is_counted = self.template.retries != u32::MAX || !self.has_spent_a_retry();
+        self.retries_left -= u32::from(may_retry && is_counted);
         may_retry
     }
 
