@@ -306,7 +306,7 @@ def read_all_that_was_left(items):
 
 
 def fill_the_node_with_needed_workers(cluster, kind: str, gate: Gate):
-    """Returns an actor that holds what the workers have left running, and their process ids. The next task must share one."""
+    """Returns an actor that holds what the workers have left running, and their process ids. The next task gets one."""
     cluster.add_node(num_cpus=1, memory=2 * LIMIT, object_store_memory=100 * MIB)
     cluster.connect()
     keeper, pids = Keeper.options(num_cpus=0).remote(), []
