@@ -289,11 +289,17 @@ class History:
     def has_retired(self, process: Process, alive: float, time: float) -> bool:
         """Whether Treadle itself may have ended the process by then.
 
-        It does so in a drain, when memory is short, and to a worker that is idle or an actor that is no longer wanted.
+        It does so in a drain, and to a worker that is idle or an actor that is no longer wanted.
         """
         is_released = any(alive < each + HEAL_S and each < time for each in self._releases.get(process, []))
-        shortages = (each for each in self._memory_shortages if alive < each.end and self.hits(each, process))
-        return is_released or any(each.start - SKEW_S < time for each in [*shortages, *self._drains_of(process, alive)])
+        return is_released or any(each.start - SKEW_S < time for each in self._drains_of(process, alive))
+
+    def was_short_of_memory(self, process: Process, alive: float, time: float) -> bool:
+        """Whether its node may have retired the process for its memory. That interrupts no task, and loses nothing."""
+        return any(
+            alive < each.end and each.start - SKEW_S < time and self.hits(each, process)
+            for each in self._memory_shortages
+        )
 
     def has_ended(self, process: Process, alive: float, time: float) -> bool:
         return self.has_died(process, alive, time) or self.has_retired(process, alive, time)

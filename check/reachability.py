@@ -126,7 +126,8 @@ def _owners(history: History, request: Request, name: str) -> set[Process]:
     """
     declared = history.objects[name]
     owners = {process_of(declared), *history.heirs(name)}
-    if history.has_retired(process_of(declared), declared["time"], request.end):
+    life = process_of(declared), declared["time"], request.end
+    if history.has_retired(*life) or history.was_short_of_memory(*life):
         owners.add(history.driver_of(name))
     actor = declared.get("actor") or declared.get("calls")
     if actor and history.saved_at(name) > request.start:

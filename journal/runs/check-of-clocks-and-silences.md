@@ -32,7 +32,9 @@ alive while some successor is not. Those are exactly the listings on which the o
 | A worker could see any error in the second after its node was killed. | It may not be told of a final loss. |
 
 One allowance is wider. The driver counts as the heir of a worker that was retired, for idleness or for memory, so the
-driver's silence allows the usual error that is not final. It did so already after a drain.
+driver's silence allows the usual error that is not final. It did so already after a drain. A review found that a
+shortage of memory thereby also excused a file that was cut short, and the final loss of a small value whose owner lived. It
+excuses neither now.
 
 These allowances stay although the exceptions do not spell them out, because no design can avoid them:
 

@@ -475,6 +475,10 @@ FINAL_LOSSES: Cases = {
     "two kills that spared the first copy": (TWO_KILLS, lost_after(kill(10, "n2"), kill(40, "n3"))),
     "a kill from before the object was made": (TWO_KILLS, lost_after(fault("kill", 0, 0.5, "n2"), kill(20, "n1"))),
     "two kills, of a value in its owner's memory": (TWO_KILLS, lost_after(kill(10, "n1", "n2"), of=SMALL_PUT)),
+    "two kills, of a value whose owner's machine was once short of memory": (
+        lost_after(fault("memory", 4, 8, "n0"), kill(10, "n1", "n2")),
+        lost_after(fault("memory", 4, 8, "n0"), kill(10, "n1", "n2"), of=SMALL_PUT),
+    ),
     "an only copy that was elsewhere": (
         lost_after(kill(10, "n1"), of=SAVED_ONCE),
         lost_after(kill(10, "n2"), of=SAVED_ONCE),

@@ -36,6 +36,7 @@ FILES: Cases = {
         file_after(fault("freeze", 2.5, 58, "n1")),
         file_after(fault("freeze", 2.5, 40, "n1")),
     ),
+    "another job uses up the memory": (file_after(fault("kill", 3, 4, "n1")), file_after(fault("memory", 3, 9, "n1"))),
     "a kill comes long after the run": (file_after(fault("kill", 3, 4, "n1")), file_after(fault("kill", 30, 31, "n1"))),
     "the run that was killed had ended": (file_after(fault("kill", 3, 4, "n1")), file_after(fault("kill", 7, 8, "n2"))),
 }
