@@ -22,3 +22,19 @@ def test_each_row_is_written_once(case: str, tmp_path: Path) -> None:
     script = Path(__file__).with_name("write_under_faults.py")
     environment = os.environ | {"DO_NOT_TRACK": "1"}
     subprocess.run([sys.executable, script, *case.split(), tmp_path], check=True, env=environment)
+
+
+SORTED_WRITE = """
+import sys, numpy, pandas, treadle
+treadle.install_as_ray()
+treadle.init(address="local", num_cpus=3)
+import daft
+daft.set_runner_ray()
+frame = daft.from_pydict({"key": numpy.random.permutation(3_000_000)}).into_partitions(6).sort("key")
+paths = frame.write_parquet(sys.argv[1]).to_pydict()["path"]
+assert paths and all(pandas.read_parquet(path).key.is_monotonic_increasing for path in paths)
+"""
+
+
+def test_daft_writes_a_sorted_frame_in_order(tmp_path: Path) -> None:
+    subprocess.run([sys.executable, "-c", SORTED_WRITE, tmp_path], check=True, env=os.environ | {"DO_NOT_TRACK": "1"})

@@ -15,6 +15,7 @@ its way to the task. Daft submits a task again when its actor is dead or silent,
 
 `install_as_ray` adapts each library as it is imported. The cluster computes and saves the partitions, and the calling
 process runs the library's own writing code on them. That is the only process whose step runs exactly once.
+Daft gets the partitions from one reader. With a reader for each, it mixed them, and a sorted frame's file was not sorted.
 
 Hidden folders, as for Dask, were rejected. Daft's workers would create such a folder again after it had been removed, and
 Daft's `**` patterns read hidden folders. They would not help a database either.

@@ -144,7 +144,8 @@ def test_dafts_writers_write_in_the_calling_process_although_daft_was_imported_f
                 value = "written here"
                 def run(self, builder):
                     query, to = builder.source
-                    to += [batch for read in query.source for batch in read()]
+                    [read] = query.source  # Daft would mix the rows of several readers.
+                    to += read()
                     return self, None
         """,
         "runners/ray_runner": """

@@ -49,15 +49,17 @@ def _write_here(runner: Any, query: Any, add_write: Callable[[Any], Any]) -> Any
     key = uuid.uuid4().hex
     _inputs[key] = list(runner.run_iter(query))
     try:
-        readers = (functools.partial(_read, key, number) for number in range(len(_inputs[key])))
+        # Daft would run several readers at once, and so would mix the partitions of a sorted frame.
+        readers = iter([functools.partial(_read, key)])
         written, metadata = NativeRunner().run(add_write(read_generator(readers, query.schema())._builder))
     finally:
         del _inputs[key]
     return runner.put_partition_set_into_cache(written.value), metadata
 
 
-def _read(key: str, number: int) -> Iterator[Any]:
-    yield from _inputs[key][number].micropartition().get_record_batches()
+def _read(key: str) -> Iterator[Any]:
+    for partition in _inputs[key]:
+        yield from partition.micropartition().get_record_batches()
 
 
 ADAPTERS = {"daft.logical.builder": _adapt_builder, "daft.runners.ray_runner": _adapt_runner}
