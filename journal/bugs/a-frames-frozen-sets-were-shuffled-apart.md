@@ -12,7 +12,8 @@ when a hash is an address, and it can change when a set is stored and read again
 
 ## The fix
 
-In a process that runs Dask's tasks, Dask's hash of a frame sorts the members of each frozen set first.
+In a process that runs Dask's tasks, Dask's hash of a frame sorts the members of each frozen set first. A number
+among them counts by its value, since a set of 1 equals a set of 1.0.
 
 ## The cost
 
@@ -20,4 +21,4 @@ Each object column of a shuffle's key is scanned once more.
 
 ## The test
 
-`test_a_frames_equal_frozen_sets_are_shuffled_together` in `tests/libraries/test_dask.py`.
+`test_a_frames_equal_frozen_sets_are_shuffled_together` in `tests/libraries/test_dask.py`, and the test that follows it.

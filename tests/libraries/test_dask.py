@@ -156,6 +156,14 @@ def test_a_frames_equal_frozen_sets_are_shuffled_together(enabled, key):
             assert sorted(frame.shuffle(columns).map_partitions(len).compute()) == [0] * 11 + [len(baskets)]
 
 
+def test_frozen_sets_of_equal_numbers_of_different_types_are_shuffled_together(enabled):
+    baskets = [frozenset({number, (number, "x")}) for number in (1, 1.0, True, np.int64(1))] * 6
+    with dask.config.set({"dataframe.convert-string": False}):
+        frame = dd.from_pandas(pd.DataFrame({"row": range(len(baskets))}), npartitions=6)
+        frame["basket"] = frame.row.map(lambda row: baskets[row], meta=("basket", object))
+        assert sorted(frame.shuffle("basket").map_partitions(len).compute()) == [0] * 5 + [len(baskets)]
+
+
 def test_a_join_is_three_tasks_for_each_partition_even_without_enabling(job):
     left, right = dd.from_pandas(sales(), npartitions=40), dd.from_pandas(sales(seed=1), npartitions=40)
     joined = left.merge(right, on="row")

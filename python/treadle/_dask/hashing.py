@@ -9,6 +9,7 @@ that Dask uses.
 from __future__ import annotations
 
 import re
+from numbers import Number
 from typing import Any
 
 import numpy as np
@@ -43,12 +44,23 @@ def _with_stable_text(column: Any) -> Any:
 
 def _stable(value: Any) -> Any:
     if isinstance(value, frozenset):
-        return repr(sorted(repr(_stable(member)) for member in value))
+        return _text_of(value)
     if isinstance(value, tuple):
         return tuple(map(_stable, value))
     if keys.is_scalar(type(value)) or not _ADDRESS.search(text := repr(value)):
         return value
     return _ADDRESS.sub("", text)
+
+
+def _text_of(value: Any) -> str:
+    """Returns a text that equal values share, even if their types differ, as those of 1, 1.0 and `True` do."""
+    if isinstance(value, frozenset):
+        return repr(sorted(map(_text_of, value)))
+    if isinstance(value, tuple):
+        return repr(tuple(map(_text_of, value)))
+    if isinstance(value, Number | np.bool_):
+        return str(hash(value)) if value == value else "nan"
+    return str.__repr__(value) if isinstance(value, str) else repr(_stable(value))
 
 
 hash_object_dispatch.register((pd.DataFrame, pd.Series, pd.Index), _hash_rows)
