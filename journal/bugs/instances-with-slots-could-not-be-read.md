@@ -12,7 +12,8 @@ driver's own class has no room for.
 
 ## The fix
 
-The copy of a class is made with the slots of the original.
+The copy of a class is made with the slots of the original. That includes empty slots. At first it did not, and a class with
+a slot for weak references, as `attrs` makes, could not be sent at all if its base had `__slots__ = ()`.
 
 ## The cost
 
@@ -20,4 +21,5 @@ A task can no longer give such an instance an attribute that its class does not 
 
 ## The test
 
-`test_a_task_can_return_an_instance_of_a_scripts_class_that_has_slots` in `tests/serialization/test_serializers.py`.
+`test_a_task_can_return_an_instance_of_a_scripts_class_that_has_slots` in `tests/serialization/test_serializers.py`,
+and the test that follows it.

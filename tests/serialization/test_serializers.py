@@ -275,6 +275,21 @@ def test_a_task_can_return_an_instance_of_a_scripts_class_that_has_slots():
     assert (type(moved), moved.x, moved.label, type(made), made.x) == (Labelled, 2, "moved", Point, 7)
 
 
+@pytest.mark.treadle_only("Ray cannot read such a result")
+def test_a_scripts_class_with_slots_may_have_a_base_whose_slots_are_empty():
+    class Mixin:
+        __slots__ = ()
+
+    class Point(Mixin):
+        __slots__ = ("__weakref__", "x")
+
+    def make():
+        (point := Point()).x = 7
+        return point
+
+    assert treadle.get(treadle.remote(make).remote()).x == 7
+
+
 @pytest.mark.treadle_only("Ray gives a broken copy of the class")
 def test_a_record_array_has_numpys_own_class_although_its_lazy_module_was_not_imported():
     @treadle.remote(max_calls=1)

@@ -48,10 +48,18 @@ def _restore_with_source(fields: tuple[Any, ...], lines: list[str]) -> CodeType:
 
 def keep_slots(definition: Any, reduced: Any) -> None:
     """Makes the copy of a class have its slots. Cloudpickle's has a dict, so its instances could not be sent back."""
-    match reduced:
-        case (_, (_, _, _, dict(namespace), *_), *_) if "__slots__" in (members := vars(definition)):
-            if any(type(member) is MemberDescriptorType for member in members.values()):
-                namespace["__slots__"] = members["__slots__"]
+    if reduced[0] is not cloudpickle.cloudpickle._make_skeleton_class or "__slots__" not in (
+        members := vars(definition)
+    ):
+        return
+    # A class that plain cloudpickle has copied names slots that it lacks, and has a dict instead. Empty slots count,
+    # since a subclass may have a slot for a dict or for weak references only if its bases have none.
+    has_only_its_slots = all(
+        (name in members) == (name in members["__slots__"]) for name in ("__dict__", "__weakref__")
+    )
+    if has_only_its_slots or any(type(member) is MemberDescriptorType for member in members.values()):
+        _, _, _, namespace, *_ = reduced[1]
+        namespace["__slots__"] = members["__slots__"]
 
 
 def name_if_new(definition: object, name: str) -> None:
