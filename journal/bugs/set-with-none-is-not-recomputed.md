@@ -22,9 +22,22 @@ Results have a pickler of their own. It sorts every set, by a fingerprint of eac
 all of one comparable type. It writes equal strings once, names a new class after the task's record, and leaves out the
 cache and the lazy modules. The C pickler calls only `persistent_id` for strings and sets, so that is the hook it uses.
 
-Members with equal fingerprints are sorted by where else they are in the value. One case is still open: instances that
-are alike for several links, and that can be reached only through sets. To order those is to find the canonical form of
-a graph, for which no fast method is known.
+A fingerprint reads only what the pickle will hold. The first version read each member's attributes, so a logger, a path's
+cache or anything that `__getstate__` drops stopped reruns that had worked before. Each reducer still runs once.
+
+Members with equal fingerprints are sorted by colour refinement of the whole value's graph (`canonical_order.py`), which
+settles trees, rings and all of 10,000 random values. One case is still open: a graph that looks the same from every
+member although its members are not interchangeable, such as rings of different lengths. Three ways were examined.
+
+- **The value alone.** Any graph can be written as such a set. Bytes that depend only on the value would be a canonical form
+  of that graph, and would decide graph isomorphism. No method is known that does so in polynomial time, so an exact search
+  could keep a task from ever returning.
+- **The order of insertion.** A set keeps only its members and their hashes, so that order is gone.
+- **The order of creation.** Only the collector's lists record it. In a trial, a collection reordered them differently for
+  each number of earlier allocations, which is the worker's history. Recording it would slow every allocation of every task.
+
+Ordered sets need a deeper stack, so a chain of 160 to 240 links could no longer be returned at all. A result that is too
+deep is now pickled in its sets' own order, as it was before, and its rerun may differ.
 
 A class that a worker keeps from one task for the next has the id of the first, so the second task's result depends on
 its worker. Naming the class anew would make it differ from the class of that task's inputs.
@@ -32,8 +45,9 @@ its worker. Naming the class anew would make it differ from the class of that ta
 ## The cost
 
 The stored form of a pickled result has changed. Python code now runs for each object in it, so a million strings take
-twice as long to return, and many small sets five times. A chain of objects that are linked by sets reaches Python's
-limit of recursion after 160 to 190 links, and not 240. Arrays, tables, arguments and `put` are not affected. A small result
+twice as long to return, and many small sets five times. Many small instances take two to three times
+as long. A set whose members are alike costs about 50 microseconds for each instance in the whole value. The reducers of a
+result that is too deep run twice. Arrays, tables, arguments and `put` are not affected. A small result
 with two equal strings no longer takes the fastest path.
 
 ## The test

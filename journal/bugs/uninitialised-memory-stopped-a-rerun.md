@@ -14,13 +14,16 @@ stored as it is, because pandas' later results depend on it.
 
 In a worker, NumPy fills every new array with zeros. The extension points the `malloc` of NumPy's default allocator at
 that allocator's own `calloc`, as soon as NumPy is imported. NumPy's `PyDataMem_SetHandler` would miss other threads.
+It also asks for huge pages, which older releases of NumPy do only in `malloc`. Without that, a sum of two large arrays took
+nine times as long in NumPy 1.26.
 
 The padding of records and long doubles can also come from the C stack, so the pickler of results zeroes it in a copy.
 
 ## The cost
 
 Each new array in a worker costs what `numpy.zeros` does: one more pass over a small array, and nothing for a large one,
-whose pages come zeroed from the kernel.
+whose pages come zeroed from the kernel. A sum of 10,000 doubles took 2.4 microseconds and not 1.5, and `numpy.empty` of
+8 MB took 80 and not 1.
 
 ## The test
 

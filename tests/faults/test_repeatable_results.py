@@ -7,7 +7,10 @@ import datetime
 import enum
 import importlib
 import itertools
+import logging
 import os
+import pathlib
+import re
 import sys
 import typing
 
@@ -46,10 +49,45 @@ class Token:
     pass
 
 
-def tokens():
+class Account:
+    """Has a hash that is the same everywhere, and state that is not."""
+
+    def __init__(self, number):
+        self.number, self.log, self.opened = number, logging.getLogger("accounts"), os.urandom(8)
+
+    def __hash__(self):
+        return self.number
+
+    def __getstate__(self):
+        del self.opened  # A second call would fail.
+        return vars(self)
+
+
+class Parent:
+    def __init__(self, children):
+        self.children = tuple(children)
+
+    def __reduce__(self):
+        return Parent, ([*self.children],)
+
+
+def spaced_tokens(count):
     # The gaps stand for what earlier tasks have left in the worker's memory.
-    spaced = [(Token(), [Token() for _ in range(os.urandom(1)[0])]) for _ in NUMBERS]
-    made = [token for token, _ in spaced]
+    spaced = [(Token(), [Token() for _ in range(os.urandom(1)[0])]) for _ in range(count)]
+    return [token for token, _ in spaced]
+
+
+def linked_tokens(links):
+    links = [*links]
+    made = spaced_tokens(1 + max(map(max, links)))
+    for one, other in links:
+        vars(made[one]).setdefault("neighbours", set()).add(made[other])
+        vars(made[other]).setdefault("neighbours", set()).add(made[one])
+    return set(made)
+
+
+def tokens():
+    made = spaced_tokens(len(NUMBERS))
     return set(made), set(itertools.pairwise(made)), made
 
 
@@ -123,7 +161,17 @@ def makers(row_class):
         words = [f"word {number % 2}" for number in range(count)]
         return [*map(sys.intern, words)] if is_first else words
 
+    def paths(is_first):
+        made = {pathlib.Path(f"/data/{number}") for number in NUMBERS}
+        assert not is_first or all(path.parts and path <= path for path in made)
+        return made
+
     return {
+        "members with state that is not pickled": lambda _: {Account(number) for number in NUMBERS},
+        "members with caches": paths,
+        "a ring of instances that are alike": lambda _: linked_tokens((n, (n + 1) % 20) for n in range(20)),
+        "a tree of instances that are alike": lambda _: linked_tokens((n, n // 2) for n in range(1, 100)),
+        "closures": lambda _: set(map(lambda number: lambda: number, NUMBERS)),
         "tuples with None": lambda _: {(f"word {number}", None) for number in NUMBERS},
         "a nested frozen set": lambda _: [{"key": frozenset({None, ..., int, len, float("nan"), *NUMBERS})}],
         "dates with None": lambda _: {(datetime.date.fromordinal(number + 1), None) for number in NUMBERS},
@@ -178,6 +226,32 @@ def test_the_sets_of_a_result_keep_their_members_their_sharing_and_their_cycles(
 
 
 @pytest.mark.usefixtures("job")
+def test_a_cycle_through_the_arguments_of_a_reducer_comes_back_whole():
+    def make():
+        child = Token()
+        child.parent = Parent([child, 7])
+        return {child.parent, None}
+
+    [parent] = treadle.get(treadle.remote(make).remote()) - {None}
+    child, number = parent.children
+    assert child.parent is parent and number == 7
+
+
+@pytest.mark.usefixtures("job")
+def test_a_result_may_be_nested_as_deeply_as_pickle_allows():
+    def make():
+        made = [Token() for _ in range(sys.getrecursionlimit() // 5)]
+        for token, following in itertools.pairwise(made):
+            token.following = {following}
+        return made[0], len(made)
+
+    token, count = treadle.get(treadle.remote(make).remote())
+    for _ in range(count - 1):
+        [token] = token.following
+    assert not vars(token)
+
+
+@pytest.mark.usefixtures("job")
 def test_a_set_may_have_members_that_refuse_comparison():
     def make():
         import pandas as pd
@@ -208,3 +282,20 @@ def test_values_with_padding_come_back_equal():
     for returned, original in zip(treadle.get(treadle.remote(make).remote()), make(), strict=True):
         assert type(returned) is type(original) and returned.dtype == original.dtype
         assert np.array_equal(returned, original)
+
+
+@pytest.mark.skipif(not os.path.exists("/sys/kernel/mm/transparent_hugepage"), reason="The kernel has no huge pages.")
+@pytest.mark.usefixtures("job")
+def test_a_large_array_asks_for_huge_pages_although_numpy_would_not_when_it_zeroes():
+    def flags_of_a_new_array():
+        # Older releases behave like this whenever they allocate zeroed memory.
+        previous = np._core.multiarray._set_madvise_hugepage(False)
+        array = np.empty(64 << 20, np.uint8)
+        np._core.multiarray._set_madvise_hugepage(previous)
+        mappings = pathlib.Path("/proc/self/smaps").read_text()
+        for start, end, flags in re.findall(r"^(\w+)-(\w+) .*?^VmFlags:(.*?)$", mappings, re.MULTILINE | re.DOTALL):
+            if int(start, 16) <= array.ctypes.data + array.size // 2 < int(end, 16):
+                return flags.split()
+        return []
+
+    assert "hg" in treadle.get(treadle.remote(flags_of_a_new_array).remote())

@@ -7,6 +7,7 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 |---|---|
 | `pickling` | Pickles values and function definitions with cloudpickle, and holds the registered serializers. |
 | `sets` | Gives the members of a set an order that does not depend on addresses. |
+| `canonical_order` | Numbers the vertices of a graph by its shape alone, for members that are alike. |
 | `padding` | Zeroes the bytes of NumPy's records and long doubles that mean nothing. |
 | `imports` | Unpickles values, and imports what they need, safely on several threads at once. |
 | `tables` | Pickles the tables of pyarrow, Polars and pandas, so that a slice stores only its own rows. |

@@ -29,6 +29,7 @@ T = TypeVar("T")
 S = TypeVar("S")
 
 _PROTOCOL = 5
+_SETS = (set, frozenset)
 _NUMPY_MODULES = ("numpy", "numpy.rec")
 # Cloudpickle's reducers for the types that pickle refuses, such as modules and code. Other libraries add to it.
 _CLOUDPICKLE_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle.Pickler.dispatch_table.maps[0]
@@ -154,10 +155,14 @@ class _ResultPickler(_Pickler):
         self._strings: dict[str, str] = {}
         self._sets: dict[int, _OrderedSet] = {}
         self._orderer: Any = None
+        # Ordering a set looks at how objects will be pickled. A reducer may have side effects, so it runs only once.
+        # The memo or the orderer keeps each of these objects, so that its id is not used again.
+        self._reductions: dict[int, Any] = {}
+        self._begun: set[int] = set()
         super().__init__(out_of_band)
 
     def dump(self, value: object) -> None:
-        self._orderer = sets.Orderer(value)
+        self._orderer = sets.Orderer(value, self._reduction_of)
         super().dump(value)
 
     def _forget(self) -> None:
@@ -165,6 +170,8 @@ class _ResultPickler(_Pickler):
         self._definitions = 0
         self._strings.clear()
         self._sets.clear()
+        self._reductions.clear()
+        self._begun.clear()
         self._orderer = None
 
     def continue_from(self, start: PickledClass) -> None:
@@ -173,6 +180,7 @@ class _ResultPickler(_Pickler):
         self.globals_ref.update(start.globals_ref)
         self._strings.update(start._strings)
         self._sets.update(start._sets)
+        self._reductions.update(start._reductions)
         self._chunks += [*start._chunks[:-1], start._chunks[-1].removesuffix(pickle.STOP) + pickle.POP]
         self._buffers += start._buffers
 
@@ -191,18 +199,38 @@ class _ResultPickler(_Pickler):
         kind: Any = type(obj)
         if kind is _OrderedSet:
             return obj.reduce()
+        # A cycle may lead back to an object before its arguments are complete. It then needs new ones.
+        reduced = self._reduce(obj) if id(obj) in self._begun else self._reduction_of(obj)
+        self._begun.add(id(obj))
+        if issubclass(kind, _SETS):
+            match reduced:
+                case (maker, (sets.Members() as members,), *state):
+                    return maker, (self._orderer.in_order(members),), *state
+        return _with_items_as(iter, reduced)
+
+    def _reduction_of(self, obj: Any) -> Any:
+        if (reduced := self._reductions.get(id(obj))) is None:
+            reduced = self._reductions[id(obj)] = self._reduce(obj)
+        return reduced
+
+    def _reduce(self, obj: Any) -> Any:
+        """Does what `__reduce_ex__` does, with lists for iterators. A definition that travels by name is left alone."""
+        kind: Any = type(obj)
         if kind is Copied:
             return loads, (_ResultPickler(self.result_name, out_of_band=False).parts(obj.value)[0],)
         if kind is FunctionType or kind is TypeVar or issubclass(kind, type):
             return self._reduce_definition(obj)
-        if (reduced := super().reducer_override(obj)) is not NotImplemented or kind in copyreg.dispatch_table:
-            return reduced
-        if kind.__module__ in _NUMPY_MODULES:
-            return import_module("treadle._serialization.padding").reduce(obj)
-        if issubclass(kind, set | frozenset) and _is_pickled_as_a_set(kind):
-            maker, (members,), *state = obj.__reduce__()
-            return maker, (self._orderer.in_order(members),), *state
-        return NotImplemented
+        reduced = super().reducer_override(obj)
+        if reduced is NotImplemented and kind in copyreg.dispatch_table:
+            reduced = copyreg.dispatch_table[kind](obj)
+        if reduced is NotImplemented and kind.__module__ in _NUMPY_MODULES:
+            reduced = import_module("treadle._serialization.padding").reduce(obj)
+        if reduced is NotImplemented:
+            reduced = obj.__reduce_ex__(_PROTOCOL)
+            if issubclass(kind, _SETS) and _is_pickled_as_a_set(kind):
+                maker, (members,), *state = reduced
+                return maker, (sets.Members(members),), *state
+        return _with_items_as(list, reduced)
 
     def _reduce_definition(self, definition: Any) -> Any:
         if _is_importable(definition):
@@ -270,6 +298,17 @@ def _has_python_reducer(kind: type) -> bool:
     return is_registered or any(type(getattr(kind, name, None)) is FunctionType for name in hooks)
 
 
+def _with_items_as(convert: Callable[[Any], Any], reduced: Any) -> Any:
+    """Converts the items with which a reduced list or dict is filled."""
+    if type(reduced) is not tuple or len(reduced) < 4 or (len(reduced) == 5 and reduced[3] is reduced[4] is None):
+        return reduced
+    return *reduced[:3], *(None if items is None else convert(items) for items in reduced[3:5]), *reduced[5:]
+
+
+def _is_too_deep(error: BaseException | None) -> bool:
+    return error is not None and (isinstance(error, RecursionError) or _is_too_deep(error.__cause__))
+
+
 def _is_pickled_as_a_set(kind: Any) -> bool:
     return kind.__reduce__ in (set.__reduce__, frozenset.__reduce__) and kind.__reduce_ex__ is object.__reduce_ex__
 
@@ -313,7 +352,13 @@ def pickle_parts(value: object, classes: dict[type, PickledClass | None] | None,
             classes[kind] = PickledClass.of(kind, result_name)
         if (start := classes[kind]) is not None:
             pickler.continue_from(start)
-    parts = pickler.parts(value, is_one_of_several=classes is not None)
+    try:
+        parts = pickler.parts(value, is_one_of_several=classes is not None)
+    except SerializationError as error:
+        if not _is_too_deep(error):
+            raise
+        # Ordered sets need a deeper stack. A result that may not be repeatable is better than none.
+        return _Pickler(out_of_band=True).parts(value, is_one_of_several=classes is not None)
     _idle_result_picklers.append(pickler)
     return parts
 

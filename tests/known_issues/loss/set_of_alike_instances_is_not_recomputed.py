@@ -1,6 +1,6 @@
-"""A task returns a set of nameless instances in a ring, each with a set of its neighbours. The node with the only copy
-is then killed, and the result must be computed again. Nothing but their addresses orders the members, so the rerun has
-other bytes. In the control each instance has a number.
+"""A task returns a set of nameless instances in rings of different lengths, each with a set of its neighbours. The node
+with the only copy is then killed, and the result must be computed again. Every instance looks the same from nearby, so
+addresses decide the order of the rings, and the rerun has other bytes. In the control each instance has a number.
 """
 
 import os
@@ -22,12 +22,16 @@ class Token:
 
 
 def make():
+    return {token for length in range(3, 20) for token in ring(length)}, bytes(300 * KIB)
+
+
+def ring(length):
     # The gaps stand for what earlier tasks have left in the worker's memory.
-    spaced = [(Token(number), [Token(0) for _ in range(os.urandom(1)[0])]) for number in range(20)]
+    spaced = [(Token(number), [Token(0) for _ in range(os.urandom(1)[0])]) for number in range(length)]
     tokens = [token for token, _ in spaced]
     for number, token in enumerate(tokens):
         token.neighbours = {tokens[number - 1], tokens[(number + 1) % len(tokens)]}
-    return set(tokens), bytes(300 * KIB)
+    return tokens
 
 
 def main():

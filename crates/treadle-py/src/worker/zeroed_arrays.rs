@@ -6,6 +6,7 @@
 //! NumPy's own way to set an allocator applies only to one thread's context. So its default allocator is changed.
 
 use std::ffi::{c_char, c_void};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
 use pyo3::ffi;
@@ -16,6 +17,11 @@ const DEFAULT_HANDLER: usize = 306;
 /// The first version of NumPy's C interface that has that entry, and the position of the function that returns it.
 const FIRST_VERSION: u32 = 0xf;
 const GET_VERSION: usize = 211;
+/// NumPy's own rule for huge pages, without which a large array takes many times as long to fill.
+const HUGE_PAGES_FROM: usize = 4 << 20;
+const PAGE_BYTES: usize = 4096;
+static WANTS_HUGE_PAGES: LazyLock<bool> =
+    LazyLock::new(|| std::env::var_os("NUMPY_MADVISE_HUGEPAGE").is_none_or(|setting| setting != "0"));
 
 /// The start of NumPy's `PyDataMem_Handler`. Later versions may only add fields.
 #[repr(C)]
@@ -60,5 +66,12 @@ pub fn zero_new_arrays(array_api: &Bound<'_, PyAny>) -> PyResult<()> {
 /// Only NumPy may call this, as its allocator.
 unsafe extern "C" fn allocate_zeroed(context: *mut c_void, bytes: usize) -> *mut c_void {
     // SAFETY: the handler was stored before this function was installed, and the caller meets its allocator's terms.
-    unsafe { ((*HANDLER.load(Ordering::Relaxed)).calloc)(context, bytes, 1) }
+    let memory = unsafe { ((*HANDLER.load(Ordering::Relaxed)).calloc)(context, bytes, 1) };
+    if bytes >= HUGE_PAGES_FROM && !memory.is_null() && *WANTS_HUGE_PAGES {
+        // NumPy asks for these when it allocates without zeroing, but only its recent releases do so otherwise.
+        let skipped = memory.align_offset(PAGE_BYTES);
+        // SAFETY: the range lies within the new allocation, and this advice changes no contents. It may be refused.
+        unsafe { libc::madvise(memory.byte_add(skipped), bytes - skipped, libc::MADV_HUGEPAGE) };
+    }
+    memory
 }
