@@ -12,7 +12,8 @@ Only arrays of the class `memmap` were sent read-only. joblib's own backends als
 
 A batch is pickled by a pickler that sends any view of a memmap read-only, wherever it is in the call. The search for
 the memmap follows every `base`, since that of a view from `as_strided` is not an array. Masked arrays and record
-arrays count as views too, and so do the columns of a pandas frame, whose writes were at first still dropped.
+arrays count as views too, and so do the columns of a pandas frame, whose writes were at first still dropped. The frame's
+other columns stay writable, although a copy puts them in the same block.
 
 ## The cost
 
@@ -20,4 +21,4 @@ A large view is copied once more in the driver.
 
 ## The test
 
-`tests/libraries/test_joblib_backend.py`: `test_a_memmap_can_be_read_and_a_write_to_it_raises` and the test after it.
+`tests/libraries/test_joblib_backend.py`: `test_a_memmap_can_be_read_and_a_write_to_it_raises` and the two tests after it.

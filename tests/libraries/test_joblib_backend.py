@@ -53,6 +53,22 @@ def test_a_write_to_a_frame_that_is_a_view_of_a_memmap_raises(parallel, tmp_path
         assert parallel(joblib.delayed(np.max)(frame) for _ in range(2)) == [7, 7]
 
 
+@pytest.mark.parametrize("rows", [10, 1 << 18])
+def test_a_frames_other_columns_stay_writable_beside_a_memmap(parallel, tmp_path, rows):
+    import pandas as pd
+
+    frame = pd.DataFrame(np.memmap(tmp_path / "file", dtype=float, shape=(rows, 2), mode="w+"), copy=False)
+    frame[2] = 1.0
+
+    def write_to(frame, column):
+        frame.iloc[0, column] = 5
+        return frame.iloc[0].tolist()
+
+    assert parallel([joblib.delayed(write_to)(frame, 2)]) == [[0, 0, 5]]
+    with pytest.raises(ValueError, match="read-only"):
+        parallel([joblib.delayed(write_to)(frame, 1)])
+
+
 def test_the_arrays_of_a_stream_are_freed_while_it_goes_on(parallel):
     made, alive_at_end = [], []
 

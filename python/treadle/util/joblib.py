@@ -166,6 +166,11 @@ def _file_views_in(value: Any) -> set[int]:
 
 def _read_only(value: Any, file_views: set[int]) -> Any:
     if _is_frame(value):
+        if value.ndim == 2:
+            # Copying joins the columns of one type in a block. Those that are not views of a file must stay writable.
+            joined = [block.mgr_locs for block in value._mgr.blocks if not file_views.isdisjoint(block.mgr_locs)]
+            for position in sorted({each for positions in joined for each in positions} - file_views):
+                value.isetitem(position, value.iloc[:, position].to_numpy(copy=True))
         for block in value._mgr.blocks:
             if not file_views.isdisjoint(block.mgr_locs if value.ndim == 2 else [0]):
                 block.values.flags.writeable = False
