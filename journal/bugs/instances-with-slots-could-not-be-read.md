@@ -13,7 +13,8 @@ driver's own class has no room for.
 ## The fix
 
 The copy of a class is made with the slots of the original. That includes empty slots. At first it did not, and a class with
-a slot for weak references, as `attrs` makes, could not be sent at all if its base had `__slots__ = ()`.
+a slot for weak references, as `attrs` makes, could not be sent at all if its base had `__slots__ = ()`. If a
+metaclass refuses slots, as those of `NamedTuple` and `msgspec` do, the copy is made without.
 
 ## The cost
 
@@ -22,4 +23,4 @@ A task can no longer give such an instance an attribute that its class does not 
 ## The test
 
 `test_a_task_can_return_an_instance_of_a_scripts_class_that_has_slots` in `tests/serialization/test_serializers.py`,
-and the test that follows it.
+and the two tests that follow it.

@@ -9,6 +9,7 @@ import logging
 import sys
 import threading
 import types
+import typing
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -283,11 +284,28 @@ def test_a_scripts_class_with_slots_may_have_a_base_whose_slots_are_empty():
     class Point(Mixin):
         __slots__ = ("__weakref__", "x")
 
+    class Pair(typing.NamedTuple):  # This has empty slots too.
+        point: Point
+        number: int
+
     def make():
         (point := Point()).x = 7
-        return point
+        return Pair(point, 8)
 
-    assert treadle.get(treadle.remote(make).remote()).x == 7
+    pair = treadle.get(treadle.remote(make).remote())
+    assert (pair.point.x, pair.number) == (7, 8)
+
+
+def test_a_scripts_class_may_have_a_metaclass_that_makes_its_slots_and_refuses_any_others():
+    class Fields(type):
+        def __new__(cls, name, bases, namespace):
+            assert "__slots__" not in namespace
+            return super().__new__(cls, name, bases, namespace | {"__slots__": ("x",)})
+
+    class Point(metaclass=Fields):
+        pass
+
+    assert type(treadle.get(treadle.remote(lambda: Point()).remote())) is Point
 
 
 @pytest.mark.treadle_only("Ray gives a broken copy of the class")

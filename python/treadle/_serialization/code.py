@@ -9,6 +9,7 @@ left out of a task's result, whose bytes must be the same in every run.
 
 from __future__ import annotations
 
+import contextlib
 import linecache
 import os
 import sys
@@ -46,20 +47,25 @@ def _restore_with_source(fields: tuple[Any, ...], lines: list[str]) -> CodeType:
     return code
 
 
-def keep_slots(definition: Any, reduced: Any) -> None:
+def with_slots(definition: Any, reduced: Any) -> Any:
     """Makes the copy of a class have its slots. Cloudpickle's has a dict, so its instances could not be sent back."""
-    if reduced[0] is not cloudpickle.cloudpickle._make_skeleton_class or "__slots__" not in (
-        members := vars(definition)
-    ):
-        return
+    if reduced[0] is not cloudpickle.cloudpickle._make_skeleton_class or "__slots__" not in vars(definition):
+        return reduced
+    members, slots = vars(definition), definition.__slots__
     # A class that plain cloudpickle has copied names slots that it lacks, and has a dict instead. Empty slots count,
     # since a subclass may have a slot for a dict or for weak references only if its bases have none.
-    has_only_its_slots = all(
-        (name in members) == (name in members["__slots__"]) for name in ("__dict__", "__weakref__")
-    )
+    has_only_its_slots = all((name in members) == (name in slots) for name in ("__dict__", "__weakref__"))
     if has_only_its_slots or any(type(member) is MemberDescriptorType for member in members.values()):
-        _, _, _, namespace, *_ = reduced[1]
-        namespace["__slots__"] = members["__slots__"]
+        return _make_class, (slots, *reduced[1]), *reduced[2:]
+    return reduced
+
+
+def _make_class(slots: Any, maker: Any, name: str, bases: Any, namespace: dict[str, Any], *rest: Any) -> Any:
+    make = cloudpickle.cloudpickle._make_skeleton_class
+    # A metaclass that makes the slots itself may refuse to be given any, in any way it likes, as `NamedTuple` does.
+    with contextlib.suppress(Exception):
+        return make(maker, name, bases, namespace | {"__slots__": slots}, *rest)
+    return make(maker, name, bases, namespace, *rest)
 
 
 def name_if_new(definition: object, name: str) -> None:

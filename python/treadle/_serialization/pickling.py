@@ -104,8 +104,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if _is_importable(obj):
                 return NotImplemented
             if (reduced := super().reducer_override(obj)) is not NotImplemented:
-                code.keep_slots(obj, reduced)
-                return reduced
+                return code.with_slots(obj, reduced)
         if kind is CodeType:
             return code.reduce_code(obj)
         if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
