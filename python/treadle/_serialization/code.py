@@ -56,16 +56,15 @@ def with_slots(definition: Any, reduced: Any) -> Any:
     # since a subclass may have a slot for a dict or for weak references only if its bases have none.
     has_only_its_slots = all((name in members) == (name in slots) for name in ("__dict__", "__weakref__"))
     if has_only_its_slots or any(type(member) is MemberDescriptorType for member in members.values()):
-        return _make_class, (slots, *reduced[1]), *reduced[2:]
+        return _make_class, (reduced[0], slots, *reduced[1]), *reduced[2:]
     return reduced
 
 
-def _make_class(slots: Any, maker: Any, name: str, bases: Any, namespace: dict[str, Any], *rest: Any) -> Any:
-    make = cloudpickle.cloudpickle._make_skeleton_class
+def _make_class(make: Any, slots: Any, meta: Any, name: str, bases: Any, namespace: dict[str, Any], *rest: Any) -> Any:
     # A metaclass that makes the slots itself may refuse to be given any, in any way it likes, as `NamedTuple` does.
     with contextlib.suppress(Exception):
-        return make(maker, name, bases, namespace | {"__slots__": slots}, *rest)
-    return make(maker, name, bases, namespace, *rest)
+        return make(meta, name, bases, namespace | {"__slots__": slots}, *rest)
+    return make(meta, name, bases, namespace, *rest)
 
 
 def name_if_new(definition: object, name: str) -> None:
