@@ -269,6 +269,7 @@ def two_keys(kind):
         "plain instances": [Plain(), object()],
         "tuples of them": [(1, first), (1, Plain())],
         "importable functions": [json.dumps, json.loads],
+        "NumPy's functions": [np.mean, np.sum],
     }[kind]
 
 
@@ -302,10 +303,13 @@ def test_a_key_that_is_not_equal_to_its_copy_is_refused(enabled, kind):
                 query(two_keys(kind)).compute()
 
 
-def test_rows_are_matched_by_importable_functions_and_may_carry_any_object(enabled):
+@pytest.mark.parametrize("kind", ["importable functions", "NumPy's functions"])
+def test_rows_are_matched_by_importable_functions_and_may_carry_any_object(enabled, kind):
     with dask.config.set({"dataframe.convert-string": False}):
         for name, query in MATCHING.items():
-            keys = two_keys("importable functions")
+            keys = two_keys(kind)
             assert len(query(keys).compute()) == {"join": 40, "merge": 800, "broadcast merge": 800}.get(name, 2), name
+        levels = dd.from_pandas(pd.DataFrame({("number", ""): [1, 2]}), npartitions=1)
+        assert len(levels.merge(levels, on="number").compute()) == 2
         carrying = frame_of_keys(two_keys("plain instances")).assign(number=1)
         assert len(carrying.drop_duplicates("number").merge(carrying, on="number").compute()) == 40

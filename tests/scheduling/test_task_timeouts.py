@@ -78,6 +78,26 @@ def test_another_tasks_timeout_does_not_lose_what_a_thread_put_after_its_task_ha
     assert treadle.get(keeper.read.remote()) == [VALUE]
 
 
+@pytest.mark.parametrize("timeout", [4, None], ids=["timeout", "forced cancel"])
+def test_stopping_a_task_does_not_lose_what_an_earlier_tasks_thread_put_while_it_ran(gate, timeout):
+    def saved():
+        return treadle.wait([treadle.put(VALUE)])[0][0]
+
+    @treadle.remote
+    def leave_thread(keeper):
+        threading.Thread(target=lambda: gate.hold() or keeper.keep.remote([saved()])).start()
+
+    keeper = Keeper.remote()
+    assert not treadle.get(keeper.has_refs.remote())
+    treadle.get(leave_thread.remote(keeper))
+    stopped = treadle.remote(timeout=timeout)(lambda: gate.open() or time.sleep(600)).remote()
+    eventually(lambda: treadle.get(keeper.has_refs.remote()))
+    if timeout is None:
+        treadle.cancel(stopped, force=True)
+    treadle.wait([stopped])
+    assert treadle.get(treadle.get(keeper.__ray_call__.remote(lambda self: self.refs))) == [VALUE]
+
+
 @pytest.mark.disruptive
 def test_timed_tasks_that_each_use_up_a_worker_leave_few_behind():
     store = treadle.remote(timeout=60)(lambda number: treadle.put(number))

@@ -23,8 +23,10 @@ _SCALARS = {str, int, float, complex, bytes, bool, type(None)}
 _LIBRARIES = {"datetime", "decimal", "numpy", "pandas", "uuid"}
 
 
+@functools.lru_cache(maxsize=256)
 def is_scalar(kind: type) -> bool:
-    return kind in _SCALARS or str(kind.__module__).partition(".")[0] in _LIBRARIES
+    is_function = any("__call__" in vars(base) for base in kind.__mro__)
+    return not is_function and (kind in _SCALARS or str(kind.__module__).partition(".")[0] in _LIBRARIES)
 
 
 def check(keys: Collection[Any]) -> None:
@@ -111,7 +113,7 @@ def _call_checking_index(function: Any, /, *arguments: Any, **keywords: Any) -> 
 def _call_checking_rows(function: Any, /, *arguments: Any, **keywords: Any) -> Any:
     result, subset = function(*arguments, **keywords), keywords.get("subset")
     if subset is not None and hasattr(type(result), "columns"):
-        check_rows(result.loc[:, result.columns.isin([subset, *subset] if type(subset) is tuple else _listed(subset))])
+        _check_columns(result, [subset, *subset] if type(subset) is tuple else _listed(subset))
     else:
         check_rows(result)
     return result
@@ -131,10 +133,16 @@ def _call_join(function: Any, left_key: Any, left: Any, /, *arguments: Any) -> A
 def _call_merge(function: Any, left: Any, /, *arguments: Any, **keywords: Any) -> Any:
     if hasattr(type(left), "columns"):
         labels = _listed(keywords.get("left_on"))
-        check_rows(left.loc[:, left.columns.isin([label for label in labels if isinstance(label, Hashable)])])
+        _check_columns(left, labels)
         if keywords.get("left_index") or any(name in left.index.names for name in labels if isinstance(name, str)):
             check_rows(left.index)
     return function(left, *arguments, **keywords)
+
+
+def _check_columns(frame: Any, labels: list[Any]) -> None:
+    for label in labels:
+        if isinstance(label, Hashable) and label in frame.columns:
+            check_rows(frame[label])
 
 
 def _listed(labels: Any) -> list[Any]:

@@ -306,6 +306,12 @@ impl Owner {
         self.worker.next_task(&mut self.ctx, now, has_room)
     }
 
+    /// A thread other than the running task's own has created a record. An earlier task may have left that thread behind,
+    /// so the node is told now, and lets this worker hand over before it kills it to stop the running task.
+    pub fn announce_records(&mut self) {
+        self.worker.announce_first_record(&mut self.ctx);
+    }
+
     /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.
     pub fn packages_installed(&mut self, result: Result<(), Blob>) {
         self.ctx.send_to_own_node(OwnerToNode::PackagesInstalled(result));

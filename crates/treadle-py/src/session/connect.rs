@@ -134,6 +134,7 @@ fn start(
         warnings: Arc::default(),
         last_active: AtomicU64::new(0),
         stopped: AtomicBool::new(false),
+        has_records_of_threads: AtomicBool::new(false),
         has_job: AtomicBool::new(is_worker),
         failover,
     });

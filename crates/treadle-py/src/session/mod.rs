@@ -43,6 +43,7 @@ use self::submit_queue::SubmitQueue;
 use self::warnings::Warnings;
 use crate::hooks::Problem;
 use crate::sync::FairMutex;
+use crate::threads;
 
 /// The most objects that the owner is asked about in one step. The owner can answer nobody else while it is locked, so
 /// a long list is handled in chunks of this size.
@@ -72,6 +73,8 @@ pub struct Session {
     stopped: AtomicBool,
     /// Whether the job's setup is complete. A worker that was started before then would lack the job's code.
     has_job: AtomicBool,
+    /// Whether a thread other than a worker's main thread has created a record.
+    has_records_of_threads: AtomicBool,
     /// `None` for a worker, which never outlives its node.
     failover: Option<Failover>,
 }
@@ -150,6 +153,14 @@ impl Session {
     /// ask.
     pub fn hints(&self, spans: &[Span]) -> Result<Vec<Hints>, SessionEnded> {
         spans.chunks(CHUNK).map(|chunk| self.with(|owner| owner.hints(chunk))).collect()
+    }
+
+    /// Call this after a put or a submission.
+    pub fn note_new_record(&self) {
+        if self.is_worker && !threads::on_main_thread() && !self.has_records_of_threads.swap(true, Ordering::Relaxed) {
+            _ = self.with(Owner::announce_records);
+            self.flush_soon();
+        }
     }
 
     fn check_open(&self) -> Result<(), SessionEnded> {

@@ -31,6 +31,7 @@ impl Session {
             self.check_open()?;
             check()?;
             if let Some(task) = self.submit_queue.try_push(&mut submission) {
+                self.note_new_record();
                 self.flush_soon();
                 return Ok(task);
             }

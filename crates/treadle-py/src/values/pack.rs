@@ -95,6 +95,7 @@ pub fn put(py: Python<'_>, session: &Session, mut value: Encoded, second_copy: b
         piece::bind(piece.bytes(), IdHash::of(object));
         owner.put(piece.freeze(), nested, second_copy)
     })?;
+    session.note_new_record();
     session.flush_later();
     Ok(ObjectRef::adopt(session, object))
 }

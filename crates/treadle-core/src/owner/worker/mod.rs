@@ -152,7 +152,7 @@ impl Worker {
         }
     }
 
-    fn announce_first_record(&mut self, ctx: &mut Context) {
+    pub fn announce_first_record(&mut self, ctx: &mut Context) {
         if ctx.has_created_records() && !std::mem::replace(&mut self.owns_records, true) {
             ctx.send_to_own_node(OwnerToNode::WorkerOwnsRecords);
         }
