@@ -47,7 +47,8 @@ def _stable(value: Any) -> Any:
         return _text_of(value)
     if isinstance(value, tuple):
         return tuple(map(_stable, value))
-    if keys.is_scalar(type(value)) or not _ADDRESS.search(text := repr(value)):
+    kind: type = type(value)
+    if keys.is_scalar(kind) or not _ADDRESS.search(text := repr(value)):
         return value
     return _ADDRESS.sub("", text)
 
