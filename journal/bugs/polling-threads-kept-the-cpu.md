@@ -12,7 +12,7 @@ woken stays runnable until it gets a core, so among several pollers one always w
 
 ## The fix
 
-Being runnable does not count for a thread that has blocked after under 250 microseconds of work on average. The CPU time that
+Being runnable does not count for a thread that has blocked at least eight times, after under 250 microseconds of work on average. The CPU time that
 it uses still counts.
 
 ## The cost

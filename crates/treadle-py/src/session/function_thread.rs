@@ -32,6 +32,8 @@ const LOOK_LASTS_FOR_TIMES: u32 = 20;
 /// A thread that blocks after less work than this, on average, is polling. On a crowded machine it is often runnable
 /// nonetheless, because it has woken and waits for a core.
 const LEAST_WORK: Duration = Duration::from_micros(250);
+/// A computing thread blocks now and then too, as for the GIL, so an average over fewer times than this shows nothing.
+const LEAST_POLLS: u32 = 8;
 
 /// The threads that are waiting on the function's behalf. They wake only to take samples, which is not computing.
 static WAITERS: Mutex<BTreeSet<i32>> = Mutex::new(BTreeSet::new());
@@ -77,7 +79,7 @@ struct Usage {
 impl Usage {
     fn has_polled_since(self, earlier: Self) -> bool {
         let times_blocked = u32::try_from(self.times_blocked.saturating_sub(earlier.times_blocked)).unwrap_or(u32::MAX);
-        self.cpu_time.saturating_sub(earlier.cpu_time) < LEAST_WORK * times_blocked
+        times_blocked >= LEAST_POLLS && self.cpu_time.saturating_sub(earlier.cpu_time) < LEAST_WORK * times_blocked
     }
 }
 
