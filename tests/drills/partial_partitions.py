@@ -7,7 +7,7 @@ import time
 
 import treadle
 from drills.losses import seeded_bytes
-from drills.queued_readers import LONG_GET, assert_last_is_lost, made_on
+from drills.queued_readers import LONG_GET, assert_last_is_lost, made_on, measure
 from drills.waiters import PROMISE_S, pinned
 from faultkit import Fleet, Member
 from support import KIB, MIB, eventually, living_node_ids
@@ -95,3 +95,30 @@ def get_with_a_partition_far_ahead(fleet: Fleet) -> float:
     eventually(lambda: fleet.total("relayed_bytes_total") >= MIB, within_s=PROMISE_S)
     assert not treadle.wait([getting], timeout=0)[0]
     return round(time.monotonic() - fault_at, 1)
+
+
+def get_with_a_bypassed_partition_far_ahead(fleet: Fleet) -> None:
+    """Runs the same `get`, but only once relays have been found, so that no holder is ever silent while it lasts."""
+    _, slow, partitioned = fleet.members
+    small, last = made_on(partitioned, [100 * KIB, MIB])
+    refs = [*made_on(slow, [80 * MIB]), *map(treadle.put, range(LONG_GET)), last]
+    reader = add_reader(fleet)
+    fleet.network.throttle(slow.host, mbit_s=8)
+    fleet.network.cut([reader.host], [partitioned.host])
+    treadle.get(pinned(measure, reader).remote(small), timeout=PROMISE_S)
+
+    getting = pinned(Keeper, reader).remote(refs).call.remote(lambda items: len(treadle.get(items[0])))
+    eventually(lambda: fleet.total("relayed_bytes_total") >= MIB, within_s=PROMISE_S)
+    assert not treadle.wait([getting], timeout=0)[0]
+
+
+def read_through_a_busy_relay(fleet: Fleet) -> None:
+    """Reads a small value through the only relay, while that is sending the reader a value which takes 80 s."""
+    relay, partitioned = fleet.members
+    [large], [small] = made_on(relay, [80 * MIB]), made_on(partitioned, [200 * KIB])
+    reader = add_reader(fleet)
+    fleet.network.throttle(relay.host, mbit_s=8)
+    fleet.network.cut([reader.host], [partitioned.host])
+    slowly, quickly = (pinned(measure, reader).remote(ref) for ref in (large, small))
+    assert treadle.get(quickly, timeout=PROMISE_S) == 200 * KIB
+    assert not treadle.wait([slowly], timeout=0)[0]

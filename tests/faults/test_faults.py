@@ -111,6 +111,16 @@ def test_a_long_get_reads_around_a_partition_in_thirty_seconds_though_its_turn_i
         print(partial_partitions.get_with_a_partition_far_ahead(fleet))
 
 
+def test_a_long_get_reads_ahead_around_a_partition_whose_silence_it_never_saw():
+    with connected_fleet(3, networked=True) as fleet:
+        partial_partitions.get_with_a_bypassed_partition_far_ahead(fleet)
+
+
+def test_a_relayed_read_does_not_wait_behind_a_large_value_of_the_relays_own():
+    with connected_fleet(2, networked=True) as fleet:
+        partial_partitions.read_through_a_busy_relay(fleet)
+
+
 def test_an_actor_that_was_sent_to_a_silent_node_is_unavailable_until_that_is_back():
     with connected_fleet(1) as fleet:
         [silent] = fleet.start()

@@ -6,7 +6,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use treadle_core::protocol::frame::Lane;
+use treadle_core::protocol::frame::Connection;
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Isolation, Member};
 use treadle_core::protocol::wire;
@@ -22,7 +22,7 @@ pub enum Hello {
     /// cluster.
     Node {
         member: Member,
-        lane: Lane,
+        connection: Connection,
         to: Option<NodeId>,
     },
     /// A driver. One that was attached before sends its id and the number of its earlier attachments.

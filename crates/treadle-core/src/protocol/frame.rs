@@ -247,6 +247,15 @@ impl Frame {
         }
     }
 
+    /// The connection that the frame takes from one node to the next.
+    pub fn connection(&self) -> Connection {
+        match (self.lane(), self) {
+            (Lane::Main, _) => Connection::Main,
+            (Lane::Bulk, Self::SourceRouted(_)) => Connection::Fallback,
+            (Lane::Bulk, _) => Connection::Bulk,
+        }
+    }
+
     /// The lane within which the frame must keep its order, on a link that carries both lanes. The frames of failure
     /// detection have none, so they never wait behind data.
     pub fn ordered_within(&self) -> Option<Lane> {
@@ -277,12 +286,30 @@ impl Frame {
     }
 }
 
-/// One of the two connections between a pair of nodes. Large payloads take the bulk lane, so that gigabytes never queue
+/// Large payloads take the bulk lane, which has its own [`Connection`] between two nodes, so that gigabytes never queue
 /// in front of a small message. A remote driver has only one connection, on which the two lanes take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     Main,
     Bulk,
+}
+
+/// One of the connections between a pair of nodes. Each is dialled when it first has a frame to carry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Connection {
+    Main,
+    Bulk,
+    /// Carries the bulk lane of fallback paths. A relay is chosen by checks on the main lane, so other nodes' values must
+    /// not wait behind a value of the relay's own, which may take any time.
+    Fallback,
+}
+
+impl Connection {
+    pub const ALL: [Self; 3] = [Self::Main, Self::Bulk, Self::Fallback];
+
+    pub fn lane(self) -> Lane {
+        if self == Self::Main { Lane::Main } else { Lane::Bulk }
+    }
 }
 
 /// The unit that a channel sends, acknowledges and retransmits.

@@ -111,8 +111,8 @@ impl Acceptor {
         let link = Box::new(caller.welcome(&welcome).await?);
         match (hello, owner_identity) {
             (_, Some((owner, moves))) => inbox.send(Input::OwnerLinked { owner, moves, pid, link }).await,
-            (Hello::Node { member, lane, to }, _) if to.is_none_or(|to| to == us.id) && member.id != us.id => {
-                inbox.send(Input::PeerLinked { member: Arc::new(member), lane, called_at, link }).await;
+            (Hello::Node { member, connection, to }, _) if to.is_none_or(|to| to == us.id) && member.id != us.id => {
+                inbox.send(Input::PeerLinked { member: Arc::new(member), connection, called_at, link }).await;
             }
             // The caller was looking for another node. It learns of its mistake from the id in this node's `Welcome`.
             (Hello::Node { member, to: Some(wanted), .. }, _) => {

@@ -138,9 +138,9 @@ impl CoreLoop {
                 return frames.into_iter().for_each(|frame| self.node.handle(now, Event::Frame { link, frame }));
             }
             Input::Event(event) => Some(event),
-            Input::PeerLinked { member, lane, called_at, link } => {
+            Input::PeerLinked { member, connection, called_at, link } => {
                 self.context.jobs.review_replicas();
-                self.peers.adopt(&member, lane, called_at, *link);
+                self.peers.adopt(&member, connection, called_at, *link);
                 Some(Event::HandshakeCompleted(member))
             }
             Input::OwnerLinked { owner, moves, pid, link } => self.owners.attach(owner, moves, pid, *link),

@@ -8,7 +8,7 @@ use rustix::process::Pid;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use treadle_core::node::{Event, MemorySample};
-use treadle_core::protocol::frame::{Frame, Lane};
+use treadle_core::protocol::frame::{Connection, Frame};
 use treadle_core::protocol::ids::{Endpoint, OwnerId};
 use treadle_core::protocol::member::{Isolation, Member, MemberState};
 use treadle_net::Link;
@@ -27,7 +27,7 @@ pub enum Input {
     /// through it.
     PeerLinked {
         member: Arc<Member>,
-        lane: Lane,
+        connection: Connection,
         /// The time at which the handshake began.
         called_at: Instant,
         link: Box<Link>,

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::Set;
 use treadle_core::node::Event;
-use treadle_core::protocol::frame::Lane;
+use treadle_core::protocol::frame::Connection;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_net::Hello;
@@ -137,12 +137,15 @@ async fn members_at(address: &str, context: &Context) -> Result<Vec<MemberState>
 
 /// Opens a link to whichever node is at the address, and returns that node. Returns `None` if it is this node.
 async fn open_link(address: &str, context: &Context) -> Result<Option<Arc<Member>>, treadle_net::Error> {
-    let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
+    let hello = Hello::Node { member: context.member.clone(), connection: Connection::Main, to: None };
     let (link, welcome) = with_handshake_timeout(context.connector.dial(address, &hello)).await?;
     if welcome.member.id == context.member.id {
         return Ok(None);
     }
     let (member, link, called_at) = (Arc::new(welcome.member), Box::new(link), Instant::now());
-    context.inbox.send(Input::PeerLinked { member: member.clone(), lane: Lane::Main, called_at, link }).await;
+    context
+        .inbox
+        .send(Input::PeerLinked { member: member.clone(), connection: Connection::Main, called_at, link })
+        .await;
     Ok(Some(member))
 }

@@ -1,4 +1,4 @@
-//! Manages the links to other nodes. Each pair of a node and a lane has one task, which dials when there is a frame to
+//! Manages the links to other nodes. Each pair of a node and a connection has one task, which dials when there is a frame to
 //! send and redials with backoff. Frames may be dropped while a link is down, and the core's channels retransmit them.
 //!
 //! When both sides dial at once, each side sends on the link that it had first, and reads from both links.
@@ -11,7 +11,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 use treadle_core::Map;
 use treadle_core::node::Event;
-use treadle_core::protocol::frame::{Frame, Lane};
+use treadle_core::protocol::frame::{Connection, Frame};
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::link_quality::LinkSample;
 use treadle_core::protocol::member::Member;
@@ -36,7 +36,7 @@ const MOST_WAITING_LINKS: usize = 4;
 
 pub struct Peers {
     context: Arc<Context>,
-    handles: Map<(NodeId, Lane), Handle>,
+    handles: Map<(NodeId, Connection), Handle>,
 }
 
 struct Handle {
@@ -56,24 +56,24 @@ impl Peers {
     }
 
     pub fn send<'a>(&mut self, node: NodeId, frame: Frame, member: impl FnOnce() -> Option<&'a Arc<Member>>) {
-        if let Some(handle) = self.handles.get(&(node, frame.lane())) {
+        if let Some(handle) = self.handles.get(&(node, frame.connection())) {
             handle.outbox.send(frame);
         } else if let Some(member) = member() {
-            self.handle(member, frame.lane()).outbox.send(frame);
+            self.handle(member, frame.connection()).outbox.send(frame);
         }
     }
 
-    pub fn adopt(&mut self, member: &Arc<Member>, lane: Lane, called_at: Instant, link: Link) {
-        let runtime = self.context.threads.of(lane);
+    pub fn adopt(&mut self, member: &Arc<Member>, connection: Connection, called_at: Instant, link: Link) {
+        let runtime = self.context.threads.of(connection.lane());
         let _entered = runtime.enter();
         // If the link is dropped here, the other side dials again.
         if let Ok(link) = link.adopted() {
-            let _ = self.handle(member, lane).new_links.try_send(NewLink::Accepted(Box::new(link), called_at));
+            let _ = self.handle(member, connection).new_links.try_send(NewLink::Accepted(Box::new(link), called_at));
         }
     }
 
     pub fn forget(&mut self, node: NodeId) {
-        for handle in [Lane::Main, Lane::Bulk].into_iter().filter_map(|lane| self.handles.remove(&(node, lane))) {
+        for handle in Connection::ALL.into_iter().filter_map(|connection| self.handles.remove(&(node, connection))) {
             handle.task.abort();
         }
     }
@@ -86,14 +86,18 @@ impl Peers {
         }
     }
 
-    fn handle(&mut self, member: &Arc<Member>, lane: Lane) -> &Handle {
-        self.handles.entry((member.id, lane)).or_insert_with(|| {
+    fn handle(&mut self, member: &Arc<Member>, connection: Connection) -> &Handle {
+        self.handles.entry((member.id, connection)).or_insert_with(|| {
             let (outbox, outgoing) = link_io::outbox();
             let (new_links, arriving_links) = mpsc::channel(MOST_WAITING_LINKS);
-            let dialler =
-                Dialler { context: self.context.clone(), member: member.clone(), lane, new_links: new_links.clone() };
+            let dialler = Dialler {
+                context: self.context.clone(),
+                member: member.clone(),
+                connection,
+                new_links: new_links.clone(),
+            };
             let peer = Peer { dialler, outgoing, arriving_links, background_tasks: JoinSet::new() };
-            Handle { outbox, new_links, task: self.context.threads.of(lane).spawn(peer.run()) }
+            Handle { outbox, new_links, task: self.context.threads.of(connection.lane()).spawn(peer.run()) }
         })
     }
 }
@@ -182,9 +186,9 @@ impl Peer {
     }
 
     fn link_io(&self, link: Link) -> LinkIo {
-        let Dialler { context, member, lane, .. } = &self.dialler;
+        let Dialler { context, member, connection, .. } = &self.dialler;
         LinkIo::new(link, member.id.into(), context.inbox.clone())
-            .with_sampler(LinkSampler::new(Some((member.id, *lane))))
+            .with_sampler(LinkSampler::new(Some((member.id, connection.lane()))))
     }
 }
 
@@ -192,7 +196,7 @@ impl Peer {
 struct Dialler {
     context: Arc<Context>,
     member: Arc<Member>,
-    lane: Lane,
+    connection: Connection,
     new_links: mpsc::Sender<NewLink>,
 }
 
@@ -204,7 +208,7 @@ impl Dialler {
 
     async fn dial(&self, pauses_ms: Vec<u64>) -> Option<Link> {
         let (node, inbox) = (self.member.id, &self.context.inbox);
-        let hello = Hello::Node { member: self.context.member.clone(), lane: self.lane, to: Some(node) };
+        let hello = Hello::Node { member: self.context.member.clone(), connection: self.connection, to: Some(node) };
         let own_socket = loopback::socket_of(&self.member);
         let address = own_socket.map_or_else(|| self.member.address(), |socket| socket.to_string());
         let refusal = || if own_socket.is_some() { Event::ProvedDead(node) } else { Event::Refused(node) };
@@ -228,7 +232,7 @@ impl Dialler {
                 Err(error) => {
                     tracing::debug!(%node, %error, "cannot dial");
                     let sample = LinkSample::stalled(began.elapsed());
-                    inbox.send(Event::LinkSample { node, lane: self.lane, sample }).await;
+                    inbox.send(Event::LinkSample { node, lane: self.connection.lane(), sample }).await;
                 }
             }
         }
@@ -264,7 +268,7 @@ mod tests {
             let caller = context.connector.answer_tcp(listener.accept().await.unwrap().0).await.unwrap();
             caller.welcome(&Welcome { member: context.member.clone(), owner: None }).await.unwrap()
         };
-        let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
+        let hello = Hello::Node { member: context.member.clone(), connection: Connection::Main, to: None };
         let (ours, theirs) = tokio::join!(answer, context.connector.dial(&address, &hello));
         let mut far_end = LinkIo::new(theirs.unwrap().0, name, heard);
         far_end.queue(&Frame::KeepAlive);
@@ -299,7 +303,7 @@ mod tests {
         });
         let (mut peers, [first, slow, later]) = (Peers::new(context.clone()), [1, 2, 3].map(NodeId::from_bits));
         let mut link_in_use_after = async |name: NodeId, called_at| {
-            peers.adopt(&peer, Lane::Main, called_at, call(&context, name.into(), heard.clone()).await);
+            peers.adopt(&peer, Connection::Main, called_at, call(&context, name.into(), heard.clone()).await);
             ours.recv().await;
             peers.send(id, Frame::KeepAlive, || None);
             let Some(Input::Frames(link, _)) = theirs.recv().await else { panic!("nothing was sent") };

@@ -3,13 +3,15 @@
 //!
 //! While a long get lasts, its unread chunks are scanned every [`LOOK_AHEAD_EVERY`], one chunk in each poll. A failure in
 //! any of them ends the get at once. A partition is found only by trying to cross it, so a borrowed object whose holders
-//! are all silent is read ahead of its turn. That is done once for each owner, because the bytes are thrown away.
+//! are all silent is read ahead of its turn. So is one whose holders are reached only through relays, since a short silence
+//! can fall between two scans. Each is done once for each owner, because the bytes are thrown away.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::get::Gets;
 use super::wait::Waits;
+use crate::Map;
 use crate::owner::objects::{Objects, Readability};
 use crate::owner::outage::Outage;
 use crate::owner::session::Context;
@@ -18,7 +20,6 @@ use crate::protocol::ids::{NodeId, OperationId, OwnerId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{LONGEST_GAP_BETWEEN_READ_MISSES, LOOK_AHEAD_EVERY};
-use crate::{Map, Set};
 
 /// A long get's completion queue is given this token when the get has failed. `take_answer` then returns the failure.
 pub const LONG_GET_FAILED: u64 = u64::MAX;
@@ -31,8 +32,26 @@ pub(super) struct LookAhead {
     scans: VecDeque<(OperationId, usize)>,
     /// The holders of borrowed objects that a long get has yet to read, each with the time when a scan last came to it.
     holders: Map<NodeId, Time>,
-    /// The owners for which one such object has been read ahead.
-    probed_owners: Set<OwnerId>,
+    /// The owners for which one such object has been read ahead, each with how far out of reach that object was.
+    probed_owners: Map<OwnerId, Reach>,
+}
+
+/// How a holder is reached, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    Direct,
+    Relayed,
+    Silent,
+}
+
+impl Reach {
+    fn of(ctx: &Context, holder: NodeId) -> Self {
+        match ctx.health(holder) {
+            Health::Healthy if ctx.cluster().is_partitioned_from(holder) => Self::Relayed,
+            Health::Healthy => Self::Direct,
+            _ => Self::Silent,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -90,7 +109,7 @@ impl LookAhead {
         let now = ctx.now();
         self.holders.retain(|_, at| now - *at <= LONGEST_GAP_BETWEEN_READ_MISSES);
         if self.holders.is_empty() {
-            self.probed_owners = Set::default();
+            self.probed_owners = Map::default();
         }
         let mut failed = Vec::new();
         for (&operation, long_get) in &mut self.long_gets {
@@ -130,9 +149,11 @@ impl LookAhead {
             if let Some((span, failure)) = failure {
                 return self.fail(ctx, gets, waits, operation, Answer::Failed(span.first(), failure));
             }
-            let is_silent = self.watch_holders(ctx, objects, span);
-            if is_silent && may_probe && self.probed_owners.insert(objects.current_owner(ctx, span.record)) {
-                to_probe.push(span);
+            let reach = self.watch_holders(ctx, objects, span);
+            if reach > Reach::Direct && may_probe {
+                let probed = self.probed_owners.entry(objects.current_owner(ctx, span.record)).or_insert(Reach::Direct);
+                to_probe.extend((reach > *probed).then_some(span));
+                *probed = reach.max(*probed);
             }
         }
         if !to_probe.is_empty() {
@@ -144,18 +165,20 @@ impl LookAhead {
         }
     }
 
-    /// Has this process's node watch the holders of a borrowed span. Returns whether some piece has only silent holders.
-    fn watch_holders(&mut self, ctx: &Context, objects: &Objects, span: Span) -> bool {
+    /// Has this process's node watch the holders of a borrowed span. Returns how its remotest piece is reached.
+    fn watch_holders(&mut self, ctx: &mut Context, objects: &Objects, span: Span) -> Reach {
         let Some(locations) = objects[span.record].locations().filter(|_| !objects.owns(span.record)) else {
-            return false;
+            return Reach::Direct;
         };
-        let mut is_silent = false;
+        // A node tells only its subscribers of partitions.
+        ctx.subscribe_to_membership();
+        let mut worst = Reach::Direct;
         for stripe in locations.stripe_of(span.start)..=locations.stripe_of(span.end - 1) {
             let holders = locations.holders(stripe);
             self.holders.extend(holders.iter().map(|&node| (node, ctx.now())));
-            is_silent |= holders.iter().all(|&node| ctx.health(node) != Health::Healthy);
+            worst = worst.max(holders.iter().map(|&node| Reach::of(ctx, node)).min().unwrap_or(Reach::Silent));
         }
-        is_silent
+        worst
     }
 
     /// Gives the failure to whatever the caller is blocked on. A caller that is not blocked finds it at its next chunk.

@@ -125,6 +125,11 @@ impl ClusterHealth {
         })
     }
 
+    /// Whether this process's node reaches `node` only through relays. Only a subscriber to the membership knows.
+    pub fn is_partitioned_from(&self, node: NodeId) -> bool {
+        self.partitioned.contains(&node)
+    }
+
     /// Whether the node was called silent so recently that its refutation may still be on its way.
     pub fn may_refute_silence(&self, node: NodeId) -> bool {
         self.newly_accused.contains_key(&node)
