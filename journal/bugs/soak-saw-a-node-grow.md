@@ -11,7 +11,8 @@ ten minutes after that. [The log of soaks](../runs/soaks.md) has the figures.
 
 ## The fix
 
-None is needed, since the history is bounded.
+The history is bounded, and needs none. But one of three nodes was still rising slowly, and a later soak was too noisy to
+show a small leak, so this is still open.
 
 ## The cost
 

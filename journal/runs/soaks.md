@@ -143,3 +143,17 @@ are 512 KiB each, and a thread keeps its own for each size, so there were up to 
 use. That depends on the number of threads and sizes, and not on time: the three nodes took 36.8, 34.3 and 24.2 MiB in
 the second quarter, and 40.4, 34.6 and 24.4 MiB in the last. Trimming the main thread's heap every 2 s saved about a
 quarter of the heap's pages, and was not kept. Which change made the nodes larger than in the earlier soaks was not found.
+
+## A soak that began with a full history
+
+This soak ran 5,869 jobs in 33 minutes at 18374df, with seed 2, after 2,160 empty jobs had filled the history. It killed 62
+workers and 31 nodes, and every answer was right.
+
+| Private memory (MiB) | Second quarter | Third | Last |
+|---|---|---|---|
+| The three nodes that stay | 38.5, 37.1, 35.5 | 30.7, 28.6, 30.3 | 29.2, 24.9, 24.9 |
+
+**It failed on the jobs' times,** which doubled while other programs took the machine's load from 80 to about 250. No job's
+CPU time grew beyond its allowance. Memory again fell as the jobs slowed, by more than a slow leak would add, so this run does
+not show that there is none. A separate cluster ran 22,500 empty jobs, and its nodes had 6 to 12 MiB after 9,000 of them and
+6 to 9 MiB at the end.
