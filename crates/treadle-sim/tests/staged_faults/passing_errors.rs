@@ -138,3 +138,20 @@ fn a_new_reader_asks_the_driver_although_its_node_has_long_had_a_message_for_the
     let reader = cluster.start_attempt(reading);
     assert_eq!(cluster.get(reader, object), Ok(()));
 }
+
+#[test]
+fn a_task_that_was_interrupted_by_its_owners_silence_tells_its_waiters_if_the_object_is_still_out_of_reach() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let source =
+        cluster.submit(driver, Template { retries: 0, second_copy: false, ..cluster.template(2, Returns::Fixed(1)) });
+    let worker = cluster.start_attempt(source);
+    cluster.finish(worker, source, Ending::Returned(output(source, 1, LARGE, &[])));
+    cluster.kill_node(worker.home);
+    cluster.run_for(GIVE_UP_AFTER * 2);
+
+    let (task, worker) = cluster.start_task(driver, 1);
+    let by = Interruption { object: source.object(0), cause: Loss::OwnerSilent, occurrence: 0 };
+    cluster.finish(worker, task, Ending::Blocked { error: Default::default(), retryable: false, by });
+    assert!(cluster.get(driver, task.object(0)).unwrap_err().is_transient());
+}

@@ -155,9 +155,18 @@ impl Tasks {
     pub fn check_one_parked_task(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
         let Some(serial) = self.parked.next_to_check() else { return };
         let Some(&Parking { not_before, loss_believed_until, source, .. }) = self.parked.get(serial) else { return };
-        if ctx.now() < not_before.min(loss_believed_until)
-            || source.is_some_and(|source| self.is_still_out_of_reach(ctx, objects, source))
-        {
+        if ctx.now() < not_before.min(loss_believed_until) {
+            return self.parked.check_again_at_next_tick(serial);
+        }
+        if let Some((object, _)) = source.filter(|&source| self.is_still_out_of_reach(ctx, objects, source)) {
+            // The task may have been parked with no loss for its waiters, because the fault seemed to be over.
+            let loss = match objects.readability_as_input(ctx, object) {
+                Readability::Failed(loss) => Some(loss),
+                _ => objects.lost_parts(object.span()).next().map(|(_, loss)| loss),
+            };
+            if loss.filter(|loss| loss.is_transient()).is_some_and(|loss| self.parked.restore_loss(serial, loss)) {
+                self.advance(ctx, objects, placement, ctx.own_record(serial));
+            }
             return self.parked.check_again_at_next_tick(serial);
         }
         if ctx.now() < not_before {

@@ -98,6 +98,12 @@ impl ParkedTasks {
         self.all.get_mut(&serial).and_then(|entry| entry.parking.as_mut()?.loss.take()).is_some()
     }
 
+    /// Has the parked task's waiters told of this loss, unless they are being told of one. Returns whether it did.
+    pub fn restore_loss(&mut self, serial: u64, loss: Arc<Failure>) -> bool {
+        let parking = self.all.get_mut(&serial).and_then(|entry| entry.parking.as_mut());
+        parking.filter(|it| it.loss.is_none()).map(|it| it.loss = Some(loss)).is_some()
+    }
+
     /// Parks a task whose code has raised an exception that is to be retried, unless the task is parked already.
     pub fn back_off(&mut self, now: Time, serial: u64) {
         if self.get(serial).is_none() {
