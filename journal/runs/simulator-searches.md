@@ -108,7 +108,8 @@ plain seeds, 400 with operational faults, and 100 or 150 from each other range b
 | 460a0ba2, and a build on the way to 1fd35328 | 15,600 | 6 | 8,800 | 21 |
 | 1fd35328 | 8,300 | 3 | 4,400 | 9 |
 | Two builds beside 86af114c | 8,350 | 3 | 4,800 | 5 |
-| 372a8e01 | 4,000 | 0 | 2,400 | 4 |
+| 372a8e01 | 5,250 | 0 | 3,200 | 4 |
+| 33baaa4d, and the build after it | 6,050 | 0 | 3,600 | 6 |
 
 No run gave a wrong answer or a panic. The middle rows include final losses in the reruns of inherited tasks, which were
 new then. Each cause that was fixed has its own account in [bugs](../bugs).
@@ -132,6 +133,9 @@ It was wrong against [the promises](../../docs/promises.md) in these cases, and 
   a node for a driver that was cut off before it could hear of any that is left.
 
 It also looks at the stores when damage is first read, and while anyone waits, since it had missed why a replica had gone.
+
+A review found the rules for a stalled disk, a driver's move and a forced cancel to be wider than the promises need, and
+the rule for full disks too. They have yet to be narrowed.
 
 Two excuses go beyond the letter of the promises, because no design could do better. A repair is not due while no other
 node has room, or the only replica cannot be read. And a generator whose second run differs from its first fails.
@@ -158,6 +162,7 @@ These tests pass with no new fix. They were not run at those commits.
 |---|---|
 | An error that is not final, within a few seconds of a driver's move. Storms 5020054047 and 5020111265 showed it. | One fault had kept an object out of reach for nearly 20 s, and a second hit the driver's node. The oracle allows no time for the move, and the driver needs 2 to 6 s. |
 | A worker has no answer from its driver after 30 s, as in storms 5020062239 and 5020106289. | The driver's link loses packets. Its echoes still pass, or it dials again every few seconds, and so it counts as healthy while the answer waits. |
+| A remote driver on a lossy link has no answer after 30 s, as in storm 5020122023 at 372a8e01. | That run, and about ten other failures of the latest searches, have not been explained. |
 | A borrower is told of a loss after more than 30 s. | [The owner died](../bugs/owner-dies-before-telling-its-borrowers.md) while its task waited for a silent input. |
 | An error that is not final, 7 s after a fault has ended, in storm 5020095295. | A fetch stayed with a failing holder although another had recovered meanwhile. |
 | A task fails with `NoRoom` although a third node has room, in seed 3020078174. | That node had been back for only 0.2 s. The task's four attempts took 70 ms. |
