@@ -14,13 +14,18 @@ A silent driver's job lasts for an hour.
 
 ## The fix
 
-None has been tried yet. Leaving at once would lose the objects if the driver came back. The records could instead be left with
-two other nodes until the driver is heard again. Meanwhile `treadle stop` of the silent job lets the drain end.
+The command now names a silent driver among the possible obstacles. The wait itself is the rule for drains: Treadle never ends a
+process that others need before it has handed over, and if it cannot, the node stays up and the command fails. The job has not
+ended, so its saved objects must be kept. Only its driver can own them next, because that is how all the job's processes agree on one
+owner without an election. The node leaves when the driver is heard again, or when the job is stopped or its hour ends.
+
+Other nodes could keep the records for the driver. That was not built, since a returning driver could then not tell a record that is
+lost from one that a silent node keeps.
 
 ## The cost
 
-None so far.
+None.
 
 ## The test
 
-`tests/known_issues/hang/drain_waits_for_a_vanished_driver.py`.
+`test_a_node_stays_until_a_silent_driver_has_taken_what_its_workers_have_lent` in `tests/faults/test_drain_handover.py`.

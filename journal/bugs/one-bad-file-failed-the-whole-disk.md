@@ -14,14 +14,19 @@ piece that it never had.
 
 ## The fix
 
-A file on which four loads hang is not read again until one ends. Any error has the batch read piece by piece. A part is marked
+A load that hangs makes way for another, since sixteen loads of one file can start before any is known to hang. A file on which
+four reads hang is not read again until one ends. The daemon applies that rule, because the core would have to blame every file of a
+batch. Any error has the batch read piece by piece. A part is marked
 while it has any piece without a flaw. The probe that judges the whole disk prefers files that are not in doubt.
 
 ## The cost
 
-A dead disk gets one failed read for each piece, and not for each batch. Four files that hang still take every thread.
+A dead disk gets one failed read for each piece, and not for each batch. A read that hangs cannot be cancelled, so a node
+may have 256 threads for loads. If they all hang, the disk counts as stalled.
 
 ## The test
 
-`a_file_whose_reads_hang_takes_only_a_few_threads` and `a_dead_disk_has_the_pieces_of_a_part_with_many_gaps_marked_too` in the
+`test_files_that_hang_do_not_take_the_files_that_are_read_with_them` in `tests/faults/test_bad_disks.py`,
+`files_on_which_many_loads_hang_at_once_leave_the_rest_of_the_disk_readable`,
+`a_file_whose_reads_hang_does_not_take_every_thread` and `a_dead_disk_has_the_pieces_of_a_part_with_many_gaps_marked_too` in the
 store's unit tests, and `an_extent_that_cannot_be_read_does_not_fail_those_that_are_loaded_with_it` in `daemon/disk.rs`.

@@ -11,6 +11,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 # This script mounts the disk, and freezes it on request. It thaws and unmounts the disk when its input closes, which
@@ -67,12 +68,16 @@ class Disk:
         """Makes every read, or every read in `folder`, fail with EPERM until `resume`. The files stay intact."""
         self._reads.failing = (folder or self.path).resolve()
 
+    def hang_reads(self, files: Iterable[Path]) -> None:
+        """Makes every read of these files hang until `resume`."""
+        self._reads.hanging = {file.resolve() for file in files}
+
     def slow_reads(self, seconds: float) -> None:
         """Makes every read take this much longer."""
         self._reads.delay_s = seconds
 
     def resume(self) -> None:
-        self._reads.failing = None
+        self._reads.failing, self._reads.hanging = None, set()
         if not self._reads.is_open.is_set():
             self._reads.is_open.set()
             self._tell_mounter("unfreeze")
@@ -103,6 +108,8 @@ class _ReadGate:
         if self._group < 0 or libc.fanotify_mark(self._group, flags, mask, _AT_FDCWD, bytes(mount)) != 0:
             raise OSError(ctypes.get_errno(), f"cannot watch the reads of {mount}")
         self.failing: Path | None = None
+        self.hanging: set[Path] = set()
+        self._unanswered: list[int] = []
         self.delay_s = 0.0
         self.is_open = threading.Event()
         self.is_open.set()
@@ -114,26 +121,30 @@ class _ReadGate:
         self._closing = True
         self.is_open.set()
         self._thread.join()
-        os.close(self._group)
+        for file in [*self._unanswered, self._group]:
+            os.close(file)
 
     def _answer(self) -> None:
         while not self._closing:
             if select.select([self._group], [], [], 0.1)[0] and self.is_open.wait():
                 time.sleep(self.delay_s)
-                self._answer_those_waiting()
+                with contextlib.suppress(BlockingIOError):
+                    events = _EVENT.iter_unpack(os.read(self._group, _EVENT.size * 64))
+                    self._unanswered += [file for *_, file, _pid in events]
+            self._unanswered = [file for file in self._unanswered if not self._answer_unless_hanging(file)]
 
-    def _answer_those_waiting(self) -> None:
-        """Answers the pending reads. A reader that is killed withdraws its request, which may happen at any point."""
-        with contextlib.suppress(BlockingIOError):
-            for *_, file, _pid in _EVENT.iter_unpack(os.read(self._group, _EVENT.size * 64)):
-                failing = self.failing
-                fails = failing and Path(f"/proc/self/fd/{file}").readlink().is_relative_to(failing)
-                with contextlib.suppress(FileNotFoundError):
-                    os.write(self._group, _RESPONSE.pack(file, _FAN_DENY if fails else _FAN_ALLOW))
-                os.close(file)
+    def _answer_unless_hanging(self, file: int) -> bool:
+        """Answers a pending read. A reader that is killed withdraws its request, which may happen at any point."""
+        path, failing = Path(f"/proc/self/fd/{file}").readlink(), self.failing
+        if path in self.hanging:
+            return False
+        fails = failing and path.is_relative_to(failing)
+        with contextlib.suppress(FileNotFoundError):
+            os.write(self._group, _RESPONSE.pack(file, _FAN_DENY if fails else _FAN_ALLOW))
+        os.close(file)
+        return True
 
 
-@functools.cache
 def can_make_disks() -> bool:
     if os.geteuid() != 0:
         return False

@@ -13,6 +13,7 @@ if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
 from drills import repair
+from drills.waiters import pinned
 from faultkit import Fleet
 from faultkit.corruption import flip_in_memory, flip_on_disk
 from treadle.exceptions import ObjectLostError
@@ -174,3 +175,25 @@ def test_the_result_in_the_one_file_that_cannot_be_read_is_computed_again(fleet)
     others = save([make.options(max_retries=0).remote(index) for index in range(1, 20)])
     disk.fail_reads(file)
     assert_computed_again(refs + others)
+
+
+@pytest.mark.parametrize("count", [1, 5])
+def test_files_that_hang_do_not_take_the_files_that_are_read_with_them(fleet, count):
+    disk, bad, _ = start_beside_a_disk(fleet)
+    make, size = pinned(treadle.remote(copies=1, max_retries=0)(value), bad), 150_000
+    hanging = save([make.remote(index, size) for index in range(count)])
+    sound = save([make.remote(index, size) for index in range(count, 40)])
+    samples = [value(index, size)[5000:5064] for index in range(count)]
+    files = [file for file in (bad.folder / "spill").iterdir() if any(it in file.read_bytes() for it in samples)]
+    assert len(files) == count
+    disk.hang_reads(files)
+    read_together = pinned(treadle.remote(num_cpus=0)(lambda *values: None), bad)
+    _readers = [read_together.remote(ref, *sound) for ref in hanging for _ in range(4)]
+    with pytest.raises(ObjectLostError):
+        treadle.get(hanging, timeout=40)
+
+    def read():
+        with contextlib.suppress(ObjectLostError):
+            return treadle.get(sound, timeout=40)
+
+    assert eventually(read, within_s=45) == [value(index, size) for index in range(count, 40)]

@@ -108,6 +108,20 @@ def test_a_node_catches_up_although_the_first_address_in_its_list_is_of_a_node_t
     eventually(lambda: is_alive(quick, home), within_s=45)
 
 
+def test_a_node_joins_through_one_on_its_machine_that_waits_for_the_other_listed_machine(fleet):
+    [home], [holder] = fleet.start(cpus=0), fleet.start()
+    treadle.init(home.address)
+    _refs = saved(3, copies=1)
+    host = fleet.network.add_host()
+    time.sleep(1)  # The home node hears by gossip that the cluster has replicas.
+    fleet.cut_off(holder)
+    first = fleet.start_on(host, seeds=home.address)
+    fleet.cut_off(home)
+    eventually(lambda: all(node["state"] != "alive" for node in first.membership()), within_s=45)
+    second = fleet.start_on(host, seeds=f"{first.address},{home.address}")
+    assert not is_alive(second, first)
+
+
 def test_a_paused_driver_is_taken_to_need_the_silent_nodes_that_it_was_watching(fleet):
     first, second = fleet.start(2)
     [home] = fleet.start(1)

@@ -13,7 +13,7 @@ import pytest
 import treadle
 from support import KIB, MIB, ON_RAY, eventually
 from support.needs import need
-from support.processes import is_gone
+from support.processes import driver, is_gone, paused
 from support.tasks import Keeper, after, stays_pending
 from treadle.exceptions import NodeDiedError, ObjectStoreFullError, RayActorError, RayError
 
@@ -307,3 +307,27 @@ def test_an_actor_that_has_been_given_up_on_as_frozen_frees_its_resources_when_i
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
         eventually(lambda: is_gone(pid))
+
+
+def test_a_node_stays_until_a_silent_driver_has_taken_what_its_workers_have_lent():
+    program = """
+        from support.tasks import Keeper
+
+        treadle.init({address!r})
+        borrower = Keeper.options(resources={{"staying": 1}}).remote()
+        owner = Keeper.options(resources={{"leaving": 1}}).remote(borrower)
+        treadle.get(owner.call.remote(lambda kept: treadle.get(kept[0].add.remote([treadle.put(bytes(300_000))]))))
+        say("lent")
+        input()
+        say(treadle.get(borrower.call.remote(lambda items: treadle.get(items[0][0]))) == bytes(300_000))
+    """
+    with Fleet() as fleet:
+        [staying], [leaving] = fleet.start(resources="staying=1"), fleet.start(resources="leaving=1")
+        with driver(program.format(address=staying.address)) as job:
+            assert job.hear() == "lent"
+            with paused(job.process):
+                done = drain(leaving, "--timeout=0")
+                assert done.returncode and "driver" in done.stderr.splitlines()[-1] and leaving.is_running()
+            eventually(lambda: not leaving.is_running(), within_s=45)
+            job.resume()
+            assert job.hear() == "True"

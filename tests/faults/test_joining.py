@@ -75,6 +75,27 @@ def test_nodes_that_start_in_a_partition_join_the_rest_of_their_list_when_it_hea
         eventually(lambda: all(len(alive(address)) == 4 for address in [*addresses, old[1].address]), 60)
 
 
+@pytest.mark.parametrize("unanswered", ["another machine", "its own machine"])
+def test_the_new_nodes_of_one_machine_are_no_cluster_while_a_listed_machine_does_not_answer(unanswered):
+    """A rolling restart would go on to that machine, which may have the last copies."""
+    need(networked=True)
+    with Fleet(networked=True) as fleet, contextlib.ExitStack() as stack:
+        [old], host = fleet.start(), fleet.network.add_host()
+        fleet.cut_off(old)
+        third = old.address if unanswered == "another machine" else f"{host.ip}:7404"
+        options = ["--cpus=1", "--key-file", fleet.key_file, f"--join={host.ip}:7400,{host.ip}:7402,{third}"]
+        nodes = []
+        for port in (7400, 7402):
+            with host.entered():
+                nodes.append(stack.enter_context(foreground("--listen", host.ip, "--port", port, *options)))
+            stack.callback(nodes[-1].send_signal, signal.SIGINT)
+        addresses = [node.stdout.readline().strip() for node in nodes]
+        if unanswered == "another machine":
+            assert addresses == ["", ""] and all(node.wait() for node in nodes)
+        else:
+            eventually(lambda: all(len(alive(address)) == 2 for address in addresses))
+
+
 def test_a_loss_becomes_final_after_every_node_has_been_restarted():
     need(networked=True)
     with Fleet(networked=True) as fleet:

@@ -6,16 +6,21 @@ use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use bytes::Bytes;
 use treadle_core::Map;
 use treadle_core::node::{Caching, Extent, FileId, IoError, IoJob, IoResult};
+use treadle_core::protocol::timing::DISK_SUSPECT_AFTER;
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::Buffer;
 
 use super::direct_io;
 
 const MOST_OPEN_FILES: usize = 256;
+/// While this many reads of a file hang, further reads of it fail at once. The core cannot apply this rule, because it does
+/// not know on which of its files a load hangs.
+const HUNG_READS_FOR_EACH_FILE: usize = 4;
 const LOAD_TOGETHER_BYTES: usize = 256 << 10;
 /// Long reads and writes are made in steps of this size, so that their progress can be seen.
 const STEP_BYTES: usize = 512 << 10;
@@ -25,6 +30,8 @@ const MOST_MAPPED_BYTES: usize = 16 << 20;
 pub struct Disk {
     folder: PathBuf,
     open: Mutex<Map<FileId, Arc<File>>>,
+    /// The file of each read that is under way, and when that read began.
+    reads: Mutex<Vec<(FileId, Instant)>>,
 }
 
 impl Disk {
@@ -33,7 +40,7 @@ impl Disk {
             fs::remove_dir_all(folder)?;
         }
         fs::create_dir_all(folder)?;
-        Ok(Self { folder: folder.to_owned(), open: Mutex::default() })
+        Ok(Self { folder: folder.to_owned(), open: Mutex::default(), reads: Mutex::default() })
     }
 
     /// Performs the job, and calls `on_progress` after each step that it reads or writes.
@@ -109,7 +116,16 @@ impl Disk {
     }
 
     fn read(&self, file: FileId, offset: u64, into: &mut [u8]) -> Result<(), IoError> {
-        self.open(file).and_then(|open| open.read_exact_at(into, offset)).map_err(|error| match error.kind() {
+        let (now, mut reads) = (Instant::now(), self.reads());
+        let hung = reads.iter().filter(|&&(other, began_at)| other == file && now - began_at >= DISK_SUSPECT_AFTER);
+        if hung.count() >= HUNG_READS_FOR_EACH_FILE {
+            return Err(IoError::Transient);
+        }
+        reads.push((file, now));
+        drop(reads);
+        let result = self.open(file).and_then(|open| open.read_exact_at(into, offset));
+        self.reads().extract_if(.., |read| *read == (file, now)).next();
+        result.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
                 tracing::warn!(?file, %error, "a spill file is missing or too short");
                 IoError::Damaged
@@ -151,6 +167,10 @@ impl Disk {
 
     fn open_files(&self) -> MutexGuard<'_, Map<FileId, Arc<File>>> {
         self.open.lock().expect("a panic ends the process")
+    }
+
+    fn reads(&self) -> MutexGuard<'_, Vec<(FileId, Instant)>> {
+        self.reads.lock().expect("a panic ends the process")
     }
 
     fn path(&self, file: FileId) -> PathBuf {

@@ -81,21 +81,36 @@ async fn greet(address: &str, context: &Context, known_nodes: &Set<NodeId>) -> R
 
 /// Returns the address that answered, or `None` if the list has no address other than this node's own.
 ///
-/// A node that is still joining cannot say whether this one must catch up, so the next few addresses are tried first.
+/// A node that is still joining cannot say whether this one must catch up, so the next few addresses are tried first. If
+/// it is on this machine, it is not used while the list names another. A machine that was restarted out of its cluster's
+/// reach would otherwise be a new cluster, and would report that the next machine can be restarted.
 async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Option<String>, Error> {
     let give_up = Instant::now() + KEEP_TRYING_FOR;
-    let (mut failure, mut put_off) = (None, Set::default());
+    let (mut failure, mut put_off, me) = (None, Set::default(), context.member.id);
+    // These listed hosts have not turned out to be this machine.
+    let mut other_hosts: Set<String> = addresses.iter().map(|address| host_of(address).to_owned()).collect();
     while !addresses.is_empty() {
         let address = addresses.remove(0);
-        let reached = match with_handshake_timeout(members_at(&address, context)).await {
+        let members = with_handshake_timeout(members_at(&address, context)).await;
+        if let Ok(states) = &members
+            && states.iter().all(|state| state.is_catching_up && state.member.id.machine() == me.machine())
+        {
+            other_hosts.remove(host_of(&address));
+            if !other_hosts.is_empty() && states.iter().any(|state| state.member.id != me) {
+                addresses.extend((Instant::now() <= give_up).then_some(address));
+                sleep(PAUSE).await;
+                continue;
+            }
+        }
+        let reached = match members {
             Ok(states) if states.iter().all(|state| state.is_catching_up) && put_off.insert(address.clone()) => {
                 addresses.insert(addresses.len().min(GREETINGS_AT_ONCE), address);
                 continue;
             }
             Ok(states) => {
+                let mut running = states.iter().filter(|state| state.status.is_running());
                 // This comes before the link, which makes this node a member that the others would wait for.
-                if let Some(hidden) = states.iter().find_map(|it| loopback::hidden_one_of(&context.member, &it.member))
-                {
+                if let Some(hidden) = running.find_map(|it| loopback::hidden_one_of(&context.member, &it.member)) {
                     return Err(Error::HiddenOnLoopback(hidden.address()));
                 }
                 open_link(&address, context).await
@@ -121,7 +136,11 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
     failure.map_or(Ok(None), Err)
 }
 
-/// Returns the running members of the cluster at the address, without joining it. This node also takes that cluster's
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
+/// Returns the members of the cluster at the address, without joining it. This node also takes that cluster's
 /// reading of the job history's clock, so that it has the reading before any other node can send it a job.
 async fn members_at(address: &str, context: &Context) -> Result<Vec<MemberState>, treadle_net::Error> {
     let (link, welcome) = context.connector.dial(address, &Hello::Admin).await?;
@@ -130,7 +149,7 @@ async fn members_at(address: &str, context: &Context) -> Result<Vec<MemberState>
     let Some(Reply::Jobs(JobReply::Clock(reading))) = clock else { return Err(treadle_net::Error::Closed) };
     context.jobs.update(|recorder| recorder.set_clock(reading));
     match admin::ask_peer(context, &welcome.member, &mut link, Request::Membership).await {
-        Some(Reply::Membership(states)) => Ok(states.into_iter().filter(|state| state.status.is_running()).collect()),
+        Some(Reply::Membership(states)) => Ok(states),
         _ => Err(treadle_net::Error::Closed),
     }
 }

@@ -5,18 +5,18 @@
 //! error.
 
 use super::disk_monitor::DiskMonitor;
-use crate::Map;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::{ByteCredit, Consumer, Grant};
 use crate::node::event::{Effect, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
 use crate::protocol::piece::BLOCK_BYTES;
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 /// The most loads, spills and compactions that run at once. Each kind is counted separately.
 pub(super) const IO_JOBS_AT_ONCE: usize = 16;
-/// A file on which this many loads hang is not read again until one has ended, so that it cannot take every thread.
-const HUNG_LOADS_FOR_EACH_FILE: usize = 4;
+/// A load that hangs makes way for another, but keeps its thread. With this many, the whole disk counts as stalled.
+const MOST_LOAD_THREADS: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct IoScheduler<P> {
@@ -26,8 +26,8 @@ pub(super) struct IoScheduler<P> {
     credit: ByteCredit<(IoJob, P)>,
     /// How many of the I/O jobs that are waiting or running read from each file.
     readers_of_files: Map<FileId, usize>,
-    /// The files of each load that has stalled and has been failed, until the shell ends it.
-    hung: Map<IoJobId, Vec<FileId>>,
+    /// The loads that have stalled and have been failed, until the shell ends them.
+    hung: Set<IoJobId>,
     disk: DiskMonitor,
 }
 
@@ -80,35 +80,30 @@ impl<P> IoScheduler<P> {
     /// A probe needs no credit.
     pub fn start_probe(&mut self, ctx: &mut Context, job: IoJob, purpose: P) {
         self.disk.note_probe(ctx.now());
-        if !self.would_hang(&job) {
-            self.hold_files_of(&job);
-            self.run(ctx, job, purpose, None);
-        }
+        self.hold_files_of(&job);
+        self.run(ctx, job, purpose, None);
     }
 
-    fn would_hang(&self, job: &IoJob) -> bool {
-        let hung_on = |file| self.hung.values().filter(|files| files.contains(file)).count();
-        !self.hung.is_empty() && files_read_by(job).iter().any(|file| hung_on(file) >= HUNG_LOADS_FOR_EACH_FILE)
+    fn most_load_threads(&self) -> usize {
+        (IO_JOBS_AT_ONCE + self.hung.len()).min(MOST_LOAD_THREADS)
     }
 
-    /// Starts the loads that can be granted credit. It fails and returns those that would hang, which are all of
-    /// them if the disk has stalled.
+    fn has_thread_for_load(&self) -> bool {
+        self.disk.reads_running() < self.most_load_threads()
+    }
+
+    /// Starts the loads that can be granted credit. If the disk has stalled, it fails the waiting loads and returns
+    /// them.
     pub fn start_granted_loads(&mut self, ctx: &mut Context) -> Vec<(P, Vec<IoResult>)> {
         if self.disk.are_reads_stalled(ctx.now()) {
             return self.credit.take_waiting().into_iter().map(|load| self.fail_unstarted(load)).collect();
         }
-        let mut failed = Vec::new();
-        while self.disk.reads_running() < IO_JOBS_AT_ONCE
+        while self.has_thread_for_load()
             && let Some((grant, (job, purpose))) = self.credit.grant_next()
         {
-            if self.would_hang(&job) {
-                self.credit.release(grant);
-                failed.push(self.fail_unstarted((job, purpose)));
-            } else {
-                self.run(ctx, job, purpose, Some(grant));
-            }
+            self.run(ctx, job, purpose, Some(grant));
         }
-        failed
+        Vec::new()
     }
 
     /// Fails and returns the loads of these files that wait for silent readers, which may never be granted credit.
@@ -162,7 +157,7 @@ impl<P> IoScheduler<P> {
         stalled.sort_unstable();
         let fail = |id| {
             let Running { purpose, result_count, grant, files } = self.running.remove(&id)?;
-            self.hung.insert(id, files.clone());
+            self.hung.insert(id);
             self.release_files(files);
             grant.into_iter().for_each(|grant| self.credit.release(grant));
             Some((purpose, transient_errors(result_count)))
@@ -180,7 +175,7 @@ impl<P> IoScheduler<P> {
     }
 
     pub fn is_probe_due(&self, now: Time) -> bool {
-        self.disk.is_probe_due(now) && self.disk.reads_running() < IO_JOBS_AT_ONCE
+        self.disk.is_probe_due(now) && self.has_thread_for_load()
     }
 
     pub fn has_credit_to_settle(&self) -> bool {
@@ -197,7 +192,7 @@ impl<P> IoScheduler<P> {
 
     pub fn check_invariants(&self) {
         self.credit.check_invariants(self.running.values().filter_map(|running| running.grant.as_ref()));
-        assert!(self.disk.reads_running() <= IO_JOBS_AT_ONCE, "too many loads are running");
+        assert!(self.disk.reads_running() <= self.most_load_threads(), "too many loads are running");
     }
 }
 

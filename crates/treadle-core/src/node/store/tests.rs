@@ -130,7 +130,7 @@ fn a_stalled_load_fails_once_and_its_late_result_is_dropped() {
 }
 
 #[test]
-fn a_file_whose_reads_hang_takes_only_a_few_threads() {
+fn a_file_whose_reads_hang_does_not_take_every_thread() {
     let mut fixture = Fixture::with_parts(42, Role::Primary, node(1));
     let spills = fixture.make_room();
     fixture.finish(spills, Ok(Bytes::new()));
@@ -149,6 +149,41 @@ fn a_file_whose_reads_hang_takes_only_a_few_threads() {
         let failed = fixture.store.io.fail_stalled_loads(fixture.ctx.now());
         failed.into_iter().for_each(|ended| fixture.store.on_io_ended(&mut fixture.ctx, ended));
         fixture.store.settle_credit(&mut fixture.ctx);
+    }
+}
+
+#[test]
+fn files_on_which_many_loads_hang_at_once_leave_the_rest_of_the_disk_readable() {
+    let mut fixture = Fixture::with_parts(60, Role::Primary, node(1));
+    while let spills = fixture.make_room()
+        && !spills.is_empty()
+    {
+        fixture.finish(spills, Ok(Bytes::new()));
+    }
+    let load = |fixture: &mut Fixture, serial| {
+        let job = IoJob::Load(vec![fixture.store.parts().of(attempt(serial))[0].extent(0..1)]);
+        fixture.store.load(&mut fixture.ctx, Consumer::Staging, job, LoadFor::Read(ReadLoad::Pull(RequestId(1))));
+        fixture.make_room()
+    };
+    for bad in 1..=6 {
+        let hanging = (0..io_scheduler::IO_JOBS_AT_ONCE).flat_map(|_| load(&mut fixture, bad)).count();
+        assert_eq!(hanging, io_scheduler::IO_JOBS_AT_ONCE);
+        wait(&mut fixture.ctx, DISK_SUSPECT_AFTER);
+        let failed = fixture.store.io.fail_stalled_loads(fixture.ctx.now());
+        failed.into_iter().for_each(|ended| fixture.store.on_io_ended(&mut fixture.ctx, ended));
+        fixture.store.settle_credit(&mut fixture.ctx);
+
+        // The disk counts as stalled until a probe succeeds.
+        assert!(fixture.store.io.is_probe_due(fixture.ctx.now()));
+        let part = &fixture.store.parts().of(attempt(0))[0];
+        let (job, purpose) = (IoJob::Load(vec![part.extent(0..1)]), IoPurpose::DiskProbe(attempt(0), part.id));
+        fixture.store.io.start_probe(&mut fixture.ctx, job, purpose);
+        let probe = fixture.make_room();
+        fixture.finish(probe, Ok(Bytes::new()));
+        let sound = load(&mut fixture, 0);
+        assert_eq!(sound.len(), 1);
+        fixture.finish(sound, Ok(Bytes::new()));
+        fixture.store.check_invariants();
     }
 }
 
