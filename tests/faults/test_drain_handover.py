@@ -16,6 +16,7 @@ from support.needs import need
 from support.processes import driver, is_gone, paused
 from support.tasks import Keeper, after, stays_pending
 from treadle.exceptions import NodeDiedError, ObjectStoreFullError, RayActorError, RayError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 if ON_RAY:
     pytest.skip("treadle_only: the drains are those of Treadle's own nodes", allow_module_level=True)
@@ -331,3 +332,48 @@ def test_a_node_stays_until_a_silent_driver_has_taken_what_its_workers_have_lent
             eventually(lambda: not leaving.is_running(), within_s=45)
             job.resume()
             assert job.hear() == "True"
+
+
+@pytest.mark.parametrize("place", ["a closure", "a large closure", "a long list", "an error", "a rerun's input"])
+def test_a_halted_worker_keeps_a_borrowed_object_that_only_a_lent_result_needs(place, gate):
+    with connected_fleet(3) as fleet:
+        staying, holder, leaving = fleet.members
+        keeper, maker = (pinned(Keeper, staying).remote() for _ in range(2))
+        wait_for_gate, child = pinned(after, staying), pinned(run, staying)
+        on_holder, on_staying = (NodeAffinitySchedulingStrategy(it.node_id, soft=True) for it in (holder, staying))
+
+        def fail(refs):
+            raise ValueError(refs[0])
+
+        def submit(opened, ref):
+            if place == "an error":
+                result = child.remote(fail, [ref])
+            elif place == "a rerun's input":
+                result = treadle.remote(copies=1, scheduling_strategy=on_holder)(lambda value: value).remote(ref)
+            elif place == "a long list":
+                return child.remote(lambda _, refs: treadle.get(refs[0]), opened, [ref] * 1000)
+            else:
+                padding = bytes(2 * MIB if place == "a large closure" else 0)
+                define = treadle.remote(max_retries=0, scheduling_strategy=on_staying)
+                return define(lambda _: padding[:0] + treadle.get(ref)).remote(opened)
+            treadle.wait([result], fetch_local=False)
+            return result
+
+        def work():
+            [borrowed] = treadle.get(maker.call.remote(lambda _: [treadle.put(VALUES[2])]))
+            opened = wait_for_gate.remote(gate)
+            treadle.get(keeper.add.remote([submit(opened, borrowed), opened]))
+            gate.hold()
+
+        def read(items):
+            try:
+                return treadle.get(items[0][0])
+            except ValueError as error:
+                return treadle.get(error.cause.args[0])
+
+        pinned(run, leaving).remote(work)
+        gate.wait_for(2)
+        with draining_past_its_timeout(fleet, leaving):
+            gate.open()
+        fleet.kill(holder)
+        assert treadle.get(keeper.call.remote(read), timeout=60) == VALUES[2]
