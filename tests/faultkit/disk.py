@@ -145,6 +145,7 @@ class _ReadGate:
         return True
 
 
+@functools.cache
 def can_make_disks() -> bool:
     if os.geteuid() != 0:
         return False
