@@ -227,3 +227,30 @@ def test_the_history_has_what_tasks_printed_although_the_driver_did_not_show_it(
             options = ["--address", node.address, "--job", job.hear(), "--output"]
             eventually(lambda: endings(node) and "what the task found" in run("logs", *options))
             assert job.process.communicate("\n")[0] == ""
+
+
+def test_a_driver_that_exits_at_once_is_not_told_that_the_cluster_has_ended_its_job():
+    """The frozen node cannot copy the last report, so the exit waits while the driver's link is still in use."""
+    with Fleet() as fleet:
+        node, other = fleet.start(2)
+        program = f"""if True:
+            import os, time, treadle
+            treadle.init({node.address!r})
+            nap = treadle.remote(lambda: time.sleep(0.01))
+            refs = [nap.remote() for _ in range(3000)]
+            treadle.wait(refs)
+            print(flush=True)
+            input()
+            os._exit(3)
+        """
+        pipe = subprocess.PIPE
+        with subprocess.Popen(
+            [sys.executable, "-c", program], env=fleet.remote_environment(), stdin=pipe, stdout=pipe, stderr=pipe
+        ) as job:
+            assert job.stdout
+            job.stdout.readline()
+            other.freeze()
+            _, warnings = job.communicate(b"\n", timeout=60)
+        other.thaw()
+        assert b"ended its job" not in warnings
+        eventually(lambda: endings(node) == [("failed", 3)])

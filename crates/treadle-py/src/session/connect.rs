@@ -203,8 +203,10 @@ pub fn disconnect(
 /// This keeps the GIL, so that no other thread's Python code runs in a process that has been told to end at once.
 #[pyfunction]
 pub fn report_exit_status(status: i32, program: Option<PathBuf>) {
+    // The node that takes the report ends the job, which must not come as a surprise while the exit waits for a receipt.
+    let leave = |session: &Session, owner: &mut Owner| report_ending(session, owner, None).inspect(|_| owner.leave());
     if let Some((session, program)) = existing().zip(program)
-        && let Ok(Some(courier)) = session.with(|owner| report_ending(&session, owner, None))
+        && let Ok(Some(courier)) = session.with(|owner| leave(&session, owner))
     {
         LastReport { courier, program }.deliver();
     }

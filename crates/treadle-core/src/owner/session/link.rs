@@ -131,6 +131,11 @@ impl Link {
         self.has_said_goodbye = true;
     }
 
+    /// Forgets all that was known of the old link. A dial may have been under way as the driver said goodbye.
+    pub fn on_replaced(&mut self) {
+        *self = Self { has_said_goodbye: self.has_said_goodbye, ..Self::default() };
+    }
+
     /// Returns whether the end of the job is news, and the driver did not ask for it.
     pub fn on_job_ended(&mut self) -> bool {
         !mem::replace(&mut self.has_job_ended, true) && !self.has_said_goodbye

@@ -259,7 +259,7 @@ impl Session {
     }
 
     pub fn on_reattached(&mut self, ctx: &mut Context, node: Arc<Member>) {
-        self.link = Link::default();
+        self.link.on_replaced();
         self.failover.on_attached();
         // Every put is offered again. The new node has reserved no memory for the values that were meant for the old one.
         let (old_node, is_put) =

@@ -59,6 +59,15 @@ fn a_driver_is_warned_that_its_job_has_ended_unless_it_asked_for_that() {
 }
 
 #[test]
+fn a_driver_that_moves_after_its_goodbye_is_not_warned_that_its_job_has_ended() {
+    let (mut ctx, mut session) = (Context::sample_driver(), Session::new(sample_member(1, 1)));
+    session.say_goodbye(&mut ctx);
+    session.on_reattached(&mut ctx, sample_member(2, 1));
+    session.on_declared_dead(&mut ctx);
+    assert!(!ctx.take_output().0.iter().any(|effect| matches!(effect, Effect::Warn(_))));
+}
+
+#[test]
 fn a_driver_whose_node_does_not_answer_asks_to_move_and_can_then_reach_nobody() {
     let (mut ctx, mut session) = (Context::sample_driver(), Session::new(sample_member(1, 1)));
     session.send_watch_request(&mut ctx, Set::default(), iter::empty());
