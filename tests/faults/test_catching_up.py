@@ -113,8 +113,8 @@ def test_a_node_joins_through_one_on_its_machine_that_waits_for_the_other_listed
     treadle.init(home.address)
     _refs = saved(3, copies=1)
     host = fleet.network.add_host()
-    time.sleep(1)  # The home node hears by gossip that the cluster has replicas.
     fleet.cut_off(holder)
+    eventually(lambda: not is_alive(holder, home), within_s=45)
     first = fleet.start_on(host, seeds=home.address)
     fleet.cut_off(home)
     eventually(lambda: all(node["state"] != "alive" for node in first.membership()), within_s=45)
