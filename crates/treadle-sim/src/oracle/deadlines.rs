@@ -80,13 +80,8 @@ impl Oracle {
         // While the reader waited for other objects, a fault may have hit the owner of this one, which had been
         // readable.
         let is_in_reach = |&time: &Time| {
-            // A lossy link still leads to the replica on a driver's own node, until the driver has to move.
-            let own_node = self.node_of(reader, time);
-            let is_left_behind = own_node != self.node_of(reader, self.now)
-                && !self.disconnected(reader.into(), own_node.into(), time)
-                && self.replicas(object, time).is_some_and(|all| all.iter().any(|it| it.node == own_node));
             !self.obstructed(reader.into(), object.record.owner.into(), time)
-                && (is_left_behind || !self.is_unreadable(reader, object, time))
+                && !self.is_unreadable(reader, object, time)
         };
         let has_others = waiter.objects.iter().any(|other| *other != object) && self.was_saved(object.record, self.now);
         let moments: Vec<Time> = self.moments(Period { from: waiter.since, until: self.now }).collect();
@@ -198,10 +193,22 @@ impl Oracle {
             let has_a_bad_disk = self.outages_at(time).any(|it| matches!(it, Outage::DiskFailing(_)));
             let nodes = self.nodes_with_room(owner, time).count();
             // A node starts no more of a job's tasks while too many of its results wait for a second machine's disk.
-            let cannot_store = || self.lacks_a_disk(owner, time, |it| matches!(it, Outage::DiskStalled(_)));
+            let cannot_store = || {
+                self.lacks_a_disk(owner, time, |it| matches!(it, Outage::DiskStalled(_)))
+                    && self.had_a_result_to_save(id.owner, time)
+            };
             self.was_alive(owner, time) && (is_pinned || nodes < if has_a_bad_disk { 2 } else { 1 } || cannot_store())
         };
         task.template.kind != Kind::Method && self.moments(period).any(cannot_run)
+    }
+
+    /// Whether some task of this process's job had run, and had no outcome yet.
+    fn had_a_result_to_save(&self, process: OwnerId, time: Time) -> bool {
+        self.tasks.iter().any(|(&id, task)| {
+            self.driver_of(id.owner) == self.driver_of(process)
+                && task.runs.iter().any(|run| run.until.is_some_and(|until| until <= time))
+                && !self.had_an_outcome(id, time)
+        })
     }
 
     /// Whether another node has long been listening at this node's address, which proves that this node is dead.

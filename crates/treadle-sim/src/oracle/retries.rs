@@ -114,7 +114,8 @@ impl Oracle {
             Outage::DiskFull(node) | Outage::DiskStalled(node) if is_fault(outage) => Some(node),
             _ => None,
         };
-        let faulty: Set<NodeId> = self.outages_at(time).filter_map(node_of).collect();
+        let is_connected = |&node: &NodeId| !self.disconnected(endpoint, node.into(), time);
+        let faulty: Set<NodeId> = self.outages_at(time).filter_map(node_of).filter(is_connected).collect();
         let machines = |nodes: &[NodeId]| nodes.iter().map(|node| node.machine()).collect::<Set<_>>().len();
         let within_reach: Vec<NodeId> = self.nodes_within_reach(endpoint, time).collect();
         let working: Vec<NodeId> = within_reach.iter().copied().filter(|node| !faulty.contains(node)).collect();

@@ -8,7 +8,7 @@ use treadle_core::protocol::task::{Kind, Template};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::DEAD_BORROWER_GRACE;
 
-use super::{End, Oracle};
+use super::{End, HEALING_TIME, Oracle};
 use crate::python::{Call, CallEnd};
 
 #[derive(Debug)]
@@ -273,7 +273,13 @@ impl Oracle {
     pub(super) fn died_with_a_cancelled_task(&self, object: ObjectId) -> bool {
         let (owner, task) = (object.record.owner, self.tasks.get(&object.record.task()));
         let made_at = self.puts.get(&object).map(|put| put.at).or(task.map(|task| task.submitted_at));
-        let was_running = |task: &Task| task.runs.iter().any(|run| run.worker == owner && Some(run.since) <= made_at);
+        // A cancel can land just after its task has ended, and then takes what the next task has yet to save.
+        let is_hit = |until: Time| {
+            self.had_stopped_work(owner.into(), until + HEALING_TIME)
+                && (made_at <= Some(until) || !self.was_saved(object.record, self.now))
+        };
+        let was_made_in = |run: &Run| run.worker == owner && Some(run.since) <= made_at && run.until.is_none_or(is_hit);
+        let was_running = |task: &Task| task.runs.iter().any(was_made_in);
         !self.is_alive(owner.into())
             && self.tasks.iter().any(|(&id, task)| was_running(task) && self.cancels_of(id).any(|it| it.force))
     }
