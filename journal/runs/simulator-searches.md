@@ -119,23 +119,22 @@ new then. Each cause that was fixed has its own account in [bugs](../bugs).
 It excuses less:
 
 - The end of an actor's worker excuses a loss only if a program killed that actor.
-- A forced cancel excuses only what its worker made after the cancelled task began. It used to excuse any worker.
+- A forced cancel excuses only what that task made, or the next had not saved. It used to excuse any worker.
 - A task with a timeout, or one that is tied to a node that is still there, must be computed again.
 
 It was wrong against [the promises](../../docs/promises.md) in these cases, and now accepts them:
 
 - A recorded exception is a saved result, even if no program has seen it yet.
 - A replica that was damaged during its commit had no second copy, if no second node could be reached when the commit ended.
-- No node can run a task while results cannot have two replicas without a stalled disk. That counted nodes, and now counts
+- No node can run a task while its job's results cannot have two replicas without a stalled disk. That counted nodes, and now counts
   machines too.
-- The replica on a driver's own node is within its reach over a lossy link, until the driver moves.
 - The simulated operator stops at a drain that waits for an actor whose handle is inside a value. The operator also starts
   a node for a driver that was cut off before it could hear of any that is left.
 
 It also looks at the stores when damage is first read, and while anyone waits, since it had missed why a replica had gone.
 
-A review found the rules for a stalled disk, a driver's move and a forced cancel to be wider than the promises need, and
-the rule for full disks too. They have yet to be narrowed.
+The rules for a stalled disk and a forced cancel were narrowed after these searches. The rule for full disks still
+applies to a whole run, which is wider than the promises allow.
 
 Two excuses go beyond the letter of the promises, because no design could do better. A repair is not due while no other
 node has room, or the only replica cannot be read. And a generator whose second run differs from its first fails.
