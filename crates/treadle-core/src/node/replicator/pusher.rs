@@ -398,6 +398,10 @@ enum NextStep {
     GiveUp,
 }
 
+fn is_spare(reason: PushReason) -> bool {
+    matches!(reason, PushReason::Repair(Goal::SpareReplica))
+}
+
 impl Push {
     fn new(replica: Replica, reason: PushReason, origin: PushOrigin, except: Holders) -> Self {
         let (lacking, refused_by, first_refused_at, stalled) = Default::default();
@@ -419,7 +423,7 @@ impl Push {
     /// No node is left to try. Asks the full nodes that can to make room, and returns whether any is worth trying again.
     fn ask_for_room(&mut self, ctx: &mut Context, peers: &Peers, store: &Store) -> bool {
         let attempt_id = self.replica.stripe.attempt_id;
-        if self.could_make_room.as_ref().is_none_or(Vec::is_empty) {
+        if self.could_make_room.as_ref().is_none_or(Vec::is_empty) || is_spare(self.reason) {
             return false;
         }
         // A repair does not wait for a suspect node, which may have room when the repair is next tried.
@@ -453,7 +457,14 @@ impl Push {
         let was_intact = replica.segment.is_intact(replica.stripe.attempt_id.record);
         let mut gaps = store.parts().gaps_in(&replica.stripe);
         gaps.retain(|&index| replica.segment.contents.find(index).is_none());
-        let origin = RepairOrigin { holders, second_copy: set.second_copy(), was_intact, gaps };
+        let origin = RepairOrigin {
+            holders,
+            second_copy: set.second_copy(),
+            wants_spare: set.wants_spare(),
+            is_spare: is_spare(reason),
+            was_intact,
+            gaps,
+        };
         let push =
             Self::new(replica, reason, PushOrigin::Repair(origin.into()), set.whole().chain([ctx.me()]).collect());
         Self { lacking: set.lacking().into(), ..push }

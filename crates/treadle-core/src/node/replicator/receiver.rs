@@ -41,7 +41,13 @@ impl Receiver {
         // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
         let is_on_failing_disk =
             store.disk_unreadable_for(ctx) >= DISK_UNUSABLE_AFTER && store.parts().is_on_disk(&replica.stripe);
-        if is_damaged || is_on_failing_disk || peers.is_leaving() || store.is_abandoned(ctx, replica.stripe.attempt_id)
+        let is_in_the_way =
+            matches!(&origin, PushOrigin::Repair(repair) if repair.is_spare) && store.is_making_room(ctx);
+        if is_damaged
+            || is_on_failing_disk
+            || is_in_the_way
+            || peers.is_leaving()
+            || store.is_abandoned(ctx, replica.stripe.attempt_id)
         {
             let push_result = if is_damaged { PushResult::Damaged } else { PushResult::Declined };
             ctx.send_to_node(from, NodeToNode::Pushed { id, push_result });

@@ -150,6 +150,8 @@ fn a_repair_that_was_damaged_on_its_way_is_not_kept() {
         data[40] ^= u8::from(is_damaged);
         let replica = Replica { stripe: stripe(), segment: Segment::single(data.into()) };
         let origin = RepairOrigin {
+            wants_spare: false,
+            is_spare: false,
             holders: [node(1)].into_iter().collect(),
             second_copy: true,
             was_intact: true,

@@ -22,7 +22,7 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::event::{Caching, Effect, Extent, FileId, IoJob};
 use crate::node::incident::Incident;
-use crate::protocol::ids::{AttemptId, NodeId, OwnerId};
+use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::segment::Contents;
 use crate::protocol::time::Time;
@@ -45,6 +45,8 @@ pub(super) struct SpillManager {
     awaiting_room: VecDeque<(AttemptId, PartId, ReplyTo)>,
     /// The processes that keep objects only for reruns, and free those when they are told that the disk is full.
     lineage_keepers: Set<OwnerId>,
+    /// The jobs whose outputs with one replica may have spare replicas, which are given up when room is needed.
+    jobs_with_spares: Set<JobId>,
     /// The attempts whose replicas have found no room on any node, each with when this node was told so.
     in_need: Map<AttemptId, Time>,
     next_full_disk_report_at: Time,
@@ -91,9 +93,23 @@ impl SpillManager {
         _ = if keeps_lineage { self.lineage_keepers.insert(process) } else { self.lineage_keepers.remove(&process) };
     }
 
-    /// Returns whether the disk is full, and may have room once the objects that are kept only for reruns are freed.
+    /// Returns whether that is a change.
+    pub fn set_has_spares(&mut self, job: JobId, has_spares: bool) -> bool {
+        if has_spares { self.jobs_with_spares.insert(job) } else { self.jobs_with_spares.remove(&job) }
+    }
+
+    pub fn has_spares(&self, job: JobId) -> bool {
+        self.jobs_with_spares.contains(&job)
+    }
+
+    pub fn is_making_room(&self, now: Time) -> bool {
+        self.in_need.values().any(|&since| now - since < OWNERS_MAKE_ROOM_WITHIN)
+    }
+
+    /// Returns whether the disk is full, and may have room once spare replicas, and the objects that are kept only for
+    /// reruns, are freed.
     pub fn may_make_room(&self, disk: &DiskMonitor) -> bool {
-        disk.found_full_at().is_some() && !self.lineage_keepers.is_empty()
+        disk.found_full_at().is_some() && !(self.lineage_keepers.is_empty() && self.jobs_with_spares.is_empty())
     }
 
     pub fn note_need(&mut self, now: Time, attempt_id: AttemptId) {

@@ -125,6 +125,9 @@ impl Tasks {
                     if task.held.iter().any(|span| objects.get(span.record).is_some_and(Record::keeps_an_actor)) {
                         continue;
                     }
+                    if self.inherited.is_full() {
+                        self.on_lineage_cut(ctx, objects);
+                    }
                     let held = self.inherited.insert_task(*task, function);
                     objects.add_refs(ctx, &held);
                     for span in held {

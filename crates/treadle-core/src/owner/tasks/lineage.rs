@@ -3,13 +3,15 @@
 //! A task in the lineage keeps everything that it needs and that cannot be computed again: puts, other processes' objects
 //! and the refs inside its arguments. It also keeps any input that has refs inside, so a rerun is never given a ref whose
 //! object has been freed. It keeps no actor alive, because a program counts on an actor's end to free resources.
+//!
+//! A forgotten task may be behind any later result. So from then on the job's results with one replica get spare replicas.
 
 use super::Tasks;
 use super::state::lineage::Needs;
 use super::state::table::{Task, Totals};
 use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::session::Context;
-use crate::protocol::ids::{NodeId, RecordId, Span};
+use crate::protocol::ids::{JobId, NodeId, RecordId, Span};
 use crate::protocol::message::OwnerToNode;
 use crate::{Map, Set};
 
@@ -122,6 +124,23 @@ impl Tasks {
         if self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
             self.announce_lineage(ctx, objects);
         }
+        if self.lineage.is_incomplete() {
+            self.ask_for_spares(ctx, objects);
+        }
+    }
+
+    /// A task has been forgotten, or has not been kept, for lack of room.
+    pub(super) fn on_lineage_cut(&mut self, ctx: &mut Context, objects: &Objects) {
+        if self.lineage.mark_incomplete() {
+            self.ask_for_spares(ctx, objects);
+        }
+    }
+
+    fn ask_for_spares(&mut self, ctx: &mut Context, objects: &Objects) {
+        let job = JobId { driver: ctx.driver_id() };
+        for node in objects.holders().filter(|&node| self.lineage.mark_asked_for_spares(node)) {
+            ctx.send_to_node(node, OwnerToNode::WantSpares(job));
+        }
     }
 
     /// Has each node that may store what the lineage keeps alive say so when its disk is full.
@@ -146,20 +165,21 @@ impl Tasks {
         self.lineage.get(id.serial).into_iter().flat_map(move |needs| needs.unheld.iter().chain(nested(needs))).copied()
     }
 
-    pub(super) fn forget_oldest_beyond_limit(&mut self, ctx: &Context, objects: &mut Objects) {
+    pub(super) fn forget_oldest_beyond_limit(&mut self, ctx: &mut Context, objects: &mut Objects) {
         while let Some(oldest) = self.lineage.oldest() {
             let Totals { lineage_bytes, long_argument_bytes, .. } = *self.table.totals();
             let other_bytes = lineage_bytes - long_argument_bytes + self.lineage.bytes() + self.input_lists.bytes();
             if other_bytes < MOST_LINEAGE_BYTES && long_argument_bytes < MOST_ARGUMENT_BYTES {
                 return;
             }
+            self.on_lineage_cut(ctx, objects);
             self.give_up_on(ctx, objects, ctx.own_record(oldest));
         }
     }
 
     /// A node's disk is full. Of the tasks that may keep something alive on it, forgets the older half, or all of them
     /// if `is_urgent`.
-    pub fn make_room_on_disk(&mut self, ctx: &Context, objects: &mut Objects, node: NodeId, is_urgent: bool) {
+    pub fn make_room_on_disk(&mut self, ctx: &mut Context, objects: &mut Objects, node: NodeId, is_urgent: bool) {
         let mut known = Map::default();
         let mut may_be_on_node = |span: &Span| {
             *known.entry(span.record).or_insert_with(|| {
@@ -185,6 +205,9 @@ impl Tasks {
         inherited.sort_unstable_by_key(|id| id.serial);
         for tasks in [&mut own, &mut inherited] {
             tasks.truncate(tasks.len().div_ceil(if is_urgent { 1 } else { 2 }));
+        }
+        if !own.is_empty() || !inherited.is_empty() {
+            self.on_lineage_cut(ctx, objects);
         }
         own.into_iter().for_each(|id| self.give_up_on(ctx, objects, id));
         inherited.into_iter().for_each(|id| self.give_up_on_inherited(ctx, objects, id));

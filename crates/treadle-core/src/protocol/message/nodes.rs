@@ -56,6 +56,11 @@ pub enum NodeToNode {
     /// To each node that has answered `NoRoomUnlessMade`, once no other node is left to try: asks it to have the objects
     /// that are kept only for reruns freed. A replica of this attempt's output may be pushed to it again.
     MakeRoom(AttemptId),
+    /// From a node that needs room, to another holder: offers to delete the sender's replicas of these outputs, which were
+    /// made with one replica. Answered by `SparesAnswered`.
+    OfferSpares(Vec<AttemptId>),
+    /// Answers `OfferSpares`. The sender keeps its own replicas of the outputs that it has `agreed` to.
+    SparesAnswered { agreed: Vec<AttemptId>, refused: Vec<AttemptId> },
     /// Answers `Push`, and says whether the replica was stored.
     Pushed { id: RequestId, push_result: PushResult },
     /// From a node that has just stored a replica of a stripe, to the other nodes that are thought to hold that stripe.
@@ -117,6 +122,10 @@ pub struct RepairOrigin {
     pub holders: Holders,
     /// Whether the stripe should have two replicas, and not just one.
     pub second_copy: bool,
+    /// Whether the stripe's job wants spare replicas. See `OwnerToNode::WantSpares`.
+    pub wants_spare: bool,
+    /// Whether this is such a replica, which nothing depends on.
+    pub is_spare: bool,
     /// Whether every piece passed its checksum at the sender.
     pub was_intact: bool,
     /// The pieces that are left out because the sender's are damaged or unreadable.

@@ -46,9 +46,13 @@ struct Inherited {
 
 /// These methods take in what workers send, and drop what nobody needs.
 impl InheritedTasks {
+    pub fn is_full(&self) -> bool {
+        self.bytes >= MOST_BYTES
+    }
+
     /// Keeps a task, which comes after those that make its inputs. Returns the objects that the caller must keep alive.
     pub fn insert_task(&mut self, task: SavedTask, function: &Arc<Function>) -> Vec<Span> {
-        if self.bytes >= MOST_BYTES || self.all.contains_key(&task.id) {
+        if self.is_full() || self.all.contains_key(&task.id) {
             return Vec::new();
         }
         let task = SavedTask { function: None, ..task };

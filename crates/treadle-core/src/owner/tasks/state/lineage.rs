@@ -1,6 +1,7 @@
 //! The finished tasks that are kept so that they can be run again, oldest first, and what each of them keeps alive.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use crate::Set;
 use crate::protocol::ids::{NodeId, Span};
@@ -12,6 +13,9 @@ pub struct Lineage {
     holding: BTreeSet<u64>,
     bytes: usize,
     announced_to: Set<NodeId>,
+    /// Some task has been forgotten for lack of room.
+    is_incomplete: bool,
+    asked_for_spares: Set<NodeId>,
 }
 
 /// What a rerun needs, apart from the inputs that can be computed again.
@@ -55,6 +59,20 @@ impl Lineage {
     /// Returns whether the node had yet to be told that this process keeps objects for reruns.
     pub fn mark_announced_to(&mut self, node: NodeId) -> bool {
         self.announced_to.insert(node)
+    }
+
+    pub fn is_incomplete(&self) -> bool {
+        self.is_incomplete
+    }
+
+    /// Returns whether that is a change.
+    pub fn mark_incomplete(&mut self) -> bool {
+        !mem::replace(&mut self.is_incomplete, true)
+    }
+
+    /// Returns whether the node had yet to be asked for spare replicas.
+    pub fn mark_asked_for_spares(&mut self, node: NodeId) -> bool {
+        self.asked_for_spares.insert(node)
     }
 
     pub fn insert(&mut self, serial: u64, needs: Needs) {
