@@ -76,6 +76,11 @@ impl Owner {
     pub fn put(&mut self, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId {
         self.objects.put(&mut self.ctx, piece, nested, second_copy)
     }
+
+    /// Has a value that was just put stay in this process's memory if the store has no room for it.
+    pub fn make_put_optional(&mut self, object: ObjectId) {
+        self.objects.make_put_optional(object.record);
+    }
 }
 
 /// These calls wait for objects and read them. The caller must keep its refs to the objects until it has the answer or

@@ -69,7 +69,7 @@ impl Function {
         if !session.with(|owner| owner.prefers_stored_arguments())? {
             return Ok(None);
         }
-        let code = pack::put(py, session, Encoded::with_hints(&PyBytes::new(py, &self.code), session)?, true)?;
+        let code = pack::put_for_lineage(py, session, Encoded::with_hints(&PyBytes::new(py, &self.code), session)?)?;
         let (name, code) = (code.object().to_string(), Bound::new(py, code)?);
         let stand_in = pack::pieces(py, &[Encoded::with_hints(&code, session)?])?;
         let halves = [name.as_bytes(), &self.code].map(|bytes| piece::block_sum(bytes).to_le_bytes());

@@ -71,7 +71,11 @@ impl Arguments {
             self.append(encoded);
         } else {
             self.put_bytes += encoded.body_bytes() as u64;
-            let reference = pack::put(value.py(), session, encoded, true)?;
+            let reference = if encoded.body_bytes() <= INLINE_BYTES {
+                pack::put_for_lineage(value.py(), session, encoded)?
+            } else {
+                pack::put(value.py(), session, encoded, true)?
+            };
             self.add_input(&reference)?;
             self.puts.push(reference);
         }

@@ -5,6 +5,8 @@ use std::{io, mem, slice};
 use bytes::{Bytes, BytesMut};
 use pyo3::prelude::*;
 use smallvec::SmallVec;
+use treadle_core::owner::Owner;
+use treadle_core::protocol::ids::ObjectId;
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
 use treadle_core::protocol::segment::Segment;
@@ -84,7 +86,22 @@ pub fn segment(py: Python<'_>, record: RecordId, values: &[Encoded], arena: Opti
 }
 
 /// Stores the value as a new object. This does not wait until a large value is saved.
-pub fn put(py: Python<'_>, session: &Session, mut value: Encoded, second_copy: bool) -> PyResult<ObjectRef> {
+pub fn put(py: Python<'_>, session: &Session, value: Encoded, second_copy: bool) -> PyResult<ObjectRef> {
+    put_and_then(py, session, value, second_copy, |_, _| {})
+}
+
+/// Puts a value that could have travelled with its task, so that the lineage does not keep it in memory.
+pub fn put_for_lineage(py: Python<'_>, session: &Session, value: Encoded) -> PyResult<ObjectRef> {
+    put_and_then(py, session, value, true, Owner::make_put_optional)
+}
+
+fn put_and_then(
+    py: Python<'_>,
+    session: &Session,
+    mut value: Encoded,
+    second_copy: bool,
+    then: fn(&mut Owner, ObjectId),
+) -> PyResult<ObjectRef> {
     let (nested, length) = (mem::take(&mut value.nested.spans), piece_bytes(&value));
     let written = (length > WRITE_UNDER_LOCK_BYTES).then(|| WrittenPieces::write(py, slice::from_ref(&value), None));
     let written = written.transpose()?;
@@ -93,7 +110,9 @@ pub fn put(py: Python<'_>, session: &Session, mut value: Encoded, second_copy: b
         let mut piece =
             written.unwrap_or_else(|| WrittenPieces::write_in(owner.buffer_for_put(object, length), &value));
         piece::bind(piece.bytes(), IdHash::of(object));
-        owner.put(piece.freeze(), nested, second_copy)
+        owner.put(piece.freeze(), nested, second_copy);
+        then(owner, object);
+        object
     })?;
     session.note_new_record();
     session.flush_later();

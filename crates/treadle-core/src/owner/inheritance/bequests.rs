@@ -26,6 +26,8 @@ pub(super) struct Bequests {
     /// The position of the last message that has been sent to the driver.
     sent: u64,
     stand_ins: Map<OwnerId, StandIn>,
+    /// For each other creator, the number of its last message that is or was among the unconfirmed ones.
+    relayed: Map<OwnerId, u64>,
 }
 
 #[derive(Debug)]
@@ -84,8 +86,13 @@ impl Bequests {
         (Arc::make_mut(&mut message.lineage).records, message.is_complete) = (records, true);
     }
 
-    pub fn relay(&mut self, now: Time, lineage: Arc<SavedLineage>) {
-        self.unconfirmed.push_back(Unconfirmed { lineage, is_complete: true, queued_at: now });
+    /// Queues a message unless it has been here before, as it has if workers are each other's heirs.
+    pub fn relay(&mut self, ctx: &Context, lineage: Arc<SavedLineage>) {
+        let last = self.relayed.entry(lineage.creator).or_default();
+        if lineage.creator != ctx.id() && lineage.number > *last {
+            *last = lineage.number;
+            self.unconfirmed.push_back(Unconfirmed { lineage, is_complete: true, queued_at: ctx.now() });
+        }
     }
 
     pub fn can_send(&self) -> bool {
@@ -109,6 +116,9 @@ impl Bequests {
             self.unconfirmed.drain(..(position - self.confirmed) as usize);
             self.confirmed = position;
             self.stand_ins.retain(|_, stand_in| stand_in.sent > position);
+            if self.unconfirmed.is_empty() {
+                self.relayed.clear();
+            }
         } else if let Some(stand_in) = self.stand_ins.get_mut(&by) {
             stand_in.confirmed = position;
         }

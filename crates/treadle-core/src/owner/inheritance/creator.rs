@@ -387,8 +387,8 @@ impl Creator {
         self.is_review_due = true;
     }
 
-    pub fn relay_lineage(&mut self, now: Time, lineage: Arc<SavedLineage>) {
-        self.bequests.relay(now, lineage);
+    pub fn relay_lineage(&mut self, ctx: &Context, lineage: Arc<SavedLineage>) {
+        self.bequests.relay(ctx, lineage);
     }
 
     pub fn on_lineage_confirmed(&mut self, by: OwnerId, position: u64) {

@@ -92,7 +92,7 @@ impl InheritanceProtocol {
             Inheritance::Lineage { position, lineage } => {
                 ctx.send_inheritance(from, Inheritance::LineageKept(position));
                 if !ctx.is_driver() {
-                    self.creator.relay_lineage(ctx.now(), lineage);
+                    self.creator.relay_lineage(ctx, lineage);
                 } else if self.takeovers.note_lineage(lineage.creator, lineage.number) {
                     let SavedLineage { entries, records, .. } = Arc::unwrap_or_clone(lineage);
                     objects.accept_standby_records(ctx, from, records);

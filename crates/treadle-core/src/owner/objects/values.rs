@@ -46,6 +46,10 @@ impl Objects {
         object
     }
 
+    pub fn make_put_optional(&mut self, id: RecordId) {
+        self.puts.make_optional(id);
+    }
+
     pub fn has_unstored_puts(&self) -> bool {
         !self.puts.is_idle()
     }
@@ -64,8 +68,13 @@ impl Objects {
     }
 
     pub fn on_put_ended(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
-        self.puts.on_store_ended(attempt_id.record);
-        self.accept_result(ctx, attempt_id, result);
+        let id = attempt_id.record;
+        match self.puts.on_store_ended(&self.table, id) {
+            Some(piece) if matches!(result, AttemptResult::Failed { .. }) && self.table.contains(id) => {
+                self.resolve(ctx, id, RecordState::Pieces(vec![piece]));
+            }
+            _ => self.accept_result(ctx, attempt_id, result),
+        }
     }
 
     /// With no node to take them in time, the values that were on their way to the store stay in memory, and count as saved.

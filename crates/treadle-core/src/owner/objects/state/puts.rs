@@ -45,6 +45,8 @@ struct LargePut {
     attempt: Attempt,
     piece: Bytes,
     second_copy: bool,
+    /// The value is put only to keep the lineage small, so a lack of room must not fail its task.
+    is_optional: bool,
     made_at: Time,
 }
 
@@ -124,7 +126,11 @@ impl Puts {
         } else {
             table[id].set_wants_one_replica(!second_copy);
             ctx.subscribe_to_membership();
-            self.store(ctx, id, LargePut { attempt: Attempt::default(), piece, second_copy, made_at: ctx.now() });
+            self.store(
+                ctx,
+                id,
+                LargePut { attempt: Attempt::default(), piece, second_copy, is_optional: false, made_at: ctx.now() },
+            );
         }
     }
 
@@ -165,8 +171,15 @@ impl Puts {
         }
     }
 
-    pub fn on_store_ended(&mut self, id: RecordId) {
-        self.storing_bytes -= self.storing.remove(&id).map_or(0, |put| put.piece.len() as u64);
+    pub fn make_optional(&mut self, id: RecordId) {
+        self.storing.entry(id).and_modify(|put| put.is_optional = true);
+    }
+
+    /// Returns the value, if it may stay in memory instead.
+    pub fn on_store_ended(&mut self, table: &ObjectTable, id: RecordId) -> Option<Bytes> {
+        let put = self.storing.remove(&id)?;
+        self.storing_bytes -= put.piece.len() as u64;
+        (put.is_optional && table.value_bytes() < MOST_BYTES_IN_MEMORY).then_some(put.piece)
     }
 
     /// Stops waiting for the node, and returns the values that were on their way to it.
