@@ -14,15 +14,23 @@ allow an exhausted disk only a typed error, and not a later loss of what could h
 
 ## The fix
 
-None has been tried. The new object could be refused with `OutOfDiskError` instead. A loop that keeps small results of large
-arguments would then fail for good on a small disk, although all that its program still holds would fit. The tests called
-`test_what_is_kept_only_for_reruns_gives_way_*` demand that such a loop works. Both could be had if a result with one copy
-were given a second before its lineage is freed, since the loss of a single node would then cost nothing.
+A process that forgets a task for lack of room tells the holders. From then on each of the job's objects with one copy is given
+a *spare* copy as soon as some node has room, so the loss of one node costs nothing. The rule covers the whole job, because a
+forgotten task may be behind any later result. A spare copy asks for no room, and a node that needs room deletes its own copy
+once the other holder has agreed to keep its (`node/replicator/spares.rs`).
+
+A result is still lost for good if all of its copies are destroyed, or its only one before there is room. The alternative is to
+refuse the new object and keep the lineage. A loop that keeps small results of large arguments would then fail for good on a
+small disk, although all that its program still holds would fit. The tests called
+`test_what_is_kept_only_for_reruns_gives_way_*` demand that such a loop works, and no design can both free an argument and keep it.
 
 ## The cost
 
-None so far.
+Such a job's objects with `copies=1` are copied in the background for as long as it runs. The spare copies fill disks sooner, so
+other lineage can be forgotten sooner, and a commit can wait a second or two while they are given up. The protocol has the new
+messages `WantSpares`, `OfferSpares` and `SparesAnswered`, and two more fields in `RepairOrigin`.
 
 ## The test
 
-`tests/known_issues/loss/full_disks_make_results_unrecoverable.py`.
+`test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full` and `test_spare_copies_give_way_to_new_results`.
+The rest is shown by `tests/known_issues/loss/full_disks_make_results_unrecoverable.py`, which is expected to fail.

@@ -1,5 +1,5 @@
-"""A deterministic task with a large argument makes a result with one copy. Every disk is then full for a moment, and
-has room again before the result's node is killed. The result must be computed again. The control fills no disk.
+"""A deterministic task with a large argument makes a result. Every disk is then full for a moment, and has room again
+before both of the result's nodes are killed together. The result must be computed again. The control fills no disk.
 """
 
 import contextlib
@@ -15,31 +15,47 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 CONTROL = "--control" in sys.argv
 
 
-@treadle.remote(copies=1)
+@treadle.remote
 def shorten(data):
     return data[: 200 * KIB]
 
 
+def stored_away_from_home(fleet, task, *arguments):
+    """Returns a result that has neither of its copies on the first node."""
+    home, *others = fleet.members
+    tries = []
+    for node in others * 3:
+        before = home.metrics()["stored_parts"]
+        there = task.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True))
+        tries.append(there.remote(*arguments))
+        treadle.wait(tries[-1:], fetch_local=False)
+        time.sleep(1)
+        if home.metrics()["stored_parts"] == before:
+            return tries[-1]
+    raise RuntimeError("Every result had a copy on the first node.")
+
+
 def main():
     with Fleet(object_store_memory="8MiB") as fleet:
-        disks = [fleet.add_disk(100 * MIB) for _ in range(3)]
-        home, _, doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        disks = [fleet.add_disk(100 * MIB) for _ in range(4)]
+        home, *doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
         with treadle.init(home.address):
-            there = NodeAffinitySchedulingStrategy(doomed.node_id, soft=True)
-            result = shorten.options(scheduling_strategy=there).remote(bytes(MIB))
-            treadle.wait([result], fetch_local=False)
+            argument = treadle.put(bytes(MIB))
+            treadle.wait([argument])
+            result = stored_away_from_home(fleet, shorten, argument)
+            del argument
             filled, others = [] if CONTROL else disks, []
             for disk in filled:
                 disk.fill()
             with contextlib.suppress(treadle.exceptions.OutOfDiskError):
-                for _ in range(15):
+                for _ in range(20):
                     others.append(treadle.put(bytes(2 * MIB)))
                     treadle.get(others[-1])
             others.clear()
             for disk in filled:
                 (disk.path / "filler").unlink()
             time.sleep(3)
-            fleet.kill(doomed)
+            fleet.kill(*doomed)
             try:
                 assert treadle.get(result, timeout=60) == bytes(200 * KIB)
             except treadle.exceptions.ObjectLostError as error:

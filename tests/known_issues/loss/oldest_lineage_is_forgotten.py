@@ -1,5 +1,5 @@
-"""A deterministic task's result is followed by 200,000 tasks, in chains, that each have nearly 1 KiB of arguments, and its
-only copy is then destroyed. The disks have room, so the result must be computed again. The control has only 2,000.
+"""A deterministic task's result is followed by 200,000 tasks, in chains, that each have nearly 1 KiB of arguments, and both
+of its copies are then destroyed together. The disks have room, so it must be computed again. The control has only 2,000.
 """
 
 import random
@@ -25,17 +25,30 @@ def step(state, _):
     return state
 
 
+def stored_away_from_home(fleet, task, *arguments):
+    """Returns a result that has neither of its copies on the first node."""
+    home, *others = fleet.members
+    tries = []
+    for node in others * 3:
+        before = home.metrics()["stored_parts"]
+        there = task.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True))
+        tries.append(there.remote(*arguments))
+        treadle.wait(tries[-1:], fetch_local=False)
+        time.sleep(1)
+        if home.metrics()["stored_parts"] == before:
+            return tries[-1]
+    raise RuntimeError("Every result had a copy on the first node.")
+
+
 def main():
-    with connected_fleet(2) as fleet:
-        home, holder = fleet.members
-        there = NodeAffinitySchedulingStrategy(holder.node_id, soft=True)
-        oldest = treadle.remote(copies=1, scheduling_strategy=there)(noise).remote("oldest")
-        treadle.wait([oldest], fetch_local=False)
+    with connected_fleet(4) as fleet:
+        home, *doomed = fleet.members
+        oldest = stored_away_from_home(fleet, treadle.remote(noise), "oldest")
         states, advance = [noise("state", 40 * KIB)] * 1000, pinned(treadle.remote(copies=1)(step), home)
         for _ in range(STEPS // len(states)):
             states = [advance.remote(state, bytes(950)) for state in states]
             treadle.wait(states, num_returns=len(states), fetch_local=False)
-        fleet.restart(holder, "none")
+        fleet.kill(*doomed)
         deadline = time.monotonic() + 60
         while time.monotonic() < deadline:
             try:

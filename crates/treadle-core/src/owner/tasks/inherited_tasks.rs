@@ -123,6 +123,7 @@ impl Tasks {
                     functions.extend(task.function.clone().map(|function| (task.template.function, function)));
                     let function = &functions[&task.template.function];
                     if task.held.iter().any(|span| objects.get(span.record).is_some_and(Record::keeps_an_actor)) {
+                        self.on_lineage_cut(ctx, objects);
                         continue;
                     }
                     if self.inherited.is_full() {

@@ -4,7 +4,8 @@
 //! and the refs inside its arguments. It also keeps any input that has refs inside, so a rerun is never given a ref whose
 //! object has been freed. It keeps no actor alive, because a program counts on an actor's end to free resources.
 //!
-//! A forgotten task may be behind any later result. So from then on the job's results with one replica get spare replicas.
+//! A task that is forgotten, or that lacks an input, may be behind any later result. So from then on the job's results with
+//! one replica get spare replicas.
 
 use super::Tasks;
 use super::state::lineage::Needs;
@@ -83,6 +84,7 @@ impl Tasks {
         if needs.holds_nested_refs {
             objects.keep_alive(ctx, nested);
         }
+        let cannot_be_inherited = !(ctx.is_driver() || nested.is_empty() || needs.holds_nested_refs);
         if needs.holds_any() {
             let held = needs.held.iter().chain(nested.iter().filter(|_| needs.holds_nested_refs));
             for record in held.map(|span| span.record) {
@@ -93,17 +95,21 @@ impl Tasks {
             }
             self.announce_lineage(ctx, objects);
         }
+        if !needs.unheld.is_empty() || cannot_be_inherited {
+            self.on_lineage_cut(ctx, objects);
+        }
         self.lineage.insert(id.serial, needs);
     }
 
     /// Stops keeping the objects that have turned out to keep an actor alive.
-    pub fn let_go_of_actors(&mut self, ctx: &Context, objects: &mut Objects) {
+    pub fn let_go_of_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
         for id in self.lineage.holding().map(|serial| ctx.own_record(serial)).collect::<Vec<_>>() {
             let needs = self.lineage.get(id.serial).expect("a task that holds something is in the lineage");
             let nested = if needs.holds_nested_refs { self.table[id].nested_refs().to_vec() } else { Vec::new() };
             if may_hold(objects, id, &needs.held) && may_hold(objects, id, &nested) {
                 continue;
             }
+            self.on_lineage_cut(ctx, objects);
             let old = self.lineage.remove(id.serial).expect("it was just seen");
             let all = old.held.iter().chain(&nested);
             let (held, unheld): (Vec<_>, Vec<_>) = all.partition(|&&span| may_hold(objects, id, &[span]));
@@ -115,6 +121,7 @@ impl Tasks {
         }
         let keeps_an_actor = |span: &Span| objects.get(span.record).is_some_and(Record::keeps_an_actor);
         for id in self.inherited.keeping(keeps_an_actor).collect::<Vec<_>>() {
+            self.on_lineage_cut(ctx, objects);
             self.give_up_on_inherited(ctx, objects, id);
         }
     }
@@ -129,11 +136,10 @@ impl Tasks {
         }
     }
 
-    /// A task has been forgotten, or has not been kept, for lack of room.
+    /// Some result may no longer be computed again, although its task is deterministic.
     pub(super) fn on_lineage_cut(&mut self, ctx: &mut Context, objects: &Objects) {
-        if self.lineage.mark_incomplete() {
-            self.ask_for_spares(ctx, objects);
-        }
+        self.lineage.mark_incomplete();
+        self.ask_for_spares(ctx, objects);
     }
 
     fn ask_for_spares(&mut self, ctx: &mut Context, objects: &Objects) {

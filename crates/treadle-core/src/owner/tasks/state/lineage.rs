@@ -1,7 +1,6 @@
 //! The finished tasks that are kept so that they can be run again, oldest first, and what each of them keeps alive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 
 use crate::Set;
 use crate::protocol::ids::{NodeId, Span};
@@ -13,7 +12,7 @@ pub struct Lineage {
     holding: BTreeSet<u64>,
     bytes: usize,
     announced_to: Set<NodeId>,
-    /// Some task has been forgotten for lack of room.
+    /// Some task has been forgotten for lack of room, or does not keep what it needs.
     is_incomplete: bool,
     asked_for_spares: Set<NodeId>,
 }
@@ -65,9 +64,8 @@ impl Lineage {
         self.is_incomplete
     }
 
-    /// Returns whether that is a change.
-    pub fn mark_incomplete(&mut self) -> bool {
-        !mem::replace(&mut self.is_incomplete, true)
+    pub fn mark_incomplete(&mut self) {
+        self.is_incomplete = true;
     }
 
     /// Returns whether the node had yet to be asked for spare replicas.

@@ -1,0 +1,170 @@
+"""Lineage is never the reason for a failure, and a result outlasts the loss of a node when its lineage has had to go."""
+
+import contextlib
+import os
+import random
+
+import psutil
+import pytest
+
+import treadle
+from support import KIB, MIB, ON_RAY, eventually
+from support.needs import need
+from support.processes import driver, paused
+from support.tasks import Keeper
+from treadle.exceptions import OutOfDiskError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from drills.waiters import pinned
+from faultkit import Fleet
+from support.fleets import connected_fleet
+
+
+@treadle.remote(copies=1)
+def shorten(data, size=200 * KIB):
+    return data[:size]
+
+
+def preferring(node, task):
+    return task.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True))
+
+
+def stored_bytes(fleet, nodes):
+    return fleet.total("store_memory_bytes", nodes) + fleet.total("store_spilled_bytes", nodes)
+
+
+def put_until_refused(size):
+    kept = []
+    with contextlib.suppress(OutOfDiskError):
+        while True:
+            kept.append(treadle.put(bytes(size)))
+            treadle.get(kept[-1])
+    return kept
+
+
+def test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        disks = [fleet.add_disk(100 * MIB) for _ in range(3)]
+        *others, doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        with treadle.init(others[0].address):
+            result = preferring(doomed, shorten).remote(bytes(MIB))
+            treadle.wait([result], fetch_local=False)
+            for disk in disks:
+                disk.fill()
+            put_until_refused(2 * MIB)
+            for disk in disks:
+                (disk.path / "filler").unlink()
+            # The argument and the puts have gone, and the other nodes have something smaller.
+            eventually(lambda: 0 < stored_bytes(fleet, others) < MIB)
+            fleet.kill(doomed)
+            assert treadle.get(result, timeout=60) == bytes(200 * KIB)
+
+
+def test_a_result_with_one_copy_outlasts_its_node_although_its_input_had_an_actors_handle_inside():
+    with connected_fleet(3) as fleet:
+        *others, doomed = fleet.members
+        progress, task = pinned(Keeper, others[0]).remote(), treadle.remote(copies=1)(lambda it: it[0][: 200 * KIB])
+        result = preferring(doomed, task).remote([bytes(MIB), progress])
+        treadle.wait([result], fetch_local=False)
+        eventually(lambda: 0 < stored_bytes(fleet, others) < MIB)
+        fleet.kill(doomed)
+        assert treadle.get(result, timeout=60) == bytes(200 * KIB)
+
+
+def test_spare_copies_give_way_to_new_results():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        nodes = [fleet.start(dir=fleet.add_disk(32 * MIB).path / "node")[0] for _ in range(2)]
+        with treadle.init(nodes[0].address):
+            first = shorten.remote(bytes(MIB))
+            treadle.wait([first], fetch_local=False)
+            room = 2 * len(put_until_refused(2 * MIB))
+            eventually(lambda: stored_bytes(fleet, nodes) < MIB)
+            make = treadle.remote(copies=1)(lambda seed: random.Random(seed).randbytes(2 * MIB))
+            results = [make.remote(seed) for seed in range(room // 3)]
+            eventually(lambda: fleet.total("stored_parts") == 2 * (1 + len(results)))
+            for seed in range(len(results), room * 3 // 4):
+                results.append(make.remote(seed))
+                treadle.wait(results[-1:], fetch_local=False)
+            for seed, result in enumerate(results):
+                assert treadle.get(result) == random.Random(seed).randbytes(2 * MIB)
+
+
+@pytest.mark.disruptive
+def test_a_result_with_one_copy_outlasts_its_node_after_its_task_has_been_crowded_out():
+    with connected_fleet(2) as fleet:
+        home, holder = fleet.members
+        oldest = preferring(holder, shorten).remote(b"o" * 60 * KIB)
+        treadle.wait([oldest], fetch_local=False)
+        states, advance = [bytes(40 * KIB)] * 1000, pinned(treadle.remote(copies=1)(lambda state, _: state), home)
+        for _ in range(200):
+            states = [advance.remote(state, bytes(950)) for state in states]
+            treadle.wait(states, num_returns=len(states), fetch_local=False)
+        del states
+        eventually(lambda: [node.metrics()["stored_parts"] for node in (home, holder)] == [1, 1])
+        fleet.kill(holder)
+        assert treadle.get(oldest, timeout=60) == b"o" * 60 * KIB
+
+
+def test_full_disks_fail_no_task_whose_function_or_argument_is_put_only_because_the_lineage_is_large():
+    need(disk=True)
+    with Fleet(object_store_memory="16MiB") as fleet:
+        disk = fleet.add_disk(200 * MIB)
+        [node] = fleet.start(dir=disk.path / "node")
+        with treadle.init(node.address):
+            kept = []
+            for _ in range(8):
+                kept += [shorten.remote(os.urandom(95_000), 40_000) for _ in range(100)]
+                treadle.wait(kept[-100:], num_returns=100, fetch_local=False)
+            disk.fill()
+            kept += [put_until_refused(MIB), put_until_refused(70_000)]
+            table = bytes(3 * MIB)
+            task = treadle.remote(lambda argument: (len(table), len(argument)))
+            assert treadle.get(task.remote(bytes(95_000))) == (3 * MIB, 95_000)
+
+
+PEERS = """
+    import os, pathlib, time, psutil
+
+    treadle.init(address={address!r})
+    folder, large = pathlib.Path({folder!r}), treadle.remote(num_cpus=0)(lambda: bytes(200_000))
+
+    @treadle.remote(num_cpus=0, max_concurrency=4)
+    class Peer:
+        def make(self):
+            return treadle.wait([large.remote()], fetch_local=False)[0]
+
+        def exchange(self, peers):
+            treadle.get([peer.make.remote() for peer in peers])
+            (folder / f"ready-{{os.getpid()}}").touch()
+            while not (folder / "go").exists():
+                time.sleep(0.05)
+            for _ in range(40):
+                if psutil.Process().memory_info().rss < {most_bytes}:
+                    treadle.get([peer.make.remote() for peer in peers])
+            (folder / f"done-{{os.getpid()}}").touch()
+
+    peers = [Peer.remote() for _ in range(3)]
+    calls = [peer.exchange.remote([other for other in peers if other is not peer]) for peer in peers]
+    input()
+"""
+
+
+def test_workers_that_return_refs_to_each_other_go_on_in_little_memory_while_their_driver_is_paused(tmp_path):
+    def workers_that_are(state):
+        pids = [int(path.name.partition("-")[2]) for path in tmp_path.glob(f"{state}-*")]
+        return pids if len(pids) == 3 else None
+
+    most_bytes = 300 * MIB
+    with Fleet() as fleet:
+        [node] = fleet.start()
+        with driver(PEERS.format(address=node.address, folder=str(tmp_path), most_bytes=most_bytes)) as job:
+            eventually(lambda: workers_that_are("ready"))
+            with paused(job.process):
+                (tmp_path / "go").touch()
+                for pid in eventually(lambda: workers_that_are("done"), within_s=60):
+                    assert psutil.Process(pid).memory_info().rss < most_bytes
