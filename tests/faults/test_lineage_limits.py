@@ -100,11 +100,12 @@ def test_a_result_with_one_copy_outlasts_its_node_after_its_task_has_been_crowde
         home, holder = fleet.members
         oldest = preferring(holder, shorten).remote(b"o" * 60 * KIB)
         treadle.wait([oldest], fetch_local=False)
-        states, advance = [bytes(40 * KIB)] * 1000, pinned(treadle.remote(copies=1)(lambda state, _: state), home)
-        for _ in range(200):
-            states = [advance.remote(state, bytes(950)) for state in states]
-            treadle.wait(states, num_returns=len(states), fetch_local=False)
-        del states
+        # Each ref that a function has captured counts towards the lineage once for each of its tasks.
+        refs = [treadle.put(number) for number in range(10_000)]
+        step = pinned(treadle.remote(copies=1)(lambda: bytes(4 * len(refs))), home)
+        later = [step.remote() for _ in range(900)]
+        treadle.wait(later, num_returns=len(later), fetch_local=False)
+        del later
         eventually(lambda: [node.metrics()["stored_parts"] for node in (home, holder)] == [1, 1])
         fleet.kill(holder)
         assert treadle.get(oldest, timeout=60) == b"o" * 60 * KIB
