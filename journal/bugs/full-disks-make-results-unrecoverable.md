@@ -16,8 +16,8 @@ allow an exhausted disk only a typed error, and not a later loss of what could h
 
 A process that forgets a task for lack of room tells the holders. From then on each of the job's objects with one copy is given
 a *spare* copy as soon as some node has room, so the loss of one node costs nothing. The rule covers the whole job, because a
-forgotten task may be behind any later result. A spare copy asks for no room, and a node that needs room deletes its own copy
-once the other holder has agreed to keep its (`node/replicator/spares.rs`).
+forgotten task may be behind any later result. A spare copy asks for no room, and a node that needs room deletes its spare copies
+once their other holders have agreed to do without them (`node/replicator/spares.rs`).
 
 A result is still lost for good if all of its copies are destroyed, or its only one before there is room. The alternative is to
 refuse the new object and keep the lineage. A loop that keeps small results of large arguments would then fail for good on a

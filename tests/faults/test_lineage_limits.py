@@ -1,4 +1,4 @@
-"""Lineage is never the reason for a failure, and a result outlasts the loss of a node when its lineage has had to go."""
+"""Lineage is never the reason for a failure, and a result outlasts its node when its lineage has had to go."""
 
 import contextlib
 import os

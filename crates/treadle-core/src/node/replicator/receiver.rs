@@ -41,8 +41,7 @@ impl Receiver {
         // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
         let is_on_failing_disk =
             store.disk_unreadable_for(ctx) >= DISK_UNUSABLE_AFTER && store.parts().is_on_disk(&replica.stripe);
-        let is_in_the_way =
-            matches!(&origin, PushOrigin::Repair(repair) if repair.is_spare) && store.is_making_room(ctx);
+        let is_in_the_way = origin.is_spare() && store.is_making_room(ctx);
         if is_damaged
             || is_on_failing_disk
             || is_in_the_way
@@ -86,7 +85,8 @@ impl Receiver {
             let known = table.get(&stripe).map_or(&[][..], |(_, set)| set.co_holders());
             let set =
                 ReplicaSet::new(holders.iter().chain(known).copied().filter(|&node| node != ctx.me()), second_copy);
-            table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set);
+            let is_spare = table.get(&stripe).map_or(origin.is_spare(), |(_, set)| set.is_spare());
+            table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set.spare_if(is_spare));
             peers.publish_that_replicas_exist(ctx);
             if matches!(origin, PushOrigin::Repair(_)) {
                 let (attempt_id, replaces) = (stripe.attempt_id, Some(from).filter(|from| !holders.contains(from)));

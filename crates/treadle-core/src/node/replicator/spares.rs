@@ -2,7 +2,7 @@
 //!
 //! Once a job has had to forget some of its lineage, its results with one replica can no longer rely on a rerun. Each is
 //! given a *spare* replica as soon as some node has room. A spare replica must never be the cause of a full disk, so a node
-//! that needs room offers its own replica to the other holder, and deletes it once that holder has agreed to do without it.
+//! that needs room offers its spare to the other holder, and deletes it once that holder has agreed to do without it.
 //! A holder agrees only if it is staying and has every piece, and of two that offer to each other only one agrees.
 
 use super::replica_table::{ReplicaSet, ReplicaTable};
@@ -28,7 +28,7 @@ fn stripe_of(table: &ReplicaTable, attempt_id: AttemptId) -> Option<(StripeId, &
 
 impl Spares {
     pub fn offer_all(&mut self, ctx: &mut Context, peers: &Peers, table: &ReplicaTable) {
-        for (set, group) in table.groups().filter(|(set, _)| set.wants_spare()) {
+        for (set, group) in table.groups().filter(|(set, _)| set.is_spare()) {
             let Some(holder) = set.whole().find(|&node| peers.is_healthy(ctx, node)) else { continue };
             let attempt_ids = group.stripes.iter().map(|stripe| stripe.attempt_id);
             let attempt_ids = Vec::from_iter(attempt_ids.filter(|it| !self.offered.contains_key(it)));

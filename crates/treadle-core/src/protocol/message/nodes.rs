@@ -115,6 +115,12 @@ pub enum PushOrigin {
     Repair(Box<RepairOrigin>),
 }
 
+impl PushOrigin {
+    pub fn is_spare(&self) -> bool {
+        matches!(self, Self::Repair(repair) if repair.is_spare)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepairOrigin {
     /// The nodes that have a replica. If the sender is not among them, the new replica takes the place of the sender's
