@@ -4,7 +4,7 @@ use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Assignment, Ending, Status};
 use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::frame::Frame;
-use treadle_core::protocol::ids::{ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::ids::{Endpoint, ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::task::{Returns, Template};
 use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT, LOSS_DEADLINE};
 
@@ -108,6 +108,11 @@ fn a_task_is_not_run_again_with_a_ref_that_it_could_not_keep_and_that_has_been_f
     // The worker takes the ref for an actor's handle.
     let (mut cluster, worker, object) = start_with_a_borrowed_object();
     cluster.owner(worker).mark_actor(object.record);
+    // The result's spare replica never arrives.
+    let holder = Endpoint::Node(cluster.node_id(3));
+    cluster.loses = Box::new(
+        move |_, _, frame| matches!(frame, Frame::Packet(it) if it.from == holder && matches!(it.to, Endpoint::Node(_))),
+    );
     let result = run_task(&mut cluster, worker, 3, &[], &[object]);
     release(&mut cluster, worker, object);
     assert_eq!(cluster.replicas(object), []);
