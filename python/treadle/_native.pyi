@@ -112,6 +112,9 @@ def flush() -> None:
     With no session it does nothing.
     """
 
+def await_ended_actors() -> None:
+    """Waits up to 25 s while actors that have ended in good order wind down. With no session it does nothing."""
+
 def disconnect(
     error: str | None = None, exit_status: int | None = None, is_exiting: bool = False, program: str | None = None
 ) -> None:

@@ -279,20 +279,28 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
     """Ends this job, with its tasks, actors and objects, and stops the node that `init` started, if there is one.
 
     `init` may be called again afterwards. Inside a task or an actor, this does nothing. It always waits for the
-    node that it stops, whatever `wait_for_processes` says.
+    node that it stops, whatever `wait_for_processes` says. It first gives the actors that this process has dropped up
+    to 25 s to finish their files.
     """
     with _driver.lock, _driver.changing():
         if _native.is_connected() and _native.identity()["is_worker"]:
             return
-        error, exit_status = job_ending.describe(_driver.exiting)
-        _native.disconnect(error, exit_status, _driver.exiting, _program_for_last_report())
-        _reset_caches()
-        output_printer, _driver.output_printer = _driver.output_printer, None
-        if output_printer is not None:
-            output_printer.finish()
-        node, _driver.embedded = _driver.embedded, None
-        if node is not None:
-            node.stop()
+        try:
+            _native.await_ended_actors()
+        finally:
+            _end_job()
+
+
+def _end_job() -> None:
+    error, exit_status = job_ending.describe(_driver.exiting)
+    _native.disconnect(error, exit_status, _driver.exiting, _program_for_last_report())
+    _reset_caches()
+    output_printer, _driver.output_printer = _driver.output_printer, None
+    if output_printer is not None:
+        output_printer.finish()
+    node, _driver.embedded = _driver.embedded, None
+    if node is not None:
+        node.stop()
 
 
 def reset_at_shutdown(cache: SessionCache) -> None:

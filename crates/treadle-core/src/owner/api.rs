@@ -317,6 +317,11 @@ impl Owner {
         self.worker.announce_first_record(&mut self.ctx);
     }
 
+    /// The running function leaves a thread behind, which may put or submit at any time. Call this before `finish`.
+    pub fn announce_leftover_thread(&mut self) {
+        self.worker.announce_ownership(&mut self.ctx);
+    }
+
     /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.
     pub fn packages_installed(&mut self, result: Result<(), Blob>) {
         self.ctx.send_to_own_node(OwnerToNode::PackagesInstalled(result));
@@ -419,6 +424,16 @@ impl Owner {
     /// Lists the nodes that this process knows of, other than those that are dead or have expired.
     pub fn known_members(&self) -> impl Iterator<Item = &Arc<Member>> {
         self.ctx.cluster().members()
+    }
+
+    /// Lists the nodes on which an actor of this process has ended in good order.
+    pub fn former_hosts_of_actors(&self) -> Vec<NodeId> {
+        self.actors.former_hosts().collect()
+    }
+
+    /// Answers whether an actor of this job is winding down on the node. The question has no deadline.
+    pub fn ask_if_winding_down(&mut self, node: NodeId) -> Step {
+        Actors::ask_if_winding_down(&mut self.ctx, node)
     }
 
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.

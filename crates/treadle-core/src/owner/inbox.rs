@@ -219,6 +219,7 @@ impl Owner {
 
             Report(operation, report) => queries.on_report(ctx, operation, *report),
             Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),
+            NodeToOwner::WindingDown(operation, is_any) => ctx.answer(operation, Answer::WindingDown(is_any)),
             History(operation, page) => ctx.answer(operation, Answer::History(page)),
         }
     }

@@ -146,6 +146,8 @@ pub enum Answer {
     Reports(Vec<NodeReport>),
     Explanation(Explanation),
     History(HistoryPage),
+    /// Whether an actor of this job is winding down on the node that was asked.
+    WindingDown(bool),
 }
 
 /// A task for this worker to run.

@@ -1,11 +1,17 @@
 //! Creates, finds and kills actors. A handle to an actor is a ref to object zero of its constructor's record.
 
+use std::thread;
+use std::time::Duration;
+
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use treadle_core::owner::{Answer, Owner, Submission};
 use treadle_core::protocol::message::NamedActor;
+use treadle_core::protocol::timing::WIND_DOWN_LIMIT;
 
 use super::failure::Failure;
+use super::observability::ask_with_timeout;
+use crate::clock;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
 
@@ -79,5 +85,28 @@ pub fn kill_actor(actor: &ObjectRef, restart: bool) -> PyResult<()> {
     let (object, session) = actor.locate()?;
     session.with(|owner| owner.kill_actor(object.record, restart))?;
     session.flush();
+    Ok(())
+}
+
+/// Waits while actors that have ended in good order wind down, because the job's end would kill them before they had
+/// finished their files. A node that does not answer is passed over.
+#[pyfunction]
+pub fn await_ended_actors(py: Python<'_>) -> PyResult<()> {
+    const ASK_EVERY: Duration = Duration::from_millis(5);
+    let Some(session) = session::connect::existing() else { return Ok(()) };
+    _ = session.apply_drops();
+    session.flush();
+    let deadline = clock::now() + WIND_DOWN_LIMIT;
+    for node in session.with(|owner| owner.former_hosts_of_actors()).unwrap_or_default() {
+        while clock::now() < deadline {
+            match ask_with_timeout(py, &session, |owner| owner.ask_if_winding_down(node)) {
+                Ok(Some(Answer::WindingDown(true))) => py.detach(|| thread::sleep(ASK_EVERY)),
+                // The error of a job that has ended meanwhile is of no interest, but that of a signal handler is.
+                Err(error) if session.check_open().is_ok() => return Err(error),
+                _ => break,
+            }
+            py.check_signals()?;
+        }
+    }
     Ok(())
 }

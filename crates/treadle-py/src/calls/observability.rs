@@ -19,7 +19,7 @@ use crate::session::{self, Session};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const LONGEST_CHAIN: usize = 100_000;
 
-fn ask_with_timeout(
+pub fn ask_with_timeout(
     py: Python<'_>,
     session: &Session,
     ask: impl FnOnce(&mut Owner) -> Step,

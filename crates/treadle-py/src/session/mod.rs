@@ -163,7 +163,7 @@ impl Session {
         }
     }
 
-    fn check_open(&self) -> Result<(), SessionEnded> {
+    pub fn check_open(&self) -> Result<(), SessionEnded> {
         if !self.is_connected() {
             return Err(SessionEnded::Disconnected);
         }

@@ -456,6 +456,11 @@ impl Executor {
         self.jobs.history(job).map(|history| history.page(ctx.real_now(), before)).unwrap_or_default()
     }
 
+    /// Whether an actor of the job has ended, and its program has yet to stop.
+    pub fn has_actor_winding_down(&self, job: JobId) -> bool {
+        self.workers.iter().any(|(_, it)| it.job == job && it.actor.is_some() && it.is_retiring && !it.has_stopped)
+    }
+
     /// Says what an attempt is waiting for.
     pub fn explain(&self, ctx: &Context, attempt_id: AttemptId) -> Explanation {
         let Some(task) = self.tasks.get(attempt_id) else { return Explanation::of(PendingReason::InTransit) };

@@ -251,6 +251,7 @@ impl Executor {
     /// A worker will run no more user code, but stays to hand over what it owns. Its tasks and its actor end as they would
     /// with this node, and its slot comes free.
     pub fn on_program_stopped(&mut self, ctx: &mut Context, id: OwnerId) {
+        self.workers.note_stopped(id);
         let Some(worker) = self.workers.get(id) else { return };
         match worker.stopping {
             // The tasks of a worker that is about to exit end when it has, since its memory is not free until then.

@@ -67,6 +67,8 @@ pub(super) struct Worker {
     pub actor: Option<RecordId>,
     /// The worker has been told to exit or is being killed, so it gets no more tasks.
     pub is_retiring: bool,
+    /// The worker will run no more user code.
+    pub has_stopped: bool,
     /// The task for whose sake the worker is being killed, and the failure that the task's owner will be told.
     pub killed_to_stop: Option<(AttemptId, Failure)>,
     pub idle_since: Time,
@@ -76,7 +78,7 @@ pub(super) struct Worker {
     pub is_killed_by_kernel: bool,
     /// The worker's code is being stopped. It is killed at its deadline, unless it has exited or been spared by then.
     pub stopping: Option<Stopping>,
-    /// The worker has created a record, which would be lost if the worker were killed to stop some later task.
+    /// The worker has created a record, or has a thread that may. That would be lost if the worker were killed to stop some later task.
     owns_records: bool,
     /// The worker's earlier tasks have left unfinished tasks or living actors, which it cannot hand over.
     has_dependents: bool,
@@ -128,6 +130,7 @@ impl Worker {
             sent: Set::default(),
             actor: None,
             is_retiring: false,
+            has_stopped: false,
             killed_to_stop: None,
             idle_since: now,
             has_ended_a_task: false,
@@ -513,6 +516,10 @@ impl WorkerPool {
         let is_first = reason.is_none();
         reason.get_or_insert((task, failure));
         is_first
+    }
+
+    pub fn note_stopped(&mut self, id: OwnerId) {
+        self.workers.entry(id).and_modify(|worker| worker.has_stopped = true);
     }
 
     pub fn note_killed_by_kernel(&mut self, id: OwnerId) {

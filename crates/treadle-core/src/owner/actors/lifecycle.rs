@@ -214,6 +214,7 @@ impl Actors {
     fn stop_instance(&mut self, ctx: &mut Context, id: RecordId, force: bool) {
         if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.instance.take()) {
             ctx.send_to_node(node, OwnerToNode::StopActor { actor: id, epoch, force });
+            self.former_hosts.extend((!force).then_some(node));
         }
     }
 }
@@ -243,6 +244,7 @@ impl Actors {
         } else if end.may_restart {
             self.restart_or_end(ctx, objects, placement, tasks, id, &end.reason);
         } else {
+            self.former_hosts.extend(self.all[&id].instance.map(|(node, _)| node));
             self.end(ctx, objects, placement, tasks, id, actor_died(id, &end.reason));
         }
     }

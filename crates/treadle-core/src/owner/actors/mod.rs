@@ -29,9 +29,10 @@ use self::names::{NameRegistry, NameRequests};
 use super::objects::Objects;
 use super::session::Context;
 use super::tasks::{Task, TaskState, Tasks};
+use super::types::{Answer, Step};
 use crate::protocol::ids::{Attempt, Endpoint, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::ActorState;
+use crate::protocol::message::{ActorState, OwnerToNode};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
@@ -43,6 +44,8 @@ pub struct Actors {
     isolation: Isolation,
     registry: NameRegistry,
     name_requests: NameRequests,
+    /// The nodes on which an actor has ended in good order, and so may still be winding down.
+    former_hosts: Set<NodeId>,
 }
 
 #[derive(Debug)]
@@ -103,6 +106,20 @@ impl Actors {
     /// The nodes that run this process's actors.
     pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
         self.all.values().filter_map(|actor| Some(actor.instance?.0))
+    }
+
+    pub fn former_hosts(&self) -> impl Iterator<Item = NodeId> {
+        self.former_hosts.iter().copied()
+    }
+
+    /// Asks a node whether an actor of this job is winding down there. A node that is silent is not waited for.
+    pub fn ask_if_winding_down(ctx: &mut Context, node: NodeId) -> Step {
+        if ctx.health(node) >= Health::GivenUp {
+            return Step::Done(Answer::WindingDown(false));
+        }
+        let (operation, job) = (ctx.open_operation(), ctx.job_id());
+        ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job });
+        Step::Pending(operation)
     }
 
     /// The endpoints whose health would show whether the silence of an actor's node is this process's own fault.

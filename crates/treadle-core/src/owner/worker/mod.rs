@@ -55,7 +55,7 @@ pub struct Worker {
     ticks_without_a_start: u32,
     /// The program is busy with something that is no task, so this worker starts no other task.
     is_occupied: bool,
-    /// The node has been told that this worker has created a record.
+    /// The node has been told that this worker has created a record, or has a thread that may.
     owns_records: bool,
     /// The node was last told that this worker has unfinished tasks or living actors.
     has_dependents: bool,
@@ -153,7 +153,13 @@ impl Worker {
     }
 
     pub fn announce_first_record(&mut self, ctx: &mut Context) {
-        if ctx.has_created_records() && !std::mem::replace(&mut self.owns_records, true) {
+        if ctx.has_created_records() {
+            self.announce_ownership(ctx);
+        }
+    }
+
+    pub fn announce_ownership(&mut self, ctx: &mut Context) {
+        if !std::mem::replace(&mut self.owns_records, true) {
             ctx.send_to_own_node(OwnerToNode::WorkerOwnsRecords);
         }
     }

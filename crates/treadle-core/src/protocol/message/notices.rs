@@ -80,6 +80,8 @@ pub enum NodeToOwner {
     Explained(OperationId, Box<Explanation>),
     /// Answers `AskHistory`.
     History(OperationId, HistoryPage),
+    /// Answers `AskIfWindingDown`.
+    WindingDown(OperationId, bool),
 
     // A node sends the remaining messages only to its own processes.
     /// Answers `OfferPut`, when the node has reserved memory for the value.

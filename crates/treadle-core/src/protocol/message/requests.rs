@@ -98,6 +98,8 @@ pub enum OwnerToNode {
     Explain(OperationId, AttemptId),
     /// To any node: asks for a page of the job's attempts that have finished there. Answered by `History`.
     AskHistory { operation: OperationId, job: JobId, before: u64 },
+    /// To any node: asks whether an actor of the job is winding down there. Answered by `WindingDown`.
+    AskIfWindingDown { operation: OperationId, job: JobId },
 
     // A process sends the remaining messages only to its own node.
     /// Asks the node to subscribe to these borrowed records at their owners. Answered by `Outcomes`, as each record
@@ -155,8 +157,8 @@ pub enum OwnerToNode {
     WorkerTainted,
     /// From a worker: says that its program is busy with something that is no task, so it must be given no more tasks.
     WorkerOccupied,
-    /// From a worker: says that it has created a record, which others may come to need. It takes no task with a timeout
-    /// from now on, because such a task is stopped by killing its worker.
+    /// From a worker: says that it has created a record, which others may come to need, or has a thread that may create one.
+    /// It takes no task with a timeout from now on, because such a task is stopped by killing its worker.
     WorkerOwnsRecords,
     /// From a worker: says whether its earlier tasks have left unfinished tasks or living actors, which would be lost with it.
     WorkerHasDependents(bool),

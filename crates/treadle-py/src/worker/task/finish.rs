@@ -9,7 +9,7 @@ use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
-use treadle_core::owner::{Ending, Output};
+use treadle_core::owner::{Ending, Output, Owner};
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::wire;
@@ -97,6 +97,9 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     if !task.session.with(|owner| owner.next_task_is_brief())? {
         drain_output(py);
     }
+    if task.template.kind == Kind::Function && has_other_threads(py) {
+        task.session.with(Owner::announce_leftover_thread)?;
+    }
     task.session.apply_drops()?;
     let (was_full, more_is_coming) = {
         let mut state = task.session.state()?;
@@ -115,6 +118,11 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         task.session.flush();
     }
     Ok(())
+}
+
+fn has_other_threads(py: Python<'_>) -> bool {
+    static COUNT: Cached<Py<PyAny>> = Cached::new();
+    COUNT.import(py, "_thread", "_count").and_then(|count| count.call0()?.is_truthy()).unwrap_or(true)
 }
 
 fn encode_returns(task: &Task, record: RecordId, value: Bound<'_, PyAny>) -> PyResult<Values> {
