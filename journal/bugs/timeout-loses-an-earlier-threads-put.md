@@ -12,13 +12,17 @@ A worker told its node that it owned records only before or after a task, so the
 ## The fix
 
 A worker tells its node at once when any thread but its main one first puts or submits. The node then lets it hand over
-before the kill. Tasks that such a thread has submitted and that are unfinished count as the stopped task's children,
-and end with it.
+before the kill.
+
+The unfinished tasks of such a thread still ended with the timed task, since nothing tells whose thread it is. So a
+worker in which a function has left a Python thread running takes no task with a timeout. A forced cancellation may
+still end them, as it may end any process.
 
 ## The cost
 
-Such a timeout is reported up to 2 s later.
+Such a stop is reported up to 2 s later. Timed tasks that each leave a thread each need a new worker.
 
 ## The test
 
-`test_stopping_a_task_does_not_lose_what_an_earlier_tasks_thread_put_while_it_ran`.
+`test_stopping_a_task_does_not_lose_what_an_earlier_tasks_thread_put_while_it_ran`, and
+`test_a_timeout_does_not_end_the_task_that_an_earlier_tasks_thread_submitted_meanwhile`.

@@ -303,6 +303,24 @@ def test_a_key_that_is_not_equal_to_its_copy_is_refused(enabled, kind):
                 query(two_keys(kind)).compute()
 
 
+@pytest.mark.parametrize("nan", [np.nan, np.float32("nan"), (1, np.nan)], ids=["float", "NumPy's", "in a tuple"])
+def test_a_bag_refuses_nan_as_a_key(enabled, nan):
+    for name in ("groupby", "frequencies", "distinct", "foldby", "join"):
+        with pytest.raises(UnsupportedError, match="Use `None`"):
+            MATCHING[name]([nan, 1.5]).compute()
+    assert sorted(MATCHING["frequencies"]([0.5, 1.5]).compute()) == [(0.5, 20), (1.5, 20)]
+
+
+def test_a_frame_matches_nan_or_refuses_it_where_pandas_goes_by_identity(enabled):
+    with dask.config.set({"dataframe.convert-string": False}):
+        assert len(MATCHING["drop_duplicates"]([np.nan, 1.5]).compute()) == 2
+        frame = frame_of_keys([np.float32("nan"), 1.5]).assign(number=1)
+        assert len(frame.drop_duplicates().compute()) == 2
+        for query in (frame.drop_duplicates("key"), frame.key.drop_duplicates()):
+            with pytest.raises(UnsupportedError, match="Use `None`"):
+                query.compute()
+
+
 @pytest.mark.parametrize("kind", ["importable functions", "NumPy's functions"])
 def test_rows_are_matched_by_importable_functions_and_may_carry_any_object(enabled, kind):
     with dask.config.set({"dataframe.convert-string": False}):

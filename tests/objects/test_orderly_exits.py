@@ -17,7 +17,7 @@ import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY, eventually
-from support.processes import is_gone
+from support.processes import driver, is_gone
 from support.tasks import Keeper, after, on, stays_pending
 from treadle.exceptions import RayActorError
 
@@ -205,3 +205,53 @@ def test_an_async_actor_that_ends_lets_its_own_asyncio_tasks_clean_up(job, log):
 
     treadle.get(Batcher.remote().start.remote())
     assert log.wait_for(1) == ["saved"]
+
+
+@pytest.mark.parametrize(
+    "ending",
+    ["del writer; treadle.shutdown()", "del writer", "treadle.wait([writer.leave.remote()]); treadle.shutdown()"],
+)
+def test_an_actor_that_ends_just_before_its_job_finishes_its_writes(tmp_path, ending):
+    program = f"""
+        import time
+
+        @treadle.remote
+        class Writer:
+            def write(self):
+                self.file = open({str(tmp_path / "output")!r}, "w")
+                self.file.write("data")
+
+            def leave(self):
+                treadle.actor.exit_actor()
+
+            def __ray_shutdown__(self):
+                time.sleep(1)
+
+        treadle.init(address="local", num_cpus=1)
+        writer = Writer.remote()
+        treadle.get(writer.write.remote())
+        {ending}
+    """
+    with driver(program) as started:
+        assert started.process.wait() == 0
+    assert (tmp_path / "output").read_text() == "data"
+
+
+def test_a_worker_that_ends_calls_a_writers_finalizer_only_once(job, log, tmp_path):
+    path = tmp_path / "output"
+
+    class Writer:
+        def __init__(self, name, inner=None):
+            self.name, self.inner = name, inner
+
+        def close(self):
+            self.inner = None
+            with open(path, "a") as file:
+                print(self.name, file=file)
+
+        def __del__(self):
+            self.close()
+
+    treadle.get(run_and_retire.remote(log, lambda: setattr(sys, "kept_open", Writer("outer", Writer("inner")))))
+    await_retirement(log)
+    assert path.read_text().split() == ["outer", "inner"]

@@ -8,6 +8,7 @@ import pytest
 
 import treadle
 from support import MIB, eventually, metrics
+from support.signals import Gate
 from treadle.exceptions import TaskTimeoutError
 
 pytestmark = pytest.mark.treadle_only("Ray's tasks have no timeout")
@@ -96,6 +97,28 @@ def test_stopping_a_task_does_not_lose_what_an_earlier_tasks_thread_put_while_it
         treadle.cancel(stopped, force=True)
     treadle.wait([stopped])
     assert treadle.get(treadle.get(keeper.__ray_call__.remote(lambda self: self.refs))) == [VALUE]
+
+
+def test_a_timeout_does_not_end_the_task_that_an_earlier_tasks_thread_submitted_meanwhile(gate, log):
+    timed_out = Gate(log.path)
+
+    @treadle.remote(num_cpus=0, max_retries=0)
+    def child():
+        timed_out.hold()
+        return "finished"
+
+    @treadle.remote
+    def leave_thread(keeper):
+        threading.Thread(target=lambda: gate.hold() or keeper.keep.remote([child.remote()])).start()
+
+    keeper = Keeper.remote()
+    assert not treadle.get(keeper.has_refs.remote())
+    treadle.get(leave_thread.remote(keeper))
+    with pytest.raises(TaskTimeoutError):
+        treadle.get(treadle.remote(timeout=3, max_retries=0)(lambda: gate.open() or time.sleep(600)).remote())
+    timed_out.open()
+    eventually(lambda: treadle.get(keeper.has_refs.remote()))
+    assert treadle.get(keeper.read.remote()) == ["finished"]
 
 
 @pytest.mark.disruptive

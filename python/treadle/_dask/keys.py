@@ -7,6 +7,7 @@ of the user's script, would make a group of its own in each partition, and would
 from __future__ import annotations
 
 import functools
+import numbers
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from typing import Any
 
@@ -29,21 +30,31 @@ def is_scalar(kind: type) -> bool:
     return not is_function and (kind in _SCALARS or str(kind.__module__).partition(".")[0] in _LIBRARIES)
 
 
-def check(keys: Collection[Any]) -> None:
-    suspects = [*{id(key): key for key in _suspects_in(keys)}.values()]
+def _may_be_nan(kind: type) -> bool:
+    return kind is not int and (issubclass(kind, numbers.Number) or kind.__name__ == "datetime64")
+
+
+def check(keys: Collection[Any], *, matches_nan: bool = False) -> None:
+    """pandas takes all NaNs for one key. A bag goes by their identity, which a copy does not keep."""
+    suspects = [*{id(key): key for key in _suspects_in(keys, matches_nan)}.values()]
     for key, copy in zip(suspects, loads(dumps(suspects)) if suspects else (), strict=True):
         if copy not in {key}:
+            kind: type = type(key)
+            advice = "Use its name or a number as the key, or give its class `__eq__` and `__hash__`."
             raise UnsupportedError(
                 f"{key!r} cannot be a key on a cluster, because a copy of it is not equal to it, so its rows would not "
-                "be brought together. Use its name or a number as the key, or give its class `__eq__` and `__hash__`."
+                f"be brought together. {'Use `None` in its place.' if is_scalar(kind) else advice}"
             )
 
 
-def _suspects_in(keys: Collection[Any]) -> Iterator[Any]:
-    kinds = {kind for kind in set(map(type, keys)) if not is_scalar(kind) and kind.__hash__ is not None}
+def _suspects_in(keys: Collection[Any], matches_nan: bool) -> Iterator[Any]:
+    hashable = {kind for kind in set(map(type, keys)) if kind.__hash__ is not None}
+    if not matches_nan and (inexact := {*filter(_may_be_nan, hashable)}):
+        yield from (key for key in keys if type(key) in inexact and key != key)
+    kinds = {kind for kind in hashable if not is_scalar(kind)}
     nested = {kind for kind in kinds if issubclass(kind, tuple | frozenset)}
     if nested:
-        yield from _suspects_in([member for key in keys if type(key) in nested for member in key])
+        yield from _suspects_in([member for key in keys if type(key) in nested for member in key], matches_nan)
     if kinds := kinds - nested:
         yield from (key for key in keys if type(key) in kinds)
 
@@ -57,7 +68,7 @@ def check_rows(rows: Any) -> None:
     for column in columns:
         values = getattr(column.dtype, "categories", column)
         if values.dtype == object:
-            check(values.to_numpy())
+            check(values.to_numpy(), matches_nan=True)
 
 
 def with_checks(graph: Mapping[Key, Any]) -> dict[Key, Any]:
@@ -113,10 +124,22 @@ def _call_checking_index(function: Any, /, *arguments: Any, **keywords: Any) -> 
 def _call_checking_rows(function: Any, /, *arguments: Any, **keywords: Any) -> Any:
     result, subset = function(*arguments, **keywords), keywords.get("subset")
     if subset is not None and hasattr(type(result), "columns"):
-        _check_columns(result, [subset, *subset] if type(subset) is tuple else _listed(subset))
+        labels = [subset, *subset] if type(subset) is tuple else _listed(subset)
+        _check_columns(result, labels)
+        _check_foreign_nans(result.loc[:, [label in labels for label in result.columns]])
     else:
         check_rows(result)
+        _check_foreign_nans(result)
     return result
+
+
+def _check_foreign_nans(rows: Any) -> None:
+    """In a lone column of objects, pandas finds duplicates of a NaN by its identity, unless it is Python's own."""
+    column = rows.iloc[:, 0] if rows.shape[1:] == (1,) else rows
+    if column.ndim == 1 and column.dtype == object:
+        values = column.to_numpy()
+        if kinds := {*filter(_may_be_nan, set(map(type, values)))} - {float, complex}:
+            check([value for value in values if type(value) in kinds])
 
 
 def _call_distinct(function: Any, items: Any, /) -> Any:

@@ -21,6 +21,8 @@ _IO_BASE = io.IOBase.__mro__[1]
 # These bound the search for the file that a writer writes to.
 _MOST_LINKS = 3
 _MOST_MEMBERS = 64
+# The objects whose finalizers have been called. Python would call those again if the objects were freed.
+_finalized: list[Any] = []
 
 
 def wind_down(close_actor: Callable[[], None]) -> None:
@@ -86,6 +88,7 @@ def _finish_files() -> None:
     for writer in _outermost_first([*files, *writers]):
         with contextlib.suppress(Exception):
             if type(writer) in self_closing:
+                _finalized.append(writer)
                 writer.__del__()
             elif type(writer).__module__ == "_io":
                 writer.flush()
