@@ -30,8 +30,14 @@ class _Placement(TypedDict, total=False):
 
 class _Call(TypedDict, total=False):
     name: str | None
+    # This lets a call outlast a passing error of its own. The gain was not measured. It is off by default, as in Ray,
+    # because most exceptions would only recur, and a retry repeats the call's side effects. Turn it on for calls that
+    # are safe to repeat. Its only journal entry is promise D95 in journal/runs/promises.md.
     retry_exceptions: bool | Sequence[type[BaseException]] | None
     _generator_backpressure_num_objects: int | None
+    # `copies=1` saves the second copy's memory, which is 7.6 GiB in the main job, and no time that could be measured.
+    # It is off by default because the loss of one node can then lose the object. Turn it on when memory is short and
+    # the result is cheap to compute again. See journal/second-copy.md.
     copies: Literal[1, 2] | None
 
 
@@ -53,12 +59,20 @@ class ActorOptions(_Placement, total=False):
     namespace: str | None
     get_if_exists: bool | None
     lifetime: Literal["non_detached"] | None
+    # This lets an actor outlast its process or its node. The gain was not measured. It is off by default because a
+    # restart resets the actor's state, even if its node was only paused. Turn it on for an actor whose constructor can
+    # rebuild its state. See journal/actor-leases.md.
     max_restarts: int | None
+    # This lets a call outlast its actor's restart. The gain was not measured. It is off by default because the call may
+    # then run twice. Turn it on for methods that are safe to repeat. See promise D22 in journal/runs/promises.md.
     max_task_retries: int | None
     max_concurrency: int | None
     concurrency_groups: Mapping[str, int] | None
     max_pending_calls: int | None
     _actor_generator_backpressure_num_objects: int | None
+    # This lets later calls pass one that waits for an input, which can prevent a deadlock. No gain in speed was
+    # measured. It is off by default for an actor that runs one call at a time, whose callers rely on their order. Turn
+    # it on if the calls do not depend on one another. See journal/actor-call-order.md.
     allow_out_of_order_execution: bool | None
     copies: Literal[1, 2] | None
 

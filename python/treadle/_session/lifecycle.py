@@ -167,6 +167,9 @@ def init(
         return Context()
 
 
+# This lets libraries that import Ray run on Treadle. No gain in speed was measured. It is off by default because it
+# hides the real Ray from the whole process. Turn it on for Modin or Daft. No journal entry is about the switch itself,
+# but journal/bugs/modin-and-daft-wrote-rows-twice.md says what else it changes in those libraries.
 def install_as_ray() -> None:
     """Makes `import ray` give Treadle, here and in every worker, so that Modin and Daft run unchanged.
 

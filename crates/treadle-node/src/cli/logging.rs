@@ -34,6 +34,9 @@ pub fn start(folder: &Path, foreground: bool) -> io::Result<Logging> {
         layers.push(if io::stderr().is_terminal() { prose } else { json(stderr) });
         writers.push(guard);
     }
+    // `TREADLE_LOG=debug` adds detail, such as each sample of a link's progress. Neither its gain nor its cost was
+    // measured. It is off by default because the extra lines push older ones out of a log of bounded size. Turn it on
+    // while you study a slow or lossy link. See journal/transfer-progress.md.
     let level = env::var("TREADLE_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(LevelFilter::INFO);
     tracing_subscriber::registry().with(layers).with(level).init();
     log_panics(folder);

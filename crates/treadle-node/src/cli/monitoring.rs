@@ -15,6 +15,10 @@ pub struct Dashboard {
     /// How long the link works. Its token is good at every node, and lets its holder look but change nothing
     #[arg(long, value_name = "N", default_value_t = 24)]
     hours: u32,
+    // This lets the link's holder find out why a job failed without the key. That is a convenience, and was not
+    // measured. It is off by default because errors and output may hold data or secrets, and the link travels in the
+    // clear. Turn it on for a trusted reader on a trusted network. See
+    // journal/bugs/dashboard-shows-a-crashed-workers-output.md.
     /// Let the link's holder also read every job's command, errors and output. The link is not encrypted
     #[arg(long)]
     details: bool,

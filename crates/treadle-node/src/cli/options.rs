@@ -51,6 +51,9 @@ pub struct NodeOptions {
     /// one that answers is enough, and the node's own is passed over
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub join: Vec<String>,
+    // Listening beyond loopback lets other machines join and connect, so there is no gain to measure. It is off for a
+    // new cluster so that one started for local work offers nothing to the network. Turn it on for a cluster of several
+    // machines, or for remote drivers. See journal/security.md.
     /// The IP address to listen on [default: 127.0.0.1, or the one that faces --join]
     #[arg(long, value_name = "IP")]
     pub listen: Option<IpAddr>,

@@ -35,6 +35,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const WORKER_CONNECT_TIMEOUT: Duration = Duration::from_secs(3600);
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECK_FOR_CREDIT_EVERY: Duration = Duration::from_millis(1);
+// Setting one of these gains only quieter output, which was not measured. They are off by default because a task whose
+// result nobody reads would then fail unseen. Turn one on for a program that drops failed results on purpose. The
+// switch is Ray's, and its only journal entry is promise D94 in journal/runs/promises.md.
 /// If either variable is 1, errors that nobody has read are not printed.
 const IGNORE_UNHANDLED_ERRORS: [&str; 2] = ["TREADLE_IGNORE_UNHANDLED_ERRORS", "RAY_IGNORE_UNHANDLED_ERRORS"];
 

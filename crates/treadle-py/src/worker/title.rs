@@ -11,6 +11,9 @@ use std::{env, fs};
 use treadle_core::protocol::task::{Kind, Template};
 
 const PREFIX: &str = "treadle::";
+// Set to 1, this makes `ps` and `top` name each worker's function. That is a convenience, and was not measured. It is
+// off by default because every user of the machine would see those names. Turn it on where all of them may know what
+// runs. See journal/bugs/other-users-see-titles-and-settings.md.
 const ALLOWS_NAMES: &str = "TREADLE_PUBLIC_TITLES";
 /// The position of `arg_start` among the fields of `/proc/self/stat` that follow the command's name. `arg_end` is next.
 const ARG_START_FIELD: usize = 45;
