@@ -5,6 +5,8 @@
 `frequencies`, `distinct`, `foldby` and `groupby` gave one group for each NaN, and `join` matched none. Dask's synchronous
 scheduler gives one group for `numpy.nan`.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Python matches NaN by its identity, which a copy does not keep.

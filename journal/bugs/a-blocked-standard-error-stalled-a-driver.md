@@ -4,6 +4,8 @@
 
 A driver whose standard error was a full pipe stopped answering at its first warning.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 It wrote warnings while it held the link's lock.

@@ -5,6 +5,8 @@
 A driver in a `multiprocessing.Process` got its answer and exited with 0, and the history said that it had crashed. So it
 did for a script that called `os._exit(0)` itself.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A forked child ends with `os._exit`, which runs no exit handler, so the driver never shut down.

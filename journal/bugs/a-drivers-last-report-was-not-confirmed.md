@@ -5,6 +5,8 @@
 A driver that exited with status 3 while its node was paused was listed as succeeded. Drivers that finished while their
 node was cut off stayed lost, and their actors ran on.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The last report and the goodbye were written to a closing link, and nobody confirmed them. The report claimed success

@@ -4,6 +4,8 @@
 
 `Executor.submit` hung when a `__del__` submitted a call in the middle of it.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 It pickled and submitted under a lock.

@@ -5,6 +5,8 @@
 A Dask frame had a column of frozen sets with `None` among their members. After a shuffle on that column,
 `drop_duplicates` left 5 values where Dask's own scheduler leaves 3.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 pandas hashes such a value by its text, which lists the members in the set's own order. That order differs between nodes

@@ -5,6 +5,8 @@
 A remote driver put 100 MB at 8 Mbit/s. For those 100 s it could start no task, renew no actor's lease, and answer no
 borrower, so a worker could not hear from it that an object was lost.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The value took the main lane. Only health reports overtook it.

@@ -5,6 +5,8 @@
 While a remote driver read 50 MB over a link of 8 Mbit/s, another of its threads heard of an owner's death only after 52
 s. On a link that lost 45% of its packets, that took up to 88 s.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The driver has one connection, on which frames kept their order. The value was one frame, and the answer to the read

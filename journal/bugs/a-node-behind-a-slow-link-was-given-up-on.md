@@ -5,6 +5,8 @@
 One node of three had a link of 1 Mbit/s that lost nothing, and was given tasks with results of 1 MB. In about one run of
 three it was given up on, and a task with no retry failed with `NodeDiedError`.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Only a probe's reply or an acknowledgement counted as a round trip. Both waited for over 15 s behind data, on a connection

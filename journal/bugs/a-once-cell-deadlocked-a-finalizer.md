@@ -5,6 +5,8 @@
 A driver hung for ever if a `__del__` called Treadle during its first pickle, or a signal handler did during its first
 read of a frame.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The extension imported modules while it held a once-cell, and the nested call waited for the same cell.

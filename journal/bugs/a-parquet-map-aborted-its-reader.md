@@ -4,6 +4,8 @@
 
 With pyarrow 25 or earlier, `get` of a table that was read from Parquet and had a map column aborted the process.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Such a table is pickled. To make its bytes repeatable, every count of nulls was set to unknown, and those releases abort

@@ -5,6 +5,8 @@
 With the latest of three nodes paused, `init()` silently started a private node. Once callers had filled that node's
 queue, every command that asks all nodes hung.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The address "auto" meant only the latest node, and `init` took any failure for the absence of a cluster. The `connect`

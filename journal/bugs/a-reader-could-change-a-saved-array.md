@@ -4,6 +4,8 @@
 
 `np.add.at` on an array from `get` destroyed a small `put` for good, and crashed the process for a large result.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 NumPy does not check the read-only flag there. The array lay in the owner's only copy of the value, or in a mapping that

@@ -5,6 +5,8 @@
 A read ended 8.3 s after a link of 4 Mbit/s had recovered, where 5 s are allowed. With eight readers behind such a link,
 reads ended up to 11.7 s after it.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The machine's congestion control was BBR. When several senders overflow a queue, BBR takes the path for a policed one,

@@ -5,6 +5,8 @@
 A remote driver read 8 MB at 1 Mbit/s, with no fault. Half of such reads had not ended after 115 s, though one takes 64 s,
 and waiters for other tasks got errors that were not final.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 There were three causes.

@@ -5,6 +5,8 @@
 Another user made the parent of `--dir` first, moved the node's folder aside, and put their own in its place. The node
 spilled objects into it. A key file that every user could read was accepted too.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 `private_folder` checked only the last part of the path, and `ClusterKey::load` checked nothing.

@@ -5,6 +5,8 @@
 A driver on another machine ran from `/tmp/nightly`. Another user of the node's machine made a folder of that name, and
 the job's tasks imported its `csv.py`. `treadle submit` likewise ran a stranger's script from the client's folder.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A worker took the driver's module path and current folder as names, without asking what they led to on its own machine.

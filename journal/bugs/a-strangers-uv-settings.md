@@ -5,6 +5,8 @@
 Another user left `/tmp/uv.toml`, which named their own index. A job with a `working_dir` and `pip` got that user's
 package.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 uv looks for settings and workspaces in every folder above the current one, and the copy of a `working_dir` is under

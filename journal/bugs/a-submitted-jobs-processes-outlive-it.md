@@ -5,6 +5,8 @@
 After its runner was killed, a job was listed as failed while work under `timeout` went on. After `treadle stop`,
 hundreds of a busy job's processes were left.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Only the runner could find all the descendants. When it was killed, or was too starved to finish in time, the node

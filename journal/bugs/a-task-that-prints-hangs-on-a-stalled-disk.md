@@ -4,6 +4,8 @@
 
 A task that stored nothing was stuck in `print` for as long as the disk under `--dir` stalled.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 One thread both emptied the workers' pipe and wrote `output.log`.

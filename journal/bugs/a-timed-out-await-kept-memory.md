@@ -4,6 +4,8 @@
 
 Each `await` that timed out, and each cancelled future, stayed in memory until its ref was ready.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Nothing withdrew the callback, or the owner's watcher.

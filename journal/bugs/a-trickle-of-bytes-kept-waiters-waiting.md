@@ -5,6 +5,8 @@
 A driver behind a TCP forwarder lost 30% of its packets for 39 s. Its puts, and its reads of saved objects, had neither a
 value nor an error for 33 to 39 s.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Part of a frame, or the answer to any earlier watch request, counted as the answer to the latest one. Health reports

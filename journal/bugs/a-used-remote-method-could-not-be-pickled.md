@@ -4,6 +4,8 @@
 
 Passing `actor.method.remote` or `function.remote` to a task raised `TypeError` after the driver had called it.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The first call replaces the method with the extension's template, which cannot be pickled.

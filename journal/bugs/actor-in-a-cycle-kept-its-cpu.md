@@ -4,6 +4,8 @@
 
 The next actor waited for ever, because a driver that is blocked in `get` never runs Python's collector.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Nodes asked for a collection only when their stores were nearly full.

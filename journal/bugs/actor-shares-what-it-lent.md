@@ -5,6 +5,8 @@
 An actor had a node's only licence, and its driver was paused until another job's actor had borrowed it. Once the driver was
 back, both actors answered calls. A task that has borrowed, and is blocked in `get`, shares in the same way.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 [An actor lends its resources during a silence](lost-machine-blocked-healthy-actors.md), and afterwards waits only for borrowers that

@@ -6,6 +6,8 @@ A rolling restart that waited as the documents said lost up to 60 of 60 objects.
 silent or degraded node, when a disk was slow, after a pause of 5 s, and beside a full machine. `status --brief` and
 `nodes()` listed a node at a new address as alive about 15 s before `status` did.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A holder said that its repairs were done when it had nothing left that it could copy just then. A load of over 15 s, a

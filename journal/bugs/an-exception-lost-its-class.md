@@ -5,6 +5,8 @@
 `except TheClass` did not catch a task's exception if the class had a property called `args`, or derived only from
 `BaseException`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The combined error was filled in by assignment, which a property or a frozen dataclass refuses. Only an `Exception` was

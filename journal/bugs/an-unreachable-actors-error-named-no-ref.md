@@ -4,6 +4,8 @@
 
 The message of `ActorUnreachableError` named the actor, but not the ref that was waiting for it.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 It had a message of its own, unlike the other lost errors.

@@ -6,6 +6,8 @@ A node was started from a virtual environment in a folder of mode 777, as CI che
 `python`, or another program of that environment, got the next one on the `PATH`, with no word to its driver. Entries of `PATH` and `PYTHONPATH` in a job's
 `env_vars` were left out with no word either.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The node left the environment's folder out of `PATH`, although it ran its own workers from there.

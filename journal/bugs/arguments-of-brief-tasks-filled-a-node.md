@@ -5,6 +5,8 @@
 A function that had always been brief was given 90 kB arguments, and got stuck. Its node then held 36 MiB of queued
 arguments for each slot, which is enough to get a small node killed.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 An owner sends a node enough tasks to cover a round trip, which is 400 brief tasks for each slot, whatever their size.

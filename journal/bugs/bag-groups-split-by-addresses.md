@@ -4,6 +4,8 @@
 
 A `groupby` whose keys were frozen sets of tuples with `None` gave more groups than there were keys.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Dask finds a key's partition from its pickle, which lists a set's members in the order of their hashes. In Python 3.11

@@ -5,6 +5,8 @@
 A brief generator gave one of its three items and succeeded, when its worker crashed just after it had ended. Calls to
 an actor hung for ever if it crashed or called `exit_actor` just as its constructor ended.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A node held a brief task's last report in a batch. The crash then discarded the items that waited for the worker's

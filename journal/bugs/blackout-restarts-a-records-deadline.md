@@ -4,6 +4,8 @@
 
 In storms 5020073039 and 5020086116, a driver was told of a loss 34 and 35 s after the fault.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A silence that spans a time in which the driver heard nothing from its node is dated from before that time. It could

@@ -5,6 +5,8 @@
 In seeds 20002058 and 5020015018 at d5756aa3, a worker had an error that was not final for a piece that its own node
 held.
 
+Found by the simulator.
+
 ## The cause
 
 A borrower whose read has missed asks the owner. If the borrower's deadline passed before the owner had answered, the

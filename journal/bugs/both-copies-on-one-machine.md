@@ -6,6 +6,8 @@ One power cut lost results that `wait` had reported as saved, while ONE COPY sho
 node set, row of the grid or sample of a row lay on one machine, and whenever the other machine was full. Under such a
 load a restarted node never caught up, because each new result needed a repair.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A row only preferred another machine among its own nodes, and a push fell back to its own machine at the first refusal or

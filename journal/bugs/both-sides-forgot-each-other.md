@@ -5,6 +5,8 @@
 Five nodes were parted into three and two, and two more were started on the smaller side. When the partition healed
 after two hours, the sides stayed two clusters for good.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The larger side stops dialling a node that has been silent for two hours, and counts on the smaller side to come back.

@@ -4,6 +4,8 @@
 
 A task with `max_retries=1` crashed its worker four times, among thousands of very brief tasks of the same function.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Brief tasks are reported in batches, so nobody is blamed for a crash amid a batch, and each suspect runs again alone.

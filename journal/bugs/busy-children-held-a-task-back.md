@@ -5,6 +5,8 @@
 Forty tasks waited for a flag, and one of them polled it through short children. The task that was to set the flag had a
 timeout, and never started.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The [limit on waiting tasks](waiting-tasks-fill-the-node.md) rose only when no waiting task had ended for a while. The

@@ -4,6 +4,8 @@
 
 A task called `kill(no_restart=False)` and then a method, and the call ran on the killed instance or failed.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The caller marked as ended only the instance that it knew of, which was none before its first call. The owner went on

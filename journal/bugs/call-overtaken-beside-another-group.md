@@ -5,6 +5,8 @@
 `set(old)` met a transient loss and ran again after `set(new)`, if any call in another group had started out of turn, as
 a health check does.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A report could say only that every later call had been dropped. If one had started, or if the worker had ever reordered

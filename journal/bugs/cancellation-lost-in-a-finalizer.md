@@ -4,6 +4,8 @@
 
 A task was cancelled while it ran a `__del__` method. It printed "Exception ignored", and went on for ever.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A task is interrupted only once, and Python discards an exception that is raised in a finalizer.

@@ -5,6 +5,8 @@
 A brief task that was cancelled by force ran on for ten minutes. Children that a task submitted just after its recursive
 cancellation ran to their end.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A node queued a cancelled task again when its worker handed it back or was killed. A worker cancelled only the children

@@ -5,6 +5,8 @@
 An actor created another, and the driver had a handle to that child. When the parent's last handle was dropped, the child's
 saved puts were lost for good, although nothing had crashed.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A node killed the process of every actor whose owner had died, also if that owner had only exited.

@@ -5,6 +5,8 @@
 A shell loop under `timeout(1)` went on writing after its task had been stopped and its job had ended. Killing a zygote left
 all of its workers' children running, and a node that was process 1 reaped no orphans.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Only a worker's process group was killed with it, and only by the zygote.

@@ -4,6 +4,8 @@
 
 A loop that ran a new closure of 1 MiB at each step kept every one of them, in the driver and in the node.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A task that is kept for a rerun keeps its function, but only its arguments counted against the limit on lineage. The

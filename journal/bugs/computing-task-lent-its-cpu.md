@@ -5,6 +5,8 @@
 Three tasks that each made a future, or started a waiting thread, and then computed all ran at once on a node with one
 CPU.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The fix for [waits that kept their slot](wait-keeps-its-slot.md) counted a wait on any thread as the function's own.

@@ -5,6 +5,8 @@
 A call returned eight values. A bit of the first was flipped on one node, and a bit of the second on the other. Each still had
 an intact copy, but they were lost for good, with the values beside them.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A failed checksum removed the whole part that held the piece. The simulator's oracle had been changed to count damage in the

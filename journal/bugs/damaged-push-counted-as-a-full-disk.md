@@ -4,6 +4,8 @@
 
 In storm seed 5012002620 a put failed for good with the error for a full store.
 
+Found by the simulator.
+
 ## The cause
 
 The only other machine had received the replica damaged, and had then fallen silent. Any refusal counted as a full machine.

@@ -4,6 +4,8 @@
 
 A task printed a password and aborted. `/overview` listed the failure with that line, for a link without `--details`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The reason for a worker's end quotes its last output, and `count_if_failed` copied the whole reason into an incident.

@@ -4,6 +4,8 @@
 
 Calls that asked for a resource through `ray_remote_args` ran on a node without it, with no error.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 `get` dropped its keyword arguments, and never looked at annotations.

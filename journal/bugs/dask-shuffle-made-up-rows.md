@@ -5,6 +5,8 @@
 A frame made from a bag had 607 rows after a shuffle, where it had had 600. Counts of a categorical column had rows for
 categories that did not exist.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 `pieces.gather` returned Dask's meta for a partition with no rows. The meta is a guess, which may have rows and

@@ -5,6 +5,8 @@
 Two keys gave 16 groups in a bag's `groupby`, `frequencies`, `distinct` and `foldby`. A frame's `drop_duplicates` kept
 duplicates, and its `merge` gave 104 rows of 800.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A function of the script, or an instance with no `__eq__`, is not equal to its copy, and each partition has its own

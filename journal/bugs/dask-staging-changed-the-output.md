@@ -7,6 +7,8 @@ their old rows. On S3, a folder with brackets in its name raised `FileNotFoundEr
 prefix was put under that prefix. By reading, nodes that run as another user than the driver could not write in its
 hidden folder.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A move is not a write: it replaces the name, and fsspec's `mv` expands patterns and moves into folders. The driver made

@@ -5,6 +5,8 @@
 With the default lock, 370 of 600 cells were not saved. With a memmap, dates, objects, a column or a masked array as its
 target, `store` returned and had changed nothing.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The lock excluded only the threads of one process, and each task wrote to its own copy of the target.

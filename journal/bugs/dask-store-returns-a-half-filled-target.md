@@ -5,6 +5,8 @@
 With `compute=False, return_stored=True, load_stored=False`, each chunk of the result is the whole target. Those chunks
 had zeros where Dask's own schedulers give the stored values.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Each chunk was a copy of the target, made as soon as that one chunk had been stored.

@@ -5,6 +5,8 @@
 After a pause of 7 s, `to_parquet` had returned and read back exactly, and then could not be read. `to_csv` went from
 300,000 rows to 83,884. With `single_file=True`, rows were written twice.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Each attempt opened the output's real name. The attempt that had been superseded woke, truncated the file or appended to

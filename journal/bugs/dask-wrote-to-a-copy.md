@@ -5,6 +5,8 @@
 `store` into a delayed memmap left the file unchanged. Output to `memory://` stayed in one worker. A single zip file
 showed only its last partition.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The target was a copy that a task had returned, each process has its own `memory://`, and each append began a new archive.

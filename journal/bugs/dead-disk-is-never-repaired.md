@@ -5,6 +5,8 @@
 Every read of one disk gave `EIO`. 50 s later ONE COPY showed nothing and no copy had been made, and a restart of the other
 holder lost all 20 results.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 An I/O error is rightly no proof of damage, so it deleted nothing. But only a deletion told the other holder to repair.

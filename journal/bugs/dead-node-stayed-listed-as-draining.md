@@ -5,6 +5,8 @@
 In a storm of the simulator, a node began to drain under packet loss and was then killed. An hour later it was still listed as
 draining, and so never expired. Subscriptions to its workers leaked.
 
+Found by the simulator.
+
 ## The cause
 
 A node published another's silence only at the moment when it gave up. The announcement of the drain arrived after that, and

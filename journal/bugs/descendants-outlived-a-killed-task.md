@@ -5,6 +5,8 @@
 After `cancel(force=True, recursive=True)` a grandchild ran to its end, and a child that was stuck in native code kept
 its CPU for ever.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The worker that knew the children was killed before it could cancel them. A task whose owner had died was only

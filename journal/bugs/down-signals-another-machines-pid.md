@@ -5,6 +5,8 @@
 This was found by reading. With `TREADLE_HOME` on a shared file system, `treadle down` took other machines' entries for
 its own.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Entries were told apart by their PID namespace, whose number is the same on every machine's first namespace.

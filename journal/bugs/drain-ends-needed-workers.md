@@ -6,6 +6,8 @@
 that a finished task had returned, and small puts for which no other node had room. Beside an actor that kept returning
 large values, or a driver that kept putting them, the drain never ended.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The timeout stopped nothing. It only let the node leave, which ended every worker with whatever that worker owned. Until

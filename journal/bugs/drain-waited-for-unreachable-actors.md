@@ -5,6 +5,8 @@
 A task created actors that had each other's handles, or put a value with a handle inside. A drain ended the task at its timeout, and
 then failed. The node stayed, and the actors kept their resources, until the job ended.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A halted worker waited for every actor of its own whose handle was in another process or inside a value. A halted task drops no

@@ -7,6 +7,8 @@ another machine, with a timeout of 5 s, had not ended after a minute. It was wai
 actor of the silent job had passed the ref of a saved `put` to another, and that was enough. `treadle drain` failed after 35 s,
 and blamed tasks and actors that the worker had created, though it had none. Nothing was lost.
 
+Found by the independent tester who ran the black-box check.
+
 ## The cause
 
 A worker that exits hands its records to its driver, and waits for the driver's answer unless the driver has them all already.

@@ -5,6 +5,8 @@
 Two tasks on one node each created an actor elsewhere, and each actor kept the other's handle. A drain ended both tasks, and
 then failed. Its node stayed up, and nothing was lost.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Each worker stays for an actor whose handle another owner's actor has borrowed. It can rule out

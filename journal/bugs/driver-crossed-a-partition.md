@@ -5,6 +5,8 @@
 In storm seed 5000000049 a `get` that had waited 42 s for slow tasks was told that an object on the driver's own node was
 lost.
 
+Found by the simulator.
+
 ## The cause
 
 The driver's lossy link was silent for 2 s, so the driver moved to the only other node. That node had long given up on the

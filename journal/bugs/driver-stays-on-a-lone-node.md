@@ -5,6 +5,8 @@
 In the simulator, two machines had two nodes each. One node was cut off from the other three, and its remote driver, which could
 reach them, stayed with it. A task that needed the driver got a lost error after 15 s.
 
+Found by the simulator.
+
 ## The cause
 
 The node counted every node of its own machine as being on its side, even one that was silent, and so did not find itself in a minority.

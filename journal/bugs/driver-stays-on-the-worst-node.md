@@ -5,6 +5,8 @@
 About 1 storm in 1,000 gave an error that was not final, although the owner could have been reached. Seeds 5020001021,
 5020007167 and 5020009238 at d5756aa3 are examples.
 
+Found by the simulator.
+
 ## The cause
 
 When several nodes were in trouble, each told its drivers to move. A driver could find out whether a node was any better

@@ -4,6 +4,8 @@
 
 Files that an actor or a `max_calls` task had left open were empty, and work in a `ThreadPoolExecutor` was never done.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A forked worker leaves by `os._exit`, and ran only the `atexit` functions before that.

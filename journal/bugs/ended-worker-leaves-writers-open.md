@@ -6,6 +6,8 @@ After an orderly exit, a `ParquetWriter` that a module kept had no footer, a zip
 and a file of C's `stdio` was empty. An async actor that had started an asyncio task finished nothing that it held, and
 that task's `finally` block never ran.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The worker finished only Python's own kinds of file, in any order. An asyncio task kept its actor's instance alive.

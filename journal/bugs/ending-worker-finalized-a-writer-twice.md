@@ -4,6 +4,8 @@
 
 A writer let go of an inner writer as it was closed. The inner one then wrote its ending twice.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The worker called each open writer's `__del__` itself, and Python called it again when the object was freed.

@@ -6,6 +6,8 @@ A job got old code in three cases: after a commit to a `git+file:` requirement w
 another value for a `${VARIABLE}` in a nested requirements file; and after an edit that was made during an earlier
 build.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The environment's digest left out a repository's branches and a nested file's variables. It was also taken only before

@@ -5,6 +5,8 @@
 Two jobs that shipped different wheels under `--find-links wheels` both imported the first one's. An edited local
 project, or an edited pin two requirements files deep, was not installed again. A job with `-e .` worked only once.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 An environment's digest covered only the words that looked like paths, and those only by size and time. An editable

@@ -5,6 +5,8 @@
 With no fault, a ref inside a task's exception, a ref that a task had pickled itself, and the code that a task had shipped
 were lost a minute later, when the idle worker was retired.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Such a ref was leaked in Python, so it lasted as long as its process. The owner did not know that it was any different from

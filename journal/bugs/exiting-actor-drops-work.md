@@ -5,6 +5,8 @@
 Calls and tasks that an actor had submitted before `exit_actor`, or before its last handle was dropped, never ran or were stopped. A call that had
 returned before `__ray_terminate__` failed if its result took more than 4 s to be stored.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 An actor's worker exited as soon as it was idle, and its node killed it after 5 s. Its clean-up ran after its handover. A caller waited

@@ -5,6 +5,8 @@
 A driver that called `os._exit` printed that it had been out of touch for so long that the cluster had ended its job. It had
 never been out of touch.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Such an exit sends its last report on a connection of its own, and waits for a receipt. The node that takes the report ends

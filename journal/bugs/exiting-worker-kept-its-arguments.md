@@ -5,6 +5,8 @@
 `test_a_tasks_working_dir_is_freed_once_nothing_has_its_environment` failed now and then. The archives were freed, but
 only after 30 s. So was any ref that a task with `max_calls=1` had kept.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The task's owner pins the arguments until the worker has answered `FlushBorrows`. A worker could exit before that

@@ -5,6 +5,8 @@
 A threaded actor could start no more threads. A call raised "can't start new thread", and later changed the actor's state
 all the same. The actor also ran one call fewer at once from then on.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The call was queued, and its thread was counted, before the thread was started.

@@ -5,6 +5,8 @@
 A remote driver succeeded and exited during a partition of over 12 s, and its job stayed lost after the heal. So did a
 job whose node confirmed its end and then died before it could copy the record.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A node confirmed the [last report](a-drivers-last-report-was-not-confirmed.md) while it had the only copy, and nothing

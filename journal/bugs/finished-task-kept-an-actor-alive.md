@@ -5,6 +5,8 @@
 The driver put a value with an actor's handle inside. A task passed the put to a child, and returned the child's result. The
 actor then lived for as long as that result, although the program had no handle to it.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The child's owner keeps the put for a rerun. It keeps nothing with a handle inside, but only an object's owner can see that.

@@ -5,6 +5,8 @@
 After a loop of tasks that each captured about 1 MiB, a node whose store was 100 MiB held 300 to 400 MiB. Each job could add
 as much again, and none of it could be spilled.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A node kept a function for as long as its owner did, and an owner keeps the functions of finished tasks for reruns.

@@ -5,6 +5,8 @@
 A threaded actor whose first calls brought an array and a dict of arrays was left with a broken NumPy. A driver that
 ended while a daemon thread was in `get` sometimes aborted.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Two threads entered NumPy by different modules, and Python broke their deadlock by handing one a half-made module. At

@@ -5,6 +5,8 @@
 Another user held 2,200 silent connections, each from its own loopback address. Workers that started meanwhile lost
 their links, and their actors failed.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 At its limit a node drops a handshake of the source that has the most. All callers on the Unix socket counted as one

@@ -5,6 +5,8 @@
 A task put a value and gave its ref to an actor. A later, unrelated task in the same worker was cancelled with
 `force=True`, and the actor got `OwnerDiedError`.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The node killed the worker at once.

@@ -5,6 +5,8 @@
 A `multiprocessing` child set a global, started its own job and called a remote function. The task saw the parent's
 value.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The child inherited the parent's pickle of the function, because only `shutdown` reset the caches of a session.

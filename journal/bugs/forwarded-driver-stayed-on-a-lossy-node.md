@@ -5,6 +5,8 @@
 In seed 3000000209 a driver behind a forwarder stayed on a lossy node after another node had recovered, and got an error
 that is not final.
 
+Found by the simulator.
+
 ## The cause
 
 A driver leaves out every machine on which it has met an isolated node. A forwarder had shown it such a node on each

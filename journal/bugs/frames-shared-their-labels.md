@@ -5,6 +5,8 @@
 One task sorted `np.asarray(frame.columns)` and named a frame's categories. A later task on that worker then read
 another object with the wrong labels.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Each process cached parsed schemas, so all frames of one schema shared their labels and their categorical dtypes. The

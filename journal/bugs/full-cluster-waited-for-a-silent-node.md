@@ -4,6 +4,8 @@
 
 With every store and disk full, and one machine long silent, most tasks got neither a value nor `OutOfDiskError`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A push waited for any node that had not been given up on. A node that had joined later did not watch the silent node,

@@ -6,6 +6,8 @@ In a run of the black-box check all five disks were full for 14 s. Afterwards a 
 that had their only copies on it were lost for good. Each task had a large argument. In a directed case the disks were full
 for a moment, and had room again before the result's node was killed.
 
+Found by the independent tester who ran the black-box check.
+
 ## The cause
 
 When a copy finds no room on any disk, the objects that are kept only for reruns are freed, and their tasks are forgotten.

@@ -5,6 +5,8 @@
 Every future stayed pending after a `__del__` had waited for one on the dispatching thread, or after a thread had once
 failed to start. One future stayed pending if unpickling its value raised a `BaseException`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 One thread fed all callbacks, and the collector can run a finalizer on any thread. That thread also took any exception

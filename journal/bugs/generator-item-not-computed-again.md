@@ -4,6 +4,8 @@
 
 A deterministic generator's item was lost for good when its two holders were killed.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A generator was never kept as lineage, and its items had no digests.

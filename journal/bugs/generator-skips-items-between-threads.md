@@ -4,6 +4,8 @@
 
 Four threads read one generator of 5,000 items, and were given 4,998, with no error. A signal handler could do the same.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 `ObjectRefGenerator` fetched its next ref and stored it in two steps, so one reader could overwrite the ref of another.

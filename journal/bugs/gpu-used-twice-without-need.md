@@ -5,6 +5,8 @@
 A losing attempt thawed and ran on, while new tasks were given its GPU or its custom resource. A new actor was put on a
 GPU that a silent owner's actor had lent, although the node's other GPU was free.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A frozen worker lost its slot, and got only CPUs back. The choice of a GPU could not tell a lent one from a free one.

@@ -5,6 +5,8 @@
 A bag's `groupby` split 10 groups into 28. A lost result that was a set of strings could not be computed again, since
 the rerun's bytes differed.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Each zygote drew a random `PYTHONHASHSEED`.

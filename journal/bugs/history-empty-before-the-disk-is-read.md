@@ -4,6 +4,8 @@
 
 While the disk under `--history-dir` stalled, `treadle jobs --all` said that no job had run, and later listed one.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The node waited a second for the disk, and then answered from memory as if that were everything.

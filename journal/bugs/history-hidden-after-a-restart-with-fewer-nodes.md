@@ -5,6 +5,8 @@
 Eight nodes that shared a history folder were stopped, and one was started. It listed only some of the jobs, with no
 warning.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A node opened only the newest unlocked file, which could be that of a node that had only its own jobs.

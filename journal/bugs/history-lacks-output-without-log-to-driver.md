@@ -4,6 +4,8 @@
 
 `treadle logs --job` had none of the tasks' output.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The driver collects the output for the history, and workers sent it none.

@@ -5,6 +5,8 @@
 A drain just after a join left 352 of 1,000 jobs, a drain beside a paused node erased a finished job, and a rolling
 restart with empty disks left 128 of 1,900. Every command reported success.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The core knew nothing of job records. A node that left gave them one second and ignored failure, and a new node was

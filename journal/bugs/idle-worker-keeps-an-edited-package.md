@@ -5,6 +5,8 @@
 A task required a wheel whose metadata named a local project. After an edit to the project, the same job's next task
 with those requirements ran the old code.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The digest of a task's requirements covered only what they name, so it did not change, and the idle worker was used

@@ -5,6 +5,8 @@
 A task left behind a pending child and a thread that leaked. The node killed an unrelated actor of a few MiB, and would
 have killed every later task of any job, while the idle worker went on growing.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A worker that others need stays after it has been retired. Its memory counted against the node's limit, but only a worker

@@ -4,6 +4,8 @@
 
 Trials with different `env_vars` each left a worker behind, until a tiny task was killed for lack of memory.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 An idle worker stayed for as long as any process borrowed from it, although the driver could have inherited its records.

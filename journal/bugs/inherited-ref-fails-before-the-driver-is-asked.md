@@ -5,6 +5,8 @@
 In seeds 20068010 and 5020067254, a worker had an error that was not final within a second of asking for an object whose
 creator's node had died long before.
 
+Found by the simulator.
+
 ## The cause
 
 The reader's node had an old message for the creator, and so reported it as suspect, but silent for over 20 s. Waiters

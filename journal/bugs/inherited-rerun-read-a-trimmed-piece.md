@@ -5,6 +5,8 @@
 In storm seed 5020067136, a worker freed one of a task's two results and then exited. The driver had to run a task that had
 read the freed one. That rerun missed its input 191 times, and its result was neither computed again nor lost for good.
 
+Found by the simulator.
+
 ## The cause
 
 An heir is not told which pieces of a record its creator frees. Until its takeover ends, the driver took them all to exist.

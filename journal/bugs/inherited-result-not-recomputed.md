@@ -5,6 +5,8 @@
 A task returned the ref of a deterministic child, and its worker retired. When the child's result lost both copies, it was lost for good.
 After a first fix, that was still so for a generator's items, and for results with refs inside.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The driver inherited records, but not the tasks that had made them.

@@ -5,6 +5,8 @@
 A driver that connected in the last second of a drain waited 15 s in `init`, which then returned as if all were well. The
 driver knew of no other node, so its job could run nothing, and never appeared in the history.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A node went on welcoming drivers while it said its goodbyes. `init` took the lack of a membership for an answer.

@@ -5,6 +5,8 @@
 A deterministic task with `copies=1` was given a large argument that had a living actor's handle inside. When the result's
 node was killed, `get` raised a final `ObjectLostError`.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A finished task keeps no actor alive, because a program counts on an actor's end to free resources. An object keeps the refs

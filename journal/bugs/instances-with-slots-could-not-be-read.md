@@ -5,6 +5,8 @@
 A script defined a class with `__slots__`, and a task returned an instance. The result was saved, and `get` raised
 `AttributeError`.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Cloudpickle makes the worker's copy of the class without slots. So the instance was pickled with a dict, which the

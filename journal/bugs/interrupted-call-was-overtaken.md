@@ -4,6 +4,8 @@
 
 `set(old)` met a transient loss and was run again after `set(new)`, so the actor was left with the old value.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The worker went on to the later calls, and the owner let them pass any call whose code had run.

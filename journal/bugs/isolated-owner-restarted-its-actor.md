@@ -5,6 +5,8 @@
 An actor's count fell from 126 to 1 when its creator's node was cut off for 25 s, though every other node heard the
 actor's node all along.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The owner took any node that it had given up on to be at fault.

@@ -7,6 +7,8 @@ driver read the value throughout, from the two copies on its own side. Within 5 
 `get` gave a final `OwnerDiedError`. A ref that the worker had only lent to the driver gave `ObjectFreedError`. A pause of
 the same length lost nothing.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 An owner releases the borrows of any process that it has not heard for an hour (`Borrowers::expire`), even if the owner

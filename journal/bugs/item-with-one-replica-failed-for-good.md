@@ -4,6 +4,8 @@
 
 It was found by reading. An item that arrived with one replica, from a node that was suspect, had `NodeDied` as its outcome.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 An owner refuses such a result so that its task is tried again. An item is not tried again, so the refusal became its outcome.

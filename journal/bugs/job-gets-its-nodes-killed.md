@@ -6,6 +6,8 @@ With three nodes in control groups of 512 MiB, a map over values of 50 MiB had t
 went with them. A task with 700 MiB of inputs killed each node that it was tried on. A result or a remote put of 700 MiB
 killed the nodes that received it.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A node took in every push, put and fetched piece before it asked whether there was room. Its store kept its share however

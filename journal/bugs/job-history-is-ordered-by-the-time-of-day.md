@@ -6,6 +6,8 @@ With 2,000 jobs in the history, the clock was set back by two hours. The next jo
 In a second case a job succeeded, the clock was set back by a minute, and a job of the same name failed. `treadle jobs
 NAME` then said "succeeded". A driver with a slow clock had the same effect.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A full table dropped the record with the least `last_seen_ms`, which is the time of day on the node that wrote it. Jobs

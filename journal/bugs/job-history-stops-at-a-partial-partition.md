@@ -5,6 +5,8 @@
 One node had run a job. A new node could reach it only through a third, and was still listed as catching up 90 s later.
 A drain of either node would have waited in the same way.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Restarts and drains wait until the job history's replicas have every record. Records went only over a link that the

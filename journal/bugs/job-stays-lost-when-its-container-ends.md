@@ -5,6 +5,8 @@
 A remote driver succeeded during a partition. It was the first process of its container, so the kernel killed the
 [`treadle last-report`](finished-job-was-listed-as-lost.md) that it left behind. After the heal the job stayed lost.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Only the driver's machine ever knew the outcome, and nothing of Treadle's runs there any more.

@@ -4,6 +4,8 @@
 
 `Parallel` returned normally, and the shared `numpy.memmap` that its calls had written to was unchanged.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Each call got a writable copy.

@@ -4,6 +4,8 @@
 
 Calls wrote to `numpy.asarray(memmap)`. `Parallel` returned normally, and the file was unchanged.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Only arrays of the class `memmap` were sent read-only. joblib's own backends also look at an array's base.

@@ -4,6 +4,8 @@
 
 Two tasks on a node with two CPUs each ran a `Parallel`, and neither finished.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 joblib polls its futures, which did not count as waiting, so the outer tasks kept the CPUs that their calls needed.

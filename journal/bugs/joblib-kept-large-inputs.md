@@ -4,6 +4,8 @@
 
 At the end of a stream of 200 arrays, the driver still held all of them.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The table of shared arrays held each array until the whole `Parallel` call had ended.

@@ -5,6 +5,8 @@
 The test of writes to a memmap failed about one time in seven, with the error of its previous call. Had the leftover
 batch succeeded, its results would have come first in the next call's list.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A `Parallel` prepares several batches at a time, and keeps those that it has not sent when a call fails. Its next call

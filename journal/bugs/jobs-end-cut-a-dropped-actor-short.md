@@ -4,6 +4,8 @@
 
 A driver dropped an actor that had a file open, and then exited or called `shutdown`. The file was empty.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A job's end kills all its workers, even one that is winding down.

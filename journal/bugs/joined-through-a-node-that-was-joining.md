@@ -5,6 +5,8 @@
 Two nodes were started together, and the first address in one's `--join` was the other's. That node was listed as alive at
 once, while the only copies of some objects were on a silent machine. A rolling restart would have gone on.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A node decides whether it must catch up from the membership that it is welcomed with. A node that is itself still joining

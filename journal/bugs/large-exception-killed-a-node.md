@@ -5,6 +5,8 @@
 A task on a large node raised an exception with an attribute of 512 MiB. The kernel killed the driver's small node, which
 only passed it on.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 An exception travels in one message, which no node can refuse or spill.

@@ -5,6 +5,8 @@
 A driver had kept 64 MiB of long arguments, and the disks were then filled. A task with a large closure and a small result
 failed with `OutOfDiskError`, although it needs no room in a job that has less lineage.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Such a function, or an argument of up to 100 KiB, is put to keep the lineage small. The put failed, and its task with it.

@@ -5,6 +5,8 @@
 After a machine of 46 nodes was lost, a machine of 16 repaired its replicas onto itself, although a third machine was healthy.
 Its own restart, 45 s later, lost them.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A node that sees much silence watches a sample of 24 nodes on other machines. The dead machine filled the sample, so the node

@@ -4,6 +4,8 @@
 
 In storm 5020034270, an object kept only one readable replica for over 30 s, although a node had room for another.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A node gave up on a push, and sent the replica elsewhere. The first receiver stored it after all, and counted on the

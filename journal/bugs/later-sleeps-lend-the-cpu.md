@@ -4,6 +4,8 @@
 
 Three tasks that each made a future and then slept five times ran at once on a node with one CPU.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A loop of sleeps is how a task polls, and [a task that polls must lend its CPU](computing-task-lent-its-cpu.md), or its child may

@@ -5,6 +5,8 @@
 Storm seeds 3005022944, 3005027904 and 3005014869 at a92818d still kept a task, a replica or a record an hour after the last
 ref was dropped.
 
+Found by the simulator.
+
 ## The cause
 
 A task that was tied to an expired node stayed queued although nobody wanted it. A replica that arrived just after its job

@@ -6,6 +6,8 @@ A deterministic task's result was lost for good if the task had had an argument 
 dropped. A rerun whose borrowed input had been freed was given that input from a node's cache, and met `ObjectFreedError` for a ref inside it.
 Once a process had 256 MiB of finished tasks, no later task could be run again. A small result that had been stored for an heir had no task.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A finished task released everything, and only its own inputs could be computed again. When the lineage was full, new tasks were dropped.

@@ -5,6 +5,8 @@
 A task returned the ref of a saved, deterministic child. If its node was killed within a tick, the child's result was lost for good with
 its copies. So it was, at any later time, if the ref had been returned while the child was being run again.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A worker sent the driver such a child's task only at its next tick, and left out for good a task that was unfinished just then.

@@ -4,6 +4,8 @@
 
 With eight restartable actors of 100 MiB each and no unfinished task, `.remote()` raised `BackpressureError`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A constructor stays unfinished while its actor lives, and the arguments that it keeps for a restart counted against the

@@ -4,6 +4,8 @@
 
 A finalizer waited for another thread, which called an actor with `max_pending_calls` or returned a set. Both hung.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 One lock made the check of the limit and the submission a single step, and so covered the pickling of the arguments. The

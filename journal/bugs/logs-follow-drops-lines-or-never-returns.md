@@ -5,6 +5,8 @@
 `treadle logs --job JOB --follow` printed only the end of a burst of 2,000 lines, with no warning. It waited for ever
 for a job that a drain had ended.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 It read only the 64 KiB in the history, and ignored gaps. It stopped only for a final outcome, and `lost` is not one.

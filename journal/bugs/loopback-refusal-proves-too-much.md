@@ -5,6 +5,8 @@
 When a second machine joined, it declared dead the first machine's nodes that listened on loopback, and their actors
 died. A stranger who listened at `::1` could do the same to nodes that advertised `localhost`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The dialler took any refusal or wrong answer at a loopback address as proof of death, although that address may lead to

@@ -5,6 +5,8 @@
 A driver outlived both nodes, and attached to their successors. Its `get` of an object that had gone with them gave an
 error that was never final.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Only nodes prove a node dead, by finding another at its address, and the new nodes had never heard of the old ones.

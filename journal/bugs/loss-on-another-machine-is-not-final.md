@@ -5,6 +5,8 @@
 The node with a result's only copy was killed, on another machine than the driver's. The error was still not final 45 s
 later. It became final at once when the node was restarted.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A refused dial [proves a node's death](loopback-refusal-proves-too-much.md) only on the dialler's own loopback.

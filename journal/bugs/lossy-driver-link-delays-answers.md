@@ -5,6 +5,8 @@
 About 2 storms in 1,000 have a waiter with neither its value nor an error after 30 s. In most of them a driver's link loses
 30% of its packets. Real processes have shown the same.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Only links between nodes are judged by their progress. A driver's link counts as healthy while health reports get through,

@@ -4,6 +4,8 @@
 
 A worker's node began to lose large packets. The driver's `wait` and `get` then failed for that worker's objects, which had copies on healthy nodes.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The worker could reach no holder, and told every borrower that the objects were lost.

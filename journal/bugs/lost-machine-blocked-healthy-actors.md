@@ -5,6 +5,8 @@
 An actor answered no call once the reader of its generator had lost power. A retry waited for ever for the GPU of its
 first attempt's actor. An actor whose last handle was gone kept its CPU for an hour while an unrelated node was silent.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Backpressure, an owner's actors and a dead borrower's handles all waited for proof of death, or for an hour of silence.

@@ -5,6 +5,8 @@
 50,000 tasks that each asked for a different `memory` kept a node silent for up to 25 s, and another job's actor lost its
 state. Many label selectors did the same.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A job's queues were a list that every insertion and removal walked. Every decision looked at the head of every queue, and at

@@ -4,6 +4,8 @@
 
 An actor that kept four bytes from each of 70,000 reads of one array of 1 MiB died.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Each read made a mapping, and a process that reaches `vm.max_map_count` can allocate nothing.

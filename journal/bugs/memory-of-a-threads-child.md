@@ -4,6 +4,8 @@
 
 An async actor started a process that held 900 MiB under a limit of 300 MiB, and nothing stopped it.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The kernel lists a child under the thread that started it, and the sampler read only each main thread's list.

@@ -6,6 +6,8 @@ A node was paused for 8 s during Modin's `to_csv`, and 3,000,000 rows became 3,5
 `to_sql` did the same, and `to_parquet` had a file rewritten. Daft's `write_parquet` returned with a broken file in its
 folder after a kill, and got 1,000,000 more rows after a pause of 30 s, even with `write_mode="overwrite"`.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Both libraries write from work that may run twice. Modin asks for `max_retries=0` in `to_csv`, but drops the option on

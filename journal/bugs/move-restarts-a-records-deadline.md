@@ -4,6 +4,8 @@
 
 In storm 5020056258, a task's input had no replica within reach for 30 s, and its waiter was not told.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The new node had not yet watched the input's holder, so its first report listed nobody. The record counted as readable

@@ -5,6 +5,8 @@
 A task in a long call of `hashlib` was cancelled by force, in a worker whose earlier task had left a child. The task ended
 with its error, but the call went on using a core.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 [Such a worker is halted and kept](memory-kill-lost-earlier-objects.md), since killing it would lose the child. A halt takes

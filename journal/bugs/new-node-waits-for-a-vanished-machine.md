@@ -5,6 +5,8 @@
 The machines with all the copies of a job's results were unplugged and their nodes killed. A node that joined was still
 catching up a minute later.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 That is the rule for [catching up](alive-too-early.md): a silent node holds a new one back for as long as an owner knows of

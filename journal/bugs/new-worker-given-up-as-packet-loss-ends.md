@@ -5,6 +5,8 @@
 In storm 5020030353, a reader had an error that was not final 1.3 s after the loss had ended, for an object whose owner
 had never been out of reach.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A link must prove itself after it has failed. Until then every process behind it counted as given up on, even one that

@@ -4,6 +4,8 @@
 
 A minute into a stall of the disk under `--dir`, a job that sent no code got no worker.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The zygote itself removed an earlier job's code, and blocked on the disk. An idle zygote did so as it ended, and the

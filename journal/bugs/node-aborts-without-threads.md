@@ -5,6 +5,8 @@
 Under a limit of 200 processes and threads, a task started threads until it was refused. The node aborted at its next
 blocking job, with every object in it.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Tokio panics if it can start no thread for blocking work and has none, and the daemon's idle threads expired after 2 s. The

@@ -4,6 +4,8 @@
 
 Two nodes that could reach only each other for 8 s formed a cluster of their own for good.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The other addresses in `--join` were dialled once, and only the first eight of them.

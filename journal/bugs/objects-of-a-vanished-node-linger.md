@@ -5,6 +5,8 @@
 An actor returned a ref to its `put`, and its node was killed and not started again. The driver dropped the ref, and two
 copies were still stored 140 s later. If the node is started again, they go within a minute.
 
+Found by the independent tester who ran the black-box check.
+
 ## The cause
 
 By reading, the driver inherits a worker's records only once that worker's death is proved, and only an owner deletes

@@ -5,6 +5,8 @@
 A deterministic task was followed by 300 tasks that each had a closure of 1 MiB. When its result's only copy was
 destroyed, `get` raised a final `ObjectLostError`, although the disks had room.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Long arguments go to the store, but functions and the tasks themselves stay in their owner's memory. Beyond 256 MiB of

@@ -6,6 +6,8 @@ These were found by reading, and staged. A file whose reads hung came to hold al
 nothing on the disk could be read. A read error failed the small pieces that were loaded with the bad one. And on a dead disk, a
 replica that already had many gaps was never marked as unreadable, so it was not replaced.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Readers and the inspector try a piece again for ever, and a load that hangs keeps its thread. Only damage, and not an error, had

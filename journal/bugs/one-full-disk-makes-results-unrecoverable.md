@@ -5,6 +5,8 @@
 The black-box check lost 55 deterministic results for good. Their tasks had been forgotten while one or two disks of five
 were full. In another run no disk was full, but a node was out of file descriptors for 6 s.
 
+Found by the independent tester who ran the black-box check.
+
 ## The cause
 
 A node whose spills failed, for whatever reason, at once asked the processes that keep lineage to give it up. Nobody asked

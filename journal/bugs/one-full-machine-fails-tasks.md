@@ -4,6 +4,8 @@
 
 Beside a full machine of 24 nodes, tasks failed with `OutOfDiskError` while two machines were empty.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A push gave up after eight refusals, and drew its targets by node, so all eight came from the full machine.

@@ -4,6 +4,8 @@
 
 One node advertised its machine's name and another its address. They held both copies of many values, which one power cut lost.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The part of a node's id that names its machine was a hash that included the advertised host.

@@ -4,6 +4,8 @@
 
 A program with no key answered at the first address, and the node never tried the healthy second one.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Any mismatch ended the whole attempt to join.

@@ -5,6 +5,8 @@
 Seeds 9000021360, 9005501745 and 9005502937 at a92818d, and about 1 in 1,000 fresh seeds with a bridged partition. No
 program saw an error in those runs.
 
+Found by the simulator.
+
 ## The cause
 
 In a grid, a node tries few nodes outside its row and column. It found its only bridge 10 to 14 s after the partition

@@ -4,6 +4,8 @@
 
 While a node installed `git+https://TOKEN@host/repository`, `ps` showed the token to every user of the machine.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 uv gets the requirement on its standard input, but puts the URL on git's command line.

@@ -5,6 +5,8 @@
 `ps`, run as another user of a node's machine, showed the names of running functions, and a `--config-setting` from
 `pip_install_options`.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A worker's title named its function, and Linux shows a title to every user or to none. The settings were on uv's command

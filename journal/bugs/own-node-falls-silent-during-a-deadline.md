@@ -4,6 +4,8 @@
 
 In storm 5020047187, a driver waited for over 30 s for a call to an actor whose node was cut off.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The driver's own link failed just before its node would have given up on the actor's node. The driver heard no verdict,

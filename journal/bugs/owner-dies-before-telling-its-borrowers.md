@@ -5,6 +5,8 @@
 In seed 20002072 at d5756aa3, a driver waited for over 30 s for a worker's task. An input of that task was lost with one
 node, and the worker with another 15 s later.
 
+Found by the simulator.
+
 ## The cause
 
 An owner tells its borrowers that a task is blocked only when it has given up on the input. Until then they know of no

@@ -5,6 +5,8 @@
 An actor submitted a task, had the result of its second attempt, and exited. The first attempt was then interrupted in
 the middle of its writes. A drain of the owner's node did the same at once, long before its timeout.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Only an idle worker that was retiring waited for its superseded attempts. Otherwise the process left, and they were

@@ -6,6 +6,8 @@ A categorical `[a, b, c, d, e, f]` came back as `[a, a, b, a, c, a, ...]`. A div
 missing value gave floats in a task and integers in the driver. Sums of floats differed in their last digits. A frame
 with an Arrow dictionary of dates, or a union, was saved and could not be read.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The reader worked out each array's form from an empty array of its dtype. That guessed the width of a categorical's

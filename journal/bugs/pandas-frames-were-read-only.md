@@ -5,6 +5,8 @@
 Assigning to a frame with a `MultiIndex`, a regular `DatetimeIndex` or a column of lists raised `ValueError`. So did
 `cumsum` of any `Int64` column, and assigning to a column of zoned times after a Dask shuffle.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Stored memory was read-only. Only frames on the fast path were marked for pandas' copy-on-write, and some of pandas'

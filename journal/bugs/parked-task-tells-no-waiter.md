@@ -5,6 +5,8 @@
 In storm 5020119045, a driver's `get` of a task's result had no answer, although the task was waiting for an object that
 had no replica within reach.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The task's code had met its own driver's silence. That is usually over by the time the driver hears of it, so the task

@@ -4,6 +4,8 @@
 
 A job pinned `pathspec` and `typing_extensions`, and its tasks got the node's versions.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The module that unpacks a `working_dir` imported both, before the job's packages were on the module path.

@@ -5,6 +5,8 @@
 A series of lists of categories in two chunks had five rows, and came back with three. With Polars 1.30, lists of an
 `Enum` aborted the reader, and an empty `Enum` column lost its categories.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 These types took the path through Arrow's C data interface, on which Polars does not always give them back.

@@ -6,6 +6,8 @@ Polars 1.38 gave back a column of an unregistered extension type as its storage 
 decimals that had none, and changed the type of arrays of an `Enum`. With Polars 2.2, a column of arrays of no items was
 saved and could never be read.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A column that could not go through Arrow was left to Polars' own pickle, which was trusted to be exact.

@@ -5,6 +5,8 @@
 A task's 32 threads polled its child's future between short sleeps, on a core that another program was using. The child
 never started.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 [A task keeps its CPU while any of its threads is runnable](computing-task-lent-its-cpu.md). On a crowded machine a thread that has

@@ -5,6 +5,8 @@
 Functions did not see the initializer's globals. `close` and `join` dropped 48 of 50 items of an `imap`. Errors arrived
 as values, and callbacks overlapped.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 cloudpickle gives each copy of a script's function its own globals. An `imap` was submitted only as it was read, and

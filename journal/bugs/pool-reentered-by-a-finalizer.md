@@ -5,6 +5,8 @@
 A finalizer called `apply_async` during a `map`. The `map` raised `IndexError`, and a chunk ran twice. A signal handler
 that called `terminate` did the same, and one that waited for the pool hung.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The pool's lock is re-entrant, and the chunk that was being sent stayed at the head of the queue meanwhile.

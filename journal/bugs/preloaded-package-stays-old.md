@@ -4,6 +4,8 @@
 
 A package that pandas imports was upgraded on a running node. The next job's tasks ran the old version, with no warning.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A zygote that had imported pandas was shared by all jobs with the same module path, for as long as it was in use.

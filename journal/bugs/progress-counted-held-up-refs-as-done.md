@@ -5,6 +5,8 @@
 While an actor's node was paused, `progress` drew 100% with "1 failed" and returned. The call had not failed, and
 finished after the pause. A script that ended after `progress` would have ended that work.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The completion queue also reports a ref whose error is not final, and `progress` took every report for an outcome.

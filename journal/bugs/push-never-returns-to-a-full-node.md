@@ -4,6 +4,8 @@
 
 Seed 20014202 at d5756aa3 made no progress for 30 s.
 
+Found by the simulator.
+
 ## The cause
 
 One node refused a replica because its disk was full, and the only other node had a stalled disk. The push waited for

@@ -4,6 +4,8 @@
 
 `wait` once reported a `put` of 40 MiB as ready while its driver could send no large packet to any node.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 It can happen, and it loses nothing. A driver that has given up on every node keeps the puts that it was sending in its own

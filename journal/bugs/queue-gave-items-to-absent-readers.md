@@ -4,6 +4,8 @@
 
 Items vanished after a reader was killed, after a `get_async` timed out, and after the queue's node was paused for 20 s.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A blocked `get` was a running call of the actor, which took the next item whether or not its caller was still waiting.

@@ -4,6 +4,8 @@
 
 7,000 calls with 90 kB each were queued for an actor with four threads, on a node of 512 MiB. The kernel killed the actor.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Only an actor that runs one call at a time had a limit on the arguments in flight, since a concurrent call may wait for a

@@ -5,6 +5,8 @@
 1,200 queued calls with inputs of 500 kB had their actor killed for its memory. Behind 70,000 calls, a call in an idle
 concurrency group never started.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A node sent every call to the worker as soon as it had its inputs. A caller's limit on calls in flight covered all

@@ -4,6 +4,8 @@
 
 A `working_dir` was shipped with a file of credentials that its `.rayignore` named, and without its empty folders.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Packing read only `.gitignore`, and listed only files.

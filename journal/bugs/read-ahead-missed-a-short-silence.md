@@ -5,6 +5,8 @@
 `test_a_long_get_reads_around_a_partition_in_thirty_seconds_though_its_turn_is_far_off` failed about one run in four. A
 relay was found within 4 s, but the object beyond the partition was not fetched.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A long get read an object ahead only if a scan found all its holders silent. Scans are 2 s apart. A holder is suspect for

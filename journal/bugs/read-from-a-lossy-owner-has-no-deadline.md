@@ -4,6 +4,8 @@
 
 In storm 5020104283, a worker had no answer after 30 s. The driver that owned the value was moving from node to node.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The driver was suspect now and then, but never for long enough for the worker's node to report a miss. A small read's

@@ -4,6 +4,8 @@
 
 An actor saw `wait` report a ref as ready. When it was passed that ref again, `wait(timeout=0)` reported it as pending.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A borrower forgets a record with its last ref. No hint travels with a failure, with a large value that the driver stands

@@ -5,6 +5,8 @@
 An actor waited on a full node, with three tasks behind it that selected that node. When another node came free, the actor
 stayed where it was.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A recall named only resources. The node handed back the last tasks with those resources, which went straight back to the end

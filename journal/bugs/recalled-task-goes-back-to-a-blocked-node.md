@@ -4,6 +4,8 @@
 
 In storm 5020069209, a task was sent to one node and recalled 3,000 times in 50 s.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The node started no tasks, because too many of the job's results were waiting for its stalled disk. But once the owner

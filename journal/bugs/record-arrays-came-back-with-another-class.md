@@ -5,6 +5,8 @@
 A task returned a `numpy.recarray`, as `DataFrame.to_records` makes. What `get` gave was not an instance of that class,
 and indexing it raised `TypeError`.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The class says that it is in `numpy.rec`, which NumPy imports only when it is first used. Cloudpickle sends a copy of any

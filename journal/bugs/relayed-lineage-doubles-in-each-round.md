@@ -5,6 +5,8 @@
 Three actors returned refs of stored results to each other while their driver was paused. After a dozen calls each had nearly
 1 GiB of memory, and a call took seconds.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 An heir that stands in for a slow driver treats the lineage that it is sent as its own, and so sends it on to its own heirs.

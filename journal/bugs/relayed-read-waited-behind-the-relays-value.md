@@ -5,6 +5,8 @@
 A reader reached the holder of 200 KiB only through a relay, from which it was also reading 80 MiB at 8 Mbit/s. The small
 read had neither its bytes nor an error after 30 s.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Relayed values and their requests for credit shared the bulk connection with the relay's own values, which cross in one

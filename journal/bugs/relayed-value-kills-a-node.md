@@ -6,6 +6,8 @@ A node of 512 MiB was the only way round a partition between a reader and the ho
 It was also killed when a driver moved to it during a get or a put of that size, and when a remote driver sent a function of
 that size through it.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A piece crossed the network in one frame, and a relay takes in a whole frame before it passes that on. Only the two ends

@@ -13,6 +13,8 @@ a `put` that had been saved a minute earlier. All six returned together 75 s aft
 Meanwhile the job ran about 1,200 tasks, most of them apparently reruns, and some of its new tasks waited for over 100 s.
 The load on the 32 cores was about 300.
 
+Found by the independent tester who ran the black-box check.
+
 ## The cause
 
 It is not known. A read has no deadline while the driver's node and link look healthy (`check_read` in

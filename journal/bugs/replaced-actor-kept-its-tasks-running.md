@@ -5,6 +5,8 @@
 An actor's constructor submitted a task that serves for ever. The actor was restarted during a pause of its node. The old
 instance and its task then never ended, and the new instance's task waited for ever for the same CPU.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 [A replaced instance is halted](replaced-actor-loses-its-puts.md) and no longer killed. It then waited for every task that it had

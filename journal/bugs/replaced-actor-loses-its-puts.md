@@ -5,6 +5,8 @@
 An actor with `max_restarts` put two values and gave their refs to another actor. Its node was paused until it had been
 restarted elsewhere. When the node went on, both values were lost for good, although no process had crashed.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The owner told the old instance's node to kill it. It did the same to a constructor that it had stopped waiting for. The

@@ -5,6 +5,8 @@
 An eavesdropper recorded a heartbeat that said that transfers had stalled, and sent it again five times a second. Its
 sender was given up on, and calls to its actor failed.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A heartbeat's stall notice was passed on before, and regardless of, the check that the heartbeat was fresh.

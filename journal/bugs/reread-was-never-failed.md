@@ -4,6 +4,8 @@
 
 Storm seed 3005004544 at a92818d had a worker with no answer after 30 s.
 
+Found by the simulator.
+
 ## The cause
 
 A process that gives up on its node failed the reads of its gets, but not those of a task's inputs.

@@ -6,6 +6,8 @@ In [the black-box check](../runs/check-after-the-fixes.md), a node could not rea
 their only copies there were computed again. One rerun was placed on that node, and `get` of it raised `ObjectFetchTimedOutError`.
 A result was never computed again if it was spilled after the disk had failed, or if only its own file was unreadable.
 
+Found by the independent tester who ran the black-box check.
+
 ## The cause
 
 Placement knew nothing of disks. A node told the owners of a bad disk only once, and only if the whole disk had failed.

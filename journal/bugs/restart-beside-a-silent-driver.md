@@ -5,6 +5,8 @@
 A job's objects were on two nodes, one of them its driver's. That node and the driver were paused, and the other node was killed
 and restarted. It was listed as alive after 15 s, although the paused node had the last copies and was the next to be restarted.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 Only holders and owners can say that an object is short of copies, and all of this job's were silent. The other nodes did

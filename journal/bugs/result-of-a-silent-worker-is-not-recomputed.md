@@ -5,6 +5,8 @@
 A machine lost power. It had a result's only copy, and the worker that had submitted the result's task. Reads of the result
 got an error that was not final, until the machine was started again.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The driver has the task, but it runs a replacement only for a record that it owns. It inherits a record only when the creator is

@@ -4,6 +4,8 @@
 
 In seed 9020036149, a node gave up on a healthy peer during a partition that one node bridged.
 
+Found by the simulator.
+
 ## The cause
 
 The only node that it reached directly was also the grid's relay for that peer, and a search left out the preferred

@@ -5,6 +5,8 @@
 After `treadle submit -- env PASSWORD=... COMMAND`, `ps` showed the password for as long as the job ran. It also
 showed the URLs in `pip_install_options`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The command was among the arguments of the job's runner and of the waiting client, and the options were among uv's.

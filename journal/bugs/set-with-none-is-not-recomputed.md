@@ -5,6 +5,8 @@
 A task returned a set of tuples with `None`. When both copies were lost, so was the result, for good. The same happened
 to sets of instances, to an instance of a class that the task had defined, and to lists of equal strings.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A rerun is accepted only if its bytes are the same, and a pickle records more than the value.

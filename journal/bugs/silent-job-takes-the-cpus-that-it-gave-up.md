@@ -5,6 +5,8 @@
 In [the black-box check](../runs/check-after-the-fixes.md), one job ran three tasks on a node with two CPUs. The node had just
 come out of a long partition, and listed the job as lost. Pausing a driver has the same effect.
 
+Found by the independent tester who ran the black-box check.
+
 ## The cause
 
 The running tasks of a job whose driver is silent give up their CPUs for other jobs (`Scheduler::set_driver_silent`). The

@@ -5,6 +5,8 @@
 A function's generator waited under backpressure for a reader that had been given up on. Other tasks waited for its GPU
 for as long as the silence lasted.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A waiting task lends only its CPUs.

@@ -4,6 +4,8 @@
 
 The job's folder was replaced with another user's just before the nodes started. The cluster then ran with that user's key.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 `cluster.sbatch` kept the key in a private folder inside the submit folder, which a team may share. Anyone who can write

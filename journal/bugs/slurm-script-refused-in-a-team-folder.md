@@ -4,6 +4,8 @@
 
 Submitted from a folder that a group can write to, every node ended with "cannot keep the job history".
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A node refuses a history folder that another user could replace, and the script kept the history below the folder from

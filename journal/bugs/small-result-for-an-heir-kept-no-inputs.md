@@ -5,6 +5,8 @@
 It was found by reading, and shown by a staged test. A task gave a child a put, dropped the put, and returned one of the
 child's small results. That result was stored for its heir, and was lost for good with its two copies.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A task whose result was only in its owner's memory kept nothing alive. By the time that the result was stored, the inputs had gone.

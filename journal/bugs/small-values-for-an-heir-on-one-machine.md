@@ -7,6 +7,8 @@ If that was the worker's own machine, both copies went to the other, and the wor
 other machine off then lost them although their owner lived. If the other machine was full, both copies stayed beside the
 worker, and the caller lost the values with the worker's machine.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A value that is saved already cannot wait or fail, so its commit makes do with any nodes. The creator treated the result as

@@ -4,6 +4,8 @@
 
 A node's private memory rose from 17 to 21 MiB in a soak of 35 minutes on busy cores.
 
+Found by the soak.
+
 ## The cause
 
 A build that counted its allocations grew by 3.7 MiB until the job history had its 2,000 records, and was level for the

@@ -4,6 +4,8 @@
 
 A driver ended with "overflow when subtracting durations" when a preferred node paused and could start no worker.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The task's strategy changed while a second attempt was in flight, so that attempt's room was given back to another

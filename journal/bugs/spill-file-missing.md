@@ -4,6 +4,8 @@
 
 A shuffle of puts with a power cut logged "a spill file is missing or too short" 177 times.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A load names its file when it is queued, and may then wait for credit. If its part was freed or compacted meanwhile, the file

@@ -5,6 +5,8 @@
 In storm seed 3005027244 at a92818d, a driver woke from a pause and failed a task for good. In storm seed 5011002328, a
 driver moved as a partition healed, and at once called an object lost that was on the node it had left.
 
+Found by the simulator.
+
 ## The cause
 
 The reports that had queued up during the pause were acted on one by one, and one of them gave up on a node that had since

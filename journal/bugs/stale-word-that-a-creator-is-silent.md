@@ -5,6 +5,8 @@
 In storm 5020033306, a worker had an error that was not final for an object whose owner and replica were on its own
 node.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 While a creator is silent, the driver judges its records, and tells their borrowers of losses. Such a message waited out

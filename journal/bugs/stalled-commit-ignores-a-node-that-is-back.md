@@ -4,6 +4,8 @@
 
 Storm 5020103298 made no progress for 30 s after all faults but the stall had ended.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The store could not take the first replica, and the only node that could was given up on just then. The commit then

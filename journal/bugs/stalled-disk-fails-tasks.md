@@ -4,6 +4,8 @@
 
 A disk with plenty of room stalled for 8 s, and tasks used up their retries and failed with `OutOfDiskError`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 After 5 s without progress the store refused new replicas exactly as it does when the disk is full.

@@ -5,6 +5,8 @@
 In seed 1833 of the check, a driver's machine lost TCP while UDP passed. Two actors had just begun their constructors on
 a healthy machine. After 15 s the driver started both again on its own machine. Neither had run a call.
 
+Found by the independent tester who ran the black-box check.
+
 ## The cause
 
 It has not been traced. The driver does not restart an actor that has answered a call, nor a starting one if its machine

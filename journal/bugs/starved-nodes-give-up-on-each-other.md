@@ -5,6 +5,8 @@
 With ten nodes to a saturated core, [large runs](../runs/scale.md) gave up on nodes that had not failed. Ten nodes that
 share 4% of one core, and read many objects, do it on one machine.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A node is given up on 15 s after its last round trip, whatever else is heard from it. Between two nodes that each have

@@ -4,6 +4,8 @@
 
 Two jobs were called `etl`, and one's node was paused. `treadle stop etl` stopped the other.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Names were matched only among the jobs of the nodes that answered.

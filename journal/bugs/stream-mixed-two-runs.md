@@ -5,6 +5,8 @@
 A generator that yields 0 to 99 in random order gave some numbers twice and others never, after a kill or only a pause
 of 6 s.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The owner took each item from whichever attempt yielded it first, and dropped a retry's earlier items without comparing

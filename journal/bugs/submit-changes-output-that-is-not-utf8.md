@@ -4,6 +4,8 @@
 
 A CSV file in Latin-1 came out with replacement characters and without its last byte.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The node decoded the output as text, and dropped an unfinished character at the end.

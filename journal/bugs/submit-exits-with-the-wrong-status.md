@@ -4,6 +4,8 @@
 
 For a job that exited with 3, `submit` gave 1 with its output on a full disk, and 101 through `2>&1 | head -1`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A failed write ended the following, and `eprintln!` panics on a closed pipe.

@@ -5,6 +5,8 @@
 After a pause of 7 s a task's second attempt wrote its file and returned. The first attempt then woke, opened the file
 again and was interrupted, which left the file cut short.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 `Tasks::abandon` cancelled the attempt, and its worker raised `KeyboardInterrupt` in it. The same was done to the

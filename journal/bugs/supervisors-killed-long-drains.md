@@ -7,6 +7,8 @@ after ten seconds. A drain has no time limit, and a kill loses whatever only tha
 real processes, a node that was drained while catching up sent `READY=1`, so a rolling restart would have gone on to the
 next machine.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The files set limits that a drain does not have. The notification waited only until the node had stopped catching up,

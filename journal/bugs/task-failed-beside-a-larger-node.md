@@ -5,6 +5,8 @@
 With three nodes of 512 MiB and one large node, a task that needed 600 MiB, or had as much in inputs, failed with
 `OutOfMemoryError` whenever it was placed on a small one.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The owner took one node's verdict as the task's outcome.

@@ -5,6 +5,8 @@
 `f.options(runtime_env={"working_dir": "."})` sent the first folder's files again after the program had moved to another
 folder, or had edited them.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 `RemoteFunction.options` cached its result by the text of the options.

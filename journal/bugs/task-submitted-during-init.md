@@ -6,6 +6,8 @@ One thread was in `init`, as when several threads make their first calls togethe
 worker had no `working_dir`, and went on to serve later tasks. A finalizer that called Treadle in the middle of `init`
 started a job with the default settings.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The session could be used as soon as it was connected, before the job's setup was complete. `init` could also re-enter

@@ -4,6 +4,8 @@
 
 A driver that gave each task a folder with other contents filled the store with their archives.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 An environment named its archives by refs that were pickled by hand, and such a ref keeps its object until the job ends.

@@ -4,6 +4,8 @@
 
 Storm seed 5011100141 made no progress for 30 s.
 
+Found by the simulator.
+
 ## The cause
 
 A commit waits for a stalled disk, and a job with too many uncommitted bytes gets no slot. Its queued tasks stayed on that

@@ -4,6 +4,8 @@
 
 600 tasks that each had a timeout and made a `put` left 270 processes on a node with two CPUs.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 [A timed task avoids workers that own records](timeout-kills-an-owner.md), so each started a new worker, and the used ones

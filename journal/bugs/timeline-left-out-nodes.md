@@ -5,6 +5,8 @@
 A timeline had none of the tasks of a node that was catching up, silent or gone, and nothing showed that they were
 missing.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 `timeline` chose nodes by three names of states, which did not include the newer state of catching up.

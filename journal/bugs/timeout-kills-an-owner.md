@@ -5,6 +5,8 @@
 A task put a value, submitted a child or created an actor, and ended. An unrelated task then overran its `timeout`, and the
 value, the child's result and the actor were lost.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A timeout kills the task's worker, and the node gave such a task to any idle worker, including one that owned records. The

@@ -5,6 +5,8 @@
 A task left a thread behind. While a later task ran in the same worker, the thread put a value and gave its ref to an
 actor. That task then timed out, or was cancelled by force, and the value was lost with `OwnerDiedError`.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A worker told its node that it owned records only before or after a task, so the node killed it with no handover.

@@ -5,6 +5,8 @@
 One node of three could start no worker, and 72 of 100 tasks failed without ever running. One node's disk was full, and the
 tasks of a job with a `working_dir` failed there for good.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A worker that never started was reported as a crash, and a failure to write the job's code as the task's own exception. The

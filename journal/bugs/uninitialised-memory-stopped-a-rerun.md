@@ -5,6 +5,8 @@
 A task returned `groupby().quantile()` of a nullable column, in which one group had only missing values. When both copies
 were lost, the rerun was refused. The same happened to a structured array with padding.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 pandas does not write the value under that group's mask, so it is whatever the worker last had in that memory. It must be

@@ -4,6 +4,8 @@
 
 Seed 3000022612 at a92818d gave an error that is not final, although a node within reach had a replica.
 
+Found by the simulator.
+
 ## The cause
 
 The replica came from a withdrawn push, so the owner did not list it. The search for such replicas began only when the

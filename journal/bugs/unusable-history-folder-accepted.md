@@ -4,6 +4,8 @@
 
 With a `--history-dir` of mode 777, every command succeeded and the history was empty after a restart.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The folder was first checked when there was a record to save, and the refusal went only to the node's log.

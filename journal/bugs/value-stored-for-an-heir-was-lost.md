@@ -4,6 +4,8 @@
 
 Storm seed 3005054814 at a92818d gave a final loss of a small result whose worker was alive.
 
+Found by the simulator.
+
 ## The cause
 
 The worker dropped the value from its memory as soon as one replica existed, and that replica was then damaged. Keeping the

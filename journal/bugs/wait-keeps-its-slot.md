@@ -6,6 +6,8 @@ A task that awaited a child, waited for its future or waited on another thread h
 CPU or the room for its inputs, or had been killed for memory. So did a generator under backpressure whose reader needed
 another task, a `get` while a function was being loaded, and joblib inside tasks.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Only a `get` or a `wait` on the thread that was running the function told the node that the task was blocked.

@@ -4,6 +4,8 @@
 
 In storm 5020073119, whose only fault was 30% packet loss, a remote driver had its error after 39 s.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A get reads nothing until all of its objects are ready, and the deadline under packet loss applied only to a get that

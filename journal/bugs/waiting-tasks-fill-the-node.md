@@ -4,6 +4,8 @@
 
 700 small tasks that each waited for one actor started 490 workers on 2 CPUs, and many failed with `OutOfMemoryError`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 A waiting task lends out its CPU, and the node started a worker for the next queued task without any limit. A victim whose

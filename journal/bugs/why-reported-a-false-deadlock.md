@@ -4,6 +4,8 @@
 
 An actor waited for its own next call with a timeout, or for that call or another ref. `why` said "this is a deadlock".
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 A worker named one ref that it waited for, and any cycle of such steps was called a deadlock.

@@ -5,6 +5,8 @@
 A script appended `legacy` to `sys.path`. With a `working_dir`, its tasks imported `legacy/rates.py` where the driver
 imported `rates.py`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 Workers put the copies of all subfolders before the copy of the folder itself, and before the standard library.

@@ -5,6 +5,8 @@
 A finalizer or a signal handler ran in a worker between two tasks, submitted a task and waited for it. That task never
 ran, and nor did any other that the node sent to the worker.
 
+Found by a developer or an independent reviewer, while fixing or attacking other bugs. Which of them was not recorded.
+
 ## The cause
 
 The node counted the worker as idle, and so gave it the task. A worker handed back only the tasks that were queued

@@ -4,6 +4,8 @@
 
 Another user left `dataclasses.py` in `/tmp`. After `treadle up` there, the zygote ran that file, which took the key.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 `python -m` puts the current folder first on the module path. An empty or relative entry in the node's `PYTHONPATH`,

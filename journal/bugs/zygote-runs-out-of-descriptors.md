@@ -4,6 +4,8 @@
 
 With 1,024 descriptors, a few hundred nested tasks ended in `WorkerCrashedError`.
 
+Found by the independent review of a92818d.
+
 ## The cause
 
 The zygote kept two pipes open for each worker, in order to read what the worker printed just before a crash.

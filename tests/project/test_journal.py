@@ -47,6 +47,10 @@ def test_every_bug_has_a_whole_account():
     assert [name for name, found in headings.items() if found != HEADINGS_OF_A_BUG] == []
 
 
+def test_every_bug_says_who_found_it():
+    assert [page.name for page in BUGS if "Found by " not in page.read_text()] == []
+
+
 def test_no_entry_is_too_long():
     lengths = {page.name: len(page.read_text().splitlines()) for page in JOURNAL.glob("*.md") if page != INDEX}
     assert {name: lines for name, lines in lengths.items() if lines > LONGEST_ENTRY_LINES} == {}
