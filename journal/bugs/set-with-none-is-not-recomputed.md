@@ -48,8 +48,8 @@ its worker. Naming the class anew would make it differ from the class of that ta
 
 The stored form of a pickled result has changed. Python code now runs for each object in it, so a million strings take
 twice as long to return, and many small sets five times. Many small instances take two to three times
-as long. A set whose members are alike costs about 50 microseconds for each instance in the whole value. The reducers of a
-result that is too deep run twice. Arrays, tables, arguments and `put` are not affected. A small result
+as long. A set whose members are alike costs about 50 microseconds for each instance in the whole value.
+Arrays, tables, arguments and `put` are not affected. A small result
 with two equal strings no longer takes the fastest path.
 
 ## The test

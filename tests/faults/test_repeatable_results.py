@@ -252,6 +252,29 @@ def test_a_result_may_be_nested_as_deeply_as_pickle_allows():
 
 
 @pytest.mark.usefixtures("job")
+def test_a_reducer_runs_once_although_its_result_is_nested_deeply():
+    class Outbox:
+        def __init__(self):
+            self.letters = iter("weft")
+
+        def __reduce__(self):
+            return list, (list(self.letters),)
+
+    class Queue(list):
+        def __iter__(self):
+            while self:
+                yield self.pop(0)
+
+    def make():
+        made = [Token() for _ in range(sys.getrecursionlimit() // 5)]
+        for token, following in itertools.pairwise(made):
+            token.following = {following}
+        return Outbox(), Queue("warp"), made[0]
+
+    assert treadle.get(treadle.remote(make).remote())[:2] == ([*"weft"], [*"warp"])
+
+
+@pytest.mark.usefixtures("job")
 def test_a_set_may_have_members_that_refuse_comparison():
     def make():
         import pandas as pd

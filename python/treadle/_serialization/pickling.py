@@ -149,16 +149,26 @@ class _ResultPickler(_Pickler):
     """
 
     def __init__(self, result_name: str = "", out_of_band: bool = True) -> None:
-        self.result_name = result_name
+        self.result_name, self._out_of_band = result_name, out_of_band
         self._definitions = 0
         self._strings: dict[str, str] = {}
         self._sets: dict[int, _OrderedSet] = {}
         self._orderer: Any = None
         # Ordering a set looks at how objects will be pickled. A reducer may have side effects, so it runs only once.
-        # The memo or the orderer keeps each of these objects, so that its id is not used again.
-        self._reductions: dict[int, Any] = {}
+        # Each object is kept beside its reduction, so that its id is not used again.
+        self._reductions: dict[int, tuple[Any, object]] = {}
         self._begun: set[int] = set()
         super().__init__(out_of_band)
+
+    def parts_at_any_depth(self, value: object, *, is_one_of_several: bool = False) -> list[Any]:
+        """Ordered sets need a deeper stack than others. A result that may not be repeatable is better than none."""
+        reductions = self._reductions
+        try:
+            return self.parts(value, is_one_of_several=is_one_of_several)
+        except SerializationError as error:
+            if not _is_too_deep(error):
+                raise
+            return _SecondTry(reductions, self._out_of_band).parts(value, is_one_of_several=is_one_of_several)
 
     def dump(self, value: object) -> None:
         self._orderer = sets.Orderer(value, self._reduction_of)
@@ -169,7 +179,7 @@ class _ResultPickler(_Pickler):
         self._definitions = 0
         self._strings.clear()
         self._sets.clear()
-        self._reductions.clear()
+        self._reductions = {}
         self._begun.clear()
         self._orderer = None
 
@@ -208,16 +218,16 @@ class _ResultPickler(_Pickler):
         return _with_items_as(iter, reduced)
 
     def _reduction_of(self, obj: Any) -> Any:
-        if (reduced := self._reductions.get(id(obj))) is None:
-            reduced = self._reductions[id(obj)] = self._reduce(obj)
-        return reduced
+        if (known := self._reductions.get(id(obj))) is None:
+            known = self._reductions[id(obj)] = self._reduce(obj), obj
+        return known[0]
 
     def _reduce(self, obj: Any) -> Any:
         """Does what `__reduce_ex__` does, with lists for iterators. A definition that travels by name is left alone."""
         kind: Any = type(obj)
         if kind is Copied:
-            return loads, (_ResultPickler(self.result_name, out_of_band=False).parts(obj.value)[0],)
-        if kind is FunctionType or kind is TypeVar or issubclass(kind, type):
+            return loads, (_ResultPickler(self.result_name, out_of_band=False).parts_at_any_depth(obj.value)[0],)
+        if _is_definition(kind):
             return self._reduce_definition(obj)
         reduced = super().reducer_override(obj)
         if reduced is NotImplemented and kind in copyreg.dispatch_table:
@@ -240,6 +250,21 @@ class _ResultPickler(_Pickler):
         reduced = super().reducer_override(definition)
         code.remove_history(reduced)
         return reduced
+
+
+class _SecondTry(_Pickler):
+    """Pickles a result that was too deep for its own pickler, without running a user's reducer again."""
+
+    def __init__(self, reductions: dict[int, tuple[Any, object]], out_of_band: bool) -> None:
+        self._reductions = reductions
+        super().__init__(out_of_band)
+
+    def reducer_override(self, obj: Any) -> Any:
+        # Functions are reduced anew, since they share their globals only with those of the same pickler.
+        if id(obj) in self._reductions and not _is_definition(type(obj)):
+            self._kinds.add(type(obj))
+            return _with_items_as(iter, self._reductions.pop(id(obj))[0])
+        return super().reducer_override(obj)
 
 
 class PickledClass(_ResultPickler):
@@ -304,6 +329,10 @@ def _with_items_as(convert: Callable[[Any], Any], reduced: Any) -> Any:
     return *reduced[:3], *(None if items is None else convert(items) for items in reduced[3:5]), *reduced[5:]
 
 
+def _is_definition(kind: type) -> bool:
+    return kind is FunctionType or kind is TypeVar or issubclass(kind, type)
+
+
 def _is_too_deep(error: BaseException | None) -> bool:
     return error is not None and (isinstance(error, RecursionError) or _is_too_deep(error.__cause__))
 
@@ -351,13 +380,7 @@ def pickle_parts(value: object, classes: dict[type, PickledClass | None] | None,
             classes[kind] = PickledClass.of(kind, result_name)
         if (start := classes[kind]) is not None:
             pickler.continue_from(start)
-    try:
-        parts = pickler.parts(value, is_one_of_several=classes is not None)
-    except SerializationError as error:
-        if not _is_too_deep(error):
-            raise
-        # Ordered sets need a deeper stack. A result that may not be repeatable is better than none.
-        return _Pickler(out_of_band=True).parts(value, is_one_of_several=classes is not None)
+    parts = pickler.parts_at_any_depth(value, is_one_of_several=classes is not None)
     _idle_result_picklers.append(pickler)
     return parts
 
