@@ -26,9 +26,7 @@ is refused, with advice, because such a package cannot be installed as it is wit
 ## The cost
 
 That refusal, which also meets a mere user name, since a token looks the same, and an extra that is not installed.
-
-**Still open.** A login that only a downloaded package's own metadata holds is not known before uv starts git, and so is
-not hidden. `tests/known_issues/security/other_users_see_a_login_in_remote_metadata.py` shows that.
+[A login that only uv finds](other-users-saw-a-login-in-a-downloaded-package.md) is refused too.
 
 ## The test
 

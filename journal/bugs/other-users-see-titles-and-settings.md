@@ -32,15 +32,11 @@ So the secret wins by default, since a leak cannot be undone, and an operator wh
 ## The cost
 
 By default `ps` no longer names a worker's function, even to its own user. A build that has settings is never taken from
-uv's cache. The fix relies on uv running build hooks with `python -c`, which the test checks. uv's other options are still
-on its command line.
+uv's cache. The fix relies on uv running build hooks with `python -c`, which the test checks. uv's other options were
+[hidden later](other-users-saw-the-values-of-install-options.md).
 
 ## The test
 
 `test_a_build_gets_its_settings_and_no_command_line_shows_them`,
 `test_uv_gets_the_paths_and_the_choices_of_binaries_and_no_command_line_shows_them` and
 `test_no_command_line_shows_the_name_of_a_function_or_an_actor`, in `tests/operations/test_local_strangers.py`.
-
-The values of uv's other options are still open to view, and so is a path that has its variable's separator in it. A
-settings file could hold most of them, but would displace the node's and the job's own. And a build's compiler shows a
-package's name in any case. `tests/known_issues/security/other_users_see_package_names_in_options.py` shows that, and is expected to fail.

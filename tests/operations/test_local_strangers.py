@@ -1,6 +1,9 @@
 """Another user of a node's machine can get nothing run by the node, and can read nothing of its jobs'."""
 
+import contextlib
 import ctypes
+import functools
+import http.server
 import json
 import os
 import secrets
@@ -9,6 +12,7 @@ import subprocess
 import sys
 import sysconfig
 import textwrap
+import threading
 import urllib.request
 from pathlib import Path
 
@@ -342,6 +346,60 @@ def test_git_gets_a_requirements_login_and_no_command_line_shows_it(public, tmp_
                 version_of_weft({"pip": ["--no-index", *lines], "env_vars": variables})
         with pytest.raises(RuntimeEnvSetupError, match="a git URL with a login"):
             version_of_weft({"pip": ["--no-index", "."], "working_dir": app})
+
+
+@pytest.mark.usefixtures("environments")
+@pytest.mark.parametrize("holder", ["downloaded wheel", "built project"])
+def test_a_login_that_only_uv_finds_is_refused_before_any_command_line_shows_it(public, tmp_path, holder):
+    token = secrets.token_hex()
+    up(SMALL)
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+    with (
+        private_repository(tmp_path / "weft", f"{token}:") as (place, seen),
+        http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server,
+        contextlib.ExitStack() as stack,
+    ):
+        threading.Thread(target=server.serve_forever).start()
+        stack.callback(server.shutdown)
+
+        def environment(login, *more):
+            line = f"weft @ git+http://{login}{place}"
+            if holder == "built project":
+                app = wheels.source_project(tmp_path / "app", "app", "", requires=line)
+            else:
+                name = Path(wheels.wheel(tmp_path, "app", "1.0", requires=line)).name
+                app = f"app @ http://127.0.0.1:{server.server_port}/{name}"
+            return {"pip": ["--no-index", app, *more], "env_vars": {"no_proxy": "127.0.0.1"}}
+
+        with pytest.raises(RuntimeEnvSetupError, match="a git URL with a login") as refused:
+            version_of_weft(environment(f"{token}@"))
+        assert place in str(refused.value) and not seen
+        assert version_of_weft(environment("", f"weft @ git+http://{token}@{place}")) == "1.0"
+        assert token not in "".join(seen)
+
+
+@pytest.mark.usefixtures("environments")
+def test_no_command_line_shows_the_value_of_any_option_of_uvs(public, tmp_path, gate):
+    secret = f"s{secrets.token_hex(8)}"
+    folder = tmp_path / f"{secret}, with spaces"
+    for version in ("1.0", "2.0"):
+        wheels.wheel(folder, "weft", version)
+    (folder / "pins").write_text("weft<2")
+    (folder / "more").write_text("weft")
+    options = ["--no-index", "-f", str(folder), "-c", f"{folder}/pins", f"--requirement={folder}/more", "-q"]
+    options += [f"--reinstall-package={secret}", "--reinstall", "--refresh-package", secret, "-P", secret]
+    options += ["--trusted-host", f"https://{secret}", f"--cache-dir={tmp_path}/{secret}", "--link-mode", "copy"]
+    pip = {"packages": [wheels.slow_project(tmp_path / "slow", "warp", gate)], "pip_install_options": options}
+    with treadle.init(up(SMALL), runtime_env={"pip": pip}):
+        ref = treadle.remote(lambda: __import__("weft").__version__).remote()
+        gate.wait_for(1)
+        seen = command_lines()
+        gate.open()
+        assert treadle.get(ref) == "1.0"
+    assert "--requirement=-" in seen and secret not in seen
+    for refused in (["--no-build-isolation-package", secret], [f"--extra={secret}"], ["--upgrade-package", "weft<2"]):
+        with pytest.raises(RuntimeEnvSetupError, match=f"would see the value .* '{refused[0].partition('=')[0]}'"):
+            version_of_weft({"pip": {"packages": ["weft"], "pip_install_options": [*options[:3], *refused]}})
 
 
 @pytest.mark.usefixtures("environments")

@@ -29,11 +29,15 @@ if sys.argv == ["-c"]:
 
 
 class BuildSettings:
-    """`options` are the given options of `uv pip install`, with placeholders for the settings' names and values."""
+    """Divides the options of `uv pip install` into the `options` that are settings for builds, and the `others`.
+
+    The settings have placeholders for their names and values.
+    """
 
     def __init__(self, options: list[str]) -> None:
         self._placeholders: dict[str, str] = {}
         self.options: list[str] = []
+        self.others: list[str] = []
         words = iter(options)
         for word in words:
             option, _, setting = word.partition("=")
@@ -42,7 +46,7 @@ class BuildSettings:
             if option in (*_FOR_ALL, *_FOR_ONE_PACKAGE):
                 self.options += [option, self._hidden(setting or next(words, ""), option in _FOR_ONE_PACKAGE)]
             else:
-                self.options.append(word)
+                self.others.append(word)
 
     def prepare(self, scratch: Path, variables: dict[str, str]) -> dict[str, str]:
         """Returns the variables that uv needs besides these."""

@@ -1,13 +1,17 @@
 """Keeps the passwords and tokens in `git+https://` requirements out of command lines.
 
 uv puts a repository's whole URL on git's command line, which every user of the machine can read. So the login is taken
-out of the URL, and git is told to read it from variables.
+out of the URL, and git is told to read it from variables. Where that cannot be done, uv is stopped first.
 """
 
 from __future__ import annotations
 
+import os
 import re
+import shlex
+import shutil
 from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
 from urllib.parse import unquote
 
 from treadle._runtime_env import local_files
@@ -15,6 +19,40 @@ from treadle._runtime_env import local_files
 _URL = re.compile(r"git\+(?P<scheme>https?://)(?P<login>[^/\s]+)@(?P<host>[^/\s@]+)(?P<path>/[^\s@#?;]*)?")
 _INCLUDES = re.compile(r"\s*(-r|--requirements?\b)")
 _SETTINGS = "GIT_CONFIG_PARAMETERS"
+# Both Python and `grep -E` read this pattern.
+_LOGGED_LOGIN = "from Git: (https?://)[^/]*@(.*)"
+
+
+def refusal(holder: object) -> PermissionError:
+    return PermissionError(
+        f"{holder} has a git URL with a login, which every user of the node would see. Leave the login out there, and "
+        "give the URL with it among the runtime_env's own requirements."
+    )
+
+
+def guard(scratch: Path, log: Path, variables: Mapping[str, str]) -> dict[str, str]:
+    """Returns the variables under which uv, if its output goes to `log`, never gives git a URL that has a login.
+
+    Only uv sees the URLs in the packages that it downloads or builds. But it logs each URL, and then has git open or
+    make a repository, before it puts the URL on a command line. So it gets a git that fails once a login is logged.
+    """
+    path = os.get_exec_path(variables)
+    if (git := shutil.which("git", path=os.pathsep.join(path))) is None:
+        return {}
+    (folder := scratch / "guarded-git").mkdir(parents=True)
+    check = [shutil.which("grep", path=os.pathsep.join([*path, os.defpath])) or "grep", "-qE", _LOGGED_LOGIN, str(log)]
+    (folder / "git").write_text(f'#!/bin/sh\n{shlex.join(check)}\n[ $? = 1 ] && exec {shlex.quote(git)} "$@"\n')
+    (folder / "git").chmod(0o700)
+    return {
+        "PATH": os.pathsep.join([str(folder), *path]),
+        "RUST_LOG": ",".join(filter(None, [variables.get("RUST_LOG"), "uv_git::resolver=debug"])),
+    }
+
+
+def check_log(text: str) -> None:
+    """Raises `PermissionError` if the `guard` has stopped uv."""
+    if url := re.search(_LOGGED_LOGIN, text):
+        raise refusal(f"a package that needs {url[1]}{url[2]}")
 
 
 def has_login(line: str, variables: Mapping[str, str]) -> bool:

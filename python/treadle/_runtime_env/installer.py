@@ -23,7 +23,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from treadle import _native
-from treadle._runtime_env import local_files, package_versions
+from treadle._runtime_env import git_logins, local_files, package_versions
 from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
@@ -108,20 +108,24 @@ class Installer:
             ["pip", "install", python, "--requirement=-", *inputs.install_options],
             *([["pip", "check", python]] if check else []),
         ]
-        with _process_group() as group:
+        with _process_group() as group, _file_in_memory() as log:
+            variables |= git_logins.guard(scratch, log, variables)
             for arguments in commands:
-                # A build may compile on every core, so `nice` keeps it from starving the node and other jobs.
-                subprocess.run(
-                    [self._nice, self._uv, *arguments, *inputs.common_options],
-                    input="\n".join(inputs.lines),
-                    stdout=subprocess.PIPE,
-                    stderr=subprocess.STDOUT,
-                    errors="replace",
-                    env=variables,
-                    process_group=group,
-                    timeout=None if deadline == math.inf else deadline - time.monotonic(),
-                    check=True,
-                )
+                with log.open("wb") as output:
+                    # A build may compile on every core, so `nice` keeps it from starving the node and other jobs.
+                    done = subprocess.run(
+                        [self._nice, self._uv, *arguments, *inputs.common_options],
+                        input="\n".join(inputs.lines),
+                        stdout=output,
+                        stderr=subprocess.STDOUT,
+                        errors="replace",
+                        env=variables,
+                        process_group=group,
+                        timeout=None if deadline == math.inf else deadline - time.monotonic(),
+                    )
+                if done.returncode:
+                    git_logins.check_log(said := log.read_text(errors="replace"))
+                    raise subprocess.CalledProcessError(done.returncode, done.args, said)
         shutil.rmtree(scratch, ignore_errors=True)
         # A Python program that a task starts must fall back on the node's packages, as the task itself does.
         fallbacks = "".join(f"import site; site.addsitedir({each!r})\n" for each in self._node_site_folders)
@@ -146,6 +150,13 @@ def _process_group() -> Iterator[int]:
     leader = ["/bin/sh", "-c", "read _; kill -s KILL 0"]
     with subprocess.Popen(leader, stdin=subprocess.PIPE, process_group=0) as watchdog:
         yield watchdog.pid
+
+
+@contextlib.contextmanager
+def _file_in_memory() -> Iterator[Path]:
+    """Gives the path of a file that this user's other processes can open, and that a full disk cannot cut short."""
+    with open(os.memfd_create("uv.log"), "rb") as file:
+        yield Path(f"/proc/{os.readlink('/proc/self')}/fd/{file.fileno()}")
 
 
 def _describe(sources: Iterable[str]) -> str:

@@ -1,8 +1,8 @@
 """Works out all that uv is given for one build, and all that it may read.
 
 Left to itself, uv looks for settings and workspaces in every folder above a project, which includes /tmp. It must read
-only what the job, the node's user or root controls, and its command line, which every user can see, must hold no URL,
-no setting for a build, and nothing else that uv can take in another way.
+only what the job, the node's user or root controls, and its command line, which every user can see, must hold only uv's
+own words. A value that the job chose goes in a variable or among the requirements, or else its option is refused.
 """
 
 from __future__ import annotations
@@ -25,6 +25,28 @@ _SETTINGS_FILES = ("uv.toml", "pyproject.toml")
 _FOLDER_VARIABLES = ("HOME", "XDG_CONFIG_HOME", "XDG_CONFIG_DIRS", "UV_CACHE_DIR")
 _LONG_NAMES = {"-i": "--index-url", "-f": "--find-links", "-c": "--constraints", "-b": "--build-constraints"}
 _LONG_NAMES |= {name: f"{name}s" for name in ("--constraint", "--build-constraint", "--override", "--exclude")}
+_LONG_NAMES |= {"-r": "--requirements", "--requirement": "--requirements", "-e": "--editable"}
+# These are the options that a requirements file can hold too, each with its name there.
+_IN_REQUIREMENTS = {"--requirements": "-r", "--constraints": "-c", "--editable": "-e", "--find-links": "-f"}
+# The values of these options are words of uv's own.
+_WITH_FIXED_CHOICES = {"--index-strategy", "--keyring-provider", "--resolution", "--prerelease", "--fork-strategy"}
+_WITH_FIXED_CHOICES |= {"--link-mode", "--torch-backend", "--python-version", "--python-platform", "--tls-ca-store"}
+_WITH_FIXED_CHOICES |= {"--color"}
+# In an empty environment, to do one of these for every package installs the same as to do it for some.
+_FOR_EVERY_PACKAGE = {
+    "--reinstall-package": "--reinstall",
+    "--refresh-package": "--refresh",
+    "--upgrade-package": "--upgrade",
+    "-P": "--upgrade",
+}
+# Each of these variables takes a list of an option's values, with spaces between them.
+_LIST_VARIABLES = {
+    "--allow-insecure-host": "UV_INSECURE_HOST",
+    "--trusted-host": "UV_INSECURE_HOST",
+    "--no-sources-package": "UV_NO_SOURCES_PACKAGE",
+}
+_SINGLE_VARIABLES = {"--exclude-newer": "UV_EXCLUDE_NEWER", "--cache-dir": "UV_CACHE_DIR", "--cert": "SSL_CERT_FILE"}
+_FLAG = re.compile(r"--[a-z-]+|-[qvnU]+")
 # An environment outlives the folder that it was built from, so it gets a copy of a project and never a link to it.
 _EDITABLE = re.compile(r"^\s*(-e|--editable)[\s=]*(?=[./$~]|file:)")
 
@@ -32,7 +54,8 @@ _EDITABLE = re.compile(r"^\s*(-e|--editable)[\s=]*(?=[./$~]|file:)")
 class UvInputs:
     """Relative paths start at the current folder. `working_dir_digest` is set if that is a copy of a `working_dir`.
 
-    Raises `PermissionError` if the requirements name a file that another user of this machine could have prepared.
+    Raises `PermissionError` if the requirements name a file that another user of this machine could have prepared, or
+    if that user would see a login or an option's value.
     """
 
     def __init__(self, requirements: Requirements, working_dir_digest: str | None, places: Places) -> None:
@@ -42,9 +65,9 @@ class UvInputs:
         options = [each.replace(f"${{{WORKING_DIR_VARIABLE}}}", str(self._folder)) for each in requirements.options]
         self._files = local_files.named_by(requirements.lines, options, self._variables, str(self._folder))
         self.lines = [_EDITABLE.sub("", line) for line in requirements.lines]
-        self.install_options: list[str] = []
         self._build_settings = BuildSettings(options)
-        self._take_options(self._build_settings.options)
+        self.install_options = list(self._build_settings.options)
+        self._take_names(self._take_places(self._take_binary_choices(self._build_settings.others)))
         self._check_files()
         self._hide_git_logins()
         self.common_options, self._settings_files = self._choose_settings()
@@ -86,32 +109,64 @@ class UvInputs:
             variables["UV_CACHE_DIR"] = str(scratch)
         return variables | self._build_settings.prepare(scratch, variables)
 
-    def _take_options(self, options: list[str]) -> None:
-        """Moves URLs, which may hold passwords, and what paths and names it can, to variables or the requirements."""
+    def _take_places(self, options: list[str]) -> list[str]:
+        """Moves URLs and paths to variables or the requirements, and returns the other options."""
         moved: dict[str, list[str]] = {}
-        groups = local_files.grouped(self._take_binary_choices(options))
+        others: list[str] = []
+        groups = local_files.grouped(options)
         for group in groups:
             group[0] = _LONG_NAMES.get(group[0], group[0])
-        # An option on the command line overrides its variable, so all of an option's values go the same way.
+        # All of an option's values go the same way, which keeps them in order.
         with_url = {group[0] for group in groups if "://" in group[-1]}
-        hidden = with_url | {
+        in_variables = with_url | {
             option
             for option, (_, separator) in local_files.VARIABLES.items()
             if not any(group[0] == option and separator in group[-1] for group in groups)
         }
         for group in groups:
             option = group[0]
-            if option in hidden and option in local_files.VARIABLES and len(group) == 2:
+            if option in in_variables and option in local_files.VARIABLES and len(group) == 2:
                 moved.setdefault(option, []).append(group[1])
-            elif "://" in group[-1] and (len(group) == 2 or not option.startswith("-")):
-                self.lines.append(_EDITABLE.sub("", " ".join(group)))
+            elif option in _IN_REQUIREMENTS and len(group) == 2:
+                self.lines.append(_EDITABLE.sub("", f"{_IN_REQUIREMENTS[option]} {group[1]}"))
+            elif "://" in option and not option.startswith("-") and not (others and others[-1] in _LIST_VARIABLES):
+                self.lines.append(option)
             else:
-                self.install_options += group
+                others += group
         for option, values in moved.items():
             name, separator = local_files.VARIABLES[option]
             self._variables[name] = separator.join(values)
         if "--index-url" in moved:  # The node's variable would otherwise override the job's option.
             self._variables.pop("UV_DEFAULT_INDEX", None)
+        return others
+
+    def _take_names(self, options: list[str]) -> None:
+        """Adds the options that are only uv's own words to `install_options`, and moves or refuses the rest."""
+        listed: dict[str, list[str]] = {}
+        option, words = "", iter(options)
+        for word in words:
+            previous, (option, _, value) = option, word.partition("=")
+            if option in _WITH_FIXED_CHOICES:
+                self.install_options.append(f"{option}={value or next(words, '')}")
+            elif option in _LIST_VARIABLES:
+                listed.setdefault(_LIST_VARIABLES[option], []).append(value or next(words, ""))
+            elif option in _SINGLE_VARIABLES:
+                self._variables[_SINGLE_VARIABLES[option]] = value or next(words, "")
+            elif option in _FOR_EVERY_PACKAGE and re.fullmatch(r"[\w.-]+", value or next(words, "")):
+                self._add_flag(_FOR_EVERY_PACKAGE[option])
+            elif _FLAG.fullmatch(word) and option not in _FOR_EVERY_PACKAGE:
+                self._add_flag(word)
+            else:
+                place = f"of the option '{option}'" if word.startswith("-") else f"after the option '{previous}'"
+                raise PermissionError(
+                    f"every user of the node would see the value {place}. Set it in a uv.toml in the working_dir, or, "
+                    "if it is a requirement, list it among the packages."
+                )
+        self._variables |= {name: " ".join(values) for name, values in listed.items()}
+
+    def _add_flag(self, flag: str) -> None:
+        if flag not in self.install_options or not flag.startswith("--"):  # Only `-v` and `-q` may be repeated.
+            self.install_options.append(flag)
 
     def _take_binary_choices(self, options: list[str]) -> list[str]:
         """Moves `--no-binary` and `--only-binary` to the requirements, and returns the other options."""
@@ -136,10 +191,7 @@ class UvInputs:
             sources = [] if "--no-sources" in self.install_options else file.uv_sources()
             urls = (f"git+{source.get('git')}" for source in sources)
             if git_logins.is_held_by(file, self._variables) or any(git_logins.has_login(url, {}) for url in urls):
-                raise PermissionError(
-                    f"{file.path} has a git URL with a login, which every user of the node would see. Leave the login "
-                    "out there, and give the URL with it among the runtime_env's own requirements."
-                )
+                raise git_logins.refusal(file.path)
 
     def _check_files(self) -> None:
         for file in self._files:
@@ -150,8 +202,7 @@ class UvInputs:
                 # A workspace further up could send the project's dependencies elsewhere.
                 if file.uv_sources():
                     raise PermissionError(_unsafe(file.path, spot))
-                if "--no-sources" not in self.install_options:
-                    self.install_options.append("--no-sources")
+                self._add_flag("--no-sources")
 
     def _choose_settings(self) -> tuple[list[str], list[Path]]:
         """Returns the options that say where uv looks for a project's settings, and the files that it will find."""
