@@ -21,7 +21,6 @@ if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
 from drills.waiters import pinned
-from faultkit import Fleet
 from faultkit.processes import out_of_descriptors
 from support.fleets import connected_fleet
 
@@ -259,29 +258,6 @@ def test_old_and_new_results_are_computed_again_when_their_closures_exceed_what_
         treadle.wait([oldest], fetch_local=False)
         assert get_after_killing(fleet, doomed, newest) == noise("newest")
         assert get_eventually([oldest, later[-1]]) == [noise("oldest"), noise(299)]
-
-
-def test_what_is_kept_only_for_reruns_gives_way_when_the_disk_is_full():
-    need(disk=True)
-    with Fleet(object_store_memory="16MiB") as fleet:
-        [node] = fleet.start(dir=fleet.add_disk(24 * MIB).path / "node")
-        with treadle.init(address=node.address):
-            shorten, results = treadle.remote(lambda data: data[: 50 * KIB]), []
-            for _ in range(25):
-                results.append(shorten.remote(os.urandom(4 * MIB)))
-                treadle.get(results[-1])
-
-
-@pytest.mark.parametrize("copies", [1, 2])
-def test_what_is_kept_only_for_reruns_gives_way_when_every_disk_is_full(copies):
-    need(disk=True)
-    with Fleet(object_store_memory="16MiB") as fleet:
-        nodes = [fleet.start(dir=fleet.add_disk(size * MIB).path / "node")[0] for size in (24, 48)]
-        with treadle.init(address=nodes[copies - 1].address):
-            shorten, results = treadle.remote(copies=copies)(lambda data: data[: 50 * KIB]), []
-            for _ in range(25):
-                results.append(shorten.remote(os.urandom(4 * MIB)))
-                treadle.get(results[-1])
 
 
 @contextlib.contextmanager

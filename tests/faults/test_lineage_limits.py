@@ -1,4 +1,4 @@
-"""Lineage is never the reason for a failure, and a result outlasts its node when its lineage has had to go."""
+"""When room is short, new work is refused, and the results that are saved can still be computed again."""
 
 import contextlib
 import os
@@ -8,11 +8,11 @@ import psutil
 import pytest
 
 import treadle
-from support import KIB, MIB, ON_RAY, eventually
+from support import KIB, MIB, ON_RAY, eventually, living_node_ids
 from support.needs import need
 from support.processes import driver, paused
 from support.tasks import Keeper
-from treadle.exceptions import OutOfDiskError
+from treadle.exceptions import ObjectLostError, OutOfDiskError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 if ON_RAY:
@@ -45,23 +45,84 @@ def put_until_refused(size):
     return kept
 
 
-def test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full():
+def get_eventually(ref):
+    def get():
+        try:
+            return treadle.get(ref)
+        except ObjectLostError as error:
+            assert not error.is_final
+
+    return eventually(get, within_s=60)
+
+
+def stored_away_from_home(fleet, task, *arguments):
+    """Returns a result that has neither of its two copies on the first node. The arguments must be stored already."""
+    home, *others = fleet.members
+    tries = []
+    for node in others * 15:
+        before = home.metrics()["stored_parts"]
+        tries.append(preferring(node, task).options(copies=2).remote(*arguments))
+        treadle.wait(tries[-1:], fetch_local=False)
+        if home.metrics()["stored_parts"] == before:
+            return tries[-1]
+    raise AssertionError("Every result had a copy on the first node.")
+
+
+def test_a_result_is_computed_again_after_every_disk_has_been_full():
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:
-        disks = [fleet.add_disk(100 * MIB) for _ in range(3)]
-        *others, doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
-        with treadle.init(others[0].address):
-            result = preferring(doomed, shorten).remote(bytes(MIB))
-            treadle.wait([result], fetch_local=False)
+        disks = [fleet.add_disk(100 * MIB) for _ in range(4)]
+        home, *doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        with treadle.init(home.address):
+            [argument], _ = treadle.wait([treadle.put(bytes(MIB))])
+            result = stored_away_from_home(fleet, shorten, argument)
+            del argument
             for disk in disks:
                 disk.fill()
             put_until_refused(2 * MIB)
             for disk in disks:
                 (disk.path / "filler").unlink()
-            # The argument and the puts have gone, and the other nodes have something smaller.
-            eventually(lambda: 0 < stored_bytes(fleet, others) < MIB)
+            fleet.kill(*doomed)
+            assert get_eventually(result) == bytes(200 * KIB)
+
+
+def test_a_rerun_that_finds_no_room_waits_for_some(log):
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        disk = fleet.add_disk(100 * MIB)
+        [home] = fleet.start(dir=disk.path / "node")
+        with treadle.init(home.address):
+            disk.fill()
+            others = put_until_refused(MIB)
+            [doomed] = fleet.start()
+            eventually(lambda: doomed.node_id in living_node_ids())
+            task = treadle.remote(copies=1, max_retries=1)(lambda: (log.add(), bytes(4 * MIB))[1])
+            result = preferring(doomed, task).remote()
+            treadle.wait([result], fetch_local=False)
             fleet.kill(doomed)
-            assert treadle.get(result, timeout=60) == bytes(200 * KIB)
+            eventually(lambda: len(log.lines()) > 3)
+            others.clear()
+            assert get_eventually(result) == bytes(4 * MIB)
+
+
+def test_arguments_that_fill_the_disks_refuse_new_work_until_their_results_are_dropped():
+    need(disk=True)
+    with Fleet(object_store_memory="16MiB") as fleet:
+        nodes = [fleet.start(dir=fleet.add_disk(size * MIB).path / "node")[0] for size in (24, 48)]
+        with treadle.init(address=nodes[0].address):
+            results = []
+
+            def run_all(task):
+                for _ in range(25):
+                    results.append(task.remote(os.urandom(4 * MIB), 50 * KIB))
+                    treadle.get(results[-1])
+
+            with pytest.raises(OutOfDiskError, match="max_retries=0"):
+                run_all(shorten.options(copies=2))
+            assert {len(value) for value in treadle.get(results[:-1])} == {50 * KIB}
+            results.clear()
+            eventually(lambda: stored_bytes(fleet, nodes) == 0)
+            run_all(shorten.options(copies=2, max_retries=0))
 
 
 def test_a_result_with_one_copy_outlasts_its_node_although_its_input_had_an_actors_handle_inside():
@@ -80,7 +141,9 @@ def test_spare_copies_give_way_to_new_results():
     with Fleet(object_store_memory="8MiB") as fleet:
         nodes = [fleet.start(dir=fleet.add_disk(32 * MIB).path / "node")[0] for _ in range(2)]
         with treadle.init(nodes[0].address):
-            first = shorten.remote(bytes(MIB))
+            # No rerun can count on an actor that its program may drop, so this job's results get spare copies.
+            keeper = Keeper.remote()
+            first = treadle.remote(copies=1)(lambda _: bytes(200 * KIB)).remote(treadle.put([keeper]))
             treadle.wait([first], fetch_local=False)
             room = 2 * len(put_until_refused(2 * MIB))
             eventually(lambda: stored_bytes(fleet, nodes) < MIB)

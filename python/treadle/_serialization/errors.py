@@ -44,7 +44,7 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
     "no_copy": (
         ObjectLostError,
         "every copy was destroyed, and it cannot be computed again. That is so if no deterministic task with retries "
-        "made it, or if that task was forgotten because a disk was full or many later tasks were kept. Make it anew",
+        "made it, or if that task was forgotten because many later tasks were kept. Make it anew",
     ),
     "rerun_too_slow": (
         exceptions.ObjectReconstructionFailedError,
@@ -288,7 +288,8 @@ def failure_error(failure: Failure) -> RayError:
         case "no_room":
             return exceptions.OutOfDiskError(
                 f"Node {failure.node_id} found no room for the copies of object {failure.object_id}: too many stores "
-                "and disks are full. Drop refs that are no longer needed, or give the nodes more space."
+                "and disks are full. Drop refs that are no longer needed, or give the nodes more space. A stored "
+                "result keeps the arguments of the tasks that made it, for reruns, unless they have max_retries=0."
             )
         case "stream_diverged":
             return exceptions.GeneratorDivergedError(

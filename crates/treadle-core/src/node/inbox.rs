@@ -218,7 +218,6 @@ impl Node {
             OwnerToNode::DeleteOrphans { reported_up_to, attempt_ids } => {
                 store.remove_orphans(PartId(reported_up_to), &attempt_ids)
             }
-            OwnerToNode::KeepsLineage => store.add_lineage_keeper(ctx, owner),
             OwnerToNode::WantSpares(job) => replicator.want_spares(ctx, store, job),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),

@@ -239,14 +239,13 @@ impl Oracle {
     }
 
     /// Whether the task, and every task in its lineage, may be run again and is known to give the same bytes. A put or
-    /// another process's object in that lineage must be kept, unless a fault has destroyed it or a disk has been full
-    /// while a replica may have had nowhere else to go. The driver must have the lineage of whatever has an heir.
+    /// another process's object in that lineage must be kept, unless a fault has destroyed it. The driver must have
+    /// the lineage of whatever has an heir.
     fn can_surely_be_recomputed(&self, record: RecordId) -> bool {
-        let may_keep = !self.may_have_lacked_room();
         let is_kept = |object: ObjectId| {
             let is_foreign = object.record.owner != record.owner;
             let is_intact = !self.was_destroyed(object) && (!is_foreign || self.is_alive(object.record.owner.into()));
-            may_keep && is_intact && (is_foreign || self.puts.contains_key(&object)) && self.is_settled(object)
+            is_intact && (is_foreign || self.puts.contains_key(&object)) && self.is_settled(object)
         };
         let is_repeatable = |id: RecordId| {
             let Some(task) = self.tasks.get(&id) else { return false };
@@ -254,12 +253,7 @@ impl Oracle {
             let is_plain = template.kind == Kind::Function;
             let can_be_placed = !self.lost_its_node(task);
             let is_wanted = id.owner == record.owner && self.cancels_of(id).next().is_none();
-            task.is_pure
-                && (may_keep || !task.has_refs)
-                && is_plain
-                && can_be_placed
-                && is_wanted
-                && self.has_retry_left(id)
+            task.is_pure && is_plain && can_be_placed && is_wanted && self.has_retry_left(id)
         };
         let is_inherited = || {
             self.driver_of(record.owner).is_some_and(|driver| self.is_alive(driver.into()))

@@ -96,17 +96,6 @@ impl Oracle {
         self.moments(period).any(|time| self.lacks_a_disk(endpoint, time, |it| matches!(it, Outage::DiskFull(_))))
     }
 
-    /// Whether a replica on some node may ever have found room on no other, because of a full disk.
-    pub(super) fn may_have_lacked_room(&self) -> bool {
-        let is_full = |outage: &Outage| matches!(outage, Outage::DiskFull(_));
-        let nodes = || self.lives.keys().copied().filter(|it| matches!(it, Endpoint::Node(_)));
-        self.outages.iter().filter(|(_, outage)| is_full(outage)).any(|&(period, _)| {
-            let period = Period { until: period.until.min(self.now), ..period };
-            let lacks_room = |time| nodes().any(|it| self.was_alive(it, time) && self.lacks_a_disk(it, time, is_full));
-            self.moments(period).any(lacks_room)
-        })
-    }
-
     /// Whether some disk had such a fault, and the reachable nodes that had none could not have held two replicas: on two
     /// machines, if two were within reach.
     pub(super) fn lacks_a_disk(&self, endpoint: Endpoint, time: Time, is_fault: fn(&Outage) -> bool) -> bool {

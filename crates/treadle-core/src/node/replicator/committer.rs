@@ -3,7 +3,7 @@
 //! The result is stored whole on this node, and is cut into stripes that are pushed to other nodes. The commit ends
 //! when the store has decided on the first replica and every stripe has been placed. If this node has no room, each
 //! stripe goes to one more node instead. If that fails too, and this node's disk is only stalled, the commit waits for
-//! the disk. If the disk is full, the store is asked to make room at the cost of lineage, and is tried once more.
+//! the disk. If the disk is full, the store is asked to make room by giving up spare replicas, and is tried once more.
 
 use std::collections::VecDeque;
 

@@ -87,7 +87,7 @@ struct Push {
     /// The nodes that have had no room for the replica, or have received it damaged, and when the first said so.
     refused_by: Vec<NodeId>,
     first_refused_at: Option<Time>,
-    /// The refusers that could make room at the cost of lineage. It is `None` once they have been asked to.
+    /// The refusers that could make room by giving up spare replicas. It is `None` once they have been asked to.
     could_make_room: Option<Vec<NodeId>>,
     /// The nodes whose disks were stalled, each with when to try it again.
     stalled: Vec<(NodeId, Time)>,

@@ -179,11 +179,6 @@ impl Store {
         self.io.disk().are_writes_stalled(ctx.now())
     }
 
-    pub fn add_lineage_keeper(&mut self, ctx: &mut Context, process: OwnerId) {
-        ctx.request_death_notice(process);
-        self.spill_manager.set_keeps_lineage(process, !ctx.is_dead(process));
-    }
-
     /// Notes that a job wants spare replicas, and returns whether that is news.
     pub fn want_spares(&mut self, ctx: &mut Context, job: JobId) -> bool {
         ctx.request_death_notice(job.driver);
@@ -226,8 +221,8 @@ impl Store {
         if spill_manager::is_nearly_full(ctx, self.parts.memory_bytes()) {
             self.reporter.request_garbage_collection(ctx, &self.parts, &self.worker_jobs);
         }
-        if self.spill_manager.ask_for_room(ctx, self.io.disk()) {
-            // The next write shows whether the keepers have freed enough, so it waits until they have had time to.
+        if self.spill_manager.take_need_for_room(ctx.now(), self.io.disk()) {
+            // The next write shows whether enough spare replicas have gone, so it waits until they have had time to.
             self.io.postpone_writes(ctx.now());
             self.events.push_back(StoreEvent::RoomNeeded);
         }
@@ -334,7 +329,6 @@ impl Store {
     /// soon, and the driver deletes those that it has not inherited.
     pub fn on_process_died(&mut self, ctx: &Context, creator: OwnerId) {
         self.seekers_of_undelivered_replicas.remove(&creator);
-        self.spill_manager.set_keeps_lineage(creator, false);
         if self.worker_jobs.job_of(creator).is_some_and(|job| !ctx.is_dead(job.driver)) {
             self.parts.reset_ages_of(ctx.now(), creator);
         } else {

@@ -146,7 +146,6 @@ impl Tasks {
                 LineageEntry::Forgotten(id) => self.give_up_on_inherited(ctx, objects, id),
             }
         }
-        self.announce_lineage(ctx, objects);
     }
 
     /// The driver has become the owner of a dead worker's record.

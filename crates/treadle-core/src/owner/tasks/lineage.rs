@@ -2,7 +2,8 @@
 //!
 //! A task in the lineage keeps everything that it needs and that cannot be computed again: puts, other processes' objects
 //! and the refs inside its arguments. It also keeps any input that has refs inside, so a rerun is never given a ref whose
-//! object has been freed. It keeps no actor alive, because a program counts on an actor's end to free resources.
+//! object has been freed. A full disk refuses new objects, and costs the lineage nothing. A task keeps no actor alive,
+//! because a program counts on an actor's end to free resources.
 //!
 //! A task that is forgotten, or that lacks an input, may be behind any later result. So from then on the job's results with
 //! one replica get spare replicas.
@@ -10,11 +11,11 @@
 use super::Tasks;
 use super::state::lineage::Needs;
 use super::state::table::{Task, Totals};
-use crate::owner::objects::{Objects, Record, RecordState};
+use crate::Set;
+use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
-use crate::protocol::ids::{JobId, NodeId, RecordId, Span};
+use crate::protocol::ids::{JobId, RecordId, Span};
 use crate::protocol::message::OwnerToNode;
-use crate::{Map, Set};
 
 /// Beyond this many bytes, not counting long arguments and functions, the oldest tasks are forgotten.
 const MOST_LINEAGE_BYTES: usize = 256 << 20;
@@ -93,7 +94,6 @@ impl Tasks {
                     objects.watch_holders_of(record);
                 }
             }
-            self.announce_lineage(ctx, objects);
         }
         if !needs.unheld.is_empty() || cannot_be_inherited {
             self.on_lineage_cut(ctx, objects);
@@ -126,11 +126,8 @@ impl Tasks {
         }
     }
 
-    /// What the lineage keeps alive may have been copied to further nodes since the last task finished.
+    /// The job's results may have been stored on further nodes since the lineage was cut.
     pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &Objects) {
-        if self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
-            self.announce_lineage(ctx, objects);
-        }
         if self.lineage.is_incomplete() {
             self.ask_for_spares(ctx, objects);
         }
@@ -146,13 +143,6 @@ impl Tasks {
         let job = JobId { driver: ctx.driver_id() };
         for node in objects.holders().filter(|&node| self.lineage.mark_asked_for_spares(node)) {
             ctx.send_to_node(node, OwnerToNode::WantSpares(job));
-        }
-    }
-
-    /// Has each node that may store what the lineage keeps alive say so when its disk is full.
-    pub(super) fn announce_lineage(&mut self, ctx: &mut Context, objects: &Objects) {
-        for node in objects.holders().filter(|&node| self.lineage.mark_announced_to(node)) {
-            ctx.send_to_node(node, OwnerToNode::KeepsLineage);
         }
     }
 
@@ -181,42 +171,6 @@ impl Tasks {
             self.on_lineage_cut(ctx, objects);
             self.give_up_on(ctx, objects, ctx.own_record(oldest));
         }
-    }
-
-    /// A node's disk is full. Of the tasks that may keep something alive on it, forgets the older half, or all of them
-    /// if `is_urgent`.
-    pub fn make_room_on_disk(&mut self, ctx: &mut Context, objects: &mut Objects, node: NodeId, is_urgent: bool) {
-        let mut known = Map::default();
-        let mut may_be_on_node = |span: &Span| {
-            *known.entry(span.record).or_insert_with(|| {
-                objects.get(span.record).is_some_and(|record| match record.state() {
-                    _ if record.has_refs_inside() => true,
-                    RecordState::Stored(locations) if objects.owns(span.record) => {
-                        locations.all_holders().contains(&node)
-                    }
-                    RecordState::Value(_) | RecordState::Pieces(_) | RecordState::Failed(_) => {
-                        !objects.owns(span.record)
-                    }
-                    // A borrower knows neither what is inside an object, nor where its replicas have moved.
-                    _ => true,
-                })
-            })
-        };
-        let mut own = Vec::from_iter(self.lineage.holding().map(|serial| ctx.own_record(serial)).filter(|&id| {
-            let needs = self.lineage.get(id.serial).expect("a task that holds something is in the lineage");
-            let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
-            needs.held.iter().chain(nested).any(&mut may_be_on_node)
-        }));
-        let mut inherited = Vec::from_iter(self.inherited.keeping(may_be_on_node));
-        inherited.sort_unstable_by_key(|id| id.serial);
-        for tasks in [&mut own, &mut inherited] {
-            tasks.truncate(tasks.len().div_ceil(if is_urgent { 1 } else { 2 }));
-        }
-        if !own.is_empty() || !inherited.is_empty() {
-            self.on_lineage_cut(ctx, objects);
-        }
-        own.into_iter().for_each(|id| self.give_up_on(ctx, objects, id));
-        inherited.into_iter().for_each(|id| self.give_up_on_inherited(ctx, objects, id));
     }
 
     /// Forgets a task whose result may be waiting for a rerun.

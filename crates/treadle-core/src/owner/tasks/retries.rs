@@ -61,8 +61,14 @@ impl Tasks {
     ) {
         let task = &mut self.table[id];
         let has_other_attempt = self.in_flight.has_any(id.serial) || task.state() != TaskState::Placed;
-        if is_retryable && (task.take_retry() || (has_other_attempt && !task.is_cancelled)) {
-            if matches!(failure, Failure::Raised(_)) && !has_other_attempt {
+        // A rerun that failed for good would lose a saved object, so it waits until some disk has room.
+        let is_rerun = task.template.replaces.is_some() || !objects[id].is_pending();
+        let awaits_room = matches!(failure, Failure::NoRoom { .. })
+            && is_rerun
+            && task.template.kind == Kind::Function
+            && !task.is_cancelled;
+        if is_retryable && (awaits_room || task.take_retry() || (has_other_attempt && !task.is_cancelled)) {
+            if (awaits_room || matches!(failure, Failure::Raised(_))) && !has_other_attempt {
                 self.parked.back_off(ctx.now(), id.serial);
             }
             self.try_again(ctx, objects, placement, id);

@@ -53,8 +53,8 @@ pub enum NodeToNode {
     InvitePush(RequestId),
     /// Says that an invited push has gone to another node meanwhile.
     WithdrawPush(RequestId),
-    /// To each node that has answered `NoRoomUnlessMade`, once no other node is left to try: asks it to have the objects
-    /// that are kept only for reruns freed. A replica of this attempt's output may be pushed to it again.
+    /// To each node that has answered `NoRoomUnlessMade`, once no other node is left to try: asks it to give up its
+    /// spare replicas. A replica of this attempt's output may be pushed to it again.
     MakeRoom(AttemptId),
     /// From a node that needs room, to another holder: offers to delete the sender's replicas of these outputs, which were
     /// made with one replica. Answered by `SparesAnswered`.
@@ -146,7 +146,7 @@ pub const RESERVE_FROM_BYTES: u64 = 16 << 20;
 pub enum PushResult {
     Stored,
     NoRoom,
-    /// The receiver's disk is full, and may hold objects that are kept only for reruns. See [`NodeToNode::MakeRoom`].
+    /// The receiver's disk is full, and may hold spare replicas. See [`NodeToNode::MakeRoom`].
     NoRoomUnlessMade,
     /// The receiver has no room while its disk is stalled, so it is worth asking again later.
     Stalled,

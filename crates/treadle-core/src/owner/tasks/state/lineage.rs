@@ -11,7 +11,6 @@ pub struct Lineage {
     /// The tasks that keep some object alive.
     holding: BTreeSet<u64>,
     bytes: usize,
-    announced_to: Set<NodeId>,
     /// Some task has been forgotten for lack of room, or does not keep what it needs.
     is_incomplete: bool,
     asked_for_spares: Set<NodeId>,
@@ -53,11 +52,6 @@ impl Lineage {
 
     pub fn holding(&self) -> impl ExactSizeIterator<Item = u64> {
         self.holding.iter().copied()
-    }
-
-    /// Returns whether the node had yet to be told that this process keeps objects for reruns.
-    pub fn mark_announced_to(&mut self, node: NodeId) -> bool {
-        self.announced_to.insert(node)
     }
 
     pub fn is_incomplete(&self) -> bool {
