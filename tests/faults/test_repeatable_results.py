@@ -25,6 +25,7 @@ if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
 from drills.waiters import PROMISE_S
+from faultkit import Fleet
 from support.fleets import connected_fleet
 from treadle._serialization.pickling import Copied
 
@@ -206,6 +207,42 @@ def test_a_lost_result_is_computed_again_whatever_the_workers_addresses_and_hist
         fleet.kill(node)
         errors = {name: ref.future().exception(2 * PROMISE_S) for name, ref in refs.items()}
         assert [name for name, error in errors.items() if error] == []
+
+
+SHIPPED = """
+import collections, dataclasses
+
+def make():
+    @dataclasses.dataclass
+    class Row:
+        number: int
+
+        def doubled(self):
+            return [2 * number for number in (self.number,)]
+
+    return collections.defaultdict(lambda: 5), Row(1), bytes(300_000)
+"""
+
+
+def test_a_result_with_shipped_code_inside_is_computed_again_in_another_nodes_folder(tmp_path):
+    (tmp_path / "shipped").mkdir()
+    modules = {"lone": "lone.py", "shipped": "shipped/__init__.py", "shipped.inner": "shipped/inner.py"}
+    for file in modules.values():
+        (tmp_path / file).write_text(SHIPPED)
+    with Fleet() as fleet, treadle.init(fleet.start()[0].address, runtime_env={"working_dir": str(tmp_path)}):
+        [node] = fleet.start()
+        eventually(lambda: len(treadle.nodes()) == 2)
+
+        @treadle.remote(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True), copies=1)
+        def make(module):
+            return importlib.import_module(module).make()
+
+        refs = [make.remote(module) for module in modules]
+        treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+        assert node.metrics()["stored_parts"] == len(refs)
+        fleet.kill(node)
+        for file, (counts, row, _) in zip(modules.values(), treadle.get(refs, timeout=2 * PROMISE_S), strict=True):
+            assert (counts["new"], row.doubled(), row.doubled.__code__.co_filename) == (5, [2], file)
 
 
 @pytest.mark.usefixtures("job")

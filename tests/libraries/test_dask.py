@@ -331,3 +331,14 @@ def test_rows_are_matched_by_importable_functions_and_may_carry_any_object(enabl
         assert len(levels.merge(levels, on="number").compute()) == 2
         carrying = frame_of_keys(two_keys("plain instances")).assign(number=1)
         assert len(carrying.drop_duplicates("number").merge(carrying, on="number").compute()) == 40
+
+
+@pytest.mark.parametrize("count", [0, 1, 3])
+def test_a_partition_may_be_a_generator(enabled, count):
+    def summaries(words):
+        yield from [{"words": list(words)}] * count
+
+    bag = dask.bag.from_sequence("abcd", npartitions=2).map_partitions(summaries)
+    assert bag.compute() == bag.compute(scheduler="sync")
+    assert bag.persist().count().compute() == 2 * count
+    assert list(dask.delayed(summaries)("ab").compute()) == list(summaries("ab"))

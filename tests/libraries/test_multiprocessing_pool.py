@@ -84,6 +84,38 @@ def test_a_scripts_functions_see_the_globals_that_the_initializer_set(shared_clu
     subprocess.run([sys.executable, "-c", SCRIPT, shared_cluster.address], check=True)
 
 
+SAME_VALUE_SCRIPT = """
+import sys
+from treadle.util.multiprocessing import Pool
+
+class Model:
+    bias = None
+
+def prepare(given):
+    global weights
+    weights = Model.bias = given
+
+def reset():
+    global count
+    count = 0
+
+def read():
+    return weights, Model.bias, count
+
+weights = Model.bias = [1]
+count = 0
+with Pool(1, prepare, (weights,), ray_address=sys.argv[1]) as pool:
+    pool.apply(reset)
+    weights = Model.bias = count = None
+    assert pool.apply(read) == ([1], [1], 0)
+"""
+
+
+@pytest.mark.differs_from_ray("in Ray each function has globals of its own")
+def test_a_process_keeps_a_global_that_it_set_to_the_value_that_the_script_then_had(shared_cluster):
+    subprocess.run([sys.executable, "-c", SAME_VALUE_SCRIPT, shared_cluster.address], check=True)
+
+
 @pytest.mark.differs_from_ray("Ray's join does not wait for the rest of an imap")
 def test_join_waits_for_the_whole_of_an_imap_whether_or_not_it_is_read(job, log):
     with Pool(2) as pool:

@@ -316,3 +316,30 @@ def test_a_record_array_has_numpys_own_class_although_its_lazy_module_was_not_im
         return np.zeros(2, "i8,f8").view(np.recarray)
 
     assert type(treadle.get(records.remote())) is np.recarray
+
+
+@pytest.mark.differs_from_ray("Ray leaves this to cloudpickle, which resets the class")
+def test_a_class_that_comes_back_stays_as_its_own_process_has_it(job):
+    booked = []
+
+    class Order:
+        rate = 1
+
+        def book(self):
+            booked.append(self.rate)
+
+    class RefusalError(Exception):
+        def book(self):
+            booked.append("refused")
+
+    def refuse():
+        raise RefusalError
+
+    refs = [treadle.put(Order()), treadle.remote(lambda: Order()).remote()]
+    Order.rate = 2
+    for order in treadle.get(refs):
+        order.book()
+    with pytest.raises(RefusalError):
+        treadle.get(treadle.remote(refuse).remote())
+    RefusalError().book()
+    assert booked == [2, 2, "refused"]

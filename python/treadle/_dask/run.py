@@ -12,6 +12,7 @@ import itertools
 import sys
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Sequence
+from types import GeneratorType
 from typing import Any
 
 from dask._task_spec import Alias, DataNode
@@ -168,7 +169,9 @@ def _execute(stage: Stage, column_lengths: list[int], *arguments: Any) -> Any:
                     del values[key]
     if isinstance(stage.nodes[-1], Write):
         return values[stage.key], files
-    return values[stage.key][0] if stage.pieces == 1 else values[stage.key]
+    result = values[stage.key][0] if stage.pieces == 1 else values[stage.key]
+    # A generator cannot be stored, and a task that returns one has its items taken for the task's results.
+    return iter(list(result)) if isinstance(result, GeneratorType) else result
 
 
 class _PendingTasks:

@@ -14,7 +14,7 @@ import linecache
 import os
 import sys
 from collections.abc import Callable
-from types import CodeType, MemberDescriptorType
+from types import CodeType, FunctionType, MemberDescriptorType
 from typing import Any
 
 import cloudpickle
@@ -85,6 +85,32 @@ def remove_history(reduced: Any) -> None:
             if submodules := slots.get("_cloudpickle_submodules"):
                 needed = {module.__name__: module for module in submodules if not is_imported_on_use(module.__name__)}
                 submodules[:] = [needed[name] for name in sorted(needed)]
+
+
+def without_folder(function: FunctionType, reduced: Any) -> Any:
+    """Leaves out where this process found a function's module, since each node keeps a job's code in its own folder.
+
+    The file is named from the top of its package, which `linecache` looks for on the reader's module path. A function
+    that came here as a copy is the same on every node already.
+    """
+    namespace = function.__globals__
+    name, path = namespace.get("__name__"), namespace.get("__file__")
+    is_from_here = isinstance(name, str) and getattr(sys.modules.get(name), "__dict__", None) is namespace
+    if reduced is NotImplemented or not is_from_here or not isinstance(path, str):
+        return reduced
+    make, (code, copied_namespace, *arguments), *rest = reduced
+    copied_namespace.pop("__file__", None)
+    copied_namespace.pop("__path__", None)
+    depth = str(name).count(".") + (2 if "__path__" in namespace else 1)
+    code = _renamed(code, path, os.sep.join(path.split(os.sep)[-depth:]))
+    return make, (code, copied_namespace, *arguments), *rest
+
+
+def _renamed(code: CodeType, old: str, new: str) -> CodeType:
+    if code.co_filename != old:
+        return code
+    constants = tuple(_renamed(each, old, new) if type(each) is CodeType else each for each in code.co_consts)
+    return code.replace(co_filename=new, co_consts=constants)
 
 
 def is_imported_on_use(module: str) -> bool:

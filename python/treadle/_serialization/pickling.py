@@ -249,7 +249,7 @@ class _ResultPickler(_Pickler):
             code.name_if_new(definition, f"{self.result_name}.{self._definitions}.{definition.__name__}")
         reduced = super().reducer_override(definition)
         code.remove_history(reduced)
-        return reduced
+        return code.without_folder(definition, reduced) if type(definition) is FunctionType else reduced
 
 
 class _SecondTry(_Pickler):

@@ -2,16 +2,19 @@
 
 Such a function travels by value, with a copy of the globals that it uses, and cloudpickle gives each copy a namespace
 of its own. What an initializer sets would then be seen by nothing else. Here the copies share one namespace for each
-module. A name that this process has changed keeps its value, and any other takes the value that the driver has sent.
+module. A name that this process may have changed keeps its value, and any other takes the value that the driver
+has sent. An assignment of the value that a name already has leaves no trace, so every name that came with the
+initializer counts as changed, and so does every name that a function's code assigns.
 """
 
 from __future__ import annotations
 
+import dis
 import functools
 import hashlib
 import pickle
-from collections.abc import Mapping
-from types import FunctionType, ModuleType, SimpleNamespace
+from collections.abc import Callable, Iterable, Mapping
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -20,8 +23,11 @@ from treadle._native import ObjectRef
 from treadle.actor import ActorHandle
 
 
-def keep_globals_between_calls() -> None:
-    """Changes how this process unpickles functions and classes. Call it once, in a process that is the pool's own."""
+def keep_globals_between_calls() -> Callable[[], None]:
+    """Changes how this process unpickles functions and classes. Call it once, in a process that is the pool's own.
+
+    Returns a function that makes every name received so far keep its value.
+    """
     make_function, set_function_state = cloudpickle._make_function, cloudpickle._function_setstate
     set_class_state = cloudpickle._class_setstate
     modules: dict[tuple[Any, Any], dict[str, Any]] = {}
@@ -38,8 +44,9 @@ def keep_globals_between_calls() -> None:
     def set_unchanged_globals(function: Any, state: Any) -> None:
         namespace = function.__globals__
         if any(namespace is shared for shared in modules.values()):
-            sent = state[1]["__globals__"]
-            state[1]["__globals__"] = received.setdefault(id(namespace), _Received()).accept(namespace, sent)
+            names = received.setdefault(id(namespace), _Received())
+            state[1]["__globals__"] = names.accept(namespace, state[1]["__globals__"])
+            names.keep(_assigned_globals(function.__code__))
         set_function_state(function, state)
 
     @functools.wraps(set_class_state)
@@ -47,8 +54,19 @@ def keep_globals_between_calls() -> None:
         present = vars(kind) if kind in received else {}
         return set_class_state(kind, (received.setdefault(kind, _Received()).accept(present, state[0]), state[1]))
 
+    def keep_all() -> None:
+        for names in received.values():
+            names.keep_all()
+
     cloudpickle._make_function, cloudpickle._function_setstate = make_in_shared_namespace, set_unchanged_globals
     cloudpickle._class_setstate = set_unchanged_attributes
+    return keep_all
+
+
+@functools.lru_cache(maxsize=1024)
+def _assigned_globals(code: CodeType) -> frozenset[str]:
+    inner = (_assigned_globals(constant) for constant in code.co_consts if isinstance(constant, CodeType))
+    return frozenset(each.argval for each in dis.get_instructions(code) if each.opname == "STORE_GLOBAL").union(*inner)
 
 
 class _Received:
@@ -66,6 +84,13 @@ class _Received:
         accepted = {name: value for name, value in sent.items() if name not in self._changed}
         self._digests.update((name, _digest(value)) for name, value in accepted.items())
         return accepted
+
+    def keep(self, names: Iterable[str]) -> None:
+        """Counts these names as changed, if they have been given a value."""
+        self._changed.update(name for name in names if name in self._digests)
+
+    def keep_all(self) -> None:
+        self._changed.update(self._digests)
 
 
 class _DigestPickler(pickle.Pickler):

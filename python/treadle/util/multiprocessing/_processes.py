@@ -50,8 +50,9 @@ class Chunk:
 class PoolActor:
     def __init__(self, start: list[treadle.ObjectRef[Any]]) -> None:
         """`start` holds a ref to the initializer and its arguments, which must not be unpickled before this runs."""
-        keep_globals_between_calls()
+        keep_received = keep_globals_between_calls()
         initializer, initargs = treadle.get(start[0])
+        keep_received()
         if initializer is not None:
             initializer(*initargs)
 
