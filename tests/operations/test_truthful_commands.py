@@ -7,6 +7,7 @@ import os
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import psutil
@@ -117,6 +118,26 @@ def test_submit_prints_exactly_the_bytes_that_the_job_printed(tmp_path):
     content = os.urandom(300_000) + "\uef80\ufffd".encode() + "name;price\ncafé;3\nZoë".encode("latin-1")
     (tmp_path / "report").write_bytes(content)
     assert subprocess.check_output([COMMAND, "submit", "--", "cat", tmp_path / "report"]) == content
+
+
+def test_submit_prints_everything_to_a_reader_that_is_slower_than_the_job():
+    up()
+    with running(COMMAND, "submit", "--", "seq", "2000000", stdout=subprocess.PIPE) as submitter:
+        printed = bytearray()
+        while chunk := submitter.stdout.read(200_000):
+            printed += chunk
+            time.sleep(0.1)
+        assert submitter.wait() == 0
+    assert printed.split() == [b"%d" % row for row in range(1, 2_000_001)]
+
+
+def test_a_job_goes_on_without_a_reader_that_has_stopped_and_submit_does_not_hide_the_gap(tmp_path):
+    up()
+    command = f"seq 2000000; touch {tmp_path}/done"
+    with running(COMMAND, "submit", "--", "sh", "-c", command, stdout=subprocess.PIPE) as submitter:
+        eventually((tmp_path / "done").exists, within_s=90)
+        submitter.stdout.read()
+        assert submitter.wait() == 75
 
 
 @pytest.mark.parametrize("rows", [2000, 200_000])

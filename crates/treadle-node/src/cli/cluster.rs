@@ -11,7 +11,7 @@ use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
-use treadle_node::daemon::admin::{JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Submission};
+use treadle_node::daemon::admin::{Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Submission};
 use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
 
@@ -142,9 +142,9 @@ impl Admin {
 
     /// Waits up to a second for output from the position `from` on. Returns `None` if the node does not answer, or no
     /// longer has the command's output.
-    pub fn live_output(&mut self, job: JobId, from: u64) -> Option<LiveOutput> {
+    pub fn live_output(&mut self, job: JobId, from: u64, follower: Follower) -> Option<LiveOutput> {
         self.time_limit = TIMEOUT;
-        let reply = self.ask(Request::Jobs(JobRequest::Output(job, from)));
+        let reply = self.ask(Request::Jobs(JobRequest::Output(job, from, follower)));
         if let Ok(Reply::Jobs(JobReply::Output(output))) = reply { output } else { None }
     }
 

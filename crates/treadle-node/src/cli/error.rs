@@ -107,6 +107,8 @@ pub enum Error {
         "job {job} has been submitted, but its output or its id could not be written: {cause}. See `treadle jobs {job}`"
     )]
     OutputLost { job: JobId, cause: io::Error },
+    #[error("job {0} succeeded, but its output above is not complete or not exact. Have the job write it to a file")]
+    OutputMissed(JobId),
     #[error("{count} jobs are called {name}. Give the id of one, as `treadle jobs --all` lists it")]
     SeveralJobs { name: String, count: usize },
     #[error("some nodes have not yet heard that job {0} is stopped. They will when the others can reach them")]
@@ -122,9 +124,11 @@ impl Error {
         match self {
             Self::JobFailed { status, .. } => *status,
             Self::JobStopped(_) => STATUS_OF_STOPPED_JOB,
-            Self::JobLost(_) | Self::CannotFollow(_) | Self::SubmitUnconfirmed(_) | Self::OutputLost { .. } => {
-                STATUS_OF_UNKNOWN_OUTCOME
-            }
+            Self::JobLost(_)
+            | Self::CannotFollow(_)
+            | Self::SubmitUnconfirmed(_)
+            | Self::OutputLost { .. }
+            | Self::OutputMissed(_) => STATUS_OF_UNKNOWN_OUTCOME,
             _ => 1,
         }
     }

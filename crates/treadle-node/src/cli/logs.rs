@@ -13,6 +13,7 @@ use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::Home;
+use treadle_node::daemon::admin::Follower;
 use treadle_node::exact_text;
 use treadle_node::job_view::JobView;
 use treadle_node::logs::{Log, LogCursor, Tail};
@@ -120,8 +121,10 @@ impl JobOutput {
             let (mut node, mut output) =
                 (self.history.connect_to(self.job.node)?, OutputTail { start: position, text: String::new() });
             while output.end() < kept.start {
-                let mut live =
-                    node.live_output(self.job.id, output.end()).filter(|it| !it.output.text.is_empty())?.output;
+                let mut live = node
+                    .live_output(self.job.id, output.end(), Follower::Onlooker)
+                    .filter(|it| !it.output.text.is_empty())?
+                    .output;
                 live.text = exact_text::readable(&live.text);
                 output.extend(&live, MOST_BYTES_AT_ONCE);
             }

@@ -14,7 +14,7 @@ use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_net::trust;
-use treadle_node::daemon::admin::Submission;
+use treadle_node::daemon::admin::{Follower, Submission};
 use treadle_node::{exact_text, processes};
 
 use super::Error;
@@ -64,17 +64,20 @@ impl Submit {
             client_folder: env::current_dir().unwrap_or_default().display().to_string(),
             client_folder_identity: trust::identity(Path::new(".")),
             client_user: trust::this_user(),
+            is_followed: !self.no_wait,
         })?;
         let (node_id, address) = (node.member().id, node.member().address());
         tell!("Job {job} is running at {address}. It goes on if you hang up, and `treadle stop {job}` ends it.");
         if self.no_wait {
             return write_out(format!("{job}\n").as_bytes()).map_err(|cause| Error::OutputLost { job, cause });
         }
-        let mut streamer = OutputStreamer { job, node_id, history, position: 0, write_error: None };
+        let mut streamer = OutputStreamer { job, node_id, history, position: 0, is_exact: true, write_error: None };
         match streamer.follow(node)? {
-            (JobState::Succeeded, _) => {
-                streamer.write_error.map_or(Ok(()), |cause| Err(Error::OutputLost { job, cause }))
-            }
+            (JobState::Succeeded, _) => match streamer.write_error {
+                Some(cause) => Err(Error::OutputLost { job, cause }),
+                None if streamer.is_exact => Ok(()),
+                None => Err(Error::OutputMissed(job)),
+            },
             (JobState::Failed, status) => Err(Error::JobFailed { job, status: status.unwrap_or(1) as u8 }),
             (JobState::Stopped, _) => Err(Error::JobStopped(job)),
             (JobState::Lost | JobState::Running, _) => Err(Error::JobLost(job)),
@@ -124,6 +127,8 @@ struct OutputStreamer {
     history: History,
     /// The number of bytes of the job's output that have been printed or missed.
     position: u64,
+    /// Whether none of those bytes was missed or replaced.
+    is_exact: bool,
     /// The job is followed to its end even if its output cannot be written, because the caller needs its status.
     write_error: Option<io::Error>,
 }
@@ -134,7 +139,9 @@ impl OutputStreamer {
     fn follow(&mut self, node: Admin) -> Result<(JobState, Option<i32>), Error> {
         let (mut link, mut last_answer) = (Some(node), Instant::now());
         loop {
-            while let Some(live) = link.as_mut().and_then(|node| node.live_output(self.job, self.position)) {
+            while let Some(live) =
+                link.as_mut().and_then(|node| node.live_output(self.job, self.position, Follower::Submitter))
+            {
                 self.print(&live.output);
                 last_answer = Instant::now();
                 if let Some(ending) = live.ending {
@@ -157,6 +164,7 @@ impl OutputStreamer {
 
     fn print_from_history(&mut self, output: &OutputTail) {
         if output.range(self.position, usize::MAX).text.contains(char::REPLACEMENT_CHARACTER) {
+            self.is_exact = false;
             tell!(
                 "warning: the rest of the output comes from the job history, which replaces bytes that are not UTF-8."
             );
@@ -167,6 +175,7 @@ impl OutputStreamer {
     fn print(&mut self, output: &OutputTail) {
         let new = output.range(self.position, usize::MAX);
         if new.start > self.position {
+            self.is_exact = false;
             tell!("warning: {} of the job's output were missed here.", ByteSize(new.start - self.position));
         }
         self.position = self.position.max(new.end());

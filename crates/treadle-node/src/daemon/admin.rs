@@ -15,7 +15,7 @@ use treadle_core::protocol::report::{DrainReport, NodeReport};
 use treadle_net::{Hello, Link};
 
 use super::accept::with_handshake_timeout;
-pub use super::jobs::{JobReply, JobRequest, LiveOutput, Submission, SubmitError};
+pub use super::jobs::{Follower, JobReply, JobRequest, LiveOutput, Submission, SubmitError};
 use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};
 

@@ -32,7 +32,7 @@ pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
 pub(super) use self::routed::receive;
 use self::submitted::SubmittedJobs;
-pub use self::submitted::{LiveOutput, Submission, SubmitError};
+pub use self::submitted::{Follower, LiveOutput, Submission, SubmitError};
 use super::{Config, Context, admin};
 
 const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
@@ -44,7 +44,7 @@ pub enum JobRequest {
     Submit(Submission),
     /// Asks for the output of a command that this node runs, from this position on. If there is none yet, the answer
     /// comes after a second. Answered by `Output`.
-    Output(JobId, u64),
+    Output(JobId, u64, Follower),
     /// Asks for this node's own copies of some records. Answered by `Records`.
     Records(Query),
     /// From a node to a replica: lists records that the sender has. Answered by `Wanted` or `Leaving`.
@@ -220,7 +220,7 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
     let jobs = &context.jobs;
     match request {
         JobRequest::Submit(submission) => JobReply::Submitted(submitted::start(context, submission).await),
-        JobRequest::Output(job, from) => JobReply::Output(jobs.submitted.output(job, from).await),
+        JobRequest::Output(job, from, follower) => JobReply::Output(jobs.submitted.output(job, from, follower).await),
         JobRequest::Records(query) => {
             jobs.await_loaded().await;
             let is_complete = jobs.has_read_disk.load(Ordering::Acquire);

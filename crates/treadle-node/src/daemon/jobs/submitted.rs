@@ -2,7 +2,7 @@
 //!
 //! Each command runs under a runner, which is the Python module `treadle._job_runner`. The runner reads the command and the
 //! job's files from its standard input, and ends the command and all its descendants when that input closes. A command
-//! therefore never outlives its node, and never depends on the client that submitted it.
+//! therefore never outlives its node, and goes on without the client that submitted it.
 
 use std::collections::HashSet;
 use std::os::unix::process::ExitStatusExt;
@@ -19,7 +19,7 @@ use tokio::net::unix::pipe;
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use treadle_core::Map;
 use treadle_core::job_history::{JobState, Query};
 use treadle_core::node::Event;
@@ -34,14 +34,18 @@ use crate::exact_text;
 use crate::processes::{self, Process};
 
 const MOST_RUNNING: usize = 128;
-/// A follower that falls further behind than this misses some output. The command never waits for a follower.
+/// A follower that falls further behind than this misses some output.
 const LIVE_OUTPUT_BYTES: usize = 4 << 20;
+/// The command waits for a submitter that is this far behind. The rest is for what the pipe holds when the command ends.
+const MOST_UNREAD_BYTES: u64 = LIVE_OUTPUT_BYTES as u64 / 2;
 const OUTPUT_BYTES_IN_A_REPLY: usize = 1 << 20;
 const READ_BYTES: usize = 64 << 10;
 /// This pause after each read keeps a command that floods its output from occupying the daemon.
 const PAUSE_AFTER_READ: Duration = Duration::from_millis(2);
 const LONGEST_WAIT_FOR_OUTPUT: Duration = Duration::from_secs(1);
 const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
+/// A submitter that has not asked for output in this time may have hung up.
+const LONGEST_WAIT_FOR_SUBMITTER: Duration = Duration::from_secs(30);
 /// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
 const TIME_TO_STOP: Duration = Duration::from_millis(3500);
 /// The runner and the processes that the command starts have the job's id in this environment variable.
@@ -61,6 +65,16 @@ pub struct Submission {
     /// What [`treadle_net::trust`] says of that folder and of the client's user, on the client's machine.
     pub client_folder_identity: Option<String>,
     pub client_user: Option<String>,
+    /// Whether the client is going to print the command's output.
+    pub is_followed: bool,
+}
+
+/// Who asks for a command's output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Follower {
+    /// The command waits for its submitter, as it would for the reader of a pipe.
+    Submitter,
+    Onlooker,
 }
 
 impl Submission {
@@ -100,7 +114,7 @@ pub struct SubmittedJobs {
     python: PathBuf,
     folder: PathBuf,
     environment: Vec<(String, PathBuf)>,
-    /// The jobs that are running, and those that have ended within [`KEEP_OUTPUT_AFTER_END`].
+    /// The jobs that are running, and those that have ended while their output is still kept.
     handles: Mutex<Map<JobId, Handle>>,
 }
 
@@ -109,6 +123,26 @@ struct Handle {
     /// To end the command early, set this to the state that its job should be given.
     interruption: watch::Sender<Option<JobState>>,
     live: watch::Sender<LiveOutput>,
+    /// The position from which the submitter last asked for output, and when it stops being waited for.
+    submitter: watch::Sender<Option<(u64, Instant)>>,
+}
+
+impl Handle {
+    fn note_submitter_at(&self, position: u64) {
+        self.submitter.send_replace(Some((position, Instant::now() + LONGEST_WAIT_FOR_SUBMITTER)));
+    }
+
+    /// Returns once the submitter lacks at most `most_unread` bytes of the output, or has stopped asking.
+    async fn await_submitter(&self, most_unread: u64) {
+        let mut submitter = self.submitter.subscribe();
+        loop {
+            let Some((position, deadline)) = *submitter.borrow_and_update() else { return };
+            let is_behind = self.live.borrow().output.end() > position.saturating_add(most_unread);
+            if !is_behind || timeout_at(deadline, submitter.changed()).await.is_err() {
+                return;
+            }
+        }
+    }
 }
 
 impl SubmittedJobs {
@@ -140,8 +174,12 @@ impl SubmittedJobs {
         }
     }
 
-    pub async fn output(&self, job: JobId, from: u64) -> Option<LiveOutput> {
-        let mut live = self.handles().get(&job)?.live.subscribe();
+    pub async fn output(&self, job: JobId, from: u64, follower: Follower) -> Option<LiveOutput> {
+        let handle = self.handles().get(&job)?.clone();
+        if follower == Follower::Submitter {
+            handle.note_submitter_at(from);
+        }
+        let mut live = handle.live.subscribe();
         let has_news = |live: &LiveOutput| live.output.end() > from || live.ending.is_some();
         let _ = timeout(LONGEST_WAIT_FOR_OUTPUT, live.wait_for(has_news)).await;
         let live = live.borrow();
@@ -199,7 +237,10 @@ pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<Job
         submission: None,
     };
     tracing::info!(%job, name = origin.name, user = origin.user, "job submitted");
-    let handle = Handle { interruption: Default::default(), live: Default::default() };
+    let handle = Handle { interruption: Default::default(), live: Default::default(), submitter: Default::default() };
+    if submission.is_followed {
+        handle.note_submitter_at(0);
+    }
     jobs.submitted.handles().insert(job, handle.clone());
     let input = submission.runner_input();
     jobs.update(|recorder| recorder.on_command_started(now_ms(), job, origin, submission.command));
@@ -225,12 +266,18 @@ impl Supervisor {
     async fn run(self, runner: Child, output: pipe::Receiver, input: Blob) {
         self.report_running_count().await;
         let exit_status = {
-            let (mut relay, exit) = (Box::pin(self.relay_output(output)), self.await_exit(runner, input));
+            let has_exited = watch::Sender::new(false);
+            let mut relay = Box::pin(self.relay_output(output, has_exited.subscribe()));
+            let exit = self.await_exit(runner, input);
             tokio::pin!(exit);
             tokio::select! {
                 () = &mut relay => exit.await,
-                // The pipe has closed unless a process has escaped from the runner.
-                exit_status = &mut exit => (exit_status, timeout(LONGEST_WAIT_FOR_OUTPUT, relay).await).0,
+                exit_status = &mut exit => {
+                    has_exited.send_replace(true);
+                    // The pipe has closed unless a process has escaped from the runner.
+                    let _ = timeout(LONGEST_WAIT_FOR_OUTPUT, relay).await;
+                    exit_status
+                }
             }
         };
         let interruption = *self.handle.interruption.borrow();
@@ -245,7 +292,7 @@ impl Supervisor {
         await_durable(&self.context, self.job).await;
         self.handle.live.send_modify(|live| live.ending = Some((state, exit_status)));
         self.report_running_count().await;
-        sleep(KEEP_OUTPUT_AFTER_END).await;
+        tokio::join!(sleep(KEEP_OUTPUT_AFTER_END), self.handle.await_submitter(0));
         jobs.submitted.handles().remove(&self.job);
     }
 
@@ -285,12 +332,16 @@ impl Supervisor {
         128 + status.and_then(|status| status.signal()).unwrap_or(libc::SIGKILL)
     }
 
-    async fn relay_output(&self, mut pipe: pipe::Receiver) {
+    async fn relay_output(&self, mut pipe: pipe::Receiver, mut has_exited: watch::Receiver<bool>) {
         let (mut buffer, mut undecoded) = (vec![0; READ_BYTES], Vec::new());
         while let Ok(count @ 1..) = pipe.read(&mut buffer).await {
             undecoded.extend_from_slice(&buffer[..count]);
             self.add_output(&take_whole_characters(&mut undecoded));
             sleep(PAUSE_AFTER_READ).await;
+            tokio::select! {
+                () = self.handle.await_submitter(MOST_UNREAD_BYTES) => {}
+                _ = has_exited.wait_for(|has_exited| *has_exited) => {}
+            }
         }
         self.add_output(&undecoded);
     }
