@@ -167,6 +167,23 @@ def test_a_follower_returns_when_its_job_has_ended_with_its_node(end):
         assert follower.wait(45) == 0
 
 
+def test_a_follower_keeps_up_with_its_job_when_every_node_has_been_replaced():
+    [old] = alive(up())
+    treadle.init(old["address"], log_to_driver=False)
+    say = treadle.remote(lambda text: print(text))
+    treadle.get(say.remote("before"))
+    job = treadle.get_runtime_context().get_job_id()
+    eventually(lambda: "before" in attempt("logs", "--job", job).stdout)
+    with follow("--job", job) as follower:
+        assert follower.stdout.readline().endswith("before\n")
+        with frozen(follower.pid):
+            run("up", "--cpus=1", "--join", old["address"])
+            run("drain", old["address"])
+        treadle.get(say.remote("after"))
+        treadle.shutdown()
+        assert "after" in follower.stdout.read() and follower.wait() == 0
+
+
 def test_init_joins_the_local_cluster_although_its_latest_node_is_paused(home):
     up("--nodes=3")
     *others, latest = entries(home)

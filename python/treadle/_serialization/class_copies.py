@@ -1,7 +1,7 @@
 """Keeps a class as it is in the process that defined it.
 
-Cloudpickle recognises a class that comes back, and assigns all the members of the copy to it. Its methods would then use
-a stale copy of their globals, and its attributes would lose whatever has changed since the class was sent.
+Cloudpickle recognises a class that comes back, and assigns all the members of the copy to it. Its methods would then
+use a stale copy of their globals, and its attributes would lose whatever has changed since the class was sent.
 """
 
 from __future__ import annotations

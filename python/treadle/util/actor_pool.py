@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import itertools
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, NamedTuple, TypeVar
 
 from treadle._native import ObjectRef
 from treadle._objects.operations import get, wait
+from treadle._objects.resumable import Resumable, is_transient, until_final
 from treadle._submission.actor_handle import ActorHandle
+from treadle.exceptions import ObjectLostError
 
 __all__ = ["ActorPool"]
 
@@ -49,7 +51,11 @@ class ActorPool:
             self._finish(next(iter(self._started)))
         for value in values:
             self.submit(fn, value)
-        return (take() for _ in iter(self.has_next, False))
+        return Resumable(self._results(take))
+
+    def _results(self, take: Callable[[], Any]) -> Generator[Any, None, None]:
+        while self._started:
+            yield (yield from until_final(take))
 
     def submit(self, fn: Callable[[Any, V], Any], value: V) -> None:
         """Calls `fn(actor, value)` as soon as an actor is idle. `fn` must call the actor, and return the ref."""
@@ -90,20 +96,35 @@ class ActorPool:
     def _take(self, candidates: list[ObjectRef[Any]], timeout: float | None, discard_on_timeout: bool) -> Any:
         if not candidates:
             raise StopIteration("No more results to get.")
-        ready, _ = wait(candidates, timeout=timeout)
+        try:
+            ready, _ = wait(candidates, timeout=timeout)
+        except ObjectLostError as error:
+            if error.is_final:
+                self._finish(error.object_refs[0])
+            raise
         if ready:
-            return get(self._finish(ready[0]))
+            return self._read(ready[0])
         if discard_on_timeout:
             self._finish(candidates[0])
             raise TimeoutError(f"Timed out waiting for result. The result {candidates[0]} has been discarded.")
         raise TimeoutError("Timed out waiting for result.")
 
-    def _finish(self, first_ref: ObjectRef[Any]) -> Any:
-        """Makes the call's actor available again, and returns the call's refs."""
+    def _read(self, first_ref: ObjectRef[Any]) -> Any:
+        """Takes the call's result. After an interrupt or an error that is not final, it is still there to take."""
+        try:
+            result = get(self._started[first_ref].refs)
+        except Exception as error:
+            if not is_transient(error):
+                self._finish(first_ref)
+            raise
+        self._finish(first_ref)
+        return result
+
+    def _finish(self, first_ref: ObjectRef[Any]) -> None:
+        """Makes the call's actor available again."""
         call = self._started.pop(first_ref)
         self._idle.append(call.actor)
         self._start_queued()
-        return call.refs
 
     def _start_queued(self) -> None:
         while self._idle and self._queued:

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Sequence
+import functools
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from typing import Any
 
 from treadle._native import ObjectRef
 from treadle._objects.operations import get, wait
+from treadle._objects.resumable import Resumable, until_final
 
 __all__ = ["as_completed", "map_unordered"]
 
@@ -18,9 +20,7 @@ def as_completed(
 
     Any other keywords go to `wait`.
     """
-    pending = list(refs)
-    while pending:
-        yield from _take_ready(pending, chunk_size, yield_obj_refs, kwargs)
+    return Resumable(_in_chunks(refs, None, chunk_size, yield_obj_refs, kwargs))
 
 
 def map_unordered(
@@ -38,17 +38,26 @@ def map_unordered(
     """
     if backpressure_size is not None and backpressure_size < 1:
         raise ValueError(f"backpressure_size must be positive or None, not {backpressure_size}.")
+    refs = (fn.remote(item) for item in items)
+    return Resumable(_in_chunks(refs, backpressure_size, chunk_size, yield_obj_refs, kwargs))
+
+
+def _in_chunks(refs: Iterable[ObjectRef[Any]], most_pending: int | None, *options: Any) -> Generator[Any, None, None]:
     pending: list[ObjectRef[Any]] = []
-    for item in items:
-        pending.append(fn.remote(item))
-        while backpressure_size is not None and len(pending) >= backpressure_size:
-            yield from _take_ready(pending, chunk_size, yield_obj_refs, kwargs)
-    yield from as_completed(pending, chunk_size=chunk_size, yield_obj_refs=yield_obj_refs, **kwargs)
+    take = functools.partial(_take_ready, pending, *options)
+    for ref in refs:
+        pending.append(ref)
+        while most_pending is not None and len(pending) >= most_pending:
+            yield from (yield from until_final(take))
+    while pending:
+        yield from (yield from until_final(take))
 
 
 def _take_ready(pending: list[ObjectRef[Any]], most: int, as_refs: bool, wait_options: dict[str, Any]) -> list[Any]:
     """Removes up to `most` ready refs from `pending`, and returns those refs or their values."""
     if most < 1:
         raise ValueError(f"chunk_size must be at least 1, not {most}.")
-    ready, pending[:] = wait(pending, num_returns=min(most, len(pending)), **wait_options)
-    return ready if as_refs else get(ready)
+    ready, others = wait(pending, num_returns=min(most, len(pending)), **wait_options)
+    taken = ready if as_refs else get(ready)
+    pending[:] = others
+    return taken

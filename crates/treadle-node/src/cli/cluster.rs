@@ -24,7 +24,7 @@ pub const TIMEOUT_FOR_EACH_NODE: Duration = Duration::from_secs(2);
 const TIMEOUT_FOR_SUBMISSION: Duration = Duration::from_secs(600);
 
 /// The options that say which cluster a command is about.
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct ClusterOptions {
     /// Any node of the cluster, or "auto" for the latest on this machine
     #[arg(long, value_name = "HOST:PORT", env = "TREADLE_ADDRESS", default_value = AUTO)]
@@ -79,6 +79,13 @@ impl Directory {
             None => treadle_net::connect_tls(address, &self.key, Hello::Admin, time_limit),
         };
         Admin::new(address, connection, time_limit)
+    }
+
+    /// Connects to the member, or else to the node that has replaced it at its address.
+    pub fn connect_to_address_of(&self, member: &Member) -> Option<Admin> {
+        let address = member.address();
+        let successor = || treadle_net::connect_tls(&address, &self.key, Hello::Admin, TIMEOUT_FOR_EACH_NODE);
+        self.connect_to(member).or_else(|| Admin::new(&address, successor(), TIMEOUT_FOR_EACH_NODE).ok())
     }
 
     /// Returns `None` if the member does not answer soon, or if another node has started at its address.

@@ -20,6 +20,7 @@ const NODES_ASKED_FOR_MEMBERSHIP: usize = 8;
 
 #[derive(Debug)]
 pub struct History {
+    cluster: ClusterOptions,
     directory: Directory,
     membership: Vec<MemberState>,
     /// The place in `membership` at which the next search for an answering node begins.
@@ -29,7 +30,7 @@ pub struct History {
 impl History {
     pub fn connect(cluster: &ClusterOptions) -> Result<Self, Error> {
         let membership = cluster.connect(&cluster.address)?.membership()?;
-        Ok(Self { directory: cluster.directory()?, membership, next_to_ask: 0 })
+        Ok(Self { cluster: cluster.clone(), directory: cluster.directory()?, membership, next_to_ask: 0 })
     }
 
     pub fn membership(&self) -> &[MemberState] {
@@ -88,9 +89,11 @@ impl History {
         let first = self.next_to_ask % known.len().max(1);
         let asked: Vec<_> =
             known.iter().cycle().skip(first).take(NODES_ASKED_FOR_MEMBERSHIP.min(known.len())).collect();
-        let answers = in_parallel(&asked, |state| self.directory.connect_to(&state.member)?.membership().ok());
+        let answers =
+            in_parallel(&asked, |state| self.directory.connect_to_address_of(&state.member)?.membership().ok());
         let running = |membership: &Vec<MemberState>| membership.iter().filter(|it| it.status.is_running()).count();
-        match answers.into_iter().flatten().max_by_key(running) {
+        let from_first_address = || self.cluster.connect(&self.cluster.address).ok()?.membership().ok();
+        match answers.into_iter().flatten().max_by_key(running).or_else(from_first_address) {
             Some(membership) => self.membership = membership,
             None => self.next_to_ask = first + NODES_ASKED_FOR_MEMBERSHIP,
         }

@@ -13,6 +13,7 @@ from __future__ import annotations
 import contextlib
 import multiprocessing.pool
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -20,12 +21,17 @@ from functools import partial
 from typing import Any
 
 import treadle
+from treadle import _native
 from treadle._objects.callbacks import when_ready
+from treadle._objects.resumable import is_transient
 from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError
 from treadle.util.multiprocessing._globals import keep_globals_between_calls
 
 # An actor is sent its next chunk while it works on one, so that it does not idle for a round trip in between.
 _CHUNKS_PER_ACTOR = 2
+# Results that are out of reach are asked for this often. Whoever waits for them looks for the error twice as often.
+_ASK_AGAIN_SECONDS = 0.5
+CHECK_SECONDS = _ASK_AGAIN_SECONDS / 2
 
 
 class PoolTaskError(Exception):
@@ -42,6 +48,7 @@ class Chunk:
     items: list[Any]
     unpack: bool  # Whether each item is a list of arguments, as in `starmap`.
     on_done: Callable[[list[Any]], object]
+    reader: object  # What waits for the results.
 
     def failed(self, error: BaseException) -> list[PoolTaskError]:
         return [PoolTaskError(error)] * len(self.items)
@@ -56,7 +63,7 @@ class PoolActor:
         if initializer is not None:
             initializer(*initargs)
 
-    def run(self, function: Callable[..., object], items: list[Any], unpack: bool) -> list[object]:
+    def run(self, function: Callable[..., object], items: list[Any], unpack: bool, _probe: object) -> list[object]:
         results = []
         for item in items:
             try:
@@ -75,8 +82,12 @@ POOL_ACTOR = treadle.remote(num_cpus=0, scheduling_strategy="SPREAD")(PoolActor)
 @dataclass(eq=False)
 class _Process:
     actor: Any
+    has_answered: bool = False
     chunks_sent: int = 0
     chunks_unfinished: int = 0
+    # An empty call that was made when the process last stopped being idle. It is an input of the chunks that follow, so
+    # if it fails they are sure not to have run.
+    probe: treadle.ObjectRef[Any] | None = None
 
 
 class _ThreadState(threading.local):
@@ -92,10 +103,11 @@ class Processes:
         self._most_chunks = most_chunks
         self._start_actor = start_actor
         self._changed = threading.Condition()
-        self._processes = [_Process(start_actor()) for _ in range(size)]
+        self._processes = [_Process(start_actor(), has_answered=True) for _ in range(size)]
         self._queued: deque[Chunk] = deque()
         # The chunks whose callbacks have not yet returned, each with a lock that whoever calls the callback takes.
         self._unfinished: dict[Chunk, threading.Lock] = {}
+        self._out_of_reach: dict[Chunk, BaseException] = {}
         self._is_sending = self._is_send_due = False
         self._this_thread = _ThreadState()
         self._stop_when_idle = False
@@ -124,6 +136,12 @@ class Processes:
             with contextlib.suppress(RayError):  # The job has ended, and the actor with it.
                 treadle.kill(process.actor)
         self._send_queued()
+
+    def check_reach(self, reader: object) -> None:
+        """Raises the error, which is not final, if results that `reader` waits for are out of reach just now."""
+        for chunk, error in self._out_of_reach.copy().items():
+            if chunk.reader is reader:
+                raise error.with_traceback(None)
 
     def can_wait(self) -> bool:
         """Whether chunks can finish while this thread waits."""
@@ -194,23 +212,35 @@ class Processes:
         return process if process and process.chunks_unfinished < _CHUNKS_PER_ACTOR else None
 
     def _send(self, chunk: Chunk, process: _Process) -> None:
-        ref = process.actor.run.remote(chunk.function, chunk.items, chunk.unpack)
-        when_ready(ref, partial(self._on_ready, chunk, process, ref))
+        if process.has_answered and not process.chunks_unfinished:
+            process.probe = process.actor.__ray_ready__.remote()
+        ref = process.actor.run.remote(chunk.function, chunk.items, chunk.unpack, process.probe)
+        when_ready(ref, partial(self._on_ready, chunk, process, process.probe, ref))
         process.chunks_sent += 1
         process.chunks_unfinished += 1
 
-    def _on_ready(self, chunk: Chunk, process: _Process, ref: treadle.ObjectRef[list[Any]], _error: object) -> None:
-        has_died = False
+    def _on_ready(
+        self, chunk: Chunk, process: _Process, probe: Any, ref: treadle.ObjectRef[list[Any]], _error: object
+    ) -> None:
         with self.marking_thread(is_in_step=True):
-            try:
-                results = treadle.get(ref)
-            except BaseException as error:  # Unpickling runs the results' own code, which may raise anything.
-                results, has_died = chunk.failed(error), isinstance(error, RayActorError)
+            results, error = _read(chunk, ref)
+            has_not_run = isinstance(error, ActorDiedError) and probe and _native.failure_of(probe)
             with self._changed, contextlib.suppress(ValueError):  # The process may have been removed already.
+                if has_not_run:
+                    self._queued.append(chunk)
                 process.chunks_unfinished -= 1
-                if has_died or (process.chunks_sent == self._most_chunks and not process.chunks_unfinished):
-                    self._processes.remove(process)  # The actor ends when its handle is dropped.
+                process.has_answered = True
+                is_spent = process.chunks_sent == self._most_chunks and not process.chunks_unfinished
+                if is_spent or isinstance(error, RayActorError):
+                    self._processes.remove(process)  # The actor ends when its handle is dropped and its calls are done.
             self._send_queued()
+            if has_not_run:
+                return
+            while error and is_transient(error) and not self._killed:
+                self._out_of_reach[chunk] = error
+                time.sleep(_ASK_AGAIN_SECONDS)
+                del self._out_of_reach[chunk]
+                results, error = _read(chunk, ref)
         self._finish(chunk, results)
 
     def _finish(self, chunk: Chunk, results: list[Any]) -> None:
@@ -227,6 +257,13 @@ class Processes:
                     self._changed.notify_all()
                     if self._stop_when_idle:
                         self._processes.clear()
+
+
+def _read(chunk: Chunk, ref: treadle.ObjectRef[list[Any]]) -> tuple[list[Any], BaseException | None]:
+    try:
+        return treadle.get(ref), None
+    except BaseException as error:  # Unpickling runs the results' own code, which may raise anything.
+        return chunk.failed(error), error
 
 
 def cannot_wait() -> RaySystemError:

@@ -19,7 +19,14 @@ from typing import Any, Self
 
 import treadle
 from treadle.exceptions import ClusterUnreachableError
-from treadle.util.multiprocessing._processes import POOL_ACTOR, Chunk, PoolTaskError, Processes, cannot_wait
+from treadle.util.multiprocessing._processes import (
+    CHECK_SECONDS,
+    POOL_ACTOR,
+    Chunk,
+    PoolTaskError,
+    Processes,
+    cannot_wait,
+)
 
 __all__ = ["AsyncResult", "IMapIterator", "Pool", "PoolTaskError", "TimeoutError"]
 
@@ -49,19 +56,28 @@ class AsyncResult:
 
     def wait(self, timeout: float | None = None) -> None:
         """Returns when the result is ready, or after `timeout` seconds."""
+        self._wait(timeout, checks_reach=False)
+
+    def _wait(self, timeout: float | None, *, checks_reach: bool) -> None:
         if self._is_ready:
             return
-        if timeout is None and (processes := self._processes()) and not processes.can_wait():
+        processes = self._processes()
+        if timeout is None and processes and not processes.can_wait():
             raise cannot_wait()
         # Each waiter takes the latch in turn. One that is interrupted as it does so delays the others only briefly.
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         while not self._is_ready and (left := deadline - time.monotonic()) > 0:
-            if self._latch.acquire(timeout=min(left, 1)):
+            if self._latch.acquire(timeout=min(left, CHECK_SECONDS)):
                 self._latch.release()
+            elif checks_reach and processes:
+                processes.check_reach(self)
 
     def get(self, timeout: float | None = None) -> Any:
-        """Returns the result, or raises the first call's exception. Raises `TimeoutError` after `timeout` seconds."""
-        self.wait(timeout)
+        """Returns the result, or raises the first call's exception. Raises `TimeoutError` after `timeout` seconds.
+
+        After an `ObjectLostError` that is not final, the calls go on, so ask again.
+        """
+        self._wait(timeout, checks_reach=True)
         if not self._is_ready:
             raise TimeoutError
         if self._error is not None:
@@ -137,9 +153,12 @@ class IMapIterator:
         if timeout is None and self._feed.arrivals.empty() and not self._feed.processes.can_wait():
             raise cannot_wait()
         try:
-            arrival = self._feed.arrivals.get(timeout=timeout)
+            arrival = self._feed.arrivals.get(timeout=CHECK_SECONDS if timeout is None else min(timeout, CHECK_SECONDS))
         except queue.Empty:
-            raise TimeoutError from None
+            self._feed.processes.check_reach(self._feed.arrivals)
+            if timeout is not None and timeout <= CHECK_SECONDS:
+                raise TimeoutError from None
+            return
         if arrival is not None:
             index, results = arrival
             self._early[index if self._ordered else self._opened] = results
@@ -190,7 +209,9 @@ class _Feed:
                 arrivals.put(None)
                 return
             self._submitted += 1
-        self.processes.submit(Chunk(self._function, items, False, lambda results: arrivals.put((index, results))))
+        self.processes.submit(
+            Chunk(self._function, items, False, lambda results: arrivals.put((index, results)), arrivals)
+        )
 
 
 class Pool:
@@ -252,7 +273,7 @@ class Pool:
         self._check_open()
         result = AsyncResult(self._processes, 1, True, *self._one_at_a_time(callback, error_callback))
         function = partial(func, **(kwargs or {}))
-        self._processes.submit(Chunk(function, [tuple(args or ())], True, partial(result._set_chunk, 0)))
+        self._processes.submit(Chunk(function, [tuple(args or ())], True, partial(result._set_chunk, 0), result))
         return result
 
     def map(self, func: Function, iterable: Iterable[Any], chunksize: int | None = None) -> list[Any]:
@@ -340,7 +361,7 @@ class Pool:
         function = treadle.put(func)
         result = AsyncResult(self._processes, len(chunks), False, *self._one_at_a_time(*callbacks))
         for index, chunk in enumerate(chunks):
-            self._processes.submit(Chunk(function, chunk, unpack, partial(result._set_chunk, index)))
+            self._processes.submit(Chunk(function, chunk, unpack, partial(result._set_chunk, index), result))
         return result
 
     def _imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None, ordered: bool) -> IMapIterator:
