@@ -15,14 +15,17 @@ A job's end kills all its workers, even one that is winding down.
 The driver remembers the nodes on which its actors have ended in good order. Before it ends the job, it asks each of them
 until no actor of the job is winding down there.
 
-This is still open for an actor that a worker created on some other node, since the driver does not hear of its end.
+At first that missed the actors that workers had created. Now a worker tells the driver of each node on which it has an
+actor. The question goes by way of that worker, behind the driver's releases and the worker's `StopActor`, so that it cannot
+overtake the actor's end. The nodes are asked until all say no in one pass, since one actor's end may end another.
 Asking every node would make each `shutdown` wait for any node that has just fallen silent.
 
 ## The cost
 
-`shutdown` takes as long as those actors do, up to 25 s, and 3 s for such a node that has just fallen silent. The protocol
-has two new messages, `AskIfWindingDown` and `WindingDown`.
+`shutdown` takes as long as those actors do, up to 25 s, and 3 s for such a node or worker that has just fallen silent.
+The protocol has the new messages `HasActorOn`, `AskIfWindingDown` and `WindingDown`.
 
 ## The test
 
-`test_an_actor_that_ends_just_before_its_job_finishes_its_writes`. The open case is `jobs_end_cuts_a_nested_actor_short`.
+`test_an_actor_that_ends_just_before_its_job_finishes_its_writes`, and
+`test_an_actor_that_a_worker_created_finishes_its_writes_before_the_job_ends`.

@@ -237,6 +237,55 @@ def test_an_actor_that_ends_just_before_its_job_finishes_its_writes(tmp_path, en
     assert (tmp_path / "output").read_text() == "data"
 
 
+@pytest.mark.parametrize(
+    "use",
+    [
+        "treadle.get(treadle.remote(lambda: write() and None).remote())",
+        "treadle.get(treadle.remote(max_calls=1)(lambda: write() and None).remote())",
+        "treadle.get(treadle.remote(write).remote())",
+        "treadle.get(Employer.remote().keep.remote())",
+        "employer = Employer.remote(); treadle.get(employer.keep.remote()); treadle.get(employer.drop.remote())",
+    ],
+    ids=["dropped by a task", "in a retiring worker", "dropped by the driver", "with its creator", "by an actor"],
+)
+def test_an_actor_that_a_worker_created_finishes_its_writes_before_the_job_ends(tmp_path, use):
+    with connected_fleet(2) as fleet:
+        program = f"""
+            import time
+            from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+            @treadle.remote
+            class Writer:
+                def write(self):
+                    self.file = open({str(tmp_path / "output")!r}, "w")
+                    self.file.write("data")
+
+                def __ray_shutdown__(self):
+                    time.sleep(1)
+
+            def write():
+                elsewhere = NodeAffinitySchedulingStrategy({fleet.members[1].node_id!r}, soft=False)
+                writer = Writer.options(scheduling_strategy=elsewhere).remote()
+                treadle.get(writer.write.remote())
+                return writer
+
+            @treadle.remote
+            class Employer:
+                def keep(self):
+                    self.writer = write()
+
+                def drop(self):
+                    del self.writer
+
+            treadle.init({fleet.members[0].address!r})
+            {use}
+            treadle.shutdown()
+        """
+        with driver(program) as started:
+            assert started.process.wait() == 0
+        assert (tmp_path / "output").read_text() == "data"
+
+
 def test_a_worker_that_ends_calls_a_writers_finalizer_only_once(job, log, tmp_path):
     path = tmp_path / "output"
 

@@ -282,7 +282,7 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
     """Ends this job, with its tasks, actors and objects, and stops the node that `init` started, if there is one.
 
     `init` may be called again afterwards. Inside a task or an actor, this does nothing. It always waits for the
-    node that it stops, whatever `wait_for_processes` says. It first gives the actors that this process has dropped up
+    node that it stops, whatever `wait_for_processes` says. It first gives the actors that have just ended up
     to 25 s to finish their files.
     """
     with _driver.lock, _driver.changing():

@@ -256,7 +256,10 @@ impl Node {
                 ctx.send_to_owner(owner, NodeToOwner::Explained(operation, executor.explain(ctx, attempt_id).into()));
             }
             OwnerToNode::AskIfWindingDown { operation, job } => {
-                ctx.send_to_owner(owner, NodeToOwner::WindingDown(operation, executor.has_actor_winding_down(job)));
+                ctx.send_to_owner(
+                    job.driver,
+                    NodeToOwner::WindingDown(operation, executor.has_actor_winding_down(job)),
+                );
             }
             OwnerToNode::AskHistory { operation, job, before } => {
                 ctx.send_to_owner(owner, NodeToOwner::History(operation, executor.history(ctx, job, before)));

@@ -18,7 +18,7 @@ use super::types::{
     Waited,
 };
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::ids::{NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{ChildPolicy, ExplainTarget, Explanation, NamedActor, OwnerToNode, PrintedLines};
@@ -426,14 +426,15 @@ impl Owner {
         self.ctx.cluster().members()
     }
 
-    /// Lists the nodes on which an actor of this process has ended in good order.
-    pub fn former_hosts_of_actors(&self) -> Vec<NodeId> {
-        self.actors.former_hosts().collect()
+    /// Lists the nodes on which an actor of this driver's job may be winding down, each with the actor's creator.
+    pub fn hosts_of_ending_actors(&self) -> Vec<(NodeId, OwnerId)> {
+        self.actors.wind_down().hosts().collect()
     }
 
-    /// Answers whether an actor of this job is winding down on the node. The question has no deadline.
-    pub fn ask_if_winding_down(&mut self, node: NodeId) -> Step {
-        Actors::ask_if_winding_down(&mut self.ctx, node)
+    /// Answers whether an actor of this driver's job is winding down on the node, once the node has heard of all that
+    /// `creator` has ended. The question has no deadline.
+    pub fn ask_if_winding_down(&mut self, node: NodeId, creator: OwnerId) -> Step {
+        self.actors.wind_down_mut().ask(&mut self.ctx, node, creator)
     }
 
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.

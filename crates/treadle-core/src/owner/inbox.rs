@@ -304,6 +304,8 @@ impl Owner {
             RemoveActorName(actor) => actors.remove_name(actor),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
             ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),
+            HasActorOn(node) => actors.wind_down_mut().add_host(ctx, node, from),
+            AskIfWindingDown { operation, node } => actors.wind_down_mut().on_asked_to_pass_on(ctx, operation, node),
 
             SubscribeToReads(task) => tasks.on_subscribe_to_reads(ctx, from, task),
             ItemsRead { task, count } => worker.on_items_read(ctx, task, count),
@@ -352,6 +354,7 @@ impl Owner {
         }
         if session.mark_dead(ctx, endpoint) {
             actors.remove_names_of_dead_owners(ctx);
+            actors.wind_down_mut().forget_the_dead(ctx);
             worker.forget_dead_stream_readers(ctx);
             if let Endpoint::Node(node) = endpoint {
                 objects.forget_subscriber(node);

@@ -55,6 +55,7 @@ steps! {
         /// This comes after every step that adds refs.
         Borrows,
         Subscriptions,
+        WindDownQuestion,
         Exit,
         Inheritance,
         DriverLookups,
@@ -249,6 +250,7 @@ impl Owner {
             Flush::NestedRefs => objects.count_more_nested_refs(ctx),
             Flush::Borrows => objects.register_borrows(ctx),
             Flush::Subscriptions => objects.send_subscriptions(ctx),
+            Flush::WindDownQuestion => self.send_wind_down_question(),
             Flush::Exit if worker.is_retiring_at_once() => self.exit_if_ready(),
             Flush::Exit => {}
             Flush::Inheritance => {
@@ -282,6 +284,7 @@ impl Owner {
             Flush::NestedRefs => now_if(objects.has_uncounted_nested_refs()),
             Flush::Borrows => now_if(objects.has_borrows_to_register()),
             Flush::Subscriptions => now_if(objects.has_unsent_subscriptions()),
+            Flush::WindDownQuestion => now_if(self.actors.wind_down().has_unsent()),
             Flush::Inheritance => now_if(inheritance.has_unsent(objects)),
             Flush::DriverLookups => now_if(objects.has_unsent_lookups()),
             Flush::Dependents => now_if(worker.has_announced_dependents() && tasks.unfinished_count() == 0),
@@ -397,6 +400,16 @@ impl Owner {
             | Periodic::Actors
             | Periodic::Loans
             | Periodic::Calls => false,
+        }
+    }
+
+    /// The question goes after the releases and the stops that are due, which would otherwise wait for a tick or a poll.
+    fn send_wind_down_question(&mut self) {
+        if self.actors.wind_down().has_unsent() {
+            self.objects.start_sending_releases();
+            if self.first_nonempty_worklist().is_none() && !self.objects.has_borrows_to_register() {
+                self.actors.wind_down_mut().send(&mut self.ctx);
+            }
         }
     }
 

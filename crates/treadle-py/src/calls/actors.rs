@@ -1,11 +1,13 @@
 //! Creates, finds and kills actors. A handle to an actor is a ref to object zero of its constructor's record.
 
-use std::thread;
 use std::time::Duration;
+use std::{mem, thread};
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
+use treadle_core::Set;
 use treadle_core::owner::{Answer, Owner, Submission};
+use treadle_core::protocol::ids::Endpoint;
 use treadle_core::protocol::message::NamedActor;
 use treadle_core::protocol::timing::WIND_DOWN_LIMIT;
 
@@ -97,14 +99,25 @@ pub fn await_ended_actors(py: Python<'_>) -> PyResult<()> {
     _ = session.apply_drops();
     session.flush();
     let deadline = clock::now() + WIND_DOWN_LIMIT;
-    for node in session.with(|owner| owner.former_hosts_of_actors()).unwrap_or_default() {
-        while clock::now() < deadline {
-            match ask_with_timeout(py, &session, |owner| owner.ask_if_winding_down(node)) {
-                Ok(Some(Answer::WindingDown(true))) => py.detach(|| thread::sleep(ASK_EVERY)),
-                // The error of a job that has ended meanwhile is of no interest, but that of a signal handler is.
-                Err(error) if session.check_open().is_ok() => return Err(error),
-                _ => break,
+    let (mut silent, mut may_be_any) = (Set::<Endpoint>::default(), true);
+    // An actor that ends may drop the handles of others, so every node is asked again.
+    while mem::take(&mut may_be_any) && clock::now() < deadline {
+        let mut hosts = session.with(|owner| owner.hosts_of_ending_actors()).unwrap_or_default();
+        // A silence is the node's own if the question went straight to it.
+        hosts.sort_by_key(|(_, creator)| !creator.is_driver());
+        for (node, creator) in hosts {
+            if silent.contains(&node.into()) || silent.contains(&creator.into()) || clock::now() >= deadline {
+                continue;
             }
+            match ask_with_timeout(py, &session, |owner| owner.ask_if_winding_down(node, creator)) {
+                Ok(Some(answer)) => may_be_any |= matches!(answer, Answer::WindingDown(true)),
+                Ok(None) => _ = silent.insert(if creator.is_driver() { node.into() } else { creator.into() }),
+                // The error of a job that has ended meanwhile is of no interest, but that of a signal handler is.
+                Err(error) => return if session.check_open().is_ok() { Err(error) } else { Ok(()) },
+            }
+        }
+        if may_be_any {
+            py.detach(|| thread::sleep(ASK_EVERY));
             py.check_signals()?;
         }
     }

@@ -91,6 +91,7 @@ impl Actors {
     ) {
         let actor = self.all.get_mut(&id).expect("a constructor runs only while its actor lives");
         actor.instance = Some((node, epoch));
+        self.wind_down.on_actor_constructed(ctx, node);
         if let Some(end) = actor.early_end.take().filter(|end| end.epoch == epoch) {
             return self.on_instance_ended(ctx, objects, placement, tasks, id, end);
         }
@@ -214,7 +215,9 @@ impl Actors {
     fn stop_instance(&mut self, ctx: &mut Context, id: RecordId, force: bool) {
         if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.instance.take()) {
             ctx.send_to_node(node, OwnerToNode::StopActor { actor: id, epoch, force });
-            self.former_hosts.extend((!force).then_some(node));
+            if !force {
+                self.wind_down.add_host(ctx, node, ctx.id());
+            }
         }
     }
 }
@@ -244,7 +247,7 @@ impl Actors {
         } else if end.may_restart {
             self.restart_or_end(ctx, objects, placement, tasks, id, &end.reason);
         } else {
-            self.former_hosts.extend(self.all[&id].instance.map(|(node, _)| node));
+            self.all[&id].instance.into_iter().for_each(|(node, _)| self.wind_down.add_host(ctx, node, ctx.id()));
             self.end(ctx, objects, placement, tasks, id, actor_died(id, &end.reason));
         }
     }

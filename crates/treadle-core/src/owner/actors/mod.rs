@@ -13,7 +13,7 @@
 //! **Where a new rule goes.** A rule about when an actor is restarted or ended goes in `lifecycle`. `leases` decides when a
 //! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `loans` finds the
 //! actors that should lend their resources. `names` is the driver's registry of names, together with every process's
-//! requests to it.
+//! requests to it. `wind_down` lets a driver wait for the actors that have yet to finish their files.
 
 mod isolation;
 mod leases;
@@ -22,17 +22,18 @@ mod loans;
 mod names;
 #[cfg(test)]
 mod tests;
+mod wind_down;
 
 use self::isolation::Isolation;
 use self::leases::Leases;
 use self::names::{NameRegistry, NameRequests};
+use self::wind_down::WindDownQuestions;
 use super::objects::Objects;
 use super::session::Context;
 use super::tasks::{Task, TaskState, Tasks};
-use super::types::{Answer, Step};
 use crate::protocol::ids::{Attempt, Endpoint, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorState, OwnerToNode};
+use crate::protocol::message::ActorState;
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
@@ -44,8 +45,7 @@ pub struct Actors {
     isolation: Isolation,
     registry: NameRegistry,
     name_requests: NameRequests,
-    /// The nodes on which an actor has ended in good order, and so may still be winding down.
-    former_hosts: Set<NodeId>,
+    wind_down: WindDownQuestions,
 }
 
 #[derive(Debug)]
@@ -108,18 +108,12 @@ impl Actors {
         self.all.values().filter_map(|actor| Some(actor.instance?.0))
     }
 
-    pub fn former_hosts(&self) -> impl Iterator<Item = NodeId> {
-        self.former_hosts.iter().copied()
+    pub fn wind_down(&self) -> &WindDownQuestions {
+        &self.wind_down
     }
 
-    /// Asks a node whether an actor of this job is winding down there. A node that is silent is not waited for.
-    pub fn ask_if_winding_down(ctx: &mut Context, node: NodeId) -> Step {
-        if ctx.health(node) >= Health::GivenUp {
-            return Step::Done(Answer::WindingDown(false));
-        }
-        let (operation, job) = (ctx.open_operation(), ctx.job_id());
-        ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job });
-        Step::Pending(operation)
+    pub fn wind_down_mut(&mut self) -> &mut WindDownQuestions {
+        &mut self.wind_down
     }
 
     /// The endpoints whose health would show whether the silence of an actor's node is this process's own fault.

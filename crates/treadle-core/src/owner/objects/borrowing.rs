@@ -47,6 +47,10 @@ impl Objects {
         self.borrowed.start_registering_new_refs(&self.table)
     }
 
+    pub fn start_sending_releases(&mut self) {
+        self.borrowed.start_round_unless_deferred();
+    }
+
     pub fn has_borrows_to_register(&self) -> bool {
         self.borrowed.has_work()
     }

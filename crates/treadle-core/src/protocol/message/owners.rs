@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ActorState, ChildPolicy, ExplainTarget, Explanation, IdRuns, Inheritance, PrintedLines, RequestId};
 use crate::protocol::failure::{Failure, Loss};
-use crate::protocol::ids::{AttemptId, ObjectId, OperationId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::wire::Blob;
 
@@ -92,6 +92,10 @@ pub enum OwnerToOwner {
     ListActorNames(OperationId),
     /// Answers `ListActorNames`.
     ActorNames(OperationId, Vec<String>),
+    /// From a worker to the job's driver, once for each node: says that the worker has created an actor there.
+    HasActorOn(NodeId),
+    /// From the job's driver to such a worker, which passes the question on to that node.
+    AskIfWindingDown { operation: OperationId, node: NodeId },
 
     /// From a worker that runs a generator with backpressure to the task's owner. Answered by `ItemsRead`, at once and
     /// whenever the number changes.
