@@ -9,17 +9,19 @@ Found by the independent tester who ran the black-box check.
 
 ## The cause
 
-It has not been traced. The driver does not restart an actor that has answered a call, nor a starting one if its machine
-loses every packet. So the rule that keeps an isolated owner from replacing a healthy actor misses this one case.
+A constructor was retried like any task once its node had been given up on. Only running actors were subject to the rule
+that an owner which may be cut off itself restarts nothing.
 
 ## The fix
 
-**Still open.** No fix has been tried.
+`actors` now decides on both restarts, by the same rule. A constructor that is tied to its node also waits for that node, as
+a running actor does, and spends no restart.
 
 ## The cost
 
-None yet.
+While its owner is cut off, and for 10 s afterwards, such an actor is unavailable where it used to be started again.
 
 ## The test
 
-`tests/known_issues/promise/starting_actor_is_restarted_without_tcp.py`.
+`test_a_driver_that_has_lost_tcp_does_not_restart_an_actor_that_is_starting`, and the unit test
+`an_owner_that_has_lost_most_nodes_starts_a_constructor_again_only_well_after_it_has_the_others_back`.

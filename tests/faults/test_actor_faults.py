@@ -18,7 +18,9 @@ from support.tasks import Keeper, after, echo
 if ON_RAY:
     pytest.skip("treadle_only: these tests inject faults with the fault kit", allow_module_level=True)
 
+from faultkit import Fleet
 from support.fleets import connected_fleet
+from support.needs import need
 from treadle.exceptions import ObjectLostError, RayActorError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -105,6 +107,29 @@ def test_an_owner_that_is_cut_off_does_not_restart_an_actor_that_the_others_can_
         fleet.heal()
         assert get_patiently(owner.call.remote(lambda items: get_patiently(items[0].all.remote()))) == ["state"]
         assert get_patiently(actor.all.remote()) == ["state"]
+
+
+def test_a_driver_that_has_lost_tcp_does_not_restart_an_actor_that_is_starting(gate):
+    @treadle.remote(num_cpus=0, max_restarts=-1)
+    class Slow:
+        def __init__(self):
+            gate.hold()
+
+        def pid(self):
+            return os.getpid()
+
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        home, healthy, *_ = fleet.start(4)
+        with home.host.entered(), treadle.init(home.address):
+            actor = Slow.options(**near(healthy)).remote()
+            [pid] = gate.wait_for()
+            fleet.network.drop_tcp(home.host)
+            gate.open()
+            time.sleep(25)
+            fleet.heal()
+            assert get_patiently(actor.pid.remote()) == pid
+            assert gate.arrivals() == [pid]
 
 
 @pytest.mark.parametrize("when", ["in a call", "in its constructor"])

@@ -482,7 +482,7 @@ impl Owner {
             .extend(objects.holders().chain(reads.watched_nodes()).chain(queries.watched_nodes()).map(Endpoint::Node));
         watching
             .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
-        watching.extend(tasks.superseded().nodes().map(Endpoint::Node).chain(actors.witnesses(ctx)));
+        watching.extend(tasks.superseded().nodes().map(Endpoint::Node).chain(actors.witnesses(ctx, tasks)));
         watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
         watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));

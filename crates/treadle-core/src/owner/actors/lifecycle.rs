@@ -318,11 +318,19 @@ impl Actors {
         tasks: &mut Tasks,
         id: RecordId,
     ) {
-        let Some((node, epoch)) = self.all[&id].instance else {
-            return self.publish(ctx, id, self.state_of_constructor(ctx, objects, tasks, id));
-        };
         // No other node could take an actor that is tied to this node.
         let may_move = tasks.get(id).is_some_and(|task| task.retries_left > 0) && required_node(tasks, id).is_none();
+        let Some((node, epoch)) = self.all[&id].instance else {
+            // No call has been sent to a constructor, so its lease need not have run out.
+            if let Some(&attempt) = tasks.in_flight().of(id.serial).last()
+                && may_move
+                && ctx.health(attempt.node) == Health::GivenUp
+                && !self.isolation.may_explain_silence_of(ctx, attempt.node)
+            {
+                tasks.give_up_on_attempt(ctx, objects, placement, attempt.attempt_id(id), attempt.node);
+            }
+            return self.publish(ctx, id, self.state_of_constructor(ctx, objects, tasks, id));
+        };
         let what_happened = match ctx.health(node) {
             Health::Healthy | Health::Suspect => return self.publish_instance(ctx, id, node, epoch),
             Health::GivenUp if !may_move || self.isolation.may_explain_silence_of(ctx, node) => {
@@ -340,7 +348,7 @@ impl Actors {
         }
     }
 
-    /// Returns the state to publish for an actor that is still being constructed. A constructor with no restart left
+    /// Returns the state to publish for an actor that is still being constructed. A constructor that is not restarted
     /// stays in flight while its node is silent, as a running instance would stay.
     fn state_of_constructor(&self, ctx: &Context, objects: &Objects, tasks: &Tasks, id: RecordId) -> ActorState {
         let attempts = tasks.in_flight().of(id.serial);

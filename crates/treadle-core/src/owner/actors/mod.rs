@@ -117,8 +117,9 @@ impl Actors {
     }
 
     /// The endpoints whose health would show whether the silence of an actor's node is this process's own fault.
-    pub fn witnesses(&self, ctx: &Context) -> impl Iterator<Item = Endpoint> {
-        let is_any_host_silent = self.hosts().any(|node| ctx.health(node) != Health::Healthy);
+    pub fn witnesses(&self, ctx: &Context, tasks: &Tasks) -> impl Iterator<Item = Endpoint> {
+        let starting = self.all.keys().flat_map(|id| tasks.in_flight().of(id.serial)).map(|attempt| attempt.node);
+        let is_any_host_silent = self.hosts().chain(starting).any(|node| ctx.health(node) != Health::Healthy);
         let nodes = ctx.cluster().members().map(|member| Endpoint::Node(member.id));
         let driver = (is_any_host_silent && !ctx.is_driver()).then(|| Endpoint::Owner(ctx.driver_id()));
         is_any_host_silent.then_some(nodes).into_iter().flatten().chain(driver)

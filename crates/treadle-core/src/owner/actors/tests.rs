@@ -26,7 +26,8 @@ struct Creator {
 }
 
 impl Creator {
-    fn new(restarts: u32) -> Self {
+    /// Stops short of the constructor's result.
+    fn starting(restarts: u32) -> Self {
         let mut ctx = Context::sample_driver();
         ctx.set_member(1, MemberStatus::Draining);
         let (mut objects, mut tasks, actor) = (Objects::new(ctx.id()), Tasks::new(ctx.id()), ctx.own_record(1));
@@ -35,6 +36,12 @@ impl Creator {
         let constructor = sample_submission(sample_template(Kind::Actor, restarts), Vec::new());
         tasks.submit(&mut ctx, &mut objects, &mut placement, actor, constructor, 0);
         tasks.launch_queued_tasks(&mut ctx, &mut objects, &mut placement);
+        let node = tasks.in_flight().of(actor.serial)[0].node;
+        Self { ctx, objects, placement, tasks, actors, actor, node }
+    }
+
+    fn new(restarts: u32) -> Self {
+        let Self { mut ctx, mut objects, mut placement, mut tasks, mut actors, actor, .. } = Self::starting(restarts);
         let attempt = tasks.in_flight().of(actor.serial)[0];
         let report = AttemptReport::new(attempt.attempt_id(actor), inline_result("constructed"));
         tasks.on_attempt_ended(&mut ctx, &mut objects, &mut placement, attempt.node, report);
@@ -74,6 +81,22 @@ fn an_owner_that_has_lost_most_nodes_restarts_an_actor_only_well_after_it_has_th
     assert!(actors.is_running(*actor, Attempt(0)));
     assert!(matches!(creator.after(LEASE_SLACK, Health::GivenUp), (ActorState::Unavailable(_), true)));
     assert_eq!(creator.after(LEASE, Health::GivenUp), (ActorState::Starting, false));
+}
+
+#[test]
+fn an_owner_that_has_lost_most_nodes_starts_a_constructor_again_only_well_after_it_has_the_others_back() {
+    let Creator { ctx, objects, placement, tasks, actors, actor, node } = &mut Creator::starting(1);
+    let others: Vec<_> = (2..=4).map(|number| sample_node(number).into()).collect();
+    let mut keeps_constructor = |time, silent: &[_]| {
+        ctx.pass_time(time);
+        ctx.set_health(silent, Health::GivenUp);
+        tasks.on_node_health_changed(ctx, objects, placement);
+        actors.check_all(ctx, objects, placement, tasks);
+        tasks.in_flight().of(actor.serial).iter().any(|attempt| attempt.attempt == Attempt(0))
+    };
+    assert!(keeps_constructor(2 * LEASE, &others));
+    assert!(keeps_constructor(LEASE_SLACK, &[(*node).into()]));
+    assert!(!keeps_constructor(LEASE, &[(*node).into()]));
 }
 
 #[test]

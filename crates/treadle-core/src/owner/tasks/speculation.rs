@@ -76,23 +76,33 @@ impl Tasks {
             (Health::Healthy, _) if !may_speculate => {}
             // The calls to one actor are abandoned together, in `calls`.
             (_, Kind::Method) => {}
-            // A constructor that may not run again can wait, because its callers are told that the actor is unavailable.
-            (Health::GivenUp, Kind::Actor) if task.retries_left == 0 => {}
+            // A constructor can wait, since its callers are told that it is unavailable. `actors` decides on a restart.
+            (Health::GivenUp, Kind::Actor) => {}
             (Health::GivenUp | Health::Dead, Kind::Function)
                 if (is_unstarted_retry || was_drained) && !task.is_cancelled =>
             {
                 self.abandon(ctx, objects, placement, attempt_id);
                 self.try_again(ctx, objects, placement, id);
             }
-            (Health::GivenUp | Health::Dead, _) => {
-                self.abandon(ctx, objects, placement, attempt_id);
-                self.retry_or_fail(ctx, objects, placement, id, Failure::NodeDied(node), true);
-            }
+            (Health::GivenUp | Health::Dead, _) => self.give_up_on_attempt(ctx, objects, placement, attempt_id, node),
             (_, Kind::Function) if task.may_retry() && !attempt.is_straggler => {
                 self.speculate(ctx, objects, placement, attempt_id)
             }
             _ => {}
         }
+    }
+
+    /// Abandons an attempt whose node is lost, and spends a retry on another.
+    pub fn give_up_on_attempt(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        attempt_id: AttemptId,
+        node: NodeId,
+    ) {
+        self.abandon(ctx, objects, placement, attempt_id);
+        self.retry_or_fail(ctx, objects, placement, attempt_id.record, Failure::NodeDied(node), true);
     }
 
     /// For a node that has died, call this before the channel to it is dropped.
