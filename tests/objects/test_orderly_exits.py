@@ -245,10 +245,13 @@ def test_an_actor_that_ends_just_before_its_job_finishes_its_writes(tmp_path, en
         "treadle.get(treadle.remote(write).remote())",
         "treadle.get(Employer.remote().keep.remote())",
         "employer = Employer.remote(); treadle.get(employer.keep.remote()); treadle.get(employer.drop.remote())",
+        "share()",
+        "treadle.get(treadle.remote(share).remote())",
+        "treadle.get(Employer.remote().keep.remote(write()))",
     ],
-    ids=["dropped by a task", "in a retiring worker", "dropped by the driver", "with its creator", "by an actor"],
+    ids=["task", "retiring task", "returned", "with creator", "actor", "captured", "captured in task", "with holder"],
 )
-def test_an_actor_that_a_worker_created_finishes_its_writes_before_the_job_ends(tmp_path, use):
+def test_an_actor_whose_handle_a_worker_had_finishes_its_writes_before_the_job_ends(tmp_path, use):
     with connected_fleet(2) as fleet:
         program = f"""
             import time
@@ -269,10 +272,14 @@ def test_an_actor_that_a_worker_created_finishes_its_writes_before_the_job_ends(
                 treadle.get(writer.write.remote())
                 return writer
 
+            def share():
+                writer = write()
+                treadle.get(treadle.remote(lambda: writer and time.sleep(0.3)).remote())
+
             @treadle.remote
             class Employer:
-                def keep(self):
-                    self.writer = write()
+                def keep(self, writer=None):
+                    self.writer = writer or write()
 
                 def drop(self):
                     del self.writer

@@ -428,13 +428,13 @@ impl Owner {
 
     /// Lists the nodes on which an actor of this driver's job may be winding down, each with the actor's creator.
     pub fn hosts_of_ending_actors(&self) -> Vec<(NodeId, OwnerId)> {
-        self.actors.wind_down().hosts().collect()
+        self.actors.hosts_of_ending_actors(&self.objects).into_iter().collect()
     }
 
     /// Answers whether an actor of this driver's job is winding down on the node, once the node has heard of all that
     /// `creator` has ended. The question has no deadline.
     pub fn ask_if_winding_down(&mut self, node: NodeId, creator: OwnerId) -> Step {
-        self.actors.wind_down_mut().ask(&mut self.ctx, node, creator)
+        self.actors.ask_if_winding_down(&mut self.ctx, &self.objects, node, creator)
     }
 
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.

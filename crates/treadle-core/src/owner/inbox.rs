@@ -305,7 +305,9 @@ impl Owner {
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
             ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),
             HasActorOn(node) => actors.wind_down_mut().add_host(ctx, node, from),
-            AskIfWindingDown { operation, node } => actors.wind_down_mut().on_asked_to_pass_on(ctx, operation, node),
+            AskIfWindingDown { operation, node } => actors.queue_question(ctx, objects, operation, node, ctx.id()),
+            SendReleases => actors.wind_down_mut().on_asked_for_releases(from),
+            ReleasesSent => actors.wind_down_mut().on_releases_sent(from),
 
             SubscribeToReads(task) => tasks.on_subscribe_to_reads(ctx, from, task),
             ItemsRead { task, count } => worker.on_items_read(ctx, task, count),

@@ -284,7 +284,7 @@ impl Owner {
             Flush::NestedRefs => now_if(objects.has_uncounted_nested_refs()),
             Flush::Borrows => now_if(objects.has_borrows_to_register()),
             Flush::Subscriptions => now_if(objects.has_unsent_subscriptions()),
-            Flush::WindDownQuestion => now_if(self.actors.wind_down().has_unsent()),
+            Flush::WindDownQuestion => now_if(self.actors.wind_down().has_message_due(ctx)),
             Flush::Inheritance => now_if(inheritance.has_unsent(objects)),
             Flush::DriverLookups => now_if(objects.has_unsent_lookups()),
             Flush::Dependents => now_if(worker.has_announced_dependents() && tasks.unfinished_count() == 0),
@@ -405,10 +405,10 @@ impl Owner {
 
     /// The question goes after the releases and the stops that are due, which would otherwise wait for a tick or a poll.
     fn send_wind_down_question(&mut self) {
-        if self.actors.wind_down().has_unsent() {
+        if self.actors.wind_down().has_message_due(&self.ctx) {
             self.objects.start_sending_releases();
             if self.first_nonempty_worklist().is_none() && !self.objects.has_borrows_to_register() {
-                self.actors.wind_down_mut().send(&mut self.ctx);
+                self.actors.wind_down_mut().send(&mut self.ctx, &mut self.objects);
             }
         }
     }

@@ -98,7 +98,7 @@ pub fn serve<'py>(
                 title.show_running(&assignment.template);
                 let task = Bound::new(py, Task::new(&session, assignment, cancellation))?;
                 match dispatch_cache.find(&task, dispatch) {
-                    Ok(Some(function)) => Task::run(&task, &function)?,
+                    Ok(Some(function)) => Task::run(&task, function)?,
                     Ok(None) => {}
                     Err(error) => finish::with_error(&task, error)?,
                 }

@@ -1,9 +1,12 @@
 //! How a driver finds the actors that are still winding down, which the end of its job would cut short.
 //!
-//! The driver asks each node that may have such an actor. The question takes the way that the actor's end took: it follows
-//! the driver's releases to the actor's creator, and then the creator's `StopActor` to the node. So it cannot overtake them.
+//! The driver asks each node that may have such an actor. The question takes the way that the actor's end takes, so that it
+//! cannot overtake that end. It goes to the actor's creator, which has the holders of its handles send their releases, stops
+//! the actors that have no handle left, and only then passes the question on to the node.
 
+use super::{Actor, Actors};
 use crate::Set;
+use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::owner::types::{Answer, Step};
 use crate::protocol::ids::{NodeId, OperationId, OwnerId};
@@ -18,6 +21,10 @@ pub struct WindDownQuestions {
     unsent: Option<Question>,
     /// The question that was last sent to a creator, which may die before it has passed that on.
     sent: Option<Question>,
+    /// The holders of handles whose releases the unsent question waits for.
+    awaited: Set<OwnerId>,
+    /// The creators that wait for this process's releases.
+    askers: Set<OwnerId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,42 +46,79 @@ impl WindDownQuestions {
         self.hosts.extend([(node, creator), (node, ctx.id())]);
     }
 
-    pub fn hosts(&self) -> impl Iterator<Item = (NodeId, OwnerId)> {
-        self.hosts.iter().copied()
-    }
-
     pub fn forget_the_dead(&mut self, ctx: &Context) {
         self.hosts.retain(|&(node, creator)| !ctx.is_dead(node) && !ctx.is_dead(creator));
         self.unsent = self.unsent.or(self.sent.take_if(|question| ctx.is_dead(question.creator)));
     }
 
-    /// Asks a node, by way of `creator`, whether an actor of this job is winding down there. A node that is silent is not
-    /// waited for.
-    pub fn ask(&mut self, ctx: &mut Context, node: NodeId, creator: OwnerId) -> Step {
-        if ctx.health(node) >= Health::GivenUp {
-            return Step::Done(Answer::WindingDown(false));
-        }
-        let operation = ctx.open_operation();
-        self.unsent = Some(Question { operation, node, creator });
-        Step::Pending(operation)
+    pub fn on_asked_for_releases(&mut self, creator: OwnerId) {
+        self.askers.insert(creator);
     }
 
-    pub fn on_asked_to_pass_on(&mut self, ctx: &Context, operation: OperationId, node: NodeId) {
-        self.unsent = Some(Question { operation, node, creator: ctx.id() });
+    pub fn on_releases_sent(&mut self, holder: OwnerId) {
+        self.awaited.remove(&holder);
     }
 
-    pub fn has_unsent(&self) -> bool {
-        self.unsent.is_some()
+    pub fn has_message_due(&self, ctx: &Context) -> bool {
+        !self.askers.is_empty() || self.is_question_due(ctx)
     }
 
-    /// Call this once the process has sent its releases, and has stopped the actors that have no handle left.
-    pub fn send(&mut self, ctx: &mut Context) {
-        let Some(question @ Question { operation, node, creator }) = self.unsent.take() else { return };
+    fn is_question_due(&self, ctx: &Context) -> bool {
+        self.unsent.is_some() && self.awaited.iter().all(|&holder| ctx.health(holder) != Health::Healthy)
+    }
+
+    /// Call this once the process has queued its releases, and has stopped the actors that have no handle left.
+    pub fn send(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.askers.drain().for_each(|creator| objects.send_once_registered(creator, OwnerToOwner::ReleasesSent));
+        let is_due = self.is_question_due(ctx);
+        let Some(question @ Question { operation, node, creator }) = self.unsent.take_if(|_| is_due) else { return };
         self.sent = (creator != ctx.id() && ctx.health(creator) == Health::Healthy).then_some(question);
         if self.sent.is_some() {
             ctx.send_to_owner(creator, OwnerToOwner::AskIfWindingDown { operation, node });
         } else {
             ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job: ctx.job_id() });
         }
+    }
+}
+
+impl Actors {
+    /// Lists the nodes that the driver must ask, each with the process to ask it through.
+    pub fn hosts_of_ending_actors(&self, objects: &Objects) -> Set<(NodeId, OwnerId)> {
+        let lent = self.all.iter().filter(|(id, _)| objects.other_holders_of(**id).next().is_some());
+        let lent = lent.filter_map(|(id, actor)| Some((actor.instance?.0, id.owner)));
+        self.wind_down.hosts.iter().copied().chain(lent).collect()
+    }
+
+    /// Asks a node, by way of `creator`, whether an actor of this job is winding down there. A node that is silent is not
+    /// waited for.
+    pub fn ask_if_winding_down(
+        &mut self,
+        ctx: &mut Context,
+        objects: &Objects,
+        node: NodeId,
+        creator: OwnerId,
+    ) -> Step {
+        if ctx.health(node) >= Health::GivenUp {
+            return Step::Done(Answer::WindingDown(false));
+        }
+        let operation = ctx.open_operation();
+        self.queue_question(ctx, objects, operation, node, creator);
+        Step::Pending(operation)
+    }
+
+    pub fn queue_question(
+        &mut self,
+        ctx: &mut Context,
+        objects: &Objects,
+        operation: OperationId,
+        node: NodeId,
+        creator: OwnerId,
+    ) {
+        let is_there = |actor: &Actor| creator == ctx.id() && actor.instance.is_some_and(|(host, _)| host == node);
+        let actors = self.all.iter().filter(|(_, actor)| is_there(actor));
+        let holders = actors.flat_map(|(&id, _)| objects.other_holders_of(id));
+        self.wind_down.awaited = holders.filter(|&holder| ctx.health(holder) == Health::Healthy).collect();
+        self.wind_down.awaited.iter().for_each(|&holder| ctx.send_to_owner(holder, OwnerToOwner::SendReleases));
+        self.wind_down.unsent = Some(Question { operation, node, creator });
     }
 }

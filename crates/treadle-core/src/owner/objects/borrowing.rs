@@ -108,6 +108,11 @@ impl Objects {
         &self.borrowers
     }
 
+    /// The other processes that have a ref to this record, or have been sent one that they have yet to register.
+    pub fn other_holders_of(&self, id: RecordId) -> impl Iterator<Item = OwnerId> {
+        self.borrowers.of(id).chain(self.in_transit.possible_holders_of(id))
+    }
+
     /// Returns those of these actors whose every handle is kept only for processes that are dead or have been given up on.
     pub fn actors_without_live_handles(&self, ctx: &Context, actors: impl Iterator<Item = RecordId>) -> Set<RecordId> {
         let mut handles: Map<RecordId, u32> = actors.map(|id| (id, self[id].refs().count_of(0))).collect();

@@ -96,6 +96,11 @@ pub enum OwnerToOwner {
     HasActorOn(NodeId),
     /// From the job's driver to such a worker, which passes the question on to that node.
     AskIfWindingDown { operation: OperationId, node: NodeId },
+    /// From an actor's owner, before it passes that question on, to a process that may have dropped the actor's handle.
+    /// Answered by `ReleasesSent`.
+    SendReleases,
+    /// Answers `SendReleases`, after the `RemoveBorrows` of every ref that the sender had dropped by then.
+    ReleasesSent,
 
     /// From a worker that runs a generator with backpressure to the task's owner. Answered by `ItemsRead`, at once and
     /// whenever the number changes.

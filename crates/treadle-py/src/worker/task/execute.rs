@@ -49,9 +49,9 @@ impl Task {
         Ok(checked)
     }
 
-    /// Decodes the arguments and calls `function`. The arguments are dropped before this returns, so the refs among
+    /// Decodes the arguments and calls `function`. Both are dropped before this returns, so the refs among
     /// them that the task did not keep are never registered with their owners.
-    fn call<'py>(&self, function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    fn call<'py>(&self, function: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         let py = function.py();
         let (args, kwargs) = self.decode(py)?;
         let body = || {
@@ -150,7 +150,7 @@ impl Task {
         }
     }
 
-    pub fn run(slf: &Bound<'_, Self>, function: &Bound<'_, PyAny>) -> PyResult<()> {
+    pub fn run(slf: &Bound<'_, Self>, function: Bound<'_, PyAny>) -> PyResult<()> {
         running::with_current_task(slf, || match slf.get().call(function) {
             Ok(value) => finish::with_value(slf, value),
             Err(error) => finish::with_error(slf, error),

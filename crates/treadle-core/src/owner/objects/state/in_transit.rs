@@ -5,7 +5,7 @@ use super::barrier::BorrowBarrier;
 use super::table::{ObjectTable, Record};
 use crate::Map;
 use crate::owner::session::Context;
-use crate::protocol::ids::{AttemptId, Endpoint, InputListId, Span};
+use crate::protocol::ids::{AttemptId, Endpoint, InputListId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::time::Time;
 
@@ -42,6 +42,13 @@ impl InTransitPins {
 
     pub fn receivers(&self) -> impl Iterator<Item = Endpoint> {
         self.all.values().map(|(refs, _)| refs.to)
+    }
+
+    pub fn possible_holders_of(&self, id: RecordId) -> impl Iterator<Item = OwnerId> {
+        self.all.values().filter_map(move |(refs, _)| match refs.to {
+            Endpoint::Owner(to) if refs.input_list.is_some() || refs.spans.iter().any(|it| it.record == id) => Some(to),
+            _ => None,
+        })
     }
 
     pub fn grace_period_starts(&self) -> impl Iterator<Item = Time> {
