@@ -28,8 +28,13 @@ A fingerprint reads only what the pickle will hold. The first version read each 
 cache or anything that `__getstate__` drops stopped reruns that had worked before. Each reducer still runs once.
 
 Members with equal fingerprints are sorted by colour refinement of the whole value's graph (`canonical_order.py`), which
-settles trees, rings and all of 10,000 random values. One case is still open: a graph that looks the same from every
-member although its members are not interchangeable, such as rings of different lengths. Three ways were examined.
+settles trees, rings and all of 10,000 random values. It does not settle a graph that looks the same from every member
+although its members are not interchangeable, such as rings of different lengths. So what is left is split into components,
+and each is searched for its least order, skipping what is symmetric. Of 3,000 small graphs of that kind, refinement alone
+ordered 1,374 differently in a second run, and the search none.
+
+The search stops after a few seconds, and beyond that the case is still open. Of random graphs in which everyone has three
+neighbours, it settles those of 250 members and not those of 1,000. Three ways to close it were examined.
 
 - **The value alone.** Any graph can be written as such a set. Bytes that depend only on the value would be a canonical form
   of that graph, and would decide graph isomorphism. No method is known that does so in polynomial time, so an exact search
@@ -48,7 +53,8 @@ its worker. Naming the class anew would make it differ from the class of that ta
 
 The stored form of a pickled result has changed. Python code now runs for each object in it, so a million strings take
 twice as long to return, and many small sets five times. Many small instances take two to three times
-as long. A set whose members are alike costs about 50 microseconds for each instance in the whole value.
+as long. A set whose members are alike costs 50 to 300 microseconds for each instance in the whole value, and up to
+about 5 s more if they are linked alike too, as the corners of a cube in eight dimensions are.
 Arrays, tables, arguments and `put` are not affected. A small result
 with two equal strings no longer takes the fastest path.
 

@@ -10,6 +10,7 @@ import itertools
 import logging
 import os
 import pathlib
+import random
 import re
 import sys
 import typing
@@ -85,6 +86,17 @@ def linked_tokens(links):
         vars(made[one]).setdefault("neighbours", set()).add(made[other])
         vars(made[other]).setdefault("neighbours", set()).add(made[one])
     return set(made)
+
+
+def rings(lengths):
+    starts = itertools.accumulate(lengths, initial=0)
+    return [(at + n, at + (n + 1) % length) for at, length in zip(starts, lengths, strict=False) for n in range(length)]
+
+
+def irregular_ring():
+    """Each of the 40 members has three neighbours, but hardly any two are interchangeable."""
+    chords = enumerate(random.Random(1).sample(range(20, 40), 20))
+    return [*rings([40]), *chords]
 
 
 def tokens():
@@ -171,6 +183,8 @@ def makers(row_class):
         "members with state that is not pickled": lambda _: {Account(number) for number in NUMBERS},
         "members with caches": paths,
         "a ring of instances that are alike": lambda _: linked_tokens((n, (n + 1) % 20) for n in range(20)),
+        "rings of different lengths": lambda _: linked_tokens(rings(range(3, 20))),
+        "a graph that looks the same everywhere": lambda _: linked_tokens(irregular_ring()),
         "a tree of instances that are alike": lambda _: linked_tokens((n, n // 2) for n in range(1, 100)),
         "closures": lambda _: set(map(lambda number: lambda: number, NUMBERS)),
         "tuples with None": lambda _: {(f"word {number}", None) for number in NUMBERS},

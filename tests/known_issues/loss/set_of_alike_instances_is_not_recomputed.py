@@ -1,9 +1,10 @@
-"""A task returns a set of nameless instances in rings of different lengths, each with a set of its neighbours. The node
-with the only copy is then killed, and the result must be computed again. Every instance looks the same from nearby, so
-addresses decide the order of the rings, and the rerun has other bytes. In the control each instance has a number.
+"""A task returns the links of 2,000 nameless instances, each of which is linked to three others. The node with the only copy
+is then killed, and the result must be computed again. Every instance looks the same from nearby, and the search for their
+order stops at its limit. So addresses decide, and the rerun has other bytes. In the control each instance has a number.
 """
 
 import os
+import random
 import sys
 import traceback
 
@@ -22,16 +23,15 @@ class Token:
 
 
 def make():
-    return {token for length in range(3, 20) for token in ring(length)}, bytes(300 * KIB)
-
-
-def ring(length):
     # The gaps stand for what earlier tasks have left in the worker's memory.
-    spaced = [(Token(number), [Token(0) for _ in range(os.urandom(1)[0])]) for number in range(length)]
+    spaced = [(Token(number), [Token(0) for _ in range(os.urandom(1)[0])]) for number in range(2000)]
     tokens = [token for token, _ in spaced]
-    for number, token in enumerate(tokens):
-        token.neighbours = {tokens[number - 1], tokens[(number + 1) % len(tokens)]}
-    return tokens
+    shuffler, links = random.Random(1), set()
+    while len(links) < 3 * len(tokens) // 2:
+        shuffler.shuffle(tokens)
+        pairs = set(map(frozenset, zip(tokens[::2], tokens[1::2], strict=True)))
+        links |= pairs if links.isdisjoint(pairs) else set()
+    return links, bytes(300 * KIB)
 
 
 def main():
