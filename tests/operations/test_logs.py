@@ -65,3 +65,16 @@ def test_a_node_under_a_supervisor_logs_json_to_it():
         node.stdout.readline()
         node.terminate()
         assert [json.loads(line)["message"] for line in node.stderr] == ["started", "draining", "left"]
+
+
+def test_a_start_that_fails_leaves_the_log_of_a_killed_node(tmp_path):
+    living, killed = alive(up("--nodes=2"))
+    os.kill(killed["pid"], signal.SIGKILL)
+    eventually(lambda: is_gone(killed["pid"]))
+    taken = f"--port={living['address'].rpartition(':')[2]}"
+    refusal("up", taken)
+    assert "started" in run("logs", killed["node_id"])
+
+    (tmp_path / "node.log").write_text("last words\n")
+    refusal("node", f"--dir={tmp_path}", taken)
+    assert (tmp_path / "node.log").read_text().startswith("last words")

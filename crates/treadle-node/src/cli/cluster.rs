@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use treadle_core::Map;
 use treadle_core::job_history::{JobRecord, Query};
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::member::{Member, MemberState};
@@ -56,7 +57,11 @@ impl ClusterOptions {
         let ask = |member: &&Member| Some((member.id, directory.connect_to(member)?.node_status().ok()?));
         let running = membership.iter().filter(|it| it.status.is_running()).map(|it| &*it.member);
         let running: Vec<_> = running.collect();
-        let node_statuses = in_parallel(&running, ask).into_iter().flatten().collect();
+        let mut node_statuses: Map<_, _> = in_parallel(&running, ask).into_iter().flatten().collect();
+        // Through a tunnel, no node answers at the address that it advertises.
+        if node_statuses.is_empty() {
+            node_statuses.extend(first.node_status().map(|status| (first.member().id, status)));
+        }
         Ok(Overview::new(membership, &node_statuses))
     }
 }
@@ -157,8 +162,17 @@ impl Admin {
 
     /// Also returns whether the node has read the records on its disk.
     pub fn job_records(&mut self, query: Query) -> Result<(Vec<JobRecord>, bool), Error> {
+        self.records(JobRequest::Records(query))
+    }
+
+    /// Does what [`Self::job_records`] does, and has the node add the copies of the history's replicas.
+    pub fn job_records_of_replicas(&mut self, query: Query) -> Result<(Vec<JobRecord>, bool), Error> {
+        self.records(JobRequest::RecordsOfReplicas(query))
+    }
+
+    fn records(&mut self, request: JobRequest) -> Result<(Vec<JobRecord>, bool), Error> {
         self.time_limit = TIMEOUT;
-        let reply = self.ask(Request::Jobs(JobRequest::Records(query)))?;
+        let reply = self.ask(Request::Jobs(request))?;
         let Reply::Jobs(JobReply::Records { records, is_complete }) = reply else { return Err(self.wrong_reply()) };
         Ok((records, is_complete))
     }

@@ -34,6 +34,8 @@ pub struct Folder {
     path: PathBuf,
     /// If this is false, the user chose the folder and may keep other files in it.
     made_by_us: bool,
+    /// The logs begin with those of a node that was killed, and no node has started here since.
+    keeps_logs: bool,
     _lock: File,
 }
 
@@ -42,7 +44,9 @@ impl Folder {
     pub fn create(home: &Home, chosen: Option<&Path>) -> Result<Self, Error> {
         let fresh = home.path().join(format!("{PREFIX}{:012x}", u64::from_ne_bytes(treadle_net::random()) >> 16));
         let path = private_folder(chosen.unwrap_or(&fresh))?;
-        let folder = Self::claim(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))?;
+        let mut folder = Self::claim(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))?;
+        let has_logs = folder.logs().any(|file| file.exists());
+        folder.keeps_logs = has_logs;
         // An earlier node may have lost power before the code that it unpacked had reached the disk.
         for code in [CODE, SUBMITTED].map(|name| folder.path.join(name)).iter().filter(|path| path.exists()) {
             fs::remove_dir_all(code).map_err(Error::file(code))?;
@@ -54,7 +58,12 @@ impl Folder {
     pub fn claim(home: &Home, path: &Path) -> io::Result<Option<Self>> {
         let lock = File::open(path)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Some(Self { path: path.to_owned(), made_by_us: is_made_by_us(home, path), _lock: lock })),
+            Ok(()) => Ok(Some(Self {
+                path: path.to_owned(),
+                made_by_us: is_made_by_us(home, path),
+                keeps_logs: false,
+                _lock: lock,
+            })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }
@@ -70,11 +79,19 @@ impl Folder {
     pub fn path(&self) -> &Path {
         &self.path
     }
+
+    pub fn note_node_started(&mut self) {
+        self.keeps_logs = false;
+    }
+
+    fn logs(&self) -> impl Iterator<Item = PathBuf> {
+        Log::ALL.into_iter().flat_map(|log| log.files(&self.path))
+    }
 }
 
 impl Drop for Folder {
     fn drop(&mut self) {
-        let logs = Log::ALL.into_iter().flat_map(|log| log.files(&self.path));
+        let logs = self.logs().filter(|_| !self.keeps_logs);
         let files: Vec<_> = logs.chain([self.path.join(SOCKET)]).map(fs::remove_file).collect();
         let rest = if self.made_by_us {
             vec![self.path.clone()]

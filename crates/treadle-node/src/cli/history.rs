@@ -44,9 +44,8 @@ impl History {
     /// Lists every job that the history has, without output and without the tasks' failures.
     pub fn all_jobs(&self) -> Vec<JobView> {
         let (jobs, answers) = self.ask(Query::Latest(usize::MAX), |_| true);
-        warn_of_silence(
-            self.membership.iter().filter(|state| state.status != MemberStatus::Dead).count() - answers.len(),
-        );
+        let living = self.membership.iter().filter(|state| state.status != MemberStatus::Dead).count();
+        warn_of_silence(living.saturating_sub(answers.len()));
         if let unread @ 1.. = answers.iter().filter(|&&is_complete| !is_complete).count() {
             let nodes = count_nodes(unread);
             tell!(
@@ -102,7 +101,12 @@ impl History {
     /// Returns the jobs that the selected nodes know of, and for each node that answered, whether it has read its disk.
     fn ask(&self, query: Query, is_asked: impl Fn(&Member) -> bool) -> (Vec<JobView>, Vec<bool>) {
         let asked: Vec<&Member> = self.running().filter(|member| is_asked(member)).collect();
-        let answers = in_parallel(&asked, |member| self.directory.connect_to(member)?.job_records(query).ok());
+        let mut answers = in_parallel(&asked, |member| self.directory.connect_to(member)?.job_records(query).ok());
+        // Through a tunnel, no node answers at the address that it advertises.
+        if answers.iter().all(Option::is_none) && asked.len() == self.running().count() {
+            let first = self.cluster.connect(&self.cluster.address);
+            answers.push(first.and_then(|mut node| node.job_records_of_replicas(query)).ok());
+        }
         let (records, are_complete): (Vec<_>, _) = answers.into_iter().flatten().unzip();
         (JobView::list(records.into_iter().flatten(), &self.membership), are_complete)
     }

@@ -75,7 +75,7 @@ impl Node {
         {
             history_folder::check(&self.options)?;
         }
-        let folder = Folder::create(&home, self.dir.as_deref())?;
+        let mut folder = Folder::create(&home, self.dir.as_deref())?;
         if self.dir.is_some() {
             forget_predecessors(&home, folder.path())?;
         }
@@ -92,6 +92,7 @@ impl Node {
         let key_file = key_folder.as_ref().unwrap_or(&folder).path().join(folder::KEY);
         let config = self.config(&home, folder.path(), key_file)?;
         let daemon = Daemon::start(config.clone())?;
+        folder.note_node_started();
         let entry = Entry {
             node_id: daemon.member().id.to_string(),
             pid: std::process::id(),

@@ -126,8 +126,12 @@ fn await_memberships(nodes: &[Entry], test: fn(&MemberState) -> bool) -> Result<
 fn abandon(home: &Home, launched: &[Launched]) {
     launched.iter().for_each(|node| node.launcher_socket.close());
     let pids: HashSet<u32> = launched.iter().map(|node| node.process.id()).collect();
-    let stopped = down::interrupt(pids.iter().copied())
-        .and_then(|()| down::sweep(home, |entry| pids.contains(&entry.pid), Folder::all_in(home)?));
+    let stopped = down::interrupt(pids.iter().copied()).and_then(|()| {
+        // A node may have been stopped before it had an entry. The folders of other dead nodes hold their logs.
+        let (mut folders, dead) = (Folder::all_in(home)?, home.stale()?);
+        folders.retain(|folder| dead.iter().all(|entry| entry.folder != *folder));
+        down::sweep(home, |entry| pids.contains(&entry.pid), folders)
+    });
     if let Err(error) = stopped {
         tell!("warning: {error}");
     }

@@ -47,6 +47,8 @@ pub enum JobRequest {
     Output(JobId, u64, Follower),
     /// Asks for this node's own copies of some records. Answered by `Records`.
     Records(Query),
+    /// Asks for those copies and the replicas' too, for a command that can reach no other node. Answered by `Records`.
+    RecordsOfReplicas(Query),
     /// From a node to a replica: lists records that the sender has. Answered by `Wanted` or `Leaving`.
     Offer(Vec<(JobId, Version)>),
     /// From a node to a replica: gives it records. Answered by `Stored` or `Leaving`.
@@ -225,6 +227,12 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
             jobs.await_loaded().await;
             let is_complete = jobs.has_read_disk.load(Ordering::Acquire);
             JobReply::Records { records: jobs.recorder.borrow().query(query), is_complete }
+        }
+        JobRequest::RecordsOfReplicas(query) => {
+            jobs.await_loaded().await;
+            let membership = context.inbox.membership().await.unwrap_or_default();
+            let (records, has_unread_disk) = replication::read_from_replicas(context, &membership, query).await;
+            JobReply::Records { records, is_complete: !has_unread_disk }
         }
         JobRequest::Offer(offered) => {
             let lacks = |&(job, version): &(JobId, Version)| jobs.recorder.borrow().table().lacks(job, version);
