@@ -14,15 +14,19 @@ fault, and so count from the owner's own silence.
 
 ## The fix
 
-This is still open. A shorter wait for the owner would make a harmless pause give errors. The owner would have to tell
-its borrowers as soon as an input is suspect, and since when, and each of them would have to tell its own. That was not
-built.
+As soon as an input is out of reach, the owner tells its borrowers that the task is *delayed*, and since when
+(`owner/tasks/delays.rs`). Their own tasks are then delayed too. If the owner is silent 26 s after the input was last good,
+the waiters get an error that is not final. An owner that answers has blocked the task or ended the delay by then.
+
+A shorter wait for the owner would have been simpler, but would make a harmless pause give errors.
 
 ## The cost
 
-None.
+There is one new message, `RecordDelayed`. While any fault lasts, a process that has borrowers looks over its records once a
+second.
 
 ## The test
 
-The staged test `the_death_of_an_owner_whose_task_waits_for_a_silent_input_does_not_restart_the_wait_of_its_borrowers`,
-which is expected to fail.
+The staged test `the_death_of_an_owner_whose_task_waits_for_a_silent_input_does_not_restart_the_wait_of_its_borrowers`. It now
+tries 15 moments for the second death, and chains of tasks through two and three owners. The test beside it checks that two
+harmless pauses still cause no error.

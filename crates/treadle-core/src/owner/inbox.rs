@@ -283,6 +283,7 @@ impl Owner {
             Lost { record, cause } => objects.on_lost(ctx, record, cause),
             PartlyLost { record, outcome, pieces } => objects.on_partly_lost(ctx, record, outcome, pieces),
             RecordBlocked { record, loss } => objects.on_borrowed_record_blocked(ctx, record, loss),
+            RecordDelayed { record, delayed_for } => objects.on_borrowed_record_delayed(ctx, record, delayed_for),
             Cancel { record, force, children } => _ = tasks.cancel(ctx, objects, placement, record, force, children),
 
             SubscribeToActor(actor) => actors.on_subscribe(ctx, from, actor),

@@ -42,6 +42,7 @@ steps! {
         RecordsToExamine,
         InlineInputScan,
         ParkedTasks,
+        DelayReview,
     }
 }
 
@@ -90,6 +91,7 @@ steps! {
         Holders,
         MissedReads,
         BlockedRecords,
+        Delays,
         ParkedTasks,
         Trimming,
         ReplicaDeletions,
@@ -200,6 +202,7 @@ impl Owner {
             Worklist::RecordsToExamine => recovery.has_records_to_examine(objects),
             Worklist::InlineInputScan => tasks.is_scanning_inline_inputs(),
             Worklist::ParkedTasks => tasks.has_parked_tasks_to_check(),
+            Worklist::DelayReview => tasks.is_reviewing_delays(),
         }
     }
 
@@ -237,6 +240,7 @@ impl Owner {
             Worklist::RecordsToExamine => recovery.examine_one(ctx, objects, placement, tasks),
             Worklist::InlineInputScan => tasks.scan_one_record_for_inline_inputs(ctx, objects, placement),
             Worklist::ParkedTasks => tasks.check_one_parked_task(ctx, objects, placement),
+            Worklist::DelayReview => tasks.review_one_delay(ctx, objects),
         }
     }
 
@@ -342,6 +346,10 @@ impl Owner {
                 objects.tick_blocked_records(ctx);
                 objects.tick_lookup_deadlines(ctx);
             }
+            Periodic::Delays => {
+                objects.tick_delays(ctx);
+                tasks.start_reviewing_delays_if_due(ctx, objects);
+            }
             Periodic::ParkedTasks => tasks.start_checking_parked_tasks(),
             Periodic::Trimming => objects.trim_records(ctx),
             Periodic::ReplicaDeletions => objects.make_deletions_due(),
@@ -392,6 +400,7 @@ impl Owner {
             | Periodic::Holders
             | Periodic::MissedReads
             | Periodic::BlockedRecords
+            | Periodic::Delays
             | Periodic::ParkedTasks
             | Periodic::Trimming
             | Periodic::SchedulingClasses

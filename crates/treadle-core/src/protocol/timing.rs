@@ -224,6 +224,15 @@ const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, TICK], PARTITION_BELIEVED_
 // A source that is only suspect, as in a harmless pause, is never overdue.
 const _: () = assert!(fit_within(&[GIVE_UP_AFTER, PARTITION_BELIEVED_FOR], LOSS_DEADLINE));
 
+/// How often an owner looks for tasks that are delayed by a fault, while there is one.
+pub const REVIEW_DELAYS_EVERY: Duration = Duration::from_secs(1);
+/// How long after the input of a delayed task was last good its borrowers give up, if its owner has fallen silent too.
+pub const DELAY_DEADLINE: Duration = Duration::from_secs(26);
+// An owner that answers has blocked the task by then. A harmless pause of the input and another of the owner are over.
+const _: () = assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, TICK], DELAY_DEADLINE));
+const _: () = assert!(fit_within(&[PROBE_EVERY, HARMLESS_PAUSE, REVIEW_DELAYS_EVERY, HARMLESS_PAUSE], DELAY_DEADLINE));
+const _: () = assert!(fit_within(&[DELAY_DEADLINE, SUSPECT_AFTER, TICK, TICK], PROMISED_LIMIT));
+
 /// How often a long get checks the objects that it has yet to read.
 pub const LOOK_AHEAD_EVERY: Duration = Duration::from_secs(2);
 const _: () =

@@ -133,7 +133,12 @@ impl Oracle {
         if runs().any(|run| interruption(run).is_none() && self.was_alive(run.worker.into(), time)) {
             return Vec::new();
         }
-        task.inputs.iter().copied().chain(runs().next_back().and_then(interruption)).collect()
+        // Once a run has ended, nothing needs its children. The next run makes its own, which need what those had lacked.
+        let needed = |run: &Run| match interruption(run)? {
+            child if child.record.owner == run.worker && run.until.is_some_and(|until| until <= time) => run.missing,
+            object => Some(object),
+        };
+        task.inputs.iter().copied().chain(runs().next_back().and_then(needed)).collect()
     }
 
     /// Whether the actor's process was frozen, or any two of the caller, the actor's owner and its node were

@@ -51,6 +51,8 @@ pub(super) struct Run {
     pub until: Option<Time>,
     /// If a transient error ended the run, when the task had asked for the object, and which object that was.
     pub interruption: Option<(Time, ObjectId)>,
+    /// The object that the error named, which is the one that was asked for or something that it needed.
+    pub missing: Option<ObjectId>,
 }
 
 impl Task {
@@ -140,7 +142,7 @@ impl Oracle {
         // A ref to an object that was not ready, or to another process's, may lead to an actor, which lineage must not keep.
         let refs = refs.filter(|refs| refs.iter().all(|&it| it.record.owner == id.owner && self.is_settled(it)));
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
-        task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None });
+        task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None, missing: None });
         if task.runs.len() == 1 {
             let keeps_its_refs = call.refs.is_empty() || (refs.is_some() && call.steps == 0);
             task.is_pure = call.deterministic && keeps_its_refs && call.end == CallEnd::Return;
@@ -195,9 +197,10 @@ impl Oracle {
         self.task_mut(id).raises += 1;
     }
 
-    pub fn interrupted(&mut self, id: RecordId, worker: OwnerId, asked: Time, by: ObjectId) {
+    pub fn interrupted(&mut self, id: RecordId, worker: OwnerId, asked: Time, by: ObjectId, missing: ObjectId) {
         self.task_mut(id).interrupted_by.push(by);
         self.run_mut(id, worker).interruption = Some((asked, by));
+        self.run_mut(id, worker).missing = Some(missing);
         self.changes.insert(asked);
     }
 

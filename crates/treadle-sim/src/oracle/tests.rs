@@ -168,7 +168,7 @@ fn the_waiter_of_a_parked_task_is_overdue_while_what_interrupted_it_is_isolated(
         fixture.run(task, 1);
         fixture.inject(isolate(2));
         if is_parked {
-            fixture.at(15).oracle.interrupted(task, worker(1), Time(0), source.object(0));
+            fixture.at(15).oracle.interrupted(task, worker(1), Time(0), source.object(0), source.object(0));
         }
         assert_eq!(fixture.at(31).is_overdue(task.object(0)), is_parked);
     }

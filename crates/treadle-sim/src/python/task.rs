@@ -123,7 +123,7 @@ impl Script {
     pub(super) fn may_raise(&mut self, ctx: &mut Context, asked: Time, asked_for: ObjectId, failure: &Failure) {
         let Failure::Lost { object, cause } = *failure else { return };
         if let Some(running) = self.running_mut().filter(|it| failure.is_transient() && it.id.serial % 2 == 0) {
-            ctx.oracle.interrupted(running.id, ctx.owner.id(), asked, asked_for);
+            ctx.oracle.interrupted(running.id, ctx.owner.id(), asked, asked_for, object);
             running.uncaught = Some(Interruption { object, cause, occurrence: ctx.rng.bits() });
             self.unwind(ctx);
         }

@@ -1,15 +1,15 @@
 //! A waiter's 30 s are not begun afresh by whatever happens next.
 
-use treadle_core::owner::{Answer, Ending};
-use treadle_core::protocol::frame::Frame;
-use treadle_core::protocol::ids::Endpoint;
+use treadle_core::owner::{Answer, Ending, Step};
+use treadle_core::protocol::frame::{Frame, Lane, Packet};
+use treadle_core::protocol::ids::{Endpoint, OwnerId};
 use treadle_core::protocol::task::{Returns, Template};
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::PROMISED_LIMIT;
+use treadle_core::protocol::timing::{HARMLESS_PAUSE, PROMISED_LIMIT};
 
 use crate::cluster::{Cluster, Get, LARGE, SMALL, output, seconds};
 
-fn assert_is_told_in_time(cluster: &mut Cluster, get: Get, fault_at: Time) {
+pub fn assert_is_told_in_time(cluster: &mut Cluster, get: Get, fault_at: Time) {
     assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
     assert!(cluster.now - fault_at < PROMISED_LIMIT, "the waiter was told after {:?}", cluster.now - fault_at);
 }
@@ -114,28 +114,81 @@ fn a_borrower_whose_deadline_passes_can_still_read_the_stripes_that_are_within_r
     assert_eq!(cluster.get(borrower, near), Ok(()));
 }
 
-/// This is a known issue. An owner tells its borrowers that a task is blocked only once it has given up on the input. If
-/// it dies just before that, their wait for the owner begins afresh.
-#[test]
-#[should_panic(expected = "the waiter was told after")]
-fn the_death_of_an_owner_whose_task_waits_for_a_silent_input_does_not_restart_the_wait_of_its_borrowers() {
-    let mut cluster = Cluster::start(3);
+/// Has the driver wait for the last of a chain of tasks, each of which a worker on a machine of its own has submitted. The
+/// first task is running. Returns the owners in order, and the get.
+fn wait_for_a_chain(cluster: &mut Cluster, length: usize) -> (Vec<OwnerId>, Get) {
     let driver = cluster.driver;
-    let [(_, holder), (_, owner)] = [1, 2].map(|machine| cluster.start_task(driver, machine));
-    let input = cluster.submit(holder, cluster.template(1, Returns::Fixed(1)));
-    cluster.start_attempt(input);
-    cluster.owner(owner).acquire(&[input.object(0).span()], Default::default());
-    let task = cluster.submit_with_arguments(owner, cluster.template(2, Returns::Fixed(1)), &[input.object(0)], &[]);
-    let get = cluster.start_get(driver, task.object(0));
+    let owners: Vec<OwnerId> = (1..=length).map(|machine| cluster.start_task(driver, machine).1).collect();
+    let mut last = cluster.start_task(owners[0], 1).0.object(0);
+    for &owner in &owners[1..] {
+        cluster.owner(owner).acquire(&[last.span()], Default::default());
+        for _ in 0..20 {
+            let template = cluster.template(0, Returns::Fixed(1));
+            last = cluster.submit_with_arguments(owner, template, &[last], &[]).object(0);
+        }
+    }
+    let get = cluster.start_get(driver, last);
     cluster.run_for(seconds(2));
-    let fault_at = cluster.now;
-    cluster.kill_node(holder.home);
+    (owners, get)
+}
+
+#[test]
+fn the_death_of_an_owner_whose_task_waits_for_a_silent_input_does_not_restart_the_wait_of_its_borrowers() {
+    for (length, dies_after) in [2, 3].into_iter().flat_map(|length| (1..=15).map(move |after| (length, after))) {
+        let mut cluster = Cluster::start(length + 1);
+        let (owners, get) = wait_for_a_chain(&mut cluster, length);
+        let fault_at = cluster.now;
+        cluster.kill_node(owners[0].home);
+        cluster.run_for(seconds(dies_after));
+        // The next node is silent for a while before its death is proved, and the driver then waits for any heirs.
+        cluster.kill_node(owners[length - 1].home);
+        cluster.run_for(seconds(8));
+        cluster.prove_dead(owners[length - 1].home);
+        assert_is_told_in_time(&mut cluster, get, fault_at);
+    }
+}
+
+#[test]
+fn a_harmless_pause_of_an_input_and_another_of_the_owner_that_waits_for_it_cause_no_error() {
+    for second_pause_after in [0, 5, 9, 10, 11, 12, 20, 25] {
+        let mut cluster = Cluster::start(3);
+        let (owners, get) = wait_for_a_chain(&mut cluster, 2);
+        let Get::Waiting(reader, operation) = get else { panic!("the first task has not ended") };
+        for second in 0..45 {
+            let is_paused = |&(_, from): &(OwnerId, u64)| (from..from + HARMLESS_PAUSE.as_secs()).contains(&second);
+            let pauses = [(owners[0], 0), (owners[1], second_pause_after)].into_iter().filter(is_paused);
+            cluster.paused = pauses.flat_map(|(owner, _)| [owner.into(), owner.home.into()]).collect();
+            cluster.run_for(seconds(1));
+        }
+        assert!(cluster.owner(reader).take_answer(operation).is_none(), "after {second_pause_after} s");
+    }
+}
+
+#[test]
+fn a_get_that_one_fault_has_kept_waiting_has_only_the_rest_of_its_time_to_read_across_another() {
+    let mut cluster = Cluster::start(4);
+    let driver = cluster.driver;
+    let stored = cluster.submit(driver, Template { retries: 0, ..cluster.template(2, Returns::Fixed(1)) });
+    let maker = cluster.start_attempt(stored);
+    cluster.finish(maker, stored, Ending::Returned(output(stored, 1, LARGE, &[])));
+    let holders: Vec<usize> = cluster.replicas(stored.object(0)).into_iter().map(|(machine, _)| machine).collect();
+    let machine = (1..4).find(|machine| !holders.contains(machine)).expect("there are two replicas");
+    let [(_, reader), (_, creator)] = [machine, 0].map(|machine| cluster.start_task(driver, machine));
+    let object = cluster.put(creator, SMALL);
+
+    let (fault_at, own) = (cluster.now, Endpoint::from(reader.home));
+    cluster.paused.insert(creator.into());
+    cluster.loses = Box::new(move |_, to, frame| {
+        let is_from_holder =
+            |it: &Packet| matches!(it.from, Endpoint::Node(node) if holders.contains(&(node.machine() as usize)));
+        to == own && frame.lane() == Lane::Bulk && !matches!(frame, Frame::Packet(it) if !is_from_holder(it))
+    });
+    let spans = [object.span(), stored.object(0).span()];
+    cluster.owner(reader).acquire(&spans, Default::default());
+    let Step::Pending(operation) = cluster.owner(reader).get(&spans, None) else { panic!("the creator is paused") };
     cluster.run_for(seconds(13));
-    // The next node is silent for a while before its death is proved, and the driver then waits for any heirs.
-    cluster.kill_node(owner.home);
-    cluster.run_for(seconds(8));
-    cluster.prove_dead(owner.home);
-    assert_is_told_in_time(&mut cluster, get, fault_at);
+    cluster.paused.clear();
+    assert_is_told_in_time(&mut cluster, Get::Waiting(reader, operation), fault_at);
 }
 
 #[test]

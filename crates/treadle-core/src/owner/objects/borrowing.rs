@@ -145,6 +145,9 @@ impl Objects {
         }
         for span in spans {
             self.announce_any_loss(ctx, span.record, borrower);
+            if self.delayed.since(span.record).is_some() {
+                self.announce_delay(ctx, span.record, borrower);
+            }
             if self.block_concerns_borrowers(span.record)
                 && let loss @ Some(_) = self.blocked.add_borrower(span.record, borrower)
             {

@@ -288,6 +288,56 @@ impl Objects {
     }
 }
 
+/// These methods record that a pending record's task is delayed by an input that is out of reach, or no longer is.
+impl Objects {
+    /// Whether a delay may have begun or ended, of which some borrower would have to be told.
+    pub fn may_have_delays(&self, ctx: &Context) -> bool {
+        let has_fault = !ctx.cluster().is_all_healthy() || !self.unavailable.is_empty();
+        (has_fault && !self.borrowers.is_empty()) || !self.delayed.is_empty()
+    }
+
+    /// If a fault keeps a record's waiters waiting, returns when its source was last known to be good.
+    pub fn out_of_reach_since(&self, ctx: &Context, id: RecordId) -> Option<Time> {
+        if !self.get(id)?.is_pending() {
+            return self.unavailable.last_good(id).filter(|_| self.unavailable.is_being_located(id));
+        }
+        let is_silent = self.table.borrows(id) && ctx.health(id.owner) != Health::Healthy;
+        is_silent.then(|| ctx.last_known_good(id.owner)).into_iter().chain(self.delayed.since(id)).min()
+    }
+
+    pub fn set_delayed_since(&mut self, ctx: &mut Context, id: RecordId, since: Option<Time>) {
+        if self.delayed.set(id, since) {
+            self.borrowers.of(id).for_each(|borrower| self.announce_delay(ctx, id, borrower));
+        }
+    }
+
+    pub(super) fn announce_delay(&self, ctx: &mut Context, id: RecordId, borrower: OwnerId) {
+        let delayed_for = self.delayed.since(id).map(|since| ctx.now() - since);
+        ctx.send_to_owner(borrower, OwnerToOwner::RecordDelayed { record: id, delayed_for });
+    }
+
+    pub fn on_borrowed_record_delayed(&mut self, ctx: &mut Context, id: RecordId, delayed_for: Option<Duration>) {
+        if self.table.borrows(id) {
+            self.set_delayed_since(ctx, id, delayed_for.map(|duration| ctx.now().earlier_by(duration)));
+        }
+    }
+
+    pub(super) fn is_delay_overdue(&self, ctx: &Context, id: RecordId) -> bool {
+        self.delayed.is_overdue(id) && ctx.health(id.owner) != Health::Healthy
+    }
+
+    /// Tells the waiters of the delayed records whose owners have not said in time what became of them.
+    pub fn tick_delays(&mut self, ctx: &mut Context) {
+        for id in self.delayed.ended(&self.table) {
+            self.set_delayed_since(ctx, id, None);
+        }
+        for id in self.delayed.tick(ctx.now(), &self.table, |id| ctx.health(id.owner) == Health::Healthy) {
+            self.table.fire_local_watchers(id);
+            self.request_recheck();
+        }
+    }
+}
+
 /// Whether the driver has declared this loss in the place of a creator that this process hears. The readers here then
 /// try again, and their own deadlines still hold.
 fn is_outdated(ctx: &Context, id: RecordId, cause: Loss) -> bool {

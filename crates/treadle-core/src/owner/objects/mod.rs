@@ -17,7 +17,7 @@
 //! - `borrowing`: the protocol that counts refs in other processes.
 //! - `actors_inside`: whether an object that is kept for reruns keeps an actor alive.
 //! - `hints`: what travels with a ref.
-//! - `losses`: records that are unavailable, lost or blocked.
+//! - `losses`: records that are unavailable, lost, delayed or blocked.
 //! - `heirs`: standby records, and turning to the driver when a record's creator does not answer.
 
 mod actors_inside;
@@ -41,6 +41,7 @@ use self::state::barrier::BorrowBarrier;
 use self::state::blocked::BlockedRecords;
 use self::state::borrowed_refs::BorrowedRefs;
 use self::state::borrowers::Borrowers;
+use self::state::delays::DelayedRecords;
 use self::state::driver_lookups::DriverLookups;
 use self::state::in_transit::InTransitPins;
 use self::state::known_ready::KnownReady;
@@ -95,6 +96,7 @@ pub struct Objects {
     /// The declared losses that these borrowers have not been told of, because this process may be the one at fault.
     withheld_losses: Set<(RecordId, OwnerId)>,
     blocked: BlockedRecords,
+    delayed: DelayedRecords,
     standby: StandbyRecords,
     lookups: DriverLookups,
     unread_errors: UnreadErrors,
@@ -120,6 +122,7 @@ impl Objects {
             unavailable: Default::default(),
             withheld_losses: Default::default(),
             blocked: Default::default(),
+            delayed: Default::default(),
             standby: Default::default(),
             lookups: Default::default(),
             unread_errors: Default::default(),
@@ -238,6 +241,7 @@ impl Objects {
         self.in_transit.check_invariants(&self.table);
         self.unavailable.check_invariants(&self.table);
         self.blocked.check_invariants(&self.table);
+        self.delayed.check_invariants(&self.table);
         self.standby.check_invariants();
     }
 }

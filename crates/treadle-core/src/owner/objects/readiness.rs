@@ -59,7 +59,9 @@ impl Objects {
             (Health::Dead, _) => failed(Loss::OwnerDied),
             (Health::GivenUp, _) => failed(Loss::OwnerSilent),
             (_, Some(cause)) => failed(cause),
-            _ if record.is_pending() && self.is_lookup_overdue(ctx, id) => failed(Loss::OwnerSilent),
+            _ if record.is_pending() && (self.is_lookup_overdue(ctx, id) || self.is_delay_overdue(ctx, id)) => {
+                failed(Loss::OwnerSilent)
+            }
             _ if record.is_pending() => {
                 self.blocked.loss(id).map_or(Readability::Pending, |loss| Readability::Failed(loss.clone()))
             }

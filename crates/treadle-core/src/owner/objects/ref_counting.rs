@@ -193,6 +193,7 @@ impl Objects {
 
     fn remove(&mut self, id: RecordId) {
         self.blocked.unblock(id);
+        self.delayed.set(id, None);
         if self.table.remove(id) {
             self.events.push_back(ObjectEvent::ActorHandleRemoved(id));
         }

@@ -16,7 +16,7 @@ use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, SMALL_READ_DEADLINE};
+use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, GIVE_UP_AFTER, SMALL_READ_DEADLINE};
 use crate::protocol::wire::Blobs;
 
 /// A read within both of these limits takes a few seconds at most on any link that works.
@@ -57,6 +57,9 @@ struct Get {
     state: GetState,
     outage: Outage,
     began_at: Time,
+    /// When this get last had a reason to wait that was no fault, and when it first met a fault after that.
+    excused_until: Time,
+    met_fault_at: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -131,6 +134,35 @@ impl Get {
         Some(self.first_being_read()?.0)
     }
 
+    /// Returns the object to report as lost, if this get is small and faults have kept it from its answer for too long.
+    /// Each record's deadline covers only that record, and a get may meet one record's fault after another's.
+    fn check_whole_wait(&mut self, ctx: &Context, objects: &Objects, is_behind_large_read: bool) -> Option<ObjectId> {
+        let readability = |span: &Span| objects.readability_as_input(ctx, span.first());
+        let is_only_slow = |span: &Span| {
+            matches!(readability(span), Readability::Pending)
+                && (objects.owns(span.record) || ctx.health(span.record.owner) == Health::Healthy)
+        };
+        if is_behind_large_read || self.is_larger_than(objects, SMALL_READ_BYTES) || self.spans.iter().any(is_only_slow)
+        {
+            (self.excused_until, self.met_fault_at) = (ctx.now(), None);
+            return None;
+        }
+        // A fault is noticed some time after it began.
+        if let Some(at) = self.spans.iter().filter_map(|span| objects.out_of_reach_since(ctx, span.record)).min() {
+            self.excused_until = at.clamp(self.began_at, self.excused_until);
+        }
+        let missed = self.outage.missed_record(ctx.now());
+        self.met_fault_at = self.met_fault_at.or(missed.map(|_| ctx.now()));
+        // However long the get had taken before it met a fault, it outlasts a harmless pause.
+        let since = self.excused_until.max(self.met_fault_at?.earlier_by(GIVE_UP_AFTER));
+        if ctx.now() - since < SMALL_READ_DEADLINE {
+            return None;
+        }
+        let unready = self.spans.iter().filter(|span| !matches!(readability(span), Readability::Readable));
+        let awaited = unready.map(|span| span.first()).chain(self.being_read());
+        awaited.min_by_key(|object| Some(object.record) != missed)
+    }
+
     /// Returns the object to report as lost, if the get needs it to cross a link that has long been lossy, and is overdue.
     fn check_read_under_loss(&self, ctx: &Context, objects: &Objects) -> Option<ObjectId> {
         let is_stored = |span: &&Span| objects.get(span.record).is_some_and(|it| it.locations().is_some());
@@ -139,10 +171,14 @@ impl Get {
     }
 
     fn is_reading_more_than(&self, objects: &Objects, bytes: u64) -> bool {
+        matches!(self.state, GetState::Reading { .. }) && self.is_larger_than(objects, bytes)
+    }
+
+    fn is_larger_than(&self, objects: &Objects, bytes: u64) -> bool {
         let stored = self.spans.iter().filter_map(|span| objects.get(span.record)?.locations());
-        matches!(self.state, GetState::Reading { .. })
-            && (self.spans.iter().map(|span| span.indices().len()).sum::<usize>() > SMALL_READ_OBJECTS
-                || stored.map(|locations| locations.bytes).sum::<u64>() > bytes)
+        self.spans.len() > SMALL_READ_OBJECTS
+            || self.spans.iter().map(|span| span.indices().len()).sum::<usize>() > SMALL_READ_OBJECTS
+            || stored.map(|locations| locations.bytes).sum::<u64>() > bytes
     }
 
     /// The first object that the node has been asked for, and when it was asked.
@@ -212,6 +248,8 @@ impl Gets {
             state: GetState::Waiting,
             outage,
             began_at: ctx.now(),
+            excused_until: ctx.now(),
+            met_fault_at: None,
         };
         self.unanswered.insert(operation, get);
         self.take_step(ctx, objects, operation, step);
@@ -352,8 +390,12 @@ impl Gets {
         let check = |(&operation, get): (&OperationId, &mut Get)| Some((operation, get.check_read(ctx, objects)?));
         let mut overdue: Vec<_> = self.unanswered.iter_mut().filter_map(check).collect();
         let bytes = if ctx.cluster().is_link_lagging() { BYTES_WITHIN_DEADLINE } else { SMALL_READ_BYTES };
-        if !overdue.is_empty() && self.unanswered.values().any(|get| get.is_reading_more_than(objects, bytes)) {
+        let has_large_read = self.unanswered.values().any(|get| get.is_reading_more_than(objects, bytes));
+        if has_large_read {
             overdue.clear();
+        }
+        for (&operation, get) in &mut self.unanswered {
+            overdue.extend(get.check_whole_wait(ctx, objects, has_large_read).map(|object| (operation, object)));
         }
         let check =
             |(&operation, get): (&OperationId, &Get)| Some((operation, get.check_read_under_loss(ctx, objects)?));

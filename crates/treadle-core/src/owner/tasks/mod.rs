@@ -18,6 +18,7 @@
 //!
 //! - `submission`: what a task keeps alive when it is submitted or run again, and backpressure.
 //! - `advancing`: whether a task may start, given the state of its inputs.
+//! - `delays`: what borrowers are told of a task that waits for an input which is out of reach.
 //! - `launching` and `calls`: sending an attempt to the node that `placement` chose, or to an actor's node.
 //! - `results` and `streaming`: what an attempt's report means.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
@@ -28,6 +29,7 @@
 
 mod advancing;
 mod calls;
+mod delays;
 mod ending;
 mod inherited_tasks;
 mod launching;
@@ -46,6 +48,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use self::delays::DelayReview;
 pub use self::missed_inputs::MissedInput;
 use self::state::bequeathed::BequeathedTasks;
 use self::state::call_queues::CallQueues;
@@ -103,6 +106,7 @@ pub struct Tasks {
     /// The scan for tasks with inline inputs, which runs after an input that was readable may have been lost.
     inline_scan: RecordScan,
     is_another_inline_scan_due: bool,
+    delay_review: DelayReview,
     /// The operations of the callers that wait for room in the backlog.
     blocked_submitters: Vec<OperationId>,
     counter: TaskCounter,
@@ -127,6 +131,7 @@ impl Tasks {
             to_advance: VecDeque::new(),
             inline_scan: Default::default(),
             is_another_inline_scan_due: false,
+            delay_review: Default::default(),
             blocked_submitters: Vec::new(),
             counter: Default::default(),
             events: VecDeque::new(),

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,9 @@ pub enum OwnerToOwner {
     /// From an owner to a borrower: says that a transient loss blocks this pending record or, with `None`, that it no
     /// longer does.
     RecordBlocked { record: RecordId, loss: Option<Arc<Failure>> },
+    /// From an owner to a borrower: says for how long an input of this pending record's task has been out of reach or, with
+    /// `None`, that none is any more.
+    RecordDelayed { record: RecordId, delayed_for: Option<Duration> },
     /// From a borrower to an owner: asks the owner to cancel the task that makes this record.
     Cancel { record: RecordId, force: bool, children: ChildPolicy },
 

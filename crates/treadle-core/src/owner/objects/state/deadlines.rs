@@ -50,6 +50,10 @@ impl LossDeadlines {
         self.deadlines.len()
     }
 
+    pub fn last_good(&self, id: RecordId) -> Option<Time> {
+        self.deadlines.get(&id).map(|deadline| deadline.last_good)
+    }
+
     pub fn is_overdue(&self, now: Time, id: RecordId) -> bool {
         self.deadlines.get(&id).is_some_and(|deadline| deadline.has_passed(now))
     }

@@ -7,6 +7,7 @@ pub mod borrowed_refs;
 pub mod borrowers;
 mod deadlines;
 mod deferral;
+pub mod delays;
 pub mod driver_lookups;
 pub mod in_transit;
 pub mod known_ready;

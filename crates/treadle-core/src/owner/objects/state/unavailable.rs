@@ -91,6 +91,14 @@ impl UnavailableRecords {
         pieces.iter().filter_map(clip)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn last_good(&self, id: RecordId) -> Option<Time> {
+        self.deadlines.last_good(id)
+    }
+
     pub fn is_overdue(&self, now: Time, id: RecordId) -> bool {
         self.deadlines.is_overdue(now, id)
     }

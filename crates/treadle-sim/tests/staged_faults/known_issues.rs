@@ -1,0 +1,81 @@
+//! One sequence for each kind of failure that the seeds still find. The README's known issues describe them. Each test
+//! is expected to fail, and moves to another file when its bug is fixed.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use treadle_core::node::Event;
+use treadle_core::owner::{Answer, Ending, Status};
+use treadle_core::protocol::frame::{Frame, Lane};
+use treadle_core::protocol::ids::Endpoint;
+use treadle_core::protocol::link_quality::LinkSample;
+use treadle_core::protocol::task::{Returns, Template};
+use treadle_core::protocol::timing::{PROMISED_LIMIT, TICK};
+
+use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
+use crate::deadlines::assert_is_told_in_time;
+use crate::lossy_driver_links::{cluster_with_remote_driver, trickle};
+
+#[test]
+#[should_panic(expected = "a needless error")]
+fn a_driver_that_has_left_a_lossy_link_reads_a_result_that_is_saved_soon_afterwards() {
+    let mut cluster = cluster_with_remote_driver();
+    let (task, worker) = cluster.start_task(cluster.driver, 1);
+    let get = cluster.start_get(cluster.driver, task.object(0));
+    assert!(trickle(&mut cluster, &get, 1, PROMISED_LIMIT).is_none());
+    cluster.move_driver(1);
+    cluster.run_for(seconds(6));
+    // The read takes a moment, as any does over a network.
+    let driver = Endpoint::from(cluster.driver);
+    cluster.loses = Box::new(move |_, to, frame| to == driver && frame.lane() == Lane::Bulk);
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, 30 * LARGE, &[])));
+    cluster.run_for(seconds(1));
+    cluster.heal();
+    assert!(matches!(cluster.answer(get), Answer::Pieces(..)), "a needless error");
+}
+
+/// Under packet loss one channel can stand still behind a large message, while small ones on other channels pass.
+#[test]
+#[should_panic(expected = "nothing was found in 30s")]
+fn a_waiter_is_told_in_time_although_its_owners_news_is_held_up_and_that_owner_answers_otherwise() {
+    let mut cluster = Cluster::start(3);
+    let [(_, reader), (_, owner)] = [1, 2].map(|machine| cluster.start_task(cluster.driver, machine));
+    let (task, worker) = cluster.start_task(owner, 2);
+    let get = cluster.start_get(reader, task.object(0));
+    cluster.run_for(seconds(1));
+    let (fault_at, ends) = (cluster.now, (Endpoint::from(owner), Endpoint::from(reader.home)));
+    cluster.loses = Box::new(move |_, _, frame| matches!(frame, Frame::Packet(it) if (it.from, it.to) == ends));
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
+    assert_is_told_in_time(&mut cluster, get, fault_at);
+}
+
+/// The node tries its peers one after another, and waits until it has given up on the last.
+#[test]
+#[should_panic(expected = "no answer")]
+fn a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_many_peers() {
+    let mut cluster = Cluster::start(16);
+    cluster.has_heartbeats = true;
+    let (driver, stalled) = (cluster.driver, cluster.node_id(1));
+    let task = cluster.submit(driver, Template { retries: 0, ..cluster.template(1, Returns::Fixed(1)) });
+    let worker = cluster.start_attempt(task);
+    let tried = Rc::new(RefCell::new(BTreeSet::new()));
+    let stuck_links = tried.clone();
+    cluster.loses = Box::new(move |from, to, frame| match to {
+        Endpoint::Node(node) if from == stalled.into() && frame.lane() == Lane::Bulk => {
+            stuck_links.borrow_mut().insert(node);
+            true
+        }
+        _ => false,
+    });
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+    let end = cluster.now + PROMISED_LIMIT;
+    while cluster.now < end {
+        let nodes = tried.borrow().clone();
+        for node in nodes {
+            cluster.tell(stalled, Event::LinkSample { node, lane: Lane::Bulk, sample: LinkSample::stalled(TICK) });
+        }
+        cluster.run_for(TICK);
+    }
+    assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
+}
