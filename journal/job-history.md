@@ -32,7 +32,7 @@ three that are on different machines. Addresses are used and not ids, so a resta
 
 **One rule moves all records.** A node that has records offers their versions to each current replica, and sends those
 that the replica lacks. That delivers a writer's update, fills a new replica, and merges the disks after a restart. A
-node keeps what it has when it stops being a replica. Nodes with different views choose different replicas, which makes
+node that is not a replica keeps only [the records that have outcomes](bugs/ended-job-came-back-as-running.md), and its own. Nodes with different views choose different replicas, which makes
 more copies and loses none. Records travel on administrative links, so they never queue in front of a job's messages.
 
 **"Lost" is mostly not stored.** A reader lists a job as lost if its record says running and its node does not run. When

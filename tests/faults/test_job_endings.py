@@ -254,3 +254,25 @@ def test_a_driver_that_exits_at_once_is_not_told_that_the_cluster_has_ended_its_
         other.thaw()
         assert b"ended its job" not in warnings
         eventually(lambda: endings(node) == [("failed", 3)])
+
+
+def test_a_job_whose_driver_is_paused_while_its_node_restarts_is_listed_as_silent_and_then_as_stopped(monkeypatch):
+    monkeypatch.setenv("TREADLE_JOB_NAME", "notebook")
+    program = """
+        import os, signal
+        treadle.init({address!r})
+        treadle.wait([ref := treadle.put(os.urandom(8 << 20))])
+        say("saved")
+        os.kill(os.getpid(), signal.SIGSTOP)
+    """
+    with Fleet() as fleet:
+        nodes = fleet.start(3)
+        at = f"--address={nodes[2].address}"
+        with driver(program.format(address=nodes[0].address)) as paused:
+            paused.hear()
+            nodes[0].drain()
+            fleet.restart(nodes[0])
+            assert "(silent)" in eventually(lambda: "notebook" in (listed := run("jobs", at)) and listed)
+            run("stop", "notebook", at)
+            eventually(lambda: ask("jobs", "notebook", at)["outcome"] == "stopped")
+            assert not ask("jobs", at)["jobs"]

@@ -180,3 +180,22 @@ def test_the_history_goes_round_a_partial_partition():
         run("drain", old.address)
         fleet.kill(relay)
         assert [job["name"] for job in history(new.address)] == ["nightly", "later"]
+
+
+def test_a_node_that_is_a_replica_no_more_does_not_bring_back_a_job_that_has_left_the_history():
+    with Fleet() as fleet:
+        nodes, flag = fleet.start(3), fleet.folder / "finish"
+        wait = f"until [ -e {flag} ]; do sleep 0.1; done"
+        jobs = [submit("nightly", wait, f"--address={node.address}") for node in nodes]
+        # A replica is chosen by its address, and each of these is as likely to be chosen as any other node.
+        for new in (fleet.start()[0] for _ in range(60)):
+            run("submit", f"--address={nodes[0].address}", "--", "true")
+            if any(new.folder.glob("job-history/*")):
+                break
+            new.drain()
+        at = f"--address={new.address}"
+        flag.touch()
+        eventually(lambda: all(ask("jobs", job, at)["outcome"] == "succeeded" for job in jobs))
+        for _ in range(24):  # Together these records are larger than the history.
+            run("submit", at, "--", "true", *["x" * 100_000] * 15)
+        eventually(lambda: {job["outcome"] for job in history(new.address)} == {"succeeded"})

@@ -17,5 +17,5 @@ mod table;
 pub use self::clock::Stamp;
 pub use self::record::{JobRecord, JobState, Version};
 pub use self::recorder::{CHECKPOINT_EVERY, Milestone, Query, Recorder};
-pub use self::replicas::choose_replicas;
+pub use self::replicas::{REPLICAS, choose_replicas};
 pub use self::table::Table;

@@ -127,6 +127,14 @@ impl Recorder {
         records.into_iter().for_each(|record| self.table.merge(record));
     }
 
+    /// Drops the records that have no outcome, and that this node is not writing. A node that is not a replica calls this once
+    /// the replicas have them. It would never hear how those jobs ended, and would go on saying that they were running.
+    pub fn forget_unfinished_copies(&mut self) {
+        let is_copy = |record: &&Arc<JobRecord>| !record.state.is_final() && !self.active.contains_key(&record.id);
+        let copies: Vec<JobId> = self.table.records().filter(is_copy).map(|record| record.id).collect();
+        copies.into_iter().for_each(|job| self.table.remove(job));
+    }
+
     /// Lists the records that this node is still writing.
     pub fn active(&self) -> impl Iterator<Item = &JobRecord> {
         self.active.values().map(|job| &job.record)
@@ -199,6 +207,9 @@ impl Recorder {
     /// Records that the cluster has ended a job whose driver sent no last report to this node. If the driver had moved
     /// to another node, then that node's version of the record wins.
     pub fn on_driver_ended(&mut self, now_ms: u64, job: JobId, was_stopped: bool) {
+        if was_stopped && !self.active.contains_key(&job) {
+            return self.mark_copy_stopped(now_ms, job);
+        }
         let Some(active) = self.active.get(&job).filter(|active| active.record.command.is_none()) else { return };
         let (state, error) = match (was_stopped, active.has_exited) {
             (true, _) => (JobState::Stopped, None),
@@ -208,6 +219,15 @@ impl Recorder {
         };
         self.change(now_ms, job, state, |record| record.ending = JobEnding::new(error, None));
         self.active.remove(&job);
+    }
+
+    /// The record's writer may be gone. The revision stays as it is, so an outcome that the writer does record wins.
+    fn mark_copy_stopped(&mut self, now_ms: u64, job: JobId) {
+        if let Some(copy) = self.table.get(job).filter(|copy| copy.command.is_none() && !copy.state.is_final()) {
+            let (state, ending, last_seen_at) = (JobState::Stopped, JobEnding::default(), self.clock.stamp());
+            let record = JobRecord { state, ending, last_seen_ms: now_ms, last_seen_at, ..JobRecord::clone(copy) };
+            self.table.merge(record.into());
+        }
     }
 
     /// Publishes what has changed since the last checkpoint. Jobs whose drivers are among `silent` are marked as lost,

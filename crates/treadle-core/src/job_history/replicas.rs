@@ -6,7 +6,7 @@ use twox_hash::XxHash3_64;
 
 use crate::protocol::member::{Member, MemberState, MemberStatus};
 
-const REPLICAS: usize = 3;
+pub const REPLICAS: usize = 3;
 
 /// Returns up to three nodes, on different machines if there are enough. Nodes that have the same membership choose the
 /// same replicas, and any other node's arrival or departure leaves the choice as it was.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::clock::Stamp;
 use super::record::{JobRecord, Version};
 use crate::protocol::ids::JobId;
 
@@ -16,6 +17,8 @@ pub struct Table {
     /// The sum of the records' sizes.
     bytes: usize,
     generation: u64,
+    /// The recency of the latest record that has been dropped for lack of room.
+    horizon: Option<(Stamp, u64)>,
 }
 
 impl Table {
@@ -38,7 +41,9 @@ impl Table {
     }
 
     pub fn merge(&mut self, record: Arc<JobRecord>) {
-        if !self.lacks(record.id, record.version()) {
+        // A record from before the horizon may be a stale copy of one whose outcome has been dropped.
+        let may_be_stale = || self.get(record.id).is_none() && Some(record.recency()) <= self.horizon;
+        if !self.lacks(record.id, record.version()) || (!record.state.is_final() && may_be_stale()) {
             return;
         }
         self.generation += 1;
@@ -49,6 +54,14 @@ impl Table {
         {
             self.records.remove(&oldest.id);
             self.bytes -= oldest.bytes();
+            self.horizon = self.horizon.max(Some(oldest.recency()));
+        }
+    }
+
+    pub fn remove(&mut self, job: JobId) {
+        if let Some(record) = self.records.remove(&job) {
+            self.generation += 1;
+            self.bytes -= record.bytes();
         }
     }
 
@@ -103,5 +116,8 @@ mod tests {
         };
         let kept = merged((0..100).map(record).map(with_output));
         assert_eq!((kept.len(), kept[0].last_seen_ms), (31, 69));
+
+        // There is room for this small record, but the job's outcome may be among what was dropped.
+        assert_eq!(merged((0..100).map(record).map(with_output).chain([record(5)])), kept);
     }
 }

@@ -189,7 +189,9 @@ impl Node {
 
     /// Returns this node's part of the statistics of each job that it knows.
     pub fn job_stats(&self) -> Vec<JobStats> {
-        self.executor.job_stats(self.cluster.peers())
+        // A job whose driver has lost its node may have nothing left but its objects.
+        let silent = self.store.jobs().filter(|&job| self.cluster.is_driver_silent(job));
+        self.executor.job_stats(self.cluster.peers(), silent.collect())
     }
 
     /// Returns each incident since the last call, with how often it happened.

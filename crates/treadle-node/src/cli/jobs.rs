@@ -82,7 +82,7 @@ fn cells(job: &JobRow) -> [String; HEADINGS.len()] {
     [
         job.job_id.clone(),
         job.driver.as_ref().map_or_else(unknown, |driver| driver.name.clone()),
-        job.driver.as_ref().map_or_else(unknown, |it| format!("{}@{} pid {}{silent}", it.user, it.host, it.pid)),
+        job.driver.as_ref().map_or_else(unknown, |it| format!("{}@{} pid {}", it.user, it.host, it.pid)) + silent,
         job.age_s.map_or_else(unknown, text::duration),
         format!("{} of {}", job.tasks.ended(), job.tasks.submitted),
         job.tasks.failed.to_string(),

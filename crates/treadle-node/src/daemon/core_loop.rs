@@ -194,7 +194,7 @@ impl CoreLoop {
     fn node_status(&self, now: Time) -> NodeStatus {
         NodeStatus {
             report: self.node.report(),
-            job_stats: self.node.job_stats(),
+            job_stats: self.context.jobs.name_silent_jobs(self.node.job_stats()),
             commands: self.context.jobs.running_commands(),
             incidents: self.incidents.recent(now),
             slowest_heartbeat: self.context.heartbeats.slowest.get(now),

@@ -47,6 +47,10 @@ impl Expiry {
         is_due
     }
 
+    pub fn is_silent(&self, driver: OwnerId) -> bool {
+        self.silent_drivers.contains_key(&driver)
+    }
+
     /// Takes the nodes that are silent now and the number that are running, and returns the nodes that have expired.
     fn review_nodes(&mut self, now: Time, silent: &[NodeId], running: usize) -> Vec<NodeId> {
         let since = |&node: &NodeId| (node, self.silent_nodes.get(&node).copied().unwrap_or(now));

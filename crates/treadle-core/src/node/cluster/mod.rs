@@ -385,6 +385,10 @@ impl Cluster {
         self.merge(ctx, GossipUpdate::Driver(DriverState::ended(job.driver, DriverStatus::Stopped)), None);
     }
 
+    pub fn is_driver_silent(&self, job: JobId) -> bool {
+        self.expiry.is_silent(job.driver)
+    }
+
     /// Tells every node that the job's driver is gone.
     pub fn end_job(&mut self, ctx: &mut Context, job: JobId) {
         self.merge(ctx, GossipUpdate::Driver(DriverState::ended(job.driver, DriverStatus::Ended)), None);

@@ -418,10 +418,12 @@ impl Executor {
         self.scheduler.available()
     }
 
-    pub fn job_stats(&self, peers: &Peers) -> Vec<JobStats> {
+    /// Describes the jobs that are known here, and these other jobs, whose drivers are silent.
+    pub fn job_stats(&self, peers: &Peers, silent: Set<JobId>) -> Vec<JobStats> {
         let mut stats = Map::default();
-        for job in self.jobs.ids() {
-            let (cpu, driver_is_silent) = (self.scheduler.cpu_used_by(job), self.scheduler.is_driver_silent(job));
+        for job in self.jobs.ids().chain(silent.iter().copied()) {
+            let driver_is_silent = self.scheduler.is_driver_silent(job) || silent.contains(&job);
+            let cpu = self.scheduler.cpu_used_by(job);
             let shows_origin = driver_is_silent || peers.processes().is_attached(job.driver);
             let origin = self.jobs.definition(job).filter(|_| shows_origin).map(|job| job.origin.clone());
             // A driver that has moved away is counted by the node that it is attached to now.

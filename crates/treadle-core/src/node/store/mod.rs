@@ -310,6 +310,11 @@ impl Store {
         }
     }
 
+    /// Lists the jobs of which anything is stored here. A job may be listed more than once.
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> {
+        self.parts.owners().filter_map(|owner| self.worker_jobs.job_of(owner))
+    }
+
     pub fn job_of(&self, attempt_id: AttemptId) -> Option<JobId> {
         self.worker_jobs.job_of(attempt_id.record.owner)
     }

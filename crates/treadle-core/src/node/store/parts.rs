@@ -140,6 +140,10 @@ impl PartTable {
         self.parts.is_empty()
     }
 
+    pub fn owners(&self) -> impl Iterator<Item = OwnerId> {
+        self.parts_by_owner.keys().copied()
+    }
+
     pub fn count(&self) -> usize {
         self.parts_by_owner.values().sum()
     }

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, JobState, Milestone, Query, Recorder, Stamp, Version};
 use treadle_core::node::{Event, JobEvent, JobRecordCopies};
 use treadle_core::protocol::ids::{JobId, NodeId};
-use treadle_core::protocol::job::{JobOrigin, Receipt};
+use treadle_core::protocol::job::{JobOrigin, JobStats, Receipt};
 use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::progress::exception_line;
 use treadle_core::protocol::timing::GIVE_UP_AFTER;
@@ -179,6 +179,15 @@ impl Jobs {
                 self.update(|recorder| recorder.on_driver_ended(now_ms(), job, was_stopped));
             }
         }
+    }
+
+    /// Adds what the history says of the origin of each silent job that has run nothing here.
+    pub fn name_silent_jobs(&self, mut job_stats: Vec<JobStats>) -> Vec<JobStats> {
+        let recorder = self.recorder.borrow();
+        for stats in job_stats.iter_mut().filter(|stats| stats.driver_is_silent && stats.origin.is_none()) {
+            stats.origin = recorder.table().get(stats.job).map(|record| record.origin.clone());
+        }
+        job_stats
     }
 
     /// Lists the commands that are running on this node.

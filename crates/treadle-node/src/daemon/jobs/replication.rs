@@ -3,7 +3,7 @@
 //! There is one rule: a node offers every record that it has to every current replica, and sends the records that the
 //! replica lacks. That rule delivers a writer's updates, fills a new replica, repairs a missed update from another
 //! replica, and merges the disks of a restarted cluster. The core is told which replicas have taken everything, because
-//! drains and restarts wait for that.
+//! drains and restarts wait for that. A node that is not a replica then drops its copies of unfinished jobs' records.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
-use treadle_core::job_history::{JobRecord, Query, Version, choose_replicas};
+use treadle_core::job_history::{JobRecord, Query, REPLICAS, Version, choose_replicas};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::{Map, Set};
@@ -40,6 +40,13 @@ pub async fn keep_replicated(context: Arc<Context>) -> Option<()> {
             .jobs
             .copies
             .send_if_modified(|copies| copies.complete_at.extract_if(|node, _| !is_replica(node)).count() > 0);
+        context.jobs.update(|recorder| {
+            let copies = context.jobs.copies.borrow();
+            // Only other nodes are listed, so a node that is itself a replica never counts this many.
+            if copies.complete_at.values().filter(|&&at| Some(at) >= copies.changed_at).count() == REPLICAS {
+                recorder.forget_unfinished_copies();
+            }
+        });
         let replaced = pushers.extract_if(|node, _| must_confirm || !is_replica(node));
         replaced.for_each(|(_, pusher)| pusher.abort());
         while tasks.try_join_next().is_some() {}
