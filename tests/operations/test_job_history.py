@@ -23,6 +23,9 @@ ENDINGS = {
     "with context: {}['key']": ("failed", None, "KeyError: 'key'"),
     "sys.exit(3)": ("failed", 3, ""),
     "with context: sys.exit(4)": ("failed", 4, ""),
+    "import atexit; atexit.register(treadle.shutdown)": ("succeeded", None, ""),
+    "import atexit; atexit.register(treadle.shutdown); 1 / 0": ("failed", None, "ZeroDivisionError"),
+    "import atexit; atexit.register(treadle.shutdown); sys.exit(5)": ("failed", 5, ""),
     "raise ValueError('\\udc80' * 100_000)": ("failed", None, "ValueError: \\udc80"),
     "time.sleep(1); os.kill(os.getpid(), 9)": ("failed", None, "The driver's process ended without shutting down"),
 }

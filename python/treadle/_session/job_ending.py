@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import sys
+import threading
 import traceback
 from collections.abc import Callable
 from typing import NoReturn
@@ -23,6 +24,11 @@ def describe(is_exiting: bool) -> tuple[str | None, int | None]:
     if isinstance(error, SystemExit):
         return (None, (error.code or 0) & 0xFF) if isinstance(error.code, int | None) else (_encodable(error.code), 1)
     return _encodable("".join(traceback.format_exception(error))), None
+
+
+def is_in_exit_handler() -> bool:
+    """The main thread counts as having ended when the program does, and only then runs the exit handlers."""
+    return threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
 
 
 def call_before_immediate_exit(report: Callable[[int], None]) -> None:

@@ -295,8 +295,9 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
 
 
 def _end_job() -> None:
-    error, exit_status = job_ending.describe(_driver.exiting)
-    _native.disconnect(error, exit_status, _driver.exiting, _program_for_last_report())
+    is_exiting = _driver.exiting or job_ending.is_in_exit_handler()
+    error, exit_status = job_ending.describe(is_exiting)
+    _native.disconnect(error, exit_status, is_exiting, _program_for_last_report())
     _reset_caches()
     output_printer, _driver.output_printer = _driver.output_printer, None
     if output_printer is not None:
