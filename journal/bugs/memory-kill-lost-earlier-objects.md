@@ -35,7 +35,7 @@ A second reason to stop a worker, such as a forced cancellation of a victim, use
 ## The cost
 
 The victim's memory comes free up to 2 s later. A job whose tasks leave work running has more idle workers.
-In a worker that stays, a native call that was under way runs to its end, and a victim that ignores the interrupt grows for 2 s more.
+In a worker that stays, [a native call](native-call-outlasts-a-halt.md) goes on for 2 s, and a victim that ignores the interrupt grows for 2 s more.
 `WorkerHasDependents` is a new message, and `BeforeItIsKilled` a new policy of retirement.
 
 ## The test

@@ -14,14 +14,19 @@ the GIL, which stops only Python code.
 
 ## The fix
 
-This is open. Killing the worker loses other tasks' work, which is worse. Parking the thread in a signal handler is not
-safe, because it may hold a lock of `malloc` that the link's thread needs. The cure is to hand unfinished tasks and living
-actors over to another owner.
+Killing the worker would lose other tasks' work. So after 2 s the rest of its process group is killed, and each thread that
+still runs is parked in a signal handler. A thread may hold a lock that the link's thread needs, such as one of `malloc`.
+The handler therefore parks it only if it was interrupted outside the system's libraries and the extension, and is otherwise
+tried again. That also stops a call that never lets go of the GIL.
+
+Still open: the worker's GPU memory stays in use until it exits. The cure is to hand unfinished tasks and living actors over
+to another owner. There was no GPU to test with.
 
 ## The cost
 
-None.
+A halted worker that stays looks at its threads 20 times a second. A thread that blocks signals is not stopped. A thread
+that is parked in the constructor of a library that it is loading keeps the loader's lock, which could freeze the worker.
 
 ## The test
 
-`tests/known_issues/promise/native_call_outlasts_a_halt.py`.
+`test_a_forced_cancellation_stops_native_calls_and_subprocesses_in_a_worker_that_stays`.

@@ -1,5 +1,6 @@
 """A node whose workers run out of memory kills one task and says so, and `memory=` is scheduled like any resource."""
 
+import hashlib
 import os
 import re
 import subprocess
@@ -8,6 +9,7 @@ import threading
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 import treadle
@@ -358,6 +360,39 @@ def test_a_needed_worker_that_keeps_the_memory_of_its_stopped_task_is_killed(clu
     [pid] = map(int, log.lines())
     assert pid in pids
     eventually(lambda: is_gone(pid))
+
+
+@pytest.mark.treadle_only("Ray loses what a killed worker owns")
+@pytest.mark.parametrize(
+    "compute",
+    [lambda: hashlib.pbkdf2_hmac("sha512", b"", b"", 10**9), lambda: sum(range(10**15))],
+    ids=["without the GIL", "with the GIL"],
+)
+def test_a_forced_cancellation_stops_native_calls_and_subprocesses_in_a_worker_that_stays(cluster, gate, log, compute):
+    @treadle.remote
+    def work():
+        child = subprocess.Popen(["sh", "-c", "trap '' TERM; echo; exec sleep 600"], stdout=subprocess.PIPE)
+        child.stdout.readline()
+        log.add(f"{os.getpid()} {child.pid}")
+        compute()
+
+    def cpu_time():
+        return psutil.Process(worker).threads()[0].user_time
+
+    keeper, pids = fill_the_node_with_needed_workers(cluster, "task", gate)
+    ref = work.remote()
+    worker, child = map(int, log.wait_for(1)[0].split())
+    at_first = cpu_time()
+    eventually(lambda: cpu_time() > at_first + 0.1)
+    treadle.cancel(ref, force=True)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(ref, timeout=60)
+    eventually(lambda: psutil.Process(worker).status() == psutil.STATUS_SLEEPING and is_gone(child))
+    stopped_at = cpu_time()
+    time.sleep(0.5)
+    assert cpu_time() == stopped_at
+    gate.open()
+    assert treadle.get(keeper.call.remote(read_all_that_was_left), timeout=60) == [1] * len(pids)
 
 
 @pytest.mark.treadle_only("Ray loses what a killed worker owns")

@@ -108,19 +108,3 @@ pub fn collect_garbage_in_background() {
     let collect = |py: Python<'_>| call(&import(py, "gc")?.getattr("collect")?, (), None).map(drop);
     _ = thread::Builder::new().name("treadle-gc".to_owned()).spawn(move || drop(Python::try_attach(collect)));
 }
-
-/// Stops every Python thread for good, by taking the GIL on a new thread that never gives it back. The other members of
-/// this worker's process group, which its tasks have started, are told to end.
-pub fn halt() {
-    let stop = |_: Python<'_>| {
-        // SAFETY: these calls only change how this process treats a signal, and then send that signal.
-        unsafe {
-            libc::signal(libc::SIGTERM, libc::SIG_IGN);
-            libc::killpg(libc::getpid(), libc::SIGTERM);
-        }
-        loop {
-            thread::park();
-        }
-    };
-    _ = thread::Builder::new().name("treadle-halt".to_owned()).spawn(move || Python::try_attach::<_, ()>(stop));
-}

@@ -22,6 +22,7 @@ mod calls;
 mod cancellation;
 mod clock;
 mod convert;
+mod halt;
 mod hooks;
 mod interpreter;
 mod refs;

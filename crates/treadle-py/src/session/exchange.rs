@@ -12,7 +12,7 @@ use treadle_core::protocol::time::Time;
 use treadle_net::framing::Received;
 
 use super::Session;
-use crate::{clock, interpreter};
+use crate::{clock, halt, interpreter};
 
 /// A call that comes within this time of the last packet or the last call is part of a burst, and shares a packet.
 const BURST: Duration = Duration::from_micros(200);
@@ -103,7 +103,7 @@ impl Session {
                     }
                 }
                 Effect::CollectGarbage => interpreter::collect_garbage_in_background(),
-                Effect::Halt => interpreter::halt(),
+                Effect::Halt => halt::halt(),
                 Effect::Stopped => {
                     self.stopped.store(true, Ordering::SeqCst);
                     self.wake_everyone();

@@ -11,7 +11,6 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use treadle_core::protocol::time::Time;
 
 use crate::clock;
 use crate::sync::lock;
+use crate::threads::{is_runnable, stat};
 
 /// The interval between samples doubles from the first of these to the second, for as long as they all agree.
 const LEAST_INTERVAL: Duration = Duration::from_millis(4);
@@ -122,7 +122,7 @@ pub(super) fn sample_if_due() {
     let cpu_time = cpu_time();
     // On a crowded machine a computing thread gets little CPU time, but it stays runnable.
     let is_idle = 3 * cpu_time.saturating_sub(latest.cpu_time) < now - latest.taken_at
-        && !is_runnable(&stat(Path::new("/proc/self")))
+        && !is_runnable(&stat("/proc/self"))
         && !is_in_first_sleep(latest.function)
         && !do_others_compute(latest.function);
     let idle_samples = if is_idle { IDLE_AFTER_SAMPLES.min(latest.idle_samples + 1) } else { 0 };
@@ -180,7 +180,7 @@ fn other_threads() -> BTreeMap<i32, Usage> {
             processes.extend(read("children").split_whitespace().map(str::to_owned));
             let id = thread.file_name().to_str().and_then(|id| id.parse().ok());
             let Some(id) = id.filter(|id| !lock(&WAITERS).contains(id)) else { continue };
-            let stat = stat(&thread.path());
+            let stat = stat(thread.path());
             if !stat.windows(OUR_NAMES.len()).any(|name| name == OUR_NAMES) {
                 let nanos = read("schedstat").split(' ').next().and_then(|nanos| nanos.parse().ok());
                 let (cpu_time, times_blocked) =
@@ -190,13 +190,4 @@ fn other_threads() -> BTreeMap<i32, Usage> {
         }
     }
     threads
-}
-
-fn stat(thread: &Path) -> Vec<u8> {
-    fs::read(thread.join("stat")).unwrap_or_default()
-}
-
-fn is_runnable(stat: &[u8]) -> bool {
-    // The state follows the name, which is in parentheses and may itself contain any bytes.
-    stat.rsplit(|&byte| byte == b')').next().is_some_and(|fields| fields.starts_with(b" R"))
 }

@@ -1,0 +1,109 @@
+//! Stops a worker's program for good, while the extension's own threads go on serving what the worker owns.
+//!
+//! Python code stops when the GIL is taken and never given back. A native call does not need the GIL, or does not let go of
+//! it, so its thread is parked in a signal handler. That is done only while it is outside the libraries that the extension's
+//! threads use, since it may have one of their locks there.
+
+use std::ffi::{c_int, c_void};
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::time::Duration;
+use std::{fs, mem, ptr, thread};
+
+use pyo3::prelude::*;
+use treadle_core::protocol::timing::SUSPECT_AFTER;
+
+use crate::threads;
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const SYSTEM_LIBRARIES: [&str; 8] = ["libc.", "libc-", "libm.", "libm-", "ld-", "libgcc_s", "libpthread", "[vdso]"];
+
+/// The addresses at which no thread is parked.
+static SHARED_CODE: OnceLock<Vec<Range<usize>>> = OnceLock::new();
+
+/// The other members of this worker's process group, which its tasks have started, are told to end. Those processes and the
+/// native calls are stopped by force a moment later.
+pub fn halt() {
+    let spawn = |run: fn()| _ = thread::Builder::new().name("treadle-halt".to_owned()).spawn(run);
+    spawn(|| _ = Python::try_attach::<_, ()>(keep_the_gil));
+    spawn(stop_by_force);
+}
+
+fn keep_the_gil(_: Python<'_>) {
+    // SAFETY: these calls only change how this process treats a signal, and then send that signal.
+    unsafe {
+        libc::signal(libc::SIGTERM, libc::SIG_IGN);
+        libc::killpg(libc::getpid(), libc::SIGTERM);
+    }
+    loop {
+        thread::park();
+    }
+}
+
+fn stop_by_force() {
+    threads::block_signals();
+    thread::sleep(SUSPECT_AFTER);
+    kill_rest_of_process_group();
+    let Some(code) = find_shared_code() else { return };
+    SHARED_CODE.get_or_init(|| code);
+    // SAFETY: the action is plain data, and its handler does only what a signal handler may.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        action.sa_sigaction = park_if_safe as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART | libc::SA_ONSTACK;
+        libc::sigfillset(&mut action.sa_mask);
+        libc::sigaction(libc::SIGURG, &action, ptr::null_mut());
+    }
+    // A call that is blocked now may compute later.
+    loop {
+        for id in threads::ids().filter(|id| threads::is_runnable(&threads::stat(format!("/proc/self/task/{id}")))) {
+            // SAFETY: this only sends a signal, to a thread of this process if there still is one with that id.
+            unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), id, libc::SIGURG) };
+        }
+        thread::sleep(LOOK_EVERY);
+    }
+}
+
+fn kill_rest_of_process_group() {
+    // SAFETY: this process steps out of its group while the group is killed, and touches no memory.
+    unsafe {
+        if libc::setpgid(0, libc::getpgid(libc::getppid())) == 0 && libc::getpgid(0) != libc::getpid() {
+            libc::killpg(libc::getpid(), libc::SIGKILL);
+            libc::setpgid(0, 0);
+        }
+    }
+}
+
+/// Finds the system's libraries, the allocator and the extension itself.
+fn find_shared_code() -> Option<Vec<Range<usize>>> {
+    let maps = fs::read("/proc/self/maps").ok()?;
+    let ours = [halt as *const () as usize, libc::malloc as *const () as usize];
+    let shared_range = |line: &str| {
+        let (start, end) = line.split(' ').next()?.split_once('-')?;
+        let range = usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?;
+        let name = line.trim_end_matches(" (deleted)").rsplit(['/', ' ']).next()?;
+        let is_system = SYSTEM_LIBRARIES.iter().any(|library| name.starts_with(library));
+        (is_system || ours.iter().any(|address| range.contains(address))).then_some(range)
+    };
+    Some(String::from_utf8_lossy(&maps).lines().filter_map(shared_range).collect())
+}
+
+extern "C" fn park_if_safe(_signal: c_int, _info: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes the interrupted thread's context to a handler that has `SA_SIGINFO`.
+    let at = next_instruction(unsafe { &*context.cast() });
+    if at.zip(SHARED_CODE.get()).is_some_and(|(at, code)| !code.iter().any(|range| range.contains(&at))) {
+        loop {
+            // SAFETY: a signal handler may call this.
+            unsafe { libc::pause() };
+        }
+    }
+}
+
+#[allow(unreachable_code, unused_variables, reason = "which lines are used depends on the processor")]
+fn next_instruction(context: &libc::ucontext_t) -> Option<usize> {
+    #[cfg(target_arch = "x86_64")]
+    return Some(context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize);
+    #[cfg(target_arch = "aarch64")]
+    return Some(context.uc_mcontext.pc as usize);
+    None
+}
