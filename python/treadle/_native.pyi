@@ -383,7 +383,7 @@ class Template:
     ) -> tuple[ObjectRef[Any], bytes | None]:
         """Creates an actor, and returns its ref and `None`. The actor ends when its last ref and call are gone.
 
-        If `name` is taken, this creates nothing, and returns what `find_actor` would.
+        If `name` is taken, this creates nothing, and returns a ref to the actor that has it, and its description.
         """
 
 def find_actor(name: str) -> tuple[ObjectRef[Any], bytes] | None:

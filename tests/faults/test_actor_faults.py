@@ -191,6 +191,60 @@ def test_an_actor_that_was_replaced_during_a_pause_waits_only_for_the_tasks_that
         eventually(lambda: not psutil.pid_exists(int(log.lines()[0])), 60)
 
 
+def test_an_actor_that_was_replaced_keeps_the_actors_that_a_needed_task_was_given(gate, log):
+    @treadle.remote(num_cpus=0)
+    def ask(helper):
+        gate.hold()
+        return treadle.get(helper.all.remote())
+
+    @treadle.remote(num_cpus=0, max_restarts=1)
+    class Parent:
+        def __init__(self):
+            log.add()
+
+        def start(self, home):
+            helper, self.unneeded = (Keeper.options(num_cpus=0, **home).remote("state") for _ in range(2))
+            pid, _ = treadle.get([self.unneeded.pid.remote(), helper.pid.remote()])
+            return ask.options(**home).remote(helper), pid
+
+    with connected_fleet(3) as fleet:
+        home, paused, _ = fleet.members
+        parent = Parent.options(**near(paused)).remote()
+        asked, unneeded = treadle.get(parent.start.remote(near(home)))
+        gate.wait_for()
+        paused.freeze()
+        eventually(lambda: len(log.lines()) == 2, 60)
+        paused.thaw()
+        eventually(lambda: not psutil.pid_exists(unneeded), 60)
+        gate.open()
+        assert get_patiently(asked) == ["state"]
+
+
+@pytest.mark.parametrize("is_name_shared", [True, False], ids=["get_if_exists", "plain"])
+def test_a_short_pause_does_not_fail_a_task_that_creates_a_named_actor(gate, log, is_name_shared):
+    @treadle.remote
+    def set_up():
+        try:
+            keeper = Keeper.options(name="keeper", get_if_exists=is_name_shared).remote("state")
+        finally:
+            is_first = log.add(os.getpid()) == 1
+        if is_first:
+            gate.hold()
+        return keeper
+
+    with connected_fleet(3) as fleet:
+        made = set_up.options(**near(fleet.members[2])).remote()
+        gate.wait_for()
+        fleet.members[2].freeze()
+        log.wait_for(2)
+        treadle.wait([made], timeout=1)
+        fleet.members[2].thaw()
+        gate.open()
+        keeper = treadle.get(made, timeout=60)
+        time.sleep(3)  # The first attempt's handle is dropped in this time.
+        assert treadle.get(keeper.all.remote(), timeout=60) == ["state"]
+
+
 @pytest.mark.parametrize("calls_first", [False, True])
 def test_a_call_that_is_made_after_kill_runs_on_the_next_instance(calls_first):
     @treadle.remote(max_retries=0)

@@ -293,6 +293,21 @@ def test_an_actor_whose_handle_a_worker_had_finishes_its_writes_before_the_job_e
         assert (tmp_path / "output").read_text() == "data"
 
 
+def test_the_actors_of_an_actor_that_ends_finish_their_writes_although_a_handle_is_left(job, tmp_path):
+    def write(items):
+        items.append((tmp_path / "output").open("w"))
+        items[0].write("data")
+        return os.getpid()
+
+    def employ(_):
+        sys.writer = Keeper.remote()
+        return treadle.get(sys.writer.call.remote(write))
+
+    writer = treadle.get(Keeper.remote().call.remote(employ))
+    eventually(lambda: is_gone(writer))
+    assert (tmp_path / "output").read_text() == "data"
+
+
 def test_a_worker_that_ends_calls_a_writers_finalizer_only_once(job, log, tmp_path):
     path = tmp_path / "output"
 

@@ -396,6 +396,30 @@ def test_a_forced_cancellation_stops_native_calls_and_subprocesses_in_a_worker_t
 
 
 @pytest.mark.treadle_only("Ray loses what a killed worker owns")
+@pytest.mark.parametrize("kind", ["task", "actor"])
+def test_a_forced_cancellation_spares_what_an_earlier_tasks_thread_has_started_meanwhile(cluster, tmp_path: Path, kind):
+    gate, started = Gate(tmp_path / "gate"), Gate(tmp_path / "started")
+
+    @treadle.remote
+    def leave_thread(keeper):
+        threading.Thread(target=lambda: started.wait_for() and leave_running(keeper, kind, gate)).start()
+        return os.getpid()
+
+    cluster.add_node(num_cpus=1, object_store_memory=100 * MIB)
+    cluster.connect()
+    keeper = Keeper.options(num_cpus=0).remote()
+    pid = treadle.get(leave_thread.remote(keeper))
+    ref = hold.remote(1, started)
+    assert started.wait_for() == [pid]
+    eventually(lambda: treadle.get(keeper.call.remote(len)))
+    treadle.cancel(ref, force=True)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(ref, timeout=60)
+    gate.open()
+    assert treadle.get(keeper.call.remote(read_all_that_was_left), timeout=60) == [["state"] if kind == "actor" else 1]
+
+
+@pytest.mark.treadle_only("Ray loses what a killed worker owns")
 def test_cancelling_a_short_task_by_force_spares_the_children_of_those_before_it(cluster, tmp_path: Path):
     gate, started = Gate(tmp_path / "gate"), Gate(tmp_path / "started")
 

@@ -319,7 +319,7 @@ impl Owner {
 
     /// The running function leaves a thread behind, which may put or submit at any time. Call this before `finish`.
     pub fn announce_leftover_thread(&mut self) {
-        self.worker.announce_ownership(&mut self.ctx);
+        self.worker.announce_leftover_thread(&mut self.ctx);
     }
 
     /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.

@@ -264,7 +264,9 @@ impl Owner {
                 inheritance.send(ctx, objects);
             }
             Flush::DriverLookups => objects.send_lookups(ctx),
-            Flush::Dependents if tasks.unfinished_count() == 0 => worker.announce_dependents(ctx, false),
+            Flush::Dependents if worker.has_news_of_dependents(tasks.unfinished_count() > 0) => {
+                worker.announce_dependents(ctx, tasks.unfinished_count() > 0)
+            }
             Flush::Dependents => {}
             Flush::HandBack => worker.hand_back_if_overdue(ctx),
             Flush::Warnings => {
@@ -291,7 +293,7 @@ impl Owner {
             Flush::WindDownQuestion => now_if(self.actors.wind_down().has_message_due(ctx)),
             Flush::Inheritance => now_if(inheritance.has_unsent(objects)),
             Flush::DriverLookups => now_if(objects.has_unsent_lookups()),
-            Flush::Dependents => now_if(worker.has_announced_dependents() && tasks.unfinished_count() == 0),
+            Flush::Dependents => now_if(worker.has_news_of_dependents(tasks.unfinished_count() > 0)),
             Flush::HandBack => worker.hand_back_at(ctx),
             Flush::Notifications => now_if(objects.can_send_notifications(ctx)),
             // No later step of a poll gives these steps more to do.
@@ -426,7 +428,12 @@ impl Owner {
         let Some(policy) = self.worker.retire_policy() else { return };
         let are_any_awaited = match policy {
             RetirePolicy::WhenIdle if self.worker.children_of_halted_tasks().next().is_none() => {
-                self.tasks.unfinished_count() > self.actors.living_count()
+                let are_any_unfinished = self.tasks.unfinished_count() > self.actors.living_count();
+                if !are_any_unfinished && self.worker.has_program_stopped() {
+                    let Self { ctx, objects, placement, tasks, actors, .. } = self;
+                    actors.end_with_their_creator(ctx, objects, placement, tasks);
+                }
+                are_any_unfinished
             }
             RetirePolicy::WhenIdle | RetirePolicy::OutOfTime | RetirePolicy::Replaced => {
                 self.end_unneeded_tasks(policy)
@@ -459,9 +466,10 @@ impl Owner {
         let accepted = tasks.unfinished().filter(|(_, task)| !is_replaced(task.template.kind)).map(|(id, _)| id);
         let accepted = accepted.filter(|&id| !children.contains(&id) && !actors.is_alive(id));
         let mut wanted = tasks.lent_records(objects);
-        let reachable = tasks.reachable_records(objects, &actors.processes(), &children);
+        let processes = actors.processes();
+        let reachable = tasks.reachable_records(objects, &processes, &children);
         wanted.retain(|&id| !actors.is_alive(id) || (policy == RetirePolicy::OutOfTime && reachable.contains(&id)));
-        let needed = tasks.with_dependencies(accepted.chain(wanted).collect());
+        let needed = tasks.with_dependencies(objects, &processes, accepted.chain(wanted).collect());
         let unfinished = tasks.unfinished().map(|(id, task)| (id, task.template.kind, task.is_cancelled));
         let (awaited, unneeded): (Vec<_>, Vec<_>) = unfinished.partition(|(id, ..)| needed.contains(id));
         for (id, kind, is_cancelled) in unneeded {

@@ -53,10 +53,13 @@ fn resolve<'py>(
 ) -> PyResult<Option<(ObjectRef, Bound<'py, PyBytes>)>> {
     // A name is released with the actor's last handle, and the caller may have dropped that handle just now.
     session.apply_drops()?;
+    // Whoever would have created the actor keeps it alive, since its creator may be an attempt that has lost to this one.
+    let is_weak = claim.is_none();
     match session.ask(py, |owner| owner.resolve_name(name, claim))? {
         Answer::Name(None) => Ok(None),
         Answer::Name(Some(NamedActor { actor, description })) => {
-            Ok(Some((ObjectRef::acquire(session, actor.weak_actor_handle())?, PyBytes::new(py, &description))))
+            let handle = if is_weak { actor.weak_actor_handle() } else { actor.object(0) };
+            Ok(Some((ObjectRef::acquire(session, handle)?, PyBytes::new(py, &description))))
         }
         Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
         answer => unreachable!("a name was resolved to {answer:?}"),

@@ -301,7 +301,7 @@ impl Template {
             (None, Some(actor)) => Target::Actor(actor.get().id()?.record),
             (None, None) => return Err(PyTypeError::new_err("Bind a method's template to an actor, and call that.")),
         };
-        let parent = if session.is_worker { running::current_task(py)?.map(|task| task.get().record()) } else { None };
+        let parent = if session.is_worker { running::submitting_task(py)? } else { None };
         let (inputs, put_bytes, arguments) =
             (mem::take(&mut arguments.inputs), arguments.put_bytes, arguments.to_bytes(py)?);
         Ok(Submission { template, target, arguments, inputs, put_bytes, nested, parent })

@@ -182,6 +182,20 @@ impl Actors {
         self.end(ctx, objects, placement, tasks, id, actor_died(id, "every handle to it was dropped"));
     }
 
+    /// Asks every living actor to exit, because this process is about to. Its death would halt them.
+    pub fn end_with_their_creator(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+    ) {
+        for id in self.all.iter().filter(|(_, actor)| actor.is_alive()).map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.stop_instance(ctx, id, false);
+            self.end(ctx, objects, placement, tasks, id, actor_died(id, "its owner, the actor that created it, ended"));
+        }
+    }
+
     /// Ends an actor for good, unless it is dead already. Its calls fail with `failure`.
     pub fn end(
         &mut self,

@@ -83,14 +83,26 @@ impl Tasks {
         self.inputs(task).map(|input| input.span()).chain(task.nested_refs().iter().copied())
     }
 
-    /// Returns these records, and every record without which an unfinished task among them could not finish.
-    pub fn with_dependencies(&self, mut to_visit: Vec<RecordId>) -> Set<RecordId> {
+    /// Returns the unfinished tasks among these records, and every record that they may need in order to finish. That
+    /// includes the actors whose handles they were given, and whatever the `processes` of those actors have refs to.
+    pub fn with_dependencies(
+        &self,
+        objects: &Objects,
+        processes: &Map<RecordId, OwnerId>,
+        mut to_visit: Vec<RecordId>,
+    ) -> Set<RecordId> {
+        let unfinished = |id: RecordId| self.get(id.task()).filter(|task| task.is_unfinished());
+        to_visit.retain(|&id| unfinished(id).is_some());
         let mut found = Set::default();
-        while let Some(id) = to_visit.pop().map(RecordId::task) {
-            if found.insert(id)
-                && let Some(task) = self.get(id).filter(|task| task.is_unfinished())
-            {
-                to_visit.extend(self.inputs(task).map(|input| input.record).chain(task.target.actor()));
+        while let Some(id) = to_visit.pop() {
+            if !found.insert(id) {
+                continue;
+            }
+            let inside = objects.get(id).into_iter().flat_map(|it| it.nested_refs()).flat_map(|(_, spans)| spans);
+            let borrowed = processes.get(&id).into_iter().flat_map(|&process| objects.borrowers().spans_of(process));
+            to_visit.extend(inside.copied().chain(borrowed).map(|span| span.record).chain([id.task()]));
+            if let Some(task) = unfinished(id) {
+                to_visit.extend(self.arguments_of(task).map(|span| span.record).chain(task.target.actor()));
             }
         }
         found

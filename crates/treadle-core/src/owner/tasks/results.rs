@@ -78,6 +78,10 @@ impl Tasks {
         result: AttemptResult,
     ) {
         let id = attempt_id.record;
+        let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false });
+        if has_raised && self.may_straggler_succeed(ctx, id) {
+            return;
+        }
         let task = &mut self.table[id];
         let (kind, is_rerun) = (task.template.kind, !objects[id].is_pending());
         match (result, task.target.actor()) {

@@ -59,6 +59,8 @@ pub struct Worker {
     owns_records: bool,
     /// The node was last told that this worker has unfinished tasks or living actors.
     has_dependents: bool,
+    /// A function has left a thread behind, whose tasks and actors are dependents from the start.
+    has_leftover_thread: bool,
     /// The `position` of each caller's latest call that started while another call was running.
     latest_concurrent_calls: Map<OwnerId, u64>,
     /// The last attempt that ended while this worker had refs that their owners may not have known of.
@@ -158,7 +160,12 @@ impl Worker {
         }
     }
 
-    pub fn announce_ownership(&mut self, ctx: &mut Context) {
+    pub fn announce_leftover_thread(&mut self, ctx: &mut Context) {
+        self.has_leftover_thread = true;
+        self.announce_ownership(ctx);
+    }
+
+    fn announce_ownership(&mut self, ctx: &mut Context) {
         if !std::mem::replace(&mut self.owns_records, true) {
             ctx.send_to_own_node(OwnerToNode::WorkerOwnsRecords);
         }
@@ -171,8 +178,10 @@ impl Worker {
         }
     }
 
-    pub fn has_announced_dependents(&self) -> bool {
-        self.has_dependents
+    /// Whether [`Self::announce_dependents`] must not wait for a function to end. The running function's own children do not
+    /// count until then, unless they may be a leftover thread's.
+    pub fn has_news_of_dependents(&self, has_any: bool) -> bool {
+        self.has_dependents != has_any && (self.has_dependents || self.has_leftover_thread)
     }
 
     pub fn on_lease(&mut self, ctx: &mut Context, until: Time) {

@@ -98,6 +98,7 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         drain_output(py);
     }
     if task.template.kind == Kind::Function && has_other_threads(py) {
+        super::running::note_leftover_threads(py, task.record);
         task.session.with(Owner::announce_leftover_thread)?;
     }
     task.session.apply_drops()?;

@@ -1,10 +1,12 @@
 //! Tracks which task each thread is running, and raises the interruption in a task that has been cancelled.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
+use treadle_core::protocol::ids::RecordId;
 
 use super::Task;
 use crate::cancellation::{interrupt_signal, interruption};
@@ -18,6 +20,23 @@ thread_local! {
 /// The main thread's task, which also counts as the task of any thread that it starts. This is locked only while the
 /// GIL is held, so it is never locked when Python forks.
 static ON_MAIN_THREAD: Mutex<Option<Py<Task>>> = Mutex::new(None);
+
+/// The threads that have outlived a function, each with that function's task. This too is locked only with the GIL.
+static LEFTOVER_THREADS: Mutex<BTreeMap<i32, RecordId>> = Mutex::new(BTreeMap::new());
+
+pub fn note_leftover_threads(_: Python<'_>, task: RecordId) {
+    let mut leftover = lock(&LEFTOVER_THREADS);
+    *leftover = threads::ids().map(|id| (id, *leftover.get(&id).unwrap_or(&task))).collect();
+}
+
+/// The task on whose behalf this thread submits. What a leftover thread submits is not cancelled with a later task.
+pub fn submitting_task(py: Python<'_>) -> PyResult<Option<RecordId>> {
+    let left_by = || lock(&LEFTOVER_THREADS).get(&rustix::thread::gettid().as_raw_nonzero().get()).copied();
+    match RUNNING.with_borrow(Option::is_none).then(left_by).flatten() {
+        Some(task) => Ok(Some(task)),
+        None => Ok(current_task(py)?.map(|task| task.get().record())),
+    }
+}
 
 /// Runs `body` with `task` as this thread's current task.
 pub fn with_current_task<T>(task: &Bound<'_, Task>, body: impl FnOnce() -> T) -> T {
