@@ -121,6 +121,16 @@ def test_a_timeout_does_not_end_the_task_that_an_earlier_tasks_thread_submitted_
     assert treadle.get(keeper.read.remote()) == ["finished"]
 
 
+def test_a_short_pause_of_its_worker_does_not_time_a_task_out(gate):
+    ref = treadle.remote(timeout=3, max_retries=0)(lambda: gate.hold() or "done").remote()
+    worker = psutil.Process(*gate.wait_for())
+    worker.suspend()
+    gate.open()
+    time.sleep(4)
+    worker.resume()
+    assert treadle.get(ref, timeout=60) == "done"
+
+
 @pytest.mark.disruptive
 def test_timed_tasks_that_each_use_up_a_worker_leave_few_behind():
     store = treadle.remote(timeout=60)(lambda number: treadle.put(number))

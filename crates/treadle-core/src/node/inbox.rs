@@ -35,7 +35,10 @@ impl Node {
             Event::Attached { owner, moves } => cluster.on_attached(ctx, owner, moves),
             Event::MidFrame(owner) => cluster.on_partial_frame(ctx, owner),
             Event::Detached(owner) => cluster.on_detached(owner),
-            Event::WorkerStopped(worker) => cluster.on_worker_stopped(ctx, worker),
+            Event::WorkerStopped(worker) => {
+                executor.on_worker_stopped(worker);
+                cluster.on_worker_stopped(ctx, worker)
+            }
             Event::Exited { owner, reason } => self.on_exited(owner, &reason),
             Event::DriverLeft(driver) if ctx.is_dead(driver) => {}
             Event::DriverLeft(driver) if cluster.peers().processes().is_hosted(driver) => {

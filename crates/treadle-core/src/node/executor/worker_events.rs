@@ -304,12 +304,18 @@ impl Executor {
         let is_frozen = health != Health::Healthy;
         let is_active = self.workers.set_frozen(ctx.now(), id, is_frozen).is_active();
         if is_frozen {
+            self.workers.allow_for_pause(id);
             self.move_tasks_off_frozen_worker(ctx, id, health == Health::GivenUp);
         } else {
             self.scheduler.set_on_loan(id, false);
         }
         self.scheduler.set_cpus_lent(id, !is_active);
         self.scheduler.mark_dirty();
+    }
+
+    /// A signal has stopped the worker, which is known before its silence is.
+    pub fn on_worker_stopped(&mut self, id: OwnerId) {
+        self.workers.allow_for_pause(id);
     }
 
     /// The tasks that the worker has not been sent return to the queue. It may have started the others, so those stay

@@ -18,7 +18,9 @@ use crate::protocol::message::{ChildPolicy, NodeToOwner, RetirePolicy};
 use crate::protocol::resources::GPU;
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{DISK_UNUSABLE_AFTER, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER};
+use crate::protocol::timing::{
+    DISK_UNUSABLE_AFTER, HARMLESS_PAUSE, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER,
+};
 use crate::protocol::wire::Blob;
 use crate::{Map, Set};
 
@@ -92,6 +94,8 @@ pub(super) struct Worker {
     /// the worker gets no task with other GPUs.
     gpus: Option<Vec<u32>>,
     deadline: Option<Time>,
+    /// The timeout of the worker's task has been put off because of a pause.
+    has_extra_time: bool,
     /// The functions that the worker has been sent, and their total size.
     functions: Set<FunctionId>,
     function_bytes: usize,
@@ -143,6 +147,7 @@ impl Worker {
             is_frozen: false,
             gpus: None,
             deadline: None,
+            has_extra_time: false,
             functions: Set::default(),
             function_bytes: 0,
             calls: Map::default(),
@@ -279,6 +284,7 @@ impl WorkerPool {
     pub fn assign(&mut self, id: OwnerId, attempt_ids: Vec<AttemptId>, gpus: Vec<u32>) {
         let worker = self.known(id);
         (worker.unsent, worker.is_blocked, worker.gpus) = (attempt_ids, false, Some(gpus));
+        worker.has_extra_time = false;
         self.mark_dirty(id);
     }
 
@@ -539,6 +545,17 @@ impl WorkerPool {
             self.deadlines.remove(&(old, id));
         }
         self.deadlines.extend(deadline.map(|at| (at, id)));
+    }
+
+    /// A short pause must cause no error, so it puts off the timeout of the worker's task. That happens only once for a task.
+    pub fn allow_for_pause(&mut self, id: OwnerId) {
+        let is_timed = |it: &&mut Worker| it.killed_to_stop.is_none() && it.stopping.is_none();
+        if let Some(worker) = self.workers.get_mut(&id).filter(is_timed)
+            && let Some(deadline) = worker.deadline
+            && !mem::replace(&mut worker.has_extra_time, true)
+        {
+            self.set_deadline(id, Some(deadline + HARMLESS_PAUSE));
+        }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
