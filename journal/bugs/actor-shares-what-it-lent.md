@@ -14,13 +14,21 @@ are running tasks.
 
 ## The fix
 
-This is open. An actor need never end, and a blocked task may be waiting for the lender, so waiting for either can hang. Ending
-either actor destroys its state. Lending to no actor brings back the retry that waits for an hour for its first attempt's GPU.
+Other jobs may now borrow only CPUs. They would have waited for the resource if there had been no fault, and they wait now.
+
+Within one job this is open, and no rule can close it. Say that a task has created an actor with the only GPU, and that the
+task's worker falls silent. Its retry creates the same actor. If the retry does not get the GPU, it waits for a silence that may
+last an hour, although promise 7 says that it is computed again. If it does, and the silence ends, there are two living actors
+with state, and either may be called at any time. Ending one destroys state that no fault has touched. Making one wait for the
+other can hang, since an actor need never end. The same holds of a borrower that is blocked, perhaps on the lender.
+So sharing is the only outcome that breaks none of the seven promises.
 
 ## The cost
 
-None.
+The GPUs and custom resources of a silent job stay out of other jobs' reach for up to an hour, unless someone stops that job.
+`available_resources` still counts them.
 
 ## The test
 
+`test_the_actor_of_a_silent_job_lends_other_jobs_only_its_cpus`. The open case is
 `tests/known_issues/promise/actor_shares_what_it_lent.py`.
