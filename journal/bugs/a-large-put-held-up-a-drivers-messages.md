@@ -18,7 +18,8 @@ that it depends on.
 
 ## The cost
 
-A large get and a large put that run together wait for each other's acknowledgements.
+A large get and a large put that run together waited for each other's acknowledgements, until
+[that was fixed too](reads-waited-behind-a-large-put.md).
 
 ## The test
 

@@ -145,3 +145,32 @@ def test_puts_are_at_full_speed_again_soon_after_their_slow_link_has_recovered()
         fleet.network.unthrottle(node.host)
         recovered_at = time.monotonic()
         assert max(float(writer.hear()) for writer in writers) - recovered_at <= 5
+
+
+READ_BESIDE_AN_UPLOAD = """
+import os, threading, time, treadle
+
+def bytes_sent():
+    return int(next(line for line in open("/proc/self/net/dev") if "eth0" in line).split()[9])
+
+treadle.init(address={address!r})
+saved = [treadle.remote(lambda: os.urandom(4_000_000)).remote() for _ in range(10)]
+treadle.wait(saved, num_returns=len(saved), fetch_local=False)
+before, upload = bytes_sent(), threading.Thread(target=lambda: treadle.wait([treadle.put(os.urandom(100_000_000))]))
+upload.start()
+while bytes_sent() < before + 1_000_000:
+    time.sleep(0.05)
+say(sum(len(treadle.get(ref, timeout=30)) for ref in saved), upload.is_alive())
+os._exit(0)
+"""
+
+
+def test_reads_do_not_wait_for_a_large_put_that_goes_the_other_way():
+    """The put would take 100 s. More is read than the node may send without an acknowledgement."""
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        [node], laptop = fleet.start(), fleet.network.add_host()
+        laptop.run("tc qdisc replace dev eth0 root tbf rate 8mbit burst 128kb latency 100ms")
+        program = READ_BESIDE_AN_UPLOAD.format(address=node.address)
+        with laptop.entered(), driver(program, fleet.remote_environment()) as reader:
+            assert reader.hear() == "40000000 True"

@@ -257,9 +257,10 @@ impl Frame {
     }
 
     /// The lane within which the frame must keep its order, on a link that carries both lanes. The frames of failure
-    /// detection have none, so they never wait behind data.
+    /// detection have none, so they never wait behind data. Neither does a packet that only acknowledges bulk data.
     pub fn ordered_within(&self) -> Option<Lane> {
         match self {
+            Self::Packet(packet) if packet.only_acknowledges_bulk_data() => None,
             Self::WatchRequest { .. }
             | Self::HealthReport(_)
             | Self::HealthChanged(_)
@@ -318,7 +319,8 @@ pub struct Packet {
     pub from: Endpoint,
     pub to: Endpoint,
     pub lane: Lane,
-    /// The number of packets with messages that the sender sent on this channel before this packet.
+    /// The number of packets with messages that the sender sent on this channel before this packet. It is zero in a packet
+    /// that only acknowledges bulk data, since the receiver would take the packets that it has overtaken for lost.
     pub sequence: u64,
     /// A cumulative acknowledgement: the number of packets with messages that the sender has received in order from the
     /// addressee.
@@ -330,6 +332,11 @@ pub struct Packet {
 }
 
 impl Packet {
+    /// Whether the packet may overtake its lane, so that values which go one way do not wait for those that go the other.
+    pub(crate) fn only_acknowledges_bulk_data(&self) -> bool {
+        self.lane == Lane::Bulk && self.messages.is_none() && !self.flags.probe
+    }
+
     pub(crate) fn weight(&self) -> usize {
         self.messages.iter().flat_map(|messages| messages.iter()).map(Message::weight).sum()
     }

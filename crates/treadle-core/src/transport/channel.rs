@@ -250,6 +250,9 @@ impl Channel {
         if let Some(last) = out.last_mut().filter(|_| self.waiting.is_empty()) {
             last.flags.probe |= mem::take(&mut self.wants_acknowledgement);
         }
+        if let Some(last) = out.last_mut().filter(|last| last.only_acknowledges_bulk_data()) {
+            last.sequence = 0;
+        }
         (self.bytes_to_acknowledge, self.acknowledge_due) = (0, false);
     }
 

@@ -3,6 +3,7 @@ use std::collections::VecDeque;
 use proptest::prelude::*;
 
 use super::*;
+use crate::protocol::frame::Frame;
 use crate::protocol::ids::{NodeId, OwnerId};
 use crate::protocol::message::{FetchStatus, NodeToNode, RequestId};
 use crate::protocol::timing::TICK;
@@ -171,4 +172,20 @@ fn the_invariants_catch_a_lost_wake_up() {
     transport.send(node(1), numbered(0, Lane::Main));
     transport.dirty.clear();
     transport.check_invariants();
+}
+
+#[test]
+fn an_acknowledgement_that_overtakes_bulk_data_makes_nobody_send_that_data_again() {
+    let ([one, other], now) = ([1, 2].map(|number| Endpoint::Node(NodeId::from_bits(number))), Time(0));
+    let (mut near, mut far) = (Transport::new(one), Transport::new(other));
+    near.send_in_bulk(other, Message::NodeToNode(NodeToNode::AddNeighbour));
+    let _held_up = near.flush(now);
+    far.send_in_bulk(one, Message::NodeToNode(NodeToNode::AddNeighbour));
+    let receipt = far.request_receipt(one);
+    far.flush(now).into_iter().for_each(|packet| _ = near.receive(now, packet));
+
+    let [acknowledgement] = near.flush(now).try_into().unwrap();
+    assert_eq!(Frame::Packet(acknowledgement.clone()).ordered_within(), None);
+    far.receive(now, acknowledgement);
+    assert!(far.is_delivered(receipt) && far.flush(now).is_empty());
 }
