@@ -17,18 +17,30 @@ Found by the independent tester who ran the black-box check.
 
 ## The cause
 
-It is not known. A read has no deadline while the driver's node and link look healthy (`check_read` in
-`owner/reads/get.rs`), which would explain why no error came, but not the stall.
+No error came because a read had no deadline while the driver's node and link looked healthy. What held the reads up is **not
+known**. These suspects were examined.
+
+- A stale greeting does not replace a newer link, and a node that knows of a later move ignores it.
+- A driver that came back to a node was first sent the answers to all the reads that it had abandoned there. That is real, but
+  it comes to some tens of megabytes at most.
+- The tasks that waited for over 100 s showed again in a directed run. They had
+  [starved in the driver's own queue](later-tasks-starved-an-earlier-one.md). That does not explain the read of a `put`.
 
 ## The fix
 
-**Still open.** No fix has been tried.
+A process asks its node about a read that has been quiet for 2 s, and the reply takes the lane of the read's pieces
+(`owner/reads/progress.rs`). A read of any size gets an error that is not final once it has shown no progress for 25 s. Progress
+is a reply that the node is still at work, or the movement of data that the question or the reply may be waiting behind. That
+covers a read that the node has dropped, and a lane that has stalled. A driver that moves also withdraws its old reads.
+
+A node that waits for a holder says that it is at work. That wait is ended, as before, by the failure detector and the transfer
+monitor. If the stall was there, and both missed it, it is not fixed.
 
 ## The cost
 
-None yet.
+The protocol has two more messages, which a long read exchanges every 2 s.
 
 ## The test
 
-There is none. Four directed runs with the same machines and fault, and five threads that read and put, had no wait of
-over 25 s. The run was `python -m check run --seed 1837 --seconds 520 --nodes 2`.
+The staged tests in `idle_reads.rs`. The run that first showed it was `python -m check run --seed 1837 --seconds 520 --nodes 2`.
+With `--only lose-large freeze-node suspend`, and a log of every read of over 29 s, no read stalled before the fix either.

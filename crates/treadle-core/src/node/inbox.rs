@@ -234,6 +234,9 @@ impl Node {
             OwnerToNode::Read { id, sources, input_indices, verify } => {
                 reader.read(ctx, cluster.peers(), store, (owner, id), &sources.into(), &input_indices, verify);
             }
+            OwnerToNode::CheckRead(id) => {
+                ctx.send_to_owner(owner, NodeToOwner::ReadChecked { id, is_under_way: reader.is_reading(owner, id) });
+            }
             OwnerToNode::Fetched { id, pieces } => {
                 reader.on_fetched(ctx, cluster.peers_mut(), store, id, pieces, FetchStatus::Whole);
             }

@@ -60,8 +60,9 @@ impl Owner {
     /// Bytes have come from the node that do not yet make a frame. A stream moves only while both ends hear each other, so
     /// those bytes show that the node hears this process too.
     pub fn mid_frame(&mut self, now: Time) {
-        let Self { ctx, session, .. } = self;
+        let Self { ctx, session, reads, .. } = self;
         session.advance_clock(ctx, now);
+        reads.on_bytes_arriving(ctx);
         session.on_sign_of_life(ctx, true);
         session.acknowledge_bytes(ctx, false);
     }
@@ -188,6 +189,7 @@ impl Owner {
                     worker.on_reread_result(reread);
                 }
             }
+            ReadChecked { id, is_under_way } => reads.on_read_checked(ctx, id, is_under_way),
             Streamed { stream, positions, pieces } => reads.on_streamed(ctx, stream, positions, pieces),
             DropInputs(attempt_id) => reads.drop_inputs(attempt_id),
 

@@ -343,7 +343,12 @@ impl Owner {
                 recovery.tick_holders(ctx, objects, tasks, inheritance);
                 recovery.avoid_unreadable_disks(ctx, placement, tasks);
             }
-            Periodic::MissedReads => reads.retry_missed_reads(ctx, objects),
+            Periodic::MissedReads => {
+                if session.has_inbound() {
+                    reads.on_bytes_arriving(ctx);
+                }
+                reads.retry_missed_reads(ctx, objects);
+            }
             Periodic::BlockedRecords => {
                 objects.tick_blocked_records(ctx);
                 objects.tick_lookup_deadlines(ctx);

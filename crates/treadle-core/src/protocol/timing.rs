@@ -212,6 +212,13 @@ pub const PARTITION_BELIEVED_FOR: Duration = Duration::from_secs(2);
 const _: () = assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, TICK], Duration::from_secs(25)));
 /// How long after its source was last good a small read that has met a fault fails, though it may still be moving.
 pub const SMALL_READ_DEADLINE: Duration = LOSS_DEADLINE.saturating_add(LONGEST_STALLED_READ);
+/// A process asks its node about a read that has shown no progress for this long.
+pub const CHECK_READ_AFTER: Duration = PROBE_EVERY;
+/// A read of any size fails when it has shown no progress for this long, even if no fault is known.
+pub const IDLE_READ_DEADLINE: Duration = Duration::from_secs(25);
+const _: () = assert!(fit_within(&[CHECK_READ_AFTER, GIVE_UP_AFTER], IDLE_READ_DEADLINE));
+// The question about a read counts as progress until it is acknowledged.
+const _: () = assert!(fit_within(&[CHECK_READ_AFTER, TICK, TICK, IDLE_READ_DEADLINE, TICK], SMALL_READ_DEADLINE));
 /// What a link of 1 Mbit/s carries within `SMALL_READ_DEADLINE`. On a link that lags, only a larger transfer may take longer.
 pub const BYTES_WITHIN_DEADLINE: u64 = 125_000 * SMALL_READ_DEADLINE.as_secs();
 // A waiter whose read began just before `LOSS_DEADLINE` is told when that read misses.

@@ -8,6 +8,7 @@ mod damaged_replicas;
 mod deadlines;
 mod dying_workers;
 mod hours_of_silence;
+mod idle_reads;
 mod known_issues;
 mod lossy_driver_links;
 mod moving_drivers;

@@ -177,6 +177,10 @@ impl Gathers {
         self.may_have_resumed = false;
     }
 
+    pub fn is_open(&self, purpose: Purpose) -> bool {
+        self.open.contains_key(&purpose)
+    }
+
     /// Returns whether the gather that `index` belongs to is still open.
     pub fn awaits(&self, index: GatherIndex) -> bool {
         self.open.get(&index.purpose).is_some_and(|gather| gather.serial == index.serial)

@@ -143,6 +143,10 @@ impl Reader {
         self.gather(ctx, peers, store, read, sources, input_indices);
     }
 
+    pub fn is_reading(&self, process: OwnerId, id: RequestId) -> bool {
+        self.gathers.is_open(Purpose::Get(process, id))
+    }
+
     /// Begins a read. It takes the pieces that are in this node's memory, and starts a pull for each of the others.
     fn gather(
         &mut self,

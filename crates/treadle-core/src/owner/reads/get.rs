@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::Map;
+use super::progress::ReadProgress;
 use crate::owner::objects::{Objects, Readability, Watcher};
 use crate::owner::outage::Outage;
 use crate::owner::session::Context;
@@ -18,6 +18,7 @@ use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, S
 use crate::protocol::time::Time;
 use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, GIVE_UP_AFTER, SMALL_READ_DEADLINE};
 use crate::protocol::wire::Blobs;
+use crate::{Map, Set};
 
 /// A read within both of these limits takes a few seconds at most on any link that works.
 const SMALL_READ_BYTES: u64 = 1 << 20;
@@ -32,6 +33,8 @@ pub(super) struct Gets {
     /// The reads that go on although their gets were overdue, each with the objects that it is reading. A get that is tried
     /// again takes its read over, so that a value of any size can still cross a bad link.
     overdue_reads: Map<RequestId, Vec<ObjectId>>,
+    /// When bytes last arrived that the answer to any read may be waiting behind.
+    bytes_arrived_at: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +73,7 @@ enum GetState {
         id: RequestId,
         pieces: Vec<Bytes>,
         since: Time,
+        progress: ReadProgress,
     },
     RetryAtNextTick,
 }
@@ -326,7 +330,7 @@ impl Gets {
                     ctx.send_to_own_node(OwnerToNode::Read { id, sources, input_indices, verify: get.verify });
                     id
                 });
-                get.state = GetState::Reading { id, pieces, since: ctx.now() };
+                get.state = GetState::Reading { id, pieces, since: ctx.now(), progress: ReadProgress::new(ctx.now()) };
                 self.reads.insert(id, Read { operation, inputs_of: None });
                 if ctx.has_no_node() {
                     self.answer(ctx, operation, lost_answer(wanted[0], Loss::Unreachable));
@@ -378,6 +382,38 @@ impl Gets {
         };
         self.answer(ctx, operation, answer);
         None
+    }
+
+    pub fn on_bytes_arriving(&mut self, now: Time) {
+        self.bytes_arrived_at = now;
+    }
+
+    pub fn on_read_checked(&mut self, now: Time, id: RequestId, is_under_way: bool) {
+        let get = self.reads.get(&id).and_then(|read| self.unanswered.get_mut(&read.operation));
+        if let Some(Get { state: GetState::Reading { progress, .. }, .. }) = get {
+            progress.on_reply(now, is_under_way);
+        }
+    }
+
+    /// Asks about the reads that have been quiet, and fails those that have long made no progress. A get that is tried again
+    /// does not take such a read over.
+    pub fn fail_idle_reads(&mut self, ctx: &mut Context) {
+        let (mut undelivered, mut idle) = (None::<Set<RequestId>>, Vec::new());
+        for (&operation, get) in &mut self.unanswered {
+            let GetState::Reading { id, progress, .. } = &mut get.state else { continue };
+            if progress.is_in_doubt() {
+                let is_undelivered =
+                    undelivered.get_or_insert_with(|| ctx.undelivered_read_checks().collect()).contains(id);
+                progress.on_queue_moved(if is_undelivered { ctx.now() } else { self.bytes_arrived_at });
+            }
+            if progress.take_turn_to_ask(ctx.now()) {
+                ctx.send_to_own_node(OwnerToNode::CheckRead(*id));
+            } else if progress.is_overdue(ctx.now()) {
+                idle.extend(get.being_read().next().map(|object| (operation, object)));
+            }
+        }
+        idle.into_iter()
+            .for_each(|(operation, object)| self.answer(ctx, operation, lost_answer(object, Loss::Unreachable)));
     }
 
     pub fn count_waits(&mut self, ctx: &Context, objects: &mut Objects) {

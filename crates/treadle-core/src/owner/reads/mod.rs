@@ -2,7 +2,7 @@
 //!
 //! **Guarantees.** Each call checks and subscribes in one step, and queues nothing for an object that is ready. A `get`
 //! whose reads keep missing fails `LOSS_DEADLINE` after its source was last good, however often the cause changes or
-//! the driver moves to another node.
+//! the driver moves to another node. A read that makes no progress fails too, even if no fault is known.
 //!
 //! **Left to others.** `objects` says whether a record can be read, and `recovery` decides that it is lost. This
 //! process's node finds the bytes. The caller verifies the checksums.
@@ -12,6 +12,7 @@
 
 mod get;
 mod look_ahead;
+mod progress;
 mod streamed;
 #[cfg(test)]
 mod tests;
@@ -136,11 +137,24 @@ impl Reads {
         id: RequestId,
         result: Result<Blobs, ReadMiss>,
     ) -> Option<RereadResult> {
+        if result.is_ok() {
+            self.on_bytes_arriving(ctx);
+        }
         let result = self.streamed.complete_read(id, result);
         self.gets.on_read_result(ctx, objects, id, result)
     }
 
+    pub fn on_read_checked(&mut self, ctx: &Context, id: RequestId, is_under_way: bool) {
+        self.gets.on_read_checked(ctx.now(), id, is_under_way);
+    }
+
+    /// Data is coming in that the answer to a read may be waiting behind.
+    pub fn on_bytes_arriving(&mut self, ctx: &Context) {
+        self.gets.on_bytes_arriving(ctx.now());
+    }
+
     pub fn on_streamed(&mut self, ctx: &Context, stream: StreamId, positions: Vec<u32>, pieces: Blobs) {
+        self.on_bytes_arriving(ctx);
         match stream {
             StreamId::Read(id) if !self.gets.is_read_wanted(ctx, id) => self.streamed.discard(stream),
             _ => self.streamed.add(stream, positions, pieces),
@@ -180,6 +194,7 @@ impl Reads {
     pub fn retry_missed_reads(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.gets.count_waits(ctx, objects);
         self.gets.fail_overdue_reads(ctx, objects);
+        self.gets.fail_idle_reads(ctx);
         self.gets.retry_missed(ctx, objects);
     }
 

@@ -154,6 +154,14 @@ impl Context {
         self.send_to_node(self.node().id, message);
     }
 
+    /// Lists the reads about which this process has asked its node, where the question has yet to be acknowledged.
+    pub fn undelivered_read_checks(&self) -> impl Iterator<Item = RequestId> {
+        self.outbox.transport().undelivered_to(self.node().id.into()).filter_map(|message| match message {
+            Message::OwnerToNode(OwnerToNode::CheckRead(id)) => Some(*id),
+            _ => None,
+        })
+    }
+
     /// A process may send to itself, so that its own actors and names work like any other process's.
     pub fn send_to_owner(&mut self, owner: OwnerId, message: OwnerToOwner) {
         self.outbox.send_to_owner(owner, message);

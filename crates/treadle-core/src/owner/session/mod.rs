@@ -262,11 +262,13 @@ impl Session {
         self.link.on_replaced();
         self.failover.on_attached();
         // Every put is offered again. The new node has reserved no memory for the values that were meant for the old one.
-        let (old_node, is_put) =
-            (ctx.node().id.into(), |it: &Message| matches!(it, Message::OwnerToNode(OwnerToNode::Put { .. })));
+        // Every read is repeated too, and a driver that came back would be sent the answers to its old reads first.
+        let is_repeated =
+            |it: &Message| matches!(it, Message::OwnerToNode(OwnerToNode::Put { .. } | OwnerToNode::Read { .. }));
+        let old_node = ctx.node().id.into();
         ctx.cluster.on_moved(ctx.now, node);
         let transport = ctx.outbox.transport_mut();
-        transport.withdraw(old_node, is_put);
+        transport.withdraw(old_node, is_repeated);
         ctx.cluster.nodes_just_left().for_each(|node| transport.probe(ctx.now, node.into()));
         transport.resend(|_| true);
         ctx.is_subscribed_to_membership = false;

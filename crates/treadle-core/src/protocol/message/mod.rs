@@ -129,9 +129,10 @@ impl Message {
         matches!(self, Self::OwnerToNode(OwnerToNode::DefineFunction(..) | OwnerToNode::Fetched { .. }))
     }
 
-    /// Whether this message has pieces that a process is reading.
+    /// Whether this message has pieces that a process is reading, or must stay in order with them.
     pub(crate) fn answers_read(&self) -> bool {
-        matches!(self, Self::NodeToOwner(NodeToOwner::ReadResult { result: Ok(_), .. } | NodeToOwner::Streamed { .. }))
+        use NodeToOwner::{ReadChecked, ReadResult, Streamed};
+        matches!(self, Self::NodeToOwner(ReadResult { result: Ok(_), .. } | Streamed { .. } | ReadChecked { .. }))
     }
 
     /// Whether later messages may overtake this message, which lets it take the bulk lane.

@@ -86,6 +86,8 @@ pub enum NodeToOwner {
     Outcomes(Sources),
     /// Answers `Read` or `Reread`, with the pieces or with the first object that could not be read.
     ReadResult { id: RequestId, result: Result<Blobs, ReadMiss> },
+    /// Answers `CheckRead`, behind any pieces of that read which have been sent.
+    ReadChecked { id: RequestId, is_under_way: bool },
     /// To a process that has a large read under way: sends some of the pieces ahead. The message that completes the
     /// read leaves these positions empty.
     Streamed {

@@ -105,6 +105,8 @@ pub enum OwnerToNode {
     /// Asks the node for one piece of each record in `sources`. `verify` makes the holders check the pieces' checksums
     /// first. Answered by `ReadResult`.
     Read { id: RequestId, sources: Sources, input_indices: InputIndices, verify: bool },
+    /// Asks whether the node is still working on a `Read` that has had no answer for a while. Answered by `ReadChecked`.
+    CheckRead(RequestId),
     /// Asks the node to store and replicate a value that the process has made. Answered by `AttemptEnded`.
     Put { attempt_id: AttemptId, segment: Segment, second_copy: bool },
     /// From a driver on another machine, before a `Put` of this size. Answered by `InvitePut`, or by `AttemptEnded`.
