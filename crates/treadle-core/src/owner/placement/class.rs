@@ -24,6 +24,9 @@ const LEAST_FAN_OUT_SLOTS: u32 = 32;
 const MOST_FUNCTIONS: usize = 8;
 /// A node that has stalled is made up for this many times over, so that a wrong estimate is outgrown in a few ticks.
 const STALL_COMPENSATION: u32 = 3;
+/// This many tasks that prefer a node may overtake the first task that prefers none. They go first because their inputs can
+/// then be freed, but a steady stream of them must not starve the others.
+const MOST_OVERTAKES: u32 = 8;
 /// Short tasks are sparse if they would keep one worker busy for at most one part in this many.
 const SPARSE_IDLENESS: u32 = 10;
 /// Sparse tasks may come in bursts of this much work, which is less than it takes to start a worker.
@@ -88,6 +91,8 @@ pub(super) struct SchedulingClass {
     pub has_warned: bool,
     /// The tasks that prefer no node.
     anywhere: VecDeque<u64>,
+    /// How many tasks have overtaken the first of `anywhere`, on nodes that it could have gone to.
+    overtakes: u32,
     /// The number of tasks that are queued for the nodes which they prefer.
     preferred: usize,
     /// The functions that have been queued since the class last had nothing to do.
@@ -153,10 +158,19 @@ impl SchedulingClass {
     }
 
     pub fn take_for_anywhere(&mut self) -> Option<u64> {
+        self.overtakes = 0;
         self.anywhere.pop_front()
     }
 
+    /// Takes a task that prefers this node, or in its place one that prefers none and has been overtaken often enough.
     pub fn take_preferred(&mut self, position: usize) -> Option<u64> {
+        let capacity = &self.nodes[position];
+        if !self.anywhere.is_empty() && !capacity.preferred.is_empty() && !capacity.is_outside_set {
+            if self.overtakes == MOST_OVERTAKES {
+                return self.take_for_anywhere();
+            }
+            self.overtakes += 1;
+        }
         self.nodes[position].preferred.pop_front().inspect(|_| self.preferred -= 1)
     }
 

@@ -7,7 +7,8 @@
 //! **Guarantees.** A task is offered only to a node that has the resources for it. A task whose inputs are on some node
 //! goes to that node first, even if the node is busy, and another node steals the task only when the preferred node has
 //! all the work that it can use. A task that prefers no node goes to an idle slot before a busy one. A task that waits
-//! on one node while another node has an idle slot is recalled. Silence never makes a task unschedulable.
+//! on one node while another node has an idle slot is recalled. Silence never makes a task unschedulable. Tasks that
+//! prefer a node go before those that prefer none, but never starve them.
 //!
 //! A task is never offered to a node that its label selector rules out. If the selector has fallbacks, the task goes to an
 //! idle slot of the most preferred node that has one, wherever its inputs are.
