@@ -23,6 +23,8 @@ known**. These suspects were examined.
 - A stale greeting does not replace a newer link, and a node that knows of a later move ignores it.
 - A driver that came back to a node was first sent the answers to all the reads that it had abandoned there. That is real, but
   it comes to some tens of megabytes at most.
+- A connection can [pause after packet loss](a-link-paused-after-a-stall.md), while it seems to make progress. That is real, and
+  would hold up stored objects but not small results. The longest such pause that was seen was under 14 s.
 - The tasks that waited for over 100 s showed again in a directed run. They had
   [starved in the driver's own queue](later-tasks-starved-an-earlier-one.md). That does not explain the read of a `put`.
 

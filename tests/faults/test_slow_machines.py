@@ -1,6 +1,7 @@
 """A slow machine does not set a job's time, and a task that is merely long does not run twice."""
 
 import contextlib
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -103,6 +104,24 @@ def test_a_read_is_at_full_speed_again_soon_after_its_slow_link_has_recovered():
         fleet.network.unthrottle(reader.host)
         assert not wait(reads, timeout=5).not_done
         assert [read.result() for read in reads] == [seeded_bytes(size, size)] * len(refs)
+
+
+def test_a_link_that_has_stalled_keeps_no_estimate_of_its_rate():
+    """BBR would otherwise learn the rate of the stall, and could pause for many seconds after the stall has ended."""
+    with connected_fleet(2, networked=True) as fleet:
+        _, holder = fleet.members
+
+        def backlogs():
+            with holder.host.entered():
+                sockets = subprocess.check_output(["ss", "--tcp", "--info", "--oneline"], text=True)
+            return [line for line in sockets.splitlines() if "notsent:" in line]
+
+        first, second = (pinned(make, holder).options(copies=1).remote(32 * MIB) for _ in range(2))
+        treadle.get(first)
+        treadle.wait([second], fetch_local=False)
+        fleet.network.drop_large_packets(holder.host, way="out")
+        second.future()
+        eventually(lambda: any("bbr:(bw:0bps" in line or "bbr" not in line for line in backlogs()))
 
 
 def test_a_node_whose_link_is_very_slow_and_full_is_not_given_up_on():

@@ -18,6 +18,10 @@ use crate::socket;
 /// must be back at full speed well within the five seconds that are promised.
 const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
+/// A path is also measured again while it has delivered nothing for this long. BBR counts each timeout as a round trip, so it
+/// can otherwise settle on a rate of one segment in many seconds. A pause that it has begun at such a rate cannot be undone.
+const FORGET_RATE_AFTER: Duration = Duration::from_millis(500);
+
 /// On a link whose lanes take turns, the kernel may hold what the path carries in this time, within the limits below. With
 /// more, short frames wait too long. With much less, the kernel runs dry between two writes. BBR then takes the sender for
 /// the bottleneck, never learns that the path is slow, and overflows its queue for as long as the transfer lasts.
@@ -105,7 +109,8 @@ impl ProgressMeter {
             self.held_back_for = before.held_back_for + period;
         }
         // With nothing in flight, it is only the kernel's idea of the path that keeps the data waiting.
-        if self.held_back_for >= MEASURE_AGAIN_AFTER && is_path_empty {
+        let is_held_back = self.held_back_for >= MEASURE_AGAIN_AFTER && is_path_empty;
+        if is_held_back || (is_window_open && self.stalled_for >= FORGET_RATE_AFTER) {
             self.held_back_for = Duration::ZERO;
             restart_bbr(socket);
         }
