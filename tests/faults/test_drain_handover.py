@@ -82,6 +82,26 @@ def test_the_puts_of_work_that_a_drain_ends_stay_readable(owner, gate):
         assert published(keeper) == VALUES
 
 
+def test_sigterm_to_a_nodes_process_group_drains_it_and_kills_no_worker(gate):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper = pinned(Keeper, staying).remote()
+
+        def work():
+            publish(keeper, VALUES)
+            gate.hold()
+            return signal.pthread_sigmask(signal.SIG_BLOCK, [])
+
+        blocked_signals = pinned(run, leaving).remote(work)
+        gate.wait_for()
+        os.killpg(leaving.pid, signal.SIGTERM)
+        assert stays_pending(blocked_signals)
+        gate.open()
+        assert signal.SIGTERM not in treadle.get(blocked_signals)
+        eventually(lambda: not leaving.is_running(), within_s=60)
+        assert published(keeper) == VALUES
+
+
 def test_a_drain_waits_for_a_task_whose_ref_was_returned(gate):
     with connected_fleet(2) as fleet:
         staying, leaving = fleet.members

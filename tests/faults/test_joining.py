@@ -55,6 +55,16 @@ def test_a_stranger_at_one_address_in_the_list_does_not_keep_a_node_out(tmp_path
     assert (len(alive(member)), len(alive(other_cluster))) == (2, 1)
 
 
+def test_a_name_in_the_list_that_does_not_resolve_does_not_keep_a_node_out():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        [old] = fleet.start()
+        with fleet.network.add_host().entered():
+            new = up("--key-file", fleet.key_file, f"--join=retired.invalid:7400,{old.address}")
+            assert len(alive(new)) == 2
+            run("down", f"--node={new}")
+
+
 def test_nodes_that_start_in_a_partition_join_the_rest_of_their_list_when_it_heals():
     need(networked=True)
     with Fleet(networked=True) as fleet, contextlib.ExitStack() as stack:

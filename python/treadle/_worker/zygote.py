@@ -51,7 +51,9 @@ class Zygote:
 
     def serve(self) -> None:
         """Carries out the node's commands until the node is gone, and then kills every remaining worker."""
+        # A signal to the node's process group comes here too. The node then drains, and needs its workers for that.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
         signal.signal(signal.SIGCHLD, lambda _number, _frame: None)
         signal.set_wakeup_fd(self._wake_up, warn_on_full_buffer=False)
         try:
@@ -138,6 +140,7 @@ class Zygote:
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.signal(signal.SIGINT, signal.default_int_handler)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
             if self._preloaded is not None and not self._preloaded.is_current():
                 arguments = [*sys.orig_argv, *map(str, [number, *pipes.inheritable()])]
                 os.execve(sys.executable, arguments, self._preloaded.variables)

@@ -120,7 +120,8 @@ impl NodeOptions {
     }
 
     pub fn listen(&self) -> IpAddr {
-        self.listen.or_else(|| machine::address_facing(self.join.first()?)).unwrap_or(Ipv4Addr::LOCALHOST.into())
+        let facing = || self.join.iter().find_map(|seed| machine::address_facing(seed));
+        self.listen.or_else(facing).unwrap_or(Ipv4Addr::LOCALHOST.into())
     }
 
     pub fn advertise(&self) -> String {
