@@ -80,7 +80,7 @@ impl Tasks {
         let is_repeatable = match template.replaces {
             // A replacement is cancelled only when it has yielded every item that is wanted.
             Some(_) => *is_cancelled,
-            None => objects[id].is_pending() && self.has_repeatable_items(id) && !is_cancelled,
+            None => objects[id].is_pending() && self.has_repeatable_items(id),
         };
         if objects[id].is_pending() {
             self.resolve(ctx, objects, id, RecordState::Failed(failure));
@@ -142,6 +142,13 @@ impl Tasks {
         id: RecordId,
         is_repeatable: bool,
     ) {
+        // The rerun of a generator that was cancelled is cancelled in its turn.
+        if self.table[id].was_cancelled_generator() {
+            for attempt in self.in_flight.of(id.serial) {
+                let (attempt_id, children) = (attempt.attempt_id(id), ChildPolicy::Cancelled);
+                ctx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id, force: false, children });
+            }
+        }
         while let Some(attempt_id) = self.in_flight.oldest_of(id) {
             self.abandon(ctx, objects, placement, attempt_id);
         }
@@ -156,10 +163,10 @@ impl Tasks {
         if is_kept {
             self.add_to_lineage(ctx, objects, id, is_stored);
         }
+        self.table.finish(id).iter().for_each(|input| objects.unpin(input.record));
         if is_stream {
             self.bequeath_result(objects, id);
         }
-        self.table.finish(id).iter().for_each(|input| objects.unpin(input.record));
         let task = &self.table[id];
         objects.stop_keeping_alive(ctx, task.nested_refs());
         if let Some(list) = task.input_list() {

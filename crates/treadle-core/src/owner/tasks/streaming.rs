@@ -12,7 +12,7 @@ use std::sync::Arc;
 use super::Tasks;
 use super::state::in_flight::Yielded;
 use super::state::streams::Stream;
-use super::state::table::TaskState;
+use super::state::table::{Task, TaskState};
 use crate::owner::objects::{Objects, RecordState};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
@@ -91,7 +91,12 @@ impl Tasks {
             return self.streams.hold(item, result);
         }
         let Some(stream) = self.running_stream(id.task()).filter(|stream| id.item > stream.arrived.count) else {
-            return self.on_repeated_item(ctx, objects, placement, item, result);
+            self.on_repeated_item(ctx, objects, placement, item, result);
+            let has_no_end = self.table.get(id.task()).is_some_and(Task::was_cancelled_generator);
+            if has_no_end && self.in_flight.contains(attempt_id) && self.has_repeated_all(objects, id.task(), id.item) {
+                self.finish(ctx, objects, placement, id.task(), true);
+            }
+            return;
         };
         if before != stream.arrived || self.has_other_source(attempt_id) {
             objects.discard_result(ctx, item, result);
@@ -134,7 +139,9 @@ impl Tasks {
     ) -> Option<AttemptResult> {
         let id = attempt_id.record;
         let has_returned = matches!(result, AttemptResult::Succeeded(_));
-        let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false });
+        // A rerun has done its work once it has repeated the items, even if it then fails in a way that could be retried.
+        let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false })
+            || matches!(result, AttemptResult::Failed { .. }) && self.has_repeated_all(objects, id, yielded.count);
         let has_failed = matches!(result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. });
         let (is_replacement, yields_items) =
             (self.table[id].template.replaces.is_some(), self.table[id].template.returns.yields_items());
@@ -217,6 +224,18 @@ impl Tasks {
 impl Tasks {
     pub fn has_repeatable_items(&self, task: RecordId) -> bool {
         self.streams.repeatable_items(task).next().is_some()
+    }
+
+    /// Whether this is the rerun of a stream that has ended, and `yielded` items take it past all that could be lost.
+    fn has_repeated_all(&self, objects: &Objects, task: RecordId, yielded: u32) -> bool {
+        let (template, is_passed) = (&self.table[task].template, |id: RecordId| id.item <= yielded);
+        template.returns == Returns::Stream
+            && match template.replaces {
+                Some(replaced) => self.inherited.records_of(replaced.record).next_back().is_none_or(is_passed),
+                None => {
+                    !objects[task].is_pending() && self.streams.repeatable_items(task).next_back().is_none_or(is_passed)
+                }
+            }
     }
 
     /// Whether the record's task is unfinished and, if the record is an item, some attempt has yet to come to that item.

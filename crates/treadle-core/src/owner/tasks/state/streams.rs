@@ -138,7 +138,7 @@ impl Streams {
     }
 
     /// The task's items that could be computed again, in order.
-    pub fn repeatable_items(&self, task: RecordId) -> impl Iterator<Item = RecordId> {
+    pub fn repeatable_items(&self, task: RecordId) -> impl DoubleEndedIterator<Item = RecordId> {
         self.digests
             .range((task.serial, 0)..=(task.serial, u32::MAX))
             .map(move |(&(_, item), _)| RecordId { item, ..task })

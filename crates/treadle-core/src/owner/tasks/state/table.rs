@@ -14,7 +14,7 @@ use crate::owner::objects::{Objects, Record};
 use crate::owner::types::Target;
 use crate::protocol::ids::{Attempt, FunctionId, InputListId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::message::{InputIndices, TaskSpec};
-use crate::protocol::task::Template;
+use crate::protocol::task::{Returns, Template};
 use crate::serial_map::SerialMap;
 
 /// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
@@ -39,6 +39,7 @@ pub struct Task {
     pub retries_left: u32,
     depth: u16,
     pub is_cancelled: bool,
+    was_cancelled: bool,
     /// How often a node has handed the task back without starting it.
     pub spillbacks: u8,
     /// Whether the task is a constructor that has succeeded before.
@@ -96,6 +97,7 @@ impl Task {
             attempts: 0,
             depth,
             is_cancelled: false,
+            was_cancelled: false,
             spillbacks: 0,
             has_constructed: false,
         }
@@ -113,6 +115,11 @@ impl Task {
 
     pub fn is_unfinished(&self) -> bool {
         self.state != TaskState::Lineage
+    }
+
+    /// Whether the task is a generator that was cancelled before it finished, so that a rerun may have no end of its own.
+    pub fn was_cancelled_generator(&self) -> bool {
+        self.was_cancelled && self.template.returns == Returns::Stream
     }
 
     pub fn has_constructed(&self) -> bool {
@@ -318,7 +325,8 @@ impl TaskTable {
     /// Moves the task from the backlog to the lineage. Returns its inline inputs, which the caller unpins.
     pub fn finish(&mut self, id: RecordId) -> Box<[ObjectId]> {
         self.update(id, |task| {
-            (task.state, task.is_cancelled) = (TaskState::Lineage, false);
+            task.state = TaskState::Lineage;
+            task.was_cancelled |= mem::take(&mut task.is_cancelled);
             mem::take(&mut task.inline_inputs)
         })
     }
