@@ -14,15 +14,17 @@ inside it alive, so the task cannot keep that input either.
 
 ## The fix
 
-The job's results with one copy now get [spare copies](full-disks-make-results-unrecoverable.md), as they do
-when a worker has a task that the driver may not inherit. A result is still lost if all of its copies are destroyed. Keeping
-the input would need objects whose inner refs stop counting once only reruns want them, in every owner along the way.
+The task keeps a *weak* ref to such an input. A weak ref is counted like any other, under an index of its own, so it travels
+through the same protocol. When an object has only weak refs, its owner exchanges the refs inside it for weak ones. That goes on
+from owner to owner, and a weak ref to an actor is what a handle from `get_actor` already was. A worker can now also leave a task
+with a handle among its arguments to the driver.
 
 ## The cost
 
-The spare copies.
+Such inputs take up the store. An actor that was held only through such an object ends a tick later for each object on the way.
+A rerun may be given the handle of an actor that has ended, and its result is lost if it needs that actor's answer.
 
 ## The test
 
-`test_a_result_with_one_copy_outlasts_its_node_although_its_input_had_an_actors_handle_inside`. The rest is shown by
-`tests/known_issues/loss/input_with_an_actors_handle_is_not_kept.py`, which is expected to fail.
+`test_a_result_is_computed_again_from_an_input_that_has_an_actors_handle_inside` and
+`test_a_result_is_computed_again_after_the_end_of_an_actor_whose_handle_its_task_did_not_need`.

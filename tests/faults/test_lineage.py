@@ -83,6 +83,66 @@ def test_an_actors_handle_among_the_arguments_does_not_keep_the_others_from_bein
         assert get_after_killing(fleet, fleet.members[2], result) == noise(LARGE)
 
 
+WITH_A_HANDLE = {
+    "in a put": lambda keeper: treadle.put({"seed": LARGE, "progress": keeper}),
+    "in a large argument": lambda keeper: {"seed": LARGE, "progress": keeper},
+    "in a small argument": lambda keeper: {"seed": treadle.put(LARGE), "progress": keeper},
+    "in a put inside a put": lambda keeper: treadle.put({"seed": treadle.put(LARGE), "progress": treadle.put([keeper])}),
+}
+
+
+@pytest.mark.parametrize("caller", ["the driver", "a worker", "a worker that is gone"])
+def test_a_result_is_computed_again_from_an_input_that_has_an_actors_handle_inside(caller, log):
+    @treadle.remote(copies=1, num_cpus=0)
+    def read(settings):
+        log.add()
+        seed, progress = settings["seed"], settings["progress"]
+        treadle.get((treadle.get(progress)[0] if isinstance(progress, treadle.ObjectRef) else progress).pid.remote())
+        return noise(seed if isinstance(seed, bytes) else treadle.get(seed))
+
+    with connected_fleet(3) as fleet:
+        home, _, doomed = fleet.members
+        keeper, there = pinned(Keeper, home).remote(), preferring(doomed, read)
+
+        def submit(keeper):
+            results = [there.remote(wrap(keeper)) for wrap in WITH_A_HANDLE.values()]
+            treadle.wait(results, num_returns=len(results), fetch_local=False)
+            return os.getpid(), results
+
+        parent = pinned(treadle.remote(max_calls=int(caller == "a worker that is gone"))(submit), home)
+        pid, results = submit(keeper) if caller == "the driver" else treadle.get(parent.remote(keeper))
+        eventually(lambda: caller != "a worker that is gone" or is_gone(pid))
+        time.sleep(1)  # The inputs would be freed in this time.
+        fleet.kill(doomed)
+        assert get_eventually(results) == [noise(LARGE)] * len(results)
+        assert len(log.lines()) >= 2 * len(results)
+
+
+def test_a_result_is_computed_again_after_the_end_of_an_actor_whose_handle_its_task_did_not_need():
+    with connected_fleet(3) as fleet:
+        home, _, doomed = fleet.members
+        keeper, read = pinned(Keeper, home).remote(), treadle.remote(copies=1)(lambda settings: noise(settings["seed"]))
+        pid = treadle.get(keeper.pid.remote())
+        result = preferring(doomed, read).remote({"seed": LARGE, "progress": keeper})
+        del keeper
+        eventually(lambda: is_gone(pid))
+        assert get_after_killing(fleet, doomed, result) == noise(LARGE)
+        del result
+        eventually(lambda: fleet.total("stored_parts") == 0)
+
+
+def test_a_result_is_computed_again_although_a_ref_among_its_arguments_was_pending_when_it_was_made(gate):
+    with connected_fleet(3) as fleet:
+        refs = [treadle.put(7), pinned(after, fleet.members[0]).remote(gate, 8)]
+        result = preferring(fleet.members[2]).remote(refs)
+        treadle.wait([result], fetch_local=False)
+        gate.open()
+        treadle.get(refs)
+        del refs
+        time.sleep(1)  # The second object would be freed in this time.
+        assert get_after_killing(fleet, fleet.members[2], result) == noise(7)
+
+
 def test_a_small_result_that_a_worker_passed_on_in_a_list_is_kept_for_a_rerun(gate):
     with connected_fleet(3) as fleet:
         there = preferring(fleet.members[2])

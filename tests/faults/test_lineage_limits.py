@@ -125,17 +125,6 @@ def test_arguments_that_fill_the_disks_refuse_new_work_until_their_results_are_d
             run_all(shorten.options(copies=2, max_retries=0))
 
 
-def test_a_result_with_one_copy_outlasts_its_node_although_its_input_had_an_actors_handle_inside():
-    with connected_fleet(3) as fleet:
-        *others, doomed = fleet.members
-        progress, task = pinned(Keeper, others[0]).remote(), treadle.remote(copies=1)(lambda it: it[0][: 200 * KIB])
-        result = preferring(doomed, task).remote([bytes(MIB), progress])
-        treadle.wait([result], fetch_local=False)
-        eventually(lambda: 0 < stored_bytes(fleet, others) < MIB)
-        fleet.kill(doomed)
-        assert treadle.get(result, timeout=60) == bytes(200 * KIB)
-
-
 def test_spare_copies_give_way_to_new_results():
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:

@@ -173,6 +173,18 @@ pub struct Span {
 }
 
 impl Span {
+    /// No record has this many objects, so the indices from here on are free to count weak refs.
+    pub const WEAK_FROM: u32 = 1 << 31;
+
+    /// Returns weak refs to the same objects. Those keep the objects alive, and the objects inside them, but no actor.
+    pub fn weak(self) -> Self {
+        Self { start: self.start | Self::WEAK_FROM, end: self.end | Self::WEAK_FROM, ..self }
+    }
+
+    pub fn is_weak(self) -> bool {
+        self.start >= Self::WEAK_FROM
+    }
+
     pub fn indices(self) -> Range<u32> {
         self.start..self.end
     }

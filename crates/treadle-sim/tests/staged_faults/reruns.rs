@@ -2,9 +2,8 @@
 
 use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Assignment, Ending, Status};
-use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::frame::Frame;
-use treadle_core::protocol::ids::{Endpoint, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::ids::{ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::task::{Returns, Template};
 use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT, LOSS_DEADLINE};
 
@@ -104,22 +103,20 @@ fn a_piece_that_has_refs_inside_is_kept_with_their_objects_for_a_task_that_read_
 }
 
 #[test]
-fn a_task_is_not_run_again_with_a_ref_that_it_could_not_keep_and_that_has_been_freed() {
+fn an_object_that_may_keep_an_actor_alive_is_kept_by_a_weak_ref_for_as_long_as_the_result() {
     // The worker takes the ref for an actor's handle.
     let (mut cluster, worker, object) = start_with_a_borrowed_object();
     cluster.owner(worker).mark_actor(object.record);
-    // The result's spare replica never arrives.
-    let holder = Endpoint::Node(cluster.node_id(3));
-    cluster.loses = Box::new(
-        move |_, _, frame| matches!(frame, Frame::Packet(it) if it.from == holder && matches!(it.to, Endpoint::Node(_))),
-    );
     let result = run_task(&mut cluster, worker, 3, &[], &[object]);
     release(&mut cluster, worker, object);
-    assert_eq!(cluster.replicas(object), []);
+    assert_eq!(cluster.replicas(object).len(), 2);
 
     destroy(&mut cluster, 3);
-    assert_eq!(cluster.owner(worker).census().reruns, 0);
-    assert_eq!(cluster.get(worker, result), Err(Failure::Lost { object: result, cause: Loss::NoCopy }.into()));
+    run_again(&mut cluster, result);
+    read(&mut cluster, worker, result);
+    cluster.owner(worker).release(result.span());
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.replicas(object), []);
 }
 
 #[test]

@@ -37,7 +37,7 @@ impl Objects {
     /// owner of a borrowed input may have freed that input already. So may the creator of an inherited one.
     pub fn add_refs_for_rerun(&mut self, ctx: &Context, inputs: &[Span]) {
         for &input in inputs {
-            let was_kept = self.get(input.record).is_some_and(|record| record.refs().covers(input.indices()));
+            let was_kept = self.get(input.record).is_some_and(|record| record.keeps(input.indices()));
             self.add_refs(ctx, &[input]);
             if !was_kept && input.record.owner != ctx.id() {
                 self.table[input.record].mark_possibly_freed(input.indices());
@@ -64,6 +64,12 @@ impl Objects {
         if self.table.release(span) {
             self.collect_borrowed(ctx, span.record);
         }
+    }
+
+    /// Exchanges one ref to each object for a weak ref.
+    pub fn weaken(&mut self, ctx: &Context, spans: &[Span]) {
+        spans.iter().for_each(|span| self.add_refs(ctx, &[span.weak()]));
+        self.release_all(ctx, spans);
     }
 
     /// Releasing late is always safe, so the end of a long list goes on a worklist.
@@ -199,13 +205,17 @@ impl Objects {
         }
     }
 
-    /// Frees the pieces that nobody refers to, in the records that still have some refs.
+    /// Frees the pieces that nobody refers to, in the records that still have some refs. A piece that has only weak refs
+    /// stays, and the refs inside it become weak in their turn.
     pub fn trim_records(&mut self, ctx: &mut Context) {
         for id in self.table.take_records_to_trim() {
             if !self.table.get(id).is_some_and(Record::has_refs) {
                 continue;
             }
-            if self.table.trim(ctx, id) {
+            let has_released_any = self.table.trim(ctx, id);
+            let weakened = self.table[id].weaken_nested_refs();
+            self.weaken(ctx, &weakened);
+            if has_released_any || !weakened.is_empty() {
                 self.on_saved_record_changed(id);
             }
             if self.unavailable.contains(id) {

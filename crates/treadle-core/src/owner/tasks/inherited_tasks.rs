@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Tasks;
-use super::lineage::may_hold;
+use super::lineage::as_held;
 use super::state::table::Task;
 use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::placement::Placement;
@@ -57,8 +57,9 @@ impl Tasks {
                 records.extend(&held);
                 // The driver's borrows come later, and the lineage has no ref of its own to some of these objects.
                 let is_plain = |span: &Span| objects.owns(span.record) && !objects[span.record].has_refs_inside();
-                let small = task.held.iter().filter(|span| objects[span.record].is_in_memory());
-                let refs = Vec::from_iter(small.chain(&task.nested).copied().filter(is_plain));
+                let (inputs, nested) = task.held.split_at(task.held.len() - task.nested.len());
+                let small = inputs.iter().filter(|span| objects[span.record].is_in_memory());
+                let refs = Vec::from_iter(small.chain(nested).copied().filter(is_plain));
                 objects.add_own_refs(&refs);
                 self.bequeathed.insert(id.task(), held.into_iter().collect(), refs);
                 self.bequeathed.queue(LineageEntry::Task(task.into()));
@@ -86,7 +87,7 @@ impl Tasks {
         record.and(self.get(id.task())).filter(|task| task.template.kind == Kind::Function)
     }
 
-    /// Returns `None` if the task needs an object that has gone, or that the driver may not keep alive.
+    /// Returns `None` if the task needs an object that has gone.
     fn to_saved_task(&self, objects: &Objects, id: RecordId) -> Option<SavedTask> {
         let task = &self.table[id];
         let Target::Function(function) = &task.target else { return None };
@@ -101,14 +102,14 @@ impl Tasks {
         let is_alive = |span: &Span| {
             objects.get(span.record).is_some_and(|it| it.keeps_alive(span.indices())) || objects.can_revive(*span)
         };
-        (held.iter().all(is_alive) && may_hold(objects, id, &held)).then(|| SavedTask {
+        held.iter().all(is_alive).then(|| SavedTask {
             id,
             template: task.template.clone(),
             function: Some(function.clone()),
             arguments: task.arguments().to_vec().into(),
             inputs,
             nested: task.nested_refs().to_vec(),
-            held,
+            held: held.iter().map(|&span| as_held(objects, span)).collect(),
         })
     }
 }
@@ -120,13 +121,11 @@ impl Tasks {
         let mut functions = Map::default();
         for entry in entries {
             match entry {
-                LineageEntry::Task(task) => {
+                LineageEntry::Task(mut task) => {
                     functions.extend(task.function.clone().map(|function| (task.template.function, function)));
                     let function = &functions[&task.template.function];
-                    if task.held.iter().any(|span| objects.get(span.record).is_some_and(Record::keeps_an_actor)) {
-                        self.on_lineage_cut(ctx, objects);
-                        continue;
-                    }
+                    let keeps_an_actor = |id| objects.get(id).is_some_and(Record::keeps_an_actor);
+                    task.held.iter_mut().filter(|it| keeps_an_actor(it.record)).for_each(|it| *it = it.weak());
                     if self.inherited.is_full() {
                         self.on_lineage_cut(ctx, objects);
                     }
@@ -134,7 +133,9 @@ impl Tasks {
                     objects.add_refs(ctx, &held);
                     for span in held {
                         objects.watch_holders_of(span.record);
-                        objects.look_for_actors_inside(ctx, span.record);
+                        if !span.is_weak() {
+                            objects.look_for_actors_inside(ctx, span.record);
+                        }
                     }
                 }
                 LineageEntry::Result { id, digest } => {
@@ -325,8 +326,7 @@ impl Tasks {
         is_repeatable: bool,
     ) {
         self.inherited.end_rerun(task);
-        let keeps_an_actor = |span: &Span| objects.get(span.record).is_some_and(Record::keeps_an_actor);
-        if !is_repeatable || self.inherited.held_by(task).iter().any(keeps_an_actor) {
+        if !is_repeatable {
             self.give_up_on_inherited(ctx, objects, task);
         }
         for record in self.inherited.records_of(task).filter(|&it| needs_rerun(objects, it)).collect::<Vec<_>>() {

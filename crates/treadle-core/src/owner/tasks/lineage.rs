@@ -2,15 +2,14 @@
 //!
 //! A task in the lineage keeps everything that it needs and that cannot be computed again: puts, other processes' objects
 //! and the refs inside its arguments. It also keeps any input that has refs inside, so a rerun is never given a ref whose
-//! object has been freed. A full disk refuses new objects, and costs the lineage nothing. A task keeps no actor alive,
-//! because a program counts on an actor's end to free resources.
+//! object has been freed. A full disk refuses new objects, and costs the lineage nothing.
 //!
-//! A task that is forgotten, or that lacks an input, may be behind any later result. So from then on the job's results with
-//! one replica get spare replicas.
+//! A task keeps no actor alive, because a program counts on an actor's end to free resources. So its refs to whatever may
+//! have an actor's handle inside are weak (see [`Span::weak`]). A rerun may therefore be given a handle to a dead actor.
 
 use super::Tasks;
 use super::state::lineage::Needs;
-use super::state::table::{Task, Totals};
+use super::state::table::Totals;
 use crate::Set;
 use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
@@ -24,17 +23,12 @@ const MOST_LINEAGE_BYTES: usize = 256 << 20;
 const STORE_ARGUMENTS_FROM_BYTES: usize = 64 << 20;
 const MOST_ARGUMENT_BYTES: usize = 1 << 30;
 
-/// Whether keeping these objects alive keeps no actor alive. Nor may it keep this task or a later one, which could close a
-/// cycle. What is inside another process's object cannot be seen from here, and is taken to be harmless
-/// until its owner says otherwise.
-pub(super) fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> bool {
+/// Whether keeping these objects alive keeps no actor alive. What is inside another process's object cannot be seen from
+/// here, and is taken to be harmless until its owner says otherwise.
+fn is_harmless(objects: &Objects, spans: &[Span]) -> bool {
     let (mut inside, mut seen) = (Vec::new(), Set::default());
     let mut is_harmless = |id: RecordId, is_argument: bool, inside: &mut Vec<RecordId>| {
-        let is_later = |record: &&Record| id.owner == task.owner && id.serial >= task.serial && record.has_task();
-        let Some(record) = objects.get(id).filter(|record| !is_later(record)) else { return false };
-        if record.keeps_an_actor() {
-            return false;
-        }
+        let Some(record) = objects.get(id).filter(|record| !record.keeps_an_actor()) else { return false };
         if record.has_refs_inside() && seen.insert(id) {
             inside.extend(record.nested_refs().iter().flat_map(|(_, spans)| spans).map(|span| span.record));
         }
@@ -55,6 +49,11 @@ pub(super) fn may_hold(objects: &Objects, task: RecordId, spans: &[Span]) -> boo
     true
 }
 
+/// Returns the refs with which the lineage keeps these objects.
+pub(super) fn as_held(objects: &Objects, span: Span) -> Span {
+    if is_harmless(objects, &[span]) { span } else { span.weak() }
+}
+
 impl Tasks {
     /// Whether a long argument or function should be put, and not be kept in this process's memory with its task.
     pub fn prefers_stored_arguments(&self) -> bool {
@@ -73,57 +72,46 @@ impl Tasks {
             if span.record.owner == ctx.id() && can_be_had && !record.has_refs_inside() {
                 continue;
             }
-            let is_held = may_hold(objects, id, &[span]);
-            if is_held { needs.held.push(span) } else { needs.unheld.push(span) }
+            needs.held.push(span);
         }
         let nested = task.nested_refs();
-        needs.holds_nested_refs = !nested.is_empty() && may_hold(objects, id, nested);
-        if !needs.holds_nested_refs {
-            needs.held.extend(nested.iter().filter(|&&span| may_hold(objects, id, &[span])));
-        }
+        needs.holds_nested_refs = !nested.is_empty() && is_harmless(objects, nested);
+        needs.held.extend(nested.iter().filter(|_| !needs.holds_nested_refs));
+        needs.weak = needs.held.extract_if(.., |span| !is_harmless(objects, &[*span])).map(Span::weak).collect();
+        let nested = if needs.holds_nested_refs { nested } else { &[] };
         objects.keep_alive(ctx, &needs.held);
-        if needs.holds_nested_refs {
-            objects.keep_alive(ctx, nested);
-        }
-        let cannot_be_inherited = !(ctx.is_driver() || nested.is_empty() || needs.holds_nested_refs);
-        if needs.holds_any() {
-            let held = needs.held.iter().chain(nested.iter().filter(|_| needs.holds_nested_refs));
-            for record in held.map(|span| span.record) {
-                objects.look_for_actors_inside(ctx, record);
-                if record.owner != ctx.id() {
-                    objects.watch_holders_of(record);
-                }
+        objects.keep_alive(ctx, nested);
+        objects.add_refs(ctx, &needs.weak);
+        for span in needs.held.iter().chain(nested).chain(&needs.weak) {
+            if !span.is_weak() {
+                objects.look_for_actors_inside(ctx, span.record);
             }
-        }
-        if !needs.unheld.is_empty() || cannot_be_inherited {
-            self.on_lineage_cut(ctx, objects);
+            if span.record.owner != ctx.id() {
+                objects.watch_holders_of(span.record);
+            }
         }
         self.lineage.insert(id.serial, needs);
     }
 
-    /// Stops keeping the objects that have turned out to keep an actor alive.
+    /// Makes weak the refs to the objects that have turned out to keep an actor alive.
     pub fn let_go_of_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
         for id in self.lineage.holding().map(|serial| ctx.own_record(serial)).collect::<Vec<_>>() {
             let needs = self.lineage.get(id.serial).expect("a task that holds something is in the lineage");
             let nested = if needs.holds_nested_refs { self.table[id].nested_refs().to_vec() } else { Vec::new() };
-            if may_hold(objects, id, &needs.held) && may_hold(objects, id, &nested) {
+            if is_harmless(objects, &needs.held) && is_harmless(objects, &nested) {
                 continue;
             }
-            self.on_lineage_cut(ctx, objects);
             let old = self.lineage.remove(id.serial).expect("it was just seen");
-            let all = old.held.iter().chain(&nested);
-            let (held, unheld): (Vec<_>, Vec<_>) = all.partition(|&&span| may_hold(objects, id, &[span]));
+            let all = old.held.iter().chain(&nested).map(|&span| as_held(objects, span));
+            let (weak, held): (Vec<_>, Vec<_>) = all.partition(|span| span.is_weak());
             objects.keep_alive(ctx, &held);
+            objects.add_refs(ctx, &weak);
             objects.stop_keeping_alive(ctx, &old.held);
             objects.stop_keeping_alive(ctx, &nested);
-            self.lineage
-                .insert(id.serial, Needs { held, unheld: [unheld, old.unheld].concat(), holds_nested_refs: false });
+            self.lineage.insert(id.serial, Needs { held, weak: [weak, old.weak].concat(), holds_nested_refs: false });
         }
-        let keeps_an_actor = |span: &Span| objects.get(span.record).is_some_and(Record::keeps_an_actor);
-        for id in self.inherited.keeping(keeps_an_actor).collect::<Vec<_>>() {
-            self.on_lineage_cut(ctx, objects);
-            self.give_up_on_inherited(ctx, objects, id);
-        }
+        let weakened = self.inherited.weaken(|span| objects.get(span.record).is_some_and(Record::keeps_an_actor));
+        objects.weaken(ctx, &weakened);
     }
 
     /// The job's results may have been stored on further nodes since the lineage was cut.
@@ -148,17 +136,12 @@ impl Tasks {
 
     /// Releases what a task in the lineage keeps alive. The task is about to be run again or to be forgotten.
     pub(super) fn remove_from_lineage(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
-        let Some(Needs { held, holds_nested_refs, .. }) = self.lineage.remove(id.serial) else { return };
+        let Some(Needs { held, weak, holds_nested_refs }) = self.lineage.remove(id.serial) else { return };
         objects.stop_keeping_alive(ctx, &held);
+        objects.release_all(ctx, &weak);
         if holds_nested_refs {
             objects.stop_keeping_alive(ctx, self.table[id].nested_refs());
         }
-    }
-
-    /// The objects that a finished task needs, and that only something else keeps alive.
-    pub(super) fn unheld_needs<'a>(&'a self, id: RecordId, task: &'a Task) -> impl Iterator<Item = Span> {
-        let nested = |needs: &Needs| if needs.holds_nested_refs { &[][..] } else { task.nested_refs() };
-        self.lineage.get(id.serial).into_iter().flat_map(move |needs| needs.unheld.iter().chain(nested(needs))).copied()
     }
 
     pub(super) fn forget_oldest_beyond_limit(&mut self, ctx: &mut Context, objects: &mut Objects) {

@@ -107,16 +107,12 @@ impl Tasks {
         }
     }
 
-    /// A finished task does not keep alive everything that it needs. If this process has released such an object since,
-    /// the object may no longer exist, and so the task cannot be run again. The same goes for an input that this process
-    /// has freed from its memory.
+    /// A task cannot be run again if this process has freed one of its inputs from its memory.
     pub fn forget_if_its_refs_are_gone(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
-        let is_alive = |span: Span| objects.get(span.record).is_some_and(|record| record.keeps_alive(span.indices()));
         let is_freed_from_memory = |input: ObjectId| {
             objects.get(input.record).is_some_and(|record| record.is_in_memory() && record.has_freed_piece(input.index))
         };
-        let has_lost_refs =
-            |task: &Task| !self.unheld_needs(id, task).all(is_alive) || self.inputs(task).any(is_freed_from_memory);
+        let has_lost_refs = |task: &Task| self.inputs(task).any(is_freed_from_memory);
         if self.table.get(id).is_some_and(|task| !task.is_unfinished() && has_lost_refs(task)) {
             self.forget(ctx, objects, id);
         }

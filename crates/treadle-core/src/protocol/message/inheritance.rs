@@ -105,7 +105,7 @@ pub struct SavedTask {
     pub inputs: Vec<ObjectId>,
     /// The refs inside the arguments and inside the function.
     pub nested: Vec<Span>,
-    /// Those refs, and the inputs that cannot be computed again. The driver keeps these objects alive.
+    /// The inputs that cannot be computed again, and then those refs. The driver keeps these refs, some of which are weak.
     pub held: Vec<Span>,
 }
 

@@ -155,14 +155,10 @@ impl InheritedTasks {
         self.all.range(from..).map(|(id, _)| *id).take_while(move |id| id.owner == owner)
     }
 
-    pub fn held_by(&self, task: RecordId) -> &[Span] {
-        self.all.get(&task).and_then(|it| it.task.as_ref()).map_or(&[], |task| &task.held)
-    }
-
-    /// The tasks that keep such an object alive, and are not being run.
-    pub fn keeping(&self, mut is_such: impl FnMut(&Span) -> bool) -> impl Iterator<Item = RecordId> {
-        let idle = self.all.values().filter(|it| !it.is_running).filter_map(|it| it.task.as_ref());
-        idle.filter(move |task| task.held.iter().any(&mut is_such)).map(|task| task.id)
+    /// Makes weak the refs of this kind that the tasks hold. Returns them as they were, for the caller to recount.
+    pub fn weaken(&mut self, is_such: impl Fn(Span) -> bool) -> Vec<Span> {
+        let held = self.all.values_mut().filter_map(|it| it.task.as_mut()).flat_map(|task| &mut task.held);
+        held.filter(|span| !span.is_weak() && is_such(**span)).map(|span| mem::replace(span, span.weak())).collect()
     }
 
     /// Whether the task's first run is known to have ended.

@@ -8,7 +8,7 @@ use crate::protocol::ids::{NodeId, Span};
 #[derive(Debug, Default)]
 pub struct Lineage {
     by_serial: BTreeMap<u64, Needs>,
-    /// The tasks that keep some object alive.
+    /// The tasks that have a ref that is not weak.
     holding: BTreeSet<u64>,
     bytes: usize,
     /// Some task has been forgotten for lack of room, or does not keep what it needs.
@@ -19,11 +19,11 @@ pub struct Lineage {
 /// What a rerun needs, apart from the inputs that can be computed again.
 #[derive(Debug, Default)]
 pub struct Needs {
-    /// The inputs that the task keeps alive, and the refs inside its arguments if it keeps only some of those.
+    /// The inputs that keep no actor alive, and such refs inside the task's arguments unless `holds_nested_refs`.
     pub held: Vec<Span>,
-    /// The inputs that it does not keep alive. It can be run again only while something else does.
-    pub unheld: Vec<Span>,
-    /// Whether it keeps all the refs inside its arguments alive. If not, the same goes for those.
+    /// Weak refs to the other inputs, and to the other objects that the arguments refer to.
+    pub weak: Vec<Span>,
+    /// Whether none of the refs inside the arguments keeps an actor alive, so that they are held as one list.
     pub holds_nested_refs: bool,
 }
 
@@ -33,7 +33,7 @@ impl Needs {
     }
 
     fn bytes(&self) -> usize {
-        size_of_val(&self.held[..]) + size_of_val(&self.unheld[..])
+        size_of_val(&self.held[..]) + size_of_val(&self.weak[..])
     }
 }
 

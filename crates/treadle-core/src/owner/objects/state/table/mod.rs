@@ -401,7 +401,8 @@ impl ObjectTable {
     /// Frees the pieces that nobody refers to, in an owned record that still has some refs. Returns whether that released
     /// any refs inside those pieces.
     pub fn trim(&mut self, ctx: &mut Context, id: RecordId) -> bool {
-        let Record { refs, state, lineage_refs, rare, .. } = self.records.get_mut(id).expect("the caller has seen it");
+        let refs = &self[id].kept().into_owned();
+        let Record { state, lineage_refs, rare, .. } = self.records.get_mut(id).expect("the caller has seen it");
         let is_unreferenced = |(index, _): &mut (u32, Vec<Span>)| !refs.contains(*index);
         let nested: Vec<_> = rare.iter_mut().flat_map(|rare| rare.nested.extract_if(.., is_unreferenced)).collect();
         let has_nested = !nested.is_empty();

@@ -2,6 +2,7 @@
 //!
 //! Other components are only ever given a shared reference to a record, so they cannot call its setters.
 
+use std::borrow::Cow;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -175,6 +176,20 @@ impl Record {
         &self.refs
     }
 
+    /// The objects that have any ref, if only a weak one.
+    pub fn kept(&self) -> Cow<'_, RefCounts> {
+        if !self.has_weak_refs() {
+            return Cow::Borrowed(&self.refs);
+        }
+        let mut kept = RefCounts::default();
+        self.refs.runs().for_each(|(run, _)| kept.add(run.start % Span::WEAK_FROM..run.end % Span::WEAK_FROM));
+        Cow::Owned(kept)
+    }
+
+    pub fn has_weak_refs(&self) -> bool {
+        self.refs.overlaps(Span::WEAK_FROM..u32::MAX)
+    }
+
     pub fn has_refs(&self) -> bool {
         !self.refs.is_empty()
     }
@@ -285,6 +300,11 @@ impl Record {
         self.has_trimmed(index..index + 1) || (self.state.pieces().is_some() && self.piece(index).is_none())
     }
 
+    /// Whether each of these objects has a ref, if only a weak one.
+    pub fn keeps(&self, indices: Range<u32>) -> bool {
+        indices.into_iter().all(|index| self.refs.contains(index) || self.refs.contains(index | Span::WEAK_FROM))
+    }
+
     /// Whether these objects have refs, and are known not to have been freed. Refs alone do not prove that, because a
     /// rerun in any process takes refs to its inputs whether or not they still exist.
     pub fn keeps_alive(&self, indices: Range<u32>) -> bool {
@@ -293,7 +313,7 @@ impl Record {
             _ => self.is_freed() || indices.clone().any(|index| self.has_freed_piece(index)),
         };
         !is_gone
-            && self.refs.covers(indices.clone())
+            && self.keeps(indices.clone())
             && !self.rare_is(|rare| rare.is_abandoned || rare.possibly_freed.overlaps(indices))
     }
 
@@ -310,10 +330,15 @@ impl Record {
     /// Whether anyone refers to a piece in this range that has not been trimmed.
     pub fn wants_kept_pieces(&self, indices: Range<u32>) -> bool {
         match self.rare.as_ref().filter(|_| self.lacks_wanted_pieces()) {
-            Some(rare) => {
-                self.refs.without(&rare.trimmed).iter().any(|kept| kept.start < indices.end && indices.start < kept.end)
+            Some(rare) => self
+                .kept()
+                .without(&rare.trimmed)
+                .iter()
+                .any(|kept| kept.start < indices.end && indices.start < kept.end),
+            None => {
+                let weak = indices.start | Span::WEAK_FROM..indices.end | Span::WEAK_FROM;
+                self.refs.overlaps(indices) || self.refs.overlaps(weak)
             }
-            None => self.refs.overlaps(indices),
         }
     }
 
@@ -419,6 +444,13 @@ impl Record {
     /// Lists refs inside a piece. The caller has counted them, and they are released when the piece is freed.
     pub fn add_nested_refs(&mut self, index: u32, spans: Vec<Span>) {
         self.rare().nested.push((index, spans));
+    }
+
+    /// Makes weak the refs inside each piece that has only weak refs. Returns them as they were, for the caller to recount.
+    pub fn weaken_nested_refs(&mut self) -> Vec<Span> {
+        let nested = self.rare.iter_mut().flat_map(|rare| &mut rare.nested);
+        let spans = nested.filter(|(index, _)| !self.refs.contains(*index)).flat_map(|(_, spans)| spans);
+        spans.filter(|span| !span.is_weak()).map(|span| mem::replace(span, span.weak())).collect()
     }
 
     pub fn mark_trimmed(&mut self, index: u32) {
