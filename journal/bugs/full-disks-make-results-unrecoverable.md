@@ -20,8 +20,8 @@ room also spent its retries, and its result was then lost for good.
 What a rerun needs is data like any other. It stays for as long as a result needs it, and a full disk refuses the new object.
 A rerun that finds no room spends no retry, and is tried again until there is some. Its waiters have an error that is not final.
 
-An earlier fix freed the arguments, and gave each result with one copy a *spare* copy (`node/replicator/spares.rs`). That still
-lost the results whose copies were all destroyed. Spare copies remain for the tasks that cannot keep an input.
+An earlier fix freed the arguments, and gave each result with one copy a *spare* copy. That still lost the results whose
+copies were all destroyed. Spare copies have been removed, now that no task is forgotten and every input is kept.
 
 ## The cost
 

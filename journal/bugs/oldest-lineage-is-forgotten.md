@@ -17,22 +17,21 @@ those, `owner/tasks/lineage.rs` forgets the oldest tasks.
 Functions now count with the long arguments. Once those have 64 MiB, a new function of over 1 KiB is put, and its tasks carry
 only the ref. The worker reads the code when it loads the function.
 
-The rest is open. A task still takes about 500 bytes, with up to 1 KiB of arguments, and the oldest go at 256 MiB. The driver keeps
-no more inherited tasks once it has 1 GiB of them. From then on the job's results with one copy get
-[spare copies](full-disks-make-results-unrecoverable.md), so a result is lost only if two nodes fail before a repair.
+A task still takes about 500 bytes, with up to 1 KiB of arguments. No task is forgotten any more. Once a process keeps 2 GiB of
+them, its own and inherited ones together, it refuses the tasks that could add to them, with a `BackpressureError`. A driver that is
+full has the workers that leave it tasks do the same. Actors' calls and tasks with `max_retries=0` are still admitted.
 
-Storing whole tasks was worked through on paper, and has not been built. Storing only their arguments leaves about 500 bytes
-for each task, and so only moves the limit. The rest of a task cannot leave memory alone, because its input list and the
-records of its freed inputs are what count the readers of older tasks. They would have to be stored in pages, with counts
-between pages, and read back by an owner that today reads nothing for itself. Each page is also one more object that a double
-failure can destroy.
+Storing whole tasks was worked through on paper, and has not been built. A task's input list and the records of its freed inputs
+are what count the readers of older tasks. They would have to be stored in pages, with counts between pages, and read back by an
+owner that today reads nothing for itself. Each page is also one more object that a double failure can destroy.
 
 ## The cost
 
-Such a function takes up the store.
+Such a function takes up the store. An endless chain of stored results takes up to 2 GiB of its owner's memory, where it used to
+take 256 MiB, and is then refused, after a few million steps. The protocol has the new message `LineageIsFull`.
 
 ## The test
 
-`test_old_and_new_results_are_computed_again_when_their_closures_exceed_what_memory_may_keep` and
-`test_a_result_with_one_copy_outlasts_its_node_after_its_task_has_been_crowded_out`. The rest is shown by
-`tests/known_issues/loss/oldest_lineage_is_forgotten.py`, which is expected to fail.
+`test_old_and_new_results_are_computed_again_when_their_closures_exceed_what_memory_may_keep`,
+`test_a_result_is_computed_again_although_many_tasks_have_been_kept_since`, and the unit test
+`a_full_lineage_refuses_only_the_tasks_that_could_add_to_it_and_forgets_none`.

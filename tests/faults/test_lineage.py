@@ -87,7 +87,9 @@ WITH_A_HANDLE = {
     "in a put": lambda keeper: treadle.put({"seed": LARGE, "progress": keeper}),
     "in a large argument": lambda keeper: {"seed": LARGE, "progress": keeper},
     "in a small argument": lambda keeper: {"seed": treadle.put(LARGE), "progress": keeper},
-    "in a put inside a put": lambda keeper: treadle.put({"seed": treadle.put(LARGE), "progress": treadle.put([keeper])}),
+    "in a put inside a put": lambda keeper: treadle.put(
+        {"seed": treadle.put(LARGE), "progress": treadle.put([keeper])}
+    ),
 }
 
 
@@ -251,20 +253,16 @@ def test_an_endless_generator_of_a_worker_that_has_died_is_run_again_only_as_far
 
 @pytest.mark.parametrize("owner", ["the driver", "a worker that is gone"])
 @pytest.mark.parametrize("end", ["cancelled", "raising"])
-def test_an_item_of_a_generator_that_did_not_return_is_computed_again_each_time_that_it_is_lost(end, owner, log):
-    @treadle.remote(copies=1, num_cpus=0, retry_exceptions=True, max_retries=1, _generator_backpressure_num_objects=2)
+def test_an_item_of_a_generator_that_did_not_return_is_computed_again_each_time_that_it_is_lost(end, owner):
+    @treadle.remote(copies=1, retry_exceptions=True, max_retries=1, _generator_backpressure_num_objects=2)
     def items():
-        log.add("began")
-        try:
-            yield noise(0)
-            while end == "cancelled":
-                yield 0
-            raise ValueError("expected")
-        finally:
-            log.add("ended")
+        yield noise(0)
+        while end == "cancelled":
+            yield 0
+        raise ValueError("expected")
 
     def first_item():
-        stream = items.options(label_selector={"doomed": "1"}).remote()
+        stream = items.options(resources={"doomed": 1}).remote()
         item = next(stream)
         treadle.wait([item], fetch_local=False)
         if end == "cancelled":
@@ -274,18 +272,17 @@ def test_an_item_of_a_generator_that_did_not_return_is_computed_again_each_time_
         return os.getpid(), item
 
     with connected_fleet(1) as fleet:
-        [doomed] = fleet.start(labels="doomed=1")
+        [doomed] = fleet.start(resources="doomed=1")
         if owner == "the driver":
             _, item = first_item()
         else:
             pid, item = treadle.get(pinned(treadle.remote(max_calls=1)(first_item), fleet.members[0]).remote())
             eventually(lambda: is_gone(pid))
-        # A read in the driver would leave a copy in its node's cache.
-        check = treadle.remote(label_selector={"doomed": "1"})(lambda value: value == noise(0))
+        # This task leaves no copy on another node, and can start only once the rerun has stopped.
+        check = treadle.remote(resources={"doomed": 1})(lambda value: value == noise(0))
         for _ in range(2):
             doomed = fleet.restart(doomed, "none")
             assert get_eventually(check.remote(item))
-            eventually(lambda: log.lines().count("began") == log.lines().count("ended"))
 
 
 def test_a_result_with_a_ref_inside_is_computed_again_when_its_worker_is_gone():

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import random
 
 import psutil
 import pytest
@@ -11,7 +10,6 @@ import treadle
 from support import KIB, MIB, ON_RAY, eventually, living_node_ids
 from support.needs import need
 from support.processes import driver, paused
-from support.tasks import Keeper
 from treadle.exceptions import ObjectLostError, OutOfDiskError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -125,42 +123,18 @@ def test_arguments_that_fill_the_disks_refuse_new_work_until_their_results_are_d
             run_all(shorten.options(copies=2, max_retries=0))
 
 
-def test_spare_copies_give_way_to_new_results():
-    need(disk=True)
-    with Fleet(object_store_memory="8MiB") as fleet:
-        nodes = [fleet.start(dir=fleet.add_disk(32 * MIB).path / "node")[0] for _ in range(2)]
-        with treadle.init(nodes[0].address):
-            # No rerun can count on an actor that its program may drop, so this job's results get spare copies.
-            keeper = Keeper.remote()
-            first = treadle.remote(copies=1)(lambda _: bytes(200 * KIB)).remote(treadle.put([keeper]))
-            treadle.wait([first], fetch_local=False)
-            room = 2 * len(put_until_refused(2 * MIB))
-            eventually(lambda: stored_bytes(fleet, nodes) < MIB)
-            make = treadle.remote(copies=1)(lambda seed: random.Random(seed).randbytes(2 * MIB))
-            results = [make.remote(seed) for seed in range(room // 3)]
-            eventually(lambda: fleet.total("stored_parts") == 2 * (1 + len(results)))
-            for seed in range(len(results), room * 3 // 4):
-                results.append(make.remote(seed))
-                treadle.wait(results[-1:], fetch_local=False)
-            for seed, result in enumerate(results):
-                assert treadle.get(result) == random.Random(seed).randbytes(2 * MIB)
-
-
 @pytest.mark.disruptive
-def test_a_result_with_one_copy_outlasts_its_node_after_its_task_has_been_crowded_out():
-    with connected_fleet(2) as fleet:
-        home, holder = fleet.members
-        oldest = preferring(holder, shorten).remote(b"o" * 60 * KIB)
-        treadle.wait([oldest], fetch_local=False)
+def test_a_result_is_computed_again_although_many_tasks_have_been_kept_since():
+    with connected_fleet(4) as fleet:
+        home, *doomed = fleet.members
+        oldest = stored_away_from_home(fleet, treadle.remote(lambda: b"o" * 60 * KIB))
         # Each ref that a function has captured counts towards the lineage once for each of its tasks.
         refs = [treadle.put(number) for number in range(10_000)]
         step = pinned(treadle.remote(copies=1)(lambda: bytes(4 * len(refs))), home)
         later = [step.remote() for _ in range(900)]
         treadle.wait(later, num_returns=len(later), fetch_local=False)
-        del later
-        eventually(lambda: [node.metrics()["stored_parts"] for node in (home, holder)] == [1, 1])
-        fleet.kill(holder)
-        assert treadle.get(oldest, timeout=60) == b"o" * 60 * KIB
+        fleet.kill(*doomed)
+        assert get_eventually(oldest) == b"o" * 60 * KIB
 
 
 def test_full_disks_fail_no_task_whose_function_or_argument_is_put_only_because_the_lineage_is_large():

@@ -44,7 +44,7 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
     "no_copy": (
         ObjectLostError,
         "every copy was destroyed, and it cannot be computed again. That is so if no deterministic task with retries "
-        "made it, or if that task was forgotten because many later tasks were kept. Make it anew",
+        "made it, or if something that this task needs is gone too. Make it anew",
     ),
     "rerun_too_slow": (
         exceptions.ObjectReconstructionFailedError,

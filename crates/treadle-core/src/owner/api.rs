@@ -187,9 +187,14 @@ impl Owner {
 
 /// These calls submit and cancel tasks, and read the items that generator tasks yield.
 impl Owner {
-    /// Makes the permit admit at least one more task, if the backlog has room.
-    pub fn renew(&mut self, permit: &mut Permit) -> Result<(), Backpressure> {
-        self.tasks.renew(&mut self.ctx, permit)
+    /// Makes the permit admit at least one more task, if the backlog has room. The lineage must have room too for a task
+    /// that `may_be_rerun`.
+    pub fn renew(&mut self, permit: &mut Permit, may_be_rerun: bool) -> Result<(), Backpressure> {
+        self.tasks.renew(&mut self.ctx, permit, may_be_rerun)
+    }
+
+    pub fn is_lineage_full(&self) -> bool {
+        self.tasks.is_lineage_full()
     }
 
     /// Whether an argument or a function of more than [`LONG_ARGUMENT_BYTES`](super::LONG_ARGUMENT_BYTES) should be put,

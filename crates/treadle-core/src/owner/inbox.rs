@@ -269,6 +269,7 @@ impl Owner {
                 objects.on_actors_found(&records);
                 tasks.let_go_of_actors(ctx, objects);
             }
+            LineageIsFull(is_full) => tasks.on_drivers_lineage_changed(ctx, is_full),
             Inheritance(message) => {
                 let lineage = inheritance.on_message(ctx, objects, from, message);
                 if !lineage.is_empty() {

@@ -363,7 +363,7 @@ impl Owner {
             Periodic::SchedulingClasses => placement.tick_classes(ctx),
             Periodic::Demand => placement.tick_demand(ctx, objects, tasks.unfinished_count()),
             Periodic::Functions => tasks.forget_unused_functions(ctx),
-            Periodic::Lineage => tasks.tick_lineage(ctx, objects),
+            Periodic::Lineage => tasks.tick_lineage(ctx),
             Periodic::SupersededAttempts => tasks.expire_superseded_attempts(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Loans => actors.review_loans(ctx, objects),
@@ -397,6 +397,7 @@ impl Owner {
             Periodic::Interrupts => worker.has_interrupted_tasks(),
             Periodic::UnstartedFunctions => worker.has_function_to_start(),
             Periodic::Retirement => worker.retire_policy().is_some(),
+            Periodic::Lineage => tasks.awaits_room_in_lineage(),
             // These steps matter only while there is a record or an operation, for which `Link` needs ticks anyway.
             Periodic::RegistrationDeferral
             | Periodic::BorrowBarrier
@@ -412,7 +413,6 @@ impl Owner {
             | Periodic::Trimming
             | Periodic::SchedulingClasses
             | Periodic::Functions
-            | Periodic::Lineage
             | Periodic::Actors
             | Periodic::Loans
             | Periodic::Calls => false,

@@ -66,6 +66,11 @@ impl Constraint {
 }
 
 impl Template {
+    /// Whether a task is run again when its result is lost.
+    pub fn may_be_rerun(&self) -> bool {
+        self.kind == Kind::Function && self.retries > 0
+    }
+
     pub fn constraint(&self) -> Constraint {
         // Actors and tasks that need nothing take up no slot, so filling one node before the next would put them all on one.
         let takes_no_slot = self.kind == Kind::Actor || self.resources == Resources::default();

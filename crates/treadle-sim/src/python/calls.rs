@@ -73,7 +73,7 @@ impl Script {
         let actor = target.actor();
         let refs = self.draw_refs(ctx);
         let submission = self.draw_submission(ctx, template, target, inputs.clone(), refs.clone());
-        ctx.owner.renew(ctx.permit).expect("no program here can fill a backlog");
+        ctx.owner.renew(ctx.permit, true).expect("no program here can fill a backlog");
         let task = ctx.permit.admit(&submission).expect("it was just renewed");
         ctx.owner.submit(task, submission);
         ctx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));

@@ -82,8 +82,6 @@ pub(crate) enum StoreEvent {
     FoundCorrupt { attempt_id: AttemptId, indices: Range<u32> },
     /// A part of this attempt's output has been removed, spilled or compacted, or the flaws of its pieces have changed.
     Changed(AttemptId),
-    /// The disk is full, and a replica that has found no room on any node is waiting for some.
-    RoomNeeded,
 }
 
 /// Says which component waits for a load. The store only hands this value back with the results.
@@ -179,38 +177,6 @@ impl Store {
         self.io.disk().are_writes_stalled(ctx.now())
     }
 
-    /// Notes that a job wants spare replicas, and returns whether that is news.
-    pub fn want_spares(&mut self, ctx: &mut Context, job: JobId) -> bool {
-        ctx.request_death_notice(job.driver);
-        !ctx.is_dead(job.driver) && self.spill_manager.set_has_spares(job, true)
-    }
-
-    pub fn wants_spare(&self, attempt_id: AttemptId) -> bool {
-        self.job_of(attempt_id).is_some_and(|job| self.spill_manager.has_spares(job))
-    }
-
-    /// Deletes a replica that another holder has agreed to do without, and tells the responsible process.
-    pub fn remove_spare(&mut self, ctx: &mut Context, StripeId { attempt_id, indices }: StripeId) {
-        self.parts.remove(attempt_id);
-        ctx.send_to_owner(self.responsible_for(ctx, attempt_id), NodeToOwner::ReplicaLost { attempt_id, indices });
-    }
-
-    /// Returns whether the room that this node finds now is meant for a replica that has nowhere else to go.
-    pub fn is_making_room(&self, ctx: &Context) -> bool {
-        self.spill_manager.is_making_room(ctx.now())
-    }
-
-    /// Returns whether [`Self::on_no_room_anywhere`] may let the store admit a part that it has just refused.
-    pub fn may_make_room(&self) -> bool {
-        self.spill_manager.may_make_room(self.io.disk())
-    }
-
-    /// A replica of this attempt's output has been refused wherever it could go, and is about to be offered again.
-    pub fn on_no_room_anywhere(&mut self, ctx: &Context, attempt_id: AttemptId) {
-        self.spill_manager.note_need(ctx.now(), attempt_id);
-        self.is_dirty = true;
-    }
-
     pub fn needs_to_make_room(&self) -> bool {
         self.is_dirty
     }
@@ -220,11 +186,6 @@ impl Store {
         self.is_dirty = false;
         if spill_manager::is_nearly_full(ctx, self.parts.memory_bytes()) {
             self.reporter.request_garbage_collection(ctx, &self.parts, &self.worker_jobs);
-        }
-        if self.spill_manager.take_need_for_room(ctx.now(), self.io.disk()) {
-            // The next write shows whether enough spare replicas have gone, so it waits until they have had time to.
-            self.io.postpone_writes(ctx.now());
-            self.events.push_back(StoreEvent::RoomNeeded);
         }
         while let Some((job, spill)) = self.spill_manager.next_spill(ctx, peers, &self.parts, self.io.disk()) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Spill(spill));
@@ -343,7 +304,6 @@ impl Store {
 
     /// Deletes the replicas of every worker of a job that has ended, including workers that are only silent.
     pub fn end_job(&mut self, job: JobId) {
-        self.spill_manager.set_has_spares(job, false);
         self.worker_jobs.remove_job(job).into_iter().for_each(|worker| self.parts.remove_owner(worker));
     }
 

@@ -4,8 +4,7 @@
 //! A new part is already in memory when the store hears of it. If the part overfills the store, it is not admitted
 //! until spilling has made room, which slows whoever produced it. If the disk cannot help, the part is refused.
 //!
-//! What is kept only for reruns is data like any other, and never makes way for a new part. Spare replicas do, but only
-//! for a replica that has found no room anywhere. That replica is not refused until they have had time to go.
+//! What is kept only for reruns is data like any other, and never makes way for a new part.
 //!
 //! While the machine is short of memory, parts are spilled however little the store holds.
 //!
@@ -22,12 +21,9 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::event::{Caching, Effect, Extent, FileId, IoJob};
 use crate::node::incident::Incident;
-use crate::protocol::ids::{AttemptId, JobId, NodeId};
+use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::message::RequestId;
 use crate::protocol::segment::Contents;
-use crate::protocol::time::Time;
-use crate::protocol::timing::{MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
-use crate::{Map, Set};
 
 /// This is few enough that the disk stays free for reads.
 const EARLY_SPILLS_AT_ONCE: usize = 3;
@@ -43,11 +39,6 @@ pub(super) struct SpillManager {
     spilled_up_to: SpillRank,
     /// The parts that have been neither admitted nor refused, oldest first.
     awaiting_room: VecDeque<(AttemptId, PartId, ReplyTo)>,
-    /// The jobs whose outputs with one replica may have spare replicas, which are given up when room is needed.
-    jobs_with_spares: Set<JobId>,
-    /// The attempts whose replicas have found no room on any node, each with when this node was told so.
-    in_need: Map<AttemptId, Time>,
-    next_offer_at: Time,
 }
 
 /// Says who waits to hear whether a new part is admitted.
@@ -87,39 +78,6 @@ impl SpillManager {
         self.awaiting_room.push_back((attempt_id, part, reply_to));
     }
 
-    /// Returns whether that is a change.
-    pub fn set_has_spares(&mut self, job: JobId, has_spares: bool) -> bool {
-        if has_spares { self.jobs_with_spares.insert(job) } else { self.jobs_with_spares.remove(&job) }
-    }
-
-    pub fn has_spares(&self, job: JobId) -> bool {
-        self.jobs_with_spares.contains(&job)
-    }
-
-    pub fn is_making_room(&self, now: Time) -> bool {
-        self.in_need.values().any(|&since| now - since < MAKE_ROOM_WITHIN)
-    }
-
-    /// Returns whether the disk is full, and may have room once spare replicas are given up.
-    pub fn may_make_room(&self, disk: &DiskMonitor) -> bool {
-        disk.found_full_at().is_some() && !self.jobs_with_spares.is_empty()
-    }
-
-    pub fn note_need(&mut self, now: Time, attempt_id: AttemptId) {
-        self.in_need.entry(attempt_id).or_insert(now);
-    }
-
-    /// Returns whether spare replicas should be offered now, because a replica needs their room.
-    pub fn take_need_for_room(&mut self, now: Time, disk: &DiskMonitor) -> bool {
-        self.in_need.retain(|_, since| now - *since < 2 * MAKE_ROOM_WITHIN);
-        let is_due = self.is_making_room(now) && self.may_make_room(disk) && !disk.may_write(now);
-        let is_due = is_due && now >= self.next_offer_at;
-        if is_due {
-            self.next_offer_at = now + RETRY_SPILL_AFTER;
-        }
-        is_due
-    }
-
     pub fn has_parts_awaiting_room(&self) -> bool {
         !self.awaiting_room.is_empty()
     }
@@ -138,19 +96,12 @@ impl SpillManager {
     ) -> Option<(ReplyTo, Admission)> {
         if parts.memory_bytes() <= ctx.member().store_bytes {
             let (attempt_id, part, reply_to) = self.awaiting_room.pop_front()?;
-            self.in_need.remove(&attempt_id);
             return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));
         }
         if !disk.is_unwritable(ctx.now()) {
             return None;
         }
-        let found_full_at = disk.found_full_at().filter(|_| self.may_make_room(disk));
-        let may_get_room = |attempt_id| {
-            let times = self.in_need.get(attempt_id).zip(found_full_at);
-            times.is_some_and(|(&since, found_full_at)| found_full_at < since + MAKE_ROOM_WITHIN)
-        };
-        let position = self.awaiting_room.iter().rposition(|(attempt_id, ..)| !may_get_room(attempt_id))?;
-        let (attempt_id, part, reply_to) = self.awaiting_room.remove(position)?;
+        let (attempt_id, part, reply_to) = self.awaiting_room.pop_back()?;
         parts.remove_part(attempt_id, part);
         Some((reply_to, if disk.are_writes_stalled(ctx.now()) { Admission::Stalled } else { Admission::Full }))
     }

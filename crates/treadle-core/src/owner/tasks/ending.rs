@@ -155,7 +155,7 @@ impl Tasks {
         self.set_blocked_by(ctx, objects, id, None);
         let (template, record) = (&self.table[id].template, &objects[id]);
         let is_stream = template.returns.yields_items();
-        let may_rerun = template.kind == Kind::Function && template.retries > 0 && template.replaces.is_none();
+        let may_rerun = template.may_be_rerun() && template.replaces.is_none();
         // A small value is kept for other tasks' reruns in place of its own task. A worker may yet store it for an heir.
         let is_stored = if is_stream { self.has_repeatable_items(id) } else { !record.is_in_memory() };
         let may_be_stored = !is_stream && !ctx.is_driver() && !record.always_travels_inline();
@@ -182,9 +182,7 @@ impl Tasks {
         if let Some(replaced) = task.template.replaces {
             self.on_replacement_finished(ctx, objects, replaced.record, is_repeatable);
         }
-        if is_kept {
-            self.forget_oldest_beyond_limit(ctx, objects);
-        } else {
+        if !is_kept {
             self.forget(ctx, objects, id);
         }
         if is_stream {

@@ -126,10 +126,8 @@ impl Tasks {
                     let function = &functions[&task.template.function];
                     let keeps_an_actor = |id| objects.get(id).is_some_and(Record::keeps_an_actor);
                     task.held.iter_mut().filter(|it| keeps_an_actor(it.record)).for_each(|it| *it = it.weak());
-                    if self.inherited.is_full() {
-                        self.on_lineage_cut(ctx, objects);
-                    }
-                    let held = self.inherited.insert_task(*task, function);
+                    let (creator, held) = (task.id.owner, self.inherited.insert_task(*task, function));
+                    self.stop_worker_if_full(ctx, creator);
                     objects.add_refs(ctx, &held);
                     for span in held {
                         objects.watch_holders_of(span.record);

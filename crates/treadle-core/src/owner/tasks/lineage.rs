@@ -1,27 +1,25 @@
-//! What a finished task keeps alive so that it can be run again, and which tasks are forgotten when room is short.
+//! What a finished task keeps alive so that it can be run again, and when the lineage has no room for more tasks.
 //!
 //! A task in the lineage keeps everything that it needs and that cannot be computed again: puts, other processes' objects
 //! and the refs inside its arguments. It also keeps any input that has refs inside, so a rerun is never given a ref whose
-//! object has been freed. A full disk refuses new objects, and costs the lineage nothing.
+//! object has been freed. Nothing is forgotten for lack of room. A full disk refuses new objects, and a full lineage
+//! refuses new tasks.
 //!
 //! A task keeps no actor alive, because a program counts on an actor's end to free resources. So its refs to whatever may
 //! have an actor's handle inside are weak (see [`Span::weak`]). A rerun may therefore be given a handle to a dead actor.
 
 use super::Tasks;
 use super::state::lineage::Needs;
-use super::state::table::Totals;
 use crate::Set;
 use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
-use crate::protocol::ids::{JobId, RecordId, Span};
-use crate::protocol::message::OwnerToNode;
+use crate::protocol::ids::{OwnerId, RecordId, Span};
+use crate::protocol::message::OwnerToOwner;
 
-/// Beyond this many bytes, not counting long arguments and functions, the oldest tasks are forgotten.
-const MOST_LINEAGE_BYTES: usize = 256 << 20;
-/// Once the lineage has this many bytes of long arguments and functions, those of new tasks go to the store. The tasks
-/// that are in the backlog by then still bring theirs, so the limit on all of them leaves room for a full backlog.
+/// Once the finished tasks take this much of a process's memory, it refuses the tasks that could add to them.
+const MOST_LINEAGE_BYTES: usize = 2 << 30;
+/// Once the lineage has this many bytes of long arguments and functions, those of new tasks go to the store.
 const STORE_ARGUMENTS_FROM_BYTES: usize = 64 << 20;
-const MOST_ARGUMENT_BYTES: usize = 1 << 30;
 
 /// Whether keeping these objects alive keeps no actor alive. What is inside another process's object cannot be seen from
 /// here, and is taken to be harmless until its owner says otherwise.
@@ -114,24 +112,36 @@ impl Tasks {
         objects.weaken(ctx, &weakened);
     }
 
-    /// The job's results may have been stored on further nodes since the lineage was cut.
-    pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &Objects) {
-        if self.lineage.is_incomplete() {
-            self.ask_for_spares(ctx, objects);
+    /// Whether this process has no room for more finished tasks, or the driver has none for those of its workers.
+    pub fn is_lineage_full(&self) -> bool {
+        let own_bytes = self.table.totals().lineage_bytes + self.lineage.bytes() + self.input_lists.bytes();
+        own_bytes + self.inherited.bytes() >= MOST_LINEAGE_BYTES || self.lineage.is_full_in_driver
+    }
+
+    /// A worker has left a task to the driver, and must stop making more if the driver is full.
+    pub(super) fn stop_worker_if_full(&mut self, ctx: &mut Context, worker: OwnerId) {
+        if self.is_lineage_full() && self.lineage.stopped_workers.insert(worker) {
+            ctx.send_to_owner(worker, OwnerToOwner::LineageIsFull(true));
         }
     }
 
-    /// Some result may no longer be computed again, although its task is deterministic.
-    pub(super) fn on_lineage_cut(&mut self, ctx: &mut Context, objects: &Objects) {
-        self.lineage.mark_incomplete();
-        self.ask_for_spares(ctx, objects);
+    pub fn on_drivers_lineage_changed(&mut self, ctx: &mut Context, is_full: bool) {
+        self.lineage.is_full_in_driver = is_full;
+        self.tick_lineage(ctx);
     }
 
-    fn ask_for_spares(&mut self, ctx: &mut Context, objects: &Objects) {
-        let job = JobId { driver: ctx.driver_id() };
-        for node in objects.holders().filter(|&node| self.lineage.mark_asked_for_spares(node)) {
-            ctx.send_to_node(node, OwnerToNode::WantSpares(job));
+    /// Lets those who were refused go on, if results have been dropped since.
+    pub fn tick_lineage(&mut self, ctx: &mut Context) {
+        if !self.is_lineage_full() {
+            for worker in self.lineage.stopped_workers.drain() {
+                ctx.send_to_owner(worker, OwnerToOwner::LineageIsFull(false));
+            }
+            self.wake_submitters_if_room(ctx);
         }
+    }
+
+    pub fn awaits_room_in_lineage(&self) -> bool {
+        !self.lineage.stopped_workers.is_empty()
     }
 
     /// Releases what a task in the lineage keeps alive. The task is about to be run again or to be forgotten.
@@ -141,26 +151,6 @@ impl Tasks {
         objects.release_all(ctx, &weak);
         if holds_nested_refs {
             objects.stop_keeping_alive(ctx, self.table[id].nested_refs());
-        }
-    }
-
-    pub(super) fn forget_oldest_beyond_limit(&mut self, ctx: &mut Context, objects: &mut Objects) {
-        while let Some(oldest) = self.lineage.oldest() {
-            let Totals { lineage_bytes, long_argument_bytes, .. } = *self.table.totals();
-            let other_bytes = lineage_bytes - long_argument_bytes + self.lineage.bytes() + self.input_lists.bytes();
-            if other_bytes < MOST_LINEAGE_BYTES && long_argument_bytes < MOST_ARGUMENT_BYTES {
-                return;
-            }
-            self.on_lineage_cut(ctx, objects);
-            self.give_up_on(ctx, objects, ctx.own_record(oldest));
-        }
-    }
-
-    /// Forgets a task whose result may be waiting for a rerun.
-    fn give_up_on(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
-        self.forget(ctx, objects, id);
-        if objects.unavailable().contains(id) {
-            objects.examine_soon(id);
         }
     }
 }

@@ -23,7 +23,7 @@
 //! - `results` and `streaming`: what an attempt's report means.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
-//! - `lineage`: what a finished task keeps alive, and which tasks are forgotten when room is short.
+//! - `lineage`: what a finished task keeps alive, and when the lineage has no room for more tasks.
 //! - `inherited_tasks`: how the driver takes over a worker's lineage, and runs those tasks again.
 //! - `needed`: which tasks other processes need of a worker that is exiting.
 

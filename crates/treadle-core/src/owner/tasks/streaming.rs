@@ -19,7 +19,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
 use crate::protocol::message::AttemptResult;
-use crate::protocol::task::{Kind, Returns};
+use crate::protocol::task::Returns;
 
 /// These methods serve a stream's reader.
 impl Tasks {
@@ -120,7 +120,7 @@ impl Tasks {
         objects.accept_result(ctx, item, result);
         // A small value with no refs inside is kept for other tasks' reruns, in place of its own task.
         let may_need_rerun = objects.get(id).is_some_and(|it| it.locations().is_some() || it.has_refs_inside());
-        if may_need_rerun && template.kind == Kind::Function && template.retries > 0 {
+        if may_need_rerun && template.may_be_rerun() {
             self.streams.keep_digest(id, digest);
             objects.set_has_task(id, true);
             objects.add_lineage_ref(id.task());

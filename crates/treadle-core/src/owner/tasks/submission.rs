@@ -17,14 +17,16 @@ const MOST_INLINE_INPUTS: usize = 8;
 
 /// These methods make callers wait while the backlog of unfinished tasks is full.
 impl Tasks {
-    /// Makes the permit admit at least one more task, if the backlog has room.
-    pub fn renew(&mut self, ctx: &mut Context, permit: &mut Permit) -> Result<(), Backpressure> {
-        if !self.has_room(ctx) {
+    /// Makes the permit admit at least one more task, if the backlog has room. The lineage must have room too for a task
+    /// that `may_be_rerun`.
+    pub fn renew(&mut self, ctx: &mut Context, permit: &mut Permit, may_be_rerun: bool) -> Result<(), Backpressure> {
+        let is_lineage_full = self.is_lineage_full();
+        if !self.has_room(ctx) || (may_be_rerun && is_lineage_full) {
             let operation = ctx.open_operation();
             self.blocked_submitters.push(operation);
             return Err(Backpressure(operation));
         }
-        permit.refill(ctx);
+        permit.refill(ctx, is_lineage_full);
         Ok(())
     }
 

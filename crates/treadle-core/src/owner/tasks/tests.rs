@@ -1,18 +1,21 @@
 use std::sync::Arc;
 
-use super::Tasks;
+use bytes::Bytes;
+
+use super::{Permit, Tasks};
 use crate::owner::objects::{DeclaredLoss, Objects, Watcher};
 use crate::owner::placement::Placement;
 use crate::owner::samples::{
-    inline_result, sample_node, sample_record, sample_submission, sample_template, stored_on, stored_result,
+    inline_result, other_worker, sample_node, sample_record, sample_submission, sample_template, stored_on,
+    stored_result,
 };
 use crate::owner::session::Context;
 use crate::owner::types::{Status, Submission, Target};
 use crate::protocol::failure::{Failure, Loss, lost};
-use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, FunctionId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::{ActorState, AttemptReport, AttemptResult, ChildPolicy, OwnerToNode};
-use crate::protocol::task::{Kind, Returns, Strategy, Template};
+use crate::protocol::message::{ActorState, AttemptReport, AttemptResult, ChildPolicy, OwnerToNode, OwnerToOwner};
+use crate::protocol::task::{Function, Kind, Returns, Strategy, Template};
 
 /// A driver in a cluster of four nodes with one CPU each.
 struct Submitter {
@@ -229,4 +232,41 @@ fn an_item_with_one_replica_on_a_suspect_node_is_never_recorded_as_failed() {
     Arc::make_mut(&mut locations).set_holders(0, [node].into_iter().collect());
     driver.report((node, item(2)), stored_result(locations, 0));
     assert_eq!(driver.status(item(2).record), Status::Saved);
+}
+
+#[test]
+fn a_full_lineage_refuses_only_the_tasks_that_could_add_to_it_and_forgets_none() {
+    let (mut driver, code) = (Submitter::new(), Bytes::from(vec![0; 64 << 20]));
+    let finished = Vec::from_iter((0..32).map(|number| {
+        let function = Function { id: FunctionId([number; 16]), code: code.clone().into() };
+        let submission = sample_submission(sample_template(Kind::Function, 1), Vec::new());
+        assert!(!driver.tasks.is_lineage_full());
+        let task = driver.submit(Submission { target: Target::Function(function.into()), ..submission });
+        let attempt = driver.only_attempt();
+        driver.report(attempt, stored_result(stored_on(0, [2, 3]), 0));
+        task
+    }));
+    let Submitter { ctx, objects, tasks, .. } = &mut driver;
+    let (mut permit, mut workers) = (Permit::new(ctx.id()), Tasks::new(other_worker(1)));
+    let mut is_admitted = |tasks: &mut Tasks, ctx: &mut Context, retries| {
+        let submission = sample_submission(sample_template(Kind::Function, retries), Vec::new());
+        let may_be_rerun = submission.template.may_be_rerun();
+        permit.admit(&submission).is_some()
+            || (tasks.renew(ctx, &mut permit, may_be_rerun).is_ok() && permit.admit(&submission).is_some())
+    };
+    assert!(finished.iter().all(|&task| tasks.get(task).is_some()));
+    assert_eq!([1, 0, 1].map(|retries| is_admitted(tasks, ctx, retries)), [false, true, false]);
+
+    let mut is_worker_stopped = |ctx: &mut Context| {
+        for (_, message) in ctx.take_sent_to_owners() {
+            let OwnerToOwner::LineageIsFull(is_full) = message else { continue };
+            workers.on_drivers_lineage_changed(&mut Context::sample_worker(), is_full);
+        }
+        workers.is_lineage_full()
+    };
+    tasks.stop_worker_if_full(ctx, other_worker(1));
+    assert!(is_worker_stopped(ctx));
+    tasks.forget(ctx, objects, finished[0]);
+    tasks.tick_lineage(ctx);
+    assert!(!is_worker_stopped(ctx) && is_admitted(tasks, ctx, 1));
 }

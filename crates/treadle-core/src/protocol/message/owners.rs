@@ -51,6 +51,8 @@ pub enum OwnerToOwner {
     LookForActors(Vec<ActorQuestion>),
     /// To a process that began a `LookForActors`: says that these records keep an actor alive.
     FoundActors(Vec<RecordId>),
+    /// From the driver to a worker that has left it tasks: says whether the worker must refuse tasks that could be rerun.
+    LineageIsFull(bool),
     /// Carries one message of the protocol by which saved objects outlive their creator.
     Inheritance(Inheritance),
 

@@ -15,8 +15,6 @@ use crate::protocol::task::Function;
 /// The results of inherited tasks are stored under attempt numbers from this one on. No worker's attempt had such a number.
 const LOWEST_ATTEMPT: u32 = 1 << 30;
 const ATTEMPTS_OF_ONE_RERUN: u32 = 1 << 10;
-/// Beyond this many bytes no more tasks are kept, and their results rely on their replicas once their workers are gone.
-const MOST_BYTES: usize = 1 << 30;
 
 #[derive(Debug, Default)]
 pub struct InheritedTasks {
@@ -46,13 +44,13 @@ struct Inherited {
 
 /// These methods take in what workers send, and drop what nobody needs.
 impl InheritedTasks {
-    pub fn is_full(&self) -> bool {
-        self.bytes >= MOST_BYTES
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// Keeps a task, which comes after those that make its inputs. Returns the objects that the caller must keep alive.
     pub fn insert_task(&mut self, task: SavedTask, function: &Arc<Function>) -> Vec<Span> {
-        if self.is_full() || self.all.contains_key(&task.id) {
+        if self.all.contains_key(&task.id) {
             return Vec::new();
         }
         let task = SavedTask { function: None, ..task };

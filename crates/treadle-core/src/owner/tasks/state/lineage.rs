@@ -1,9 +1,9 @@
-//! The finished tasks that are kept so that they can be run again, oldest first, and what each of them keeps alive.
+//! The finished tasks that are kept so that they can be run again, and what each of them keeps alive.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Set;
-use crate::protocol::ids::{NodeId, Span};
+use crate::protocol::ids::{OwnerId, Span};
 
 #[derive(Debug, Default)]
 pub struct Lineage {
@@ -11,9 +11,10 @@ pub struct Lineage {
     /// The tasks that have a ref that is not weak.
     holding: BTreeSet<u64>,
     bytes: usize,
-    /// Some task has been forgotten for lack of room, or does not keep what it needs.
-    is_incomplete: bool,
-    asked_for_spares: Set<NodeId>,
+    /// In the driver, the workers that have been told that its lineage is full.
+    pub stopped_workers: Set<OwnerId>,
+    /// In a worker, whether it has been told so.
+    pub is_full_in_driver: bool,
 }
 
 /// What a rerun needs, apart from the inputs that can be computed again.
@@ -46,25 +47,8 @@ impl Lineage {
         self.by_serial.get(&serial)
     }
 
-    pub fn oldest(&self) -> Option<u64> {
-        self.by_serial.keys().next().copied()
-    }
-
     pub fn holding(&self) -> impl ExactSizeIterator<Item = u64> {
         self.holding.iter().copied()
-    }
-
-    pub fn is_incomplete(&self) -> bool {
-        self.is_incomplete
-    }
-
-    pub fn mark_incomplete(&mut self) {
-        self.is_incomplete = true;
-    }
-
-    /// Returns whether the node had yet to be asked for spare replicas.
-    pub fn mark_asked_for_spares(&mut self, node: NodeId) -> bool {
-        self.asked_for_spares.insert(node)
     }
 
     pub fn insert(&mut self, serial: u64, needs: Needs) {

@@ -21,18 +21,19 @@ pub struct Permit {
     bytes: usize,
     /// The function of the latest task, whose code has been counted.
     function: Option<FunctionId>,
+    is_lineage_full: bool,
 }
 
 impl Permit {
     /// A new permit admits nothing until it is renewed.
     pub fn new(owner: OwnerId) -> Self {
-        Self { owner, serials: 0..0, bytes: 0, function: None }
+        Self { owner, serials: 0..0, bytes: 0, function: None, is_lineage_full: false }
     }
 
     /// Returns the task's id, unless the permit is used up. The owner must be given the task before it is told of that id,
     /// or of the release of anything that the task needs.
     pub fn admit(&mut self, submission: &Submission) -> Option<RecordId> {
-        if self.bytes == 0 {
+        if self.bytes == 0 || (self.is_lineage_full && submission.template.may_be_rerun()) {
             return None;
         }
         let serial = self.serials.next()?;
@@ -48,7 +49,8 @@ impl Permit {
         Some(RecordId { owner: self.owner, serial, item: 0 })
     }
 
-    pub(crate) fn refill(&mut self, ctx: &mut Context) {
+    pub(crate) fn refill(&mut self, ctx: &mut Context, is_lineage_full: bool) {
+        self.is_lineage_full = is_lineage_full;
         if self.serials.is_empty() {
             self.serials = ctx.reserve_serials(PERMIT_TASKS);
         }
