@@ -173,6 +173,20 @@ def test_the_results_of_the_tasks_of_a_worker_that_is_gone_are_computed_again(en
         assert get_after_killing(fleet, fleet.members[2], result) == noise(noise(7))
 
 
+def test_a_returned_result_is_computed_again_from_an_input_whose_creator_and_only_heir_have_died():
+    with connected_fleet(3) as fleet:
+        home, _, doomed = fleet.members
+        there, load = preferring(doomed), pinned(treadle.remote(copies=1)(lambda: LARGE), home)
+        plan = pinned(treadle.remote(num_cpus=0)(lambda: treadle.wait([load.remote()], fetch_local=False)[0]), doomed)
+
+        def outer():
+            [data] = treadle.get(plan.remote())
+            return [there.remote(data)]
+
+        [result] = treadle.get(pinned(treadle.remote(num_cpus=0)(outer), doomed).remote())
+        assert get_after_killing(fleet, doomed, result) == noise(LARGE)
+
+
 def test_a_result_is_computed_again_if_its_owner_dies_as_soon_as_it_has_returned_the_ref():
     with connected_fleet(4) as fleet:
         for node in fleet.members[1:]:

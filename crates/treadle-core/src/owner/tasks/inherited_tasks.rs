@@ -53,8 +53,10 @@ impl Tasks {
         for id in candidates {
             if !self.bequeathed.contains(id.task()) {
                 let Some(task) = self.to_saved_task(objects, id.task()) else { continue };
-                let held = Set::from_iter(task.held.iter().map(|span| span.record).filter(|&it| objects.owns(it)));
+                // This worker may be the only heir of another worker's record that the task needs.
+                let mut held = Set::from_iter(task.held.iter().map(|span| span.record));
                 records.extend(&held);
+                held.retain(|&it| objects.owns(it));
                 // The driver's borrows come later, and the lineage has no ref of its own to some of these objects.
                 let is_plain = |span: &Span| objects.owns(span.record) && !objects[span.record].has_refs_inside();
                 let (inputs, nested) = task.held.split_at(task.held.len() - task.nested.len());

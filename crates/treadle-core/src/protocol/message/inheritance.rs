@@ -73,7 +73,7 @@ pub struct SavedLineage {
     /// It rises with each part of one creator. A part that an heir has passed on may arrive twice.
     pub number: u64,
     pub entries: Vec<LineageEntry>,
-    /// The creator's records that the tasks need, and cannot compute again.
+    /// The workers' records that the tasks need, and cannot compute again.
     pub records: Vec<SavedRecord>,
 }
 
