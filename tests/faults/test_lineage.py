@@ -299,6 +299,21 @@ def test_an_item_of_a_generator_that_did_not_return_is_computed_again_each_time_
             assert get_eventually(check.remote(item))
 
 
+def test_a_result_is_computed_again_from_a_dropped_item_whose_generator_still_has_the_only_gpu():
+    @treadle.remote(num_gpus=1, _generator_backpressure_num_objects=2)
+    def items():
+        yield from map(noise, range(10))
+
+    with connected_fleet(1) as fleet:
+        fleet.start(gpus=1)
+        [doomed] = fleet.start()
+        stream = items.remote()
+        result = preferring(doomed).remote(next(stream))
+        treadle.wait([result], fetch_local=False)
+        time.sleep(1)  # The item would be freed in this time.
+        assert get_after_killing(fleet, doomed, result) == noise(noise(0))
+
+
 def test_a_result_with_a_ref_inside_is_computed_again_when_its_worker_is_gone():
     with connected_fleet(3) as fleet:
         there = preferring(fleet.members[2], treadle.remote(copies=1)(lambda refs: (noise(7), refs)))

@@ -10,6 +10,7 @@
 
 use super::Tasks;
 use super::state::lineage::Needs;
+use super::state::table::Task;
 use crate::Set;
 use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
@@ -67,6 +68,10 @@ impl Tasks {
             // A small value stays for as long as any task names it, but its own task does not. So a chain of small results
             // keeps only what its last task needs. A worker keeps a ref to what it is likely to hand over.
             let can_be_had = if record.is_in_memory() { ctx.is_driver() || !is_stored } else { record.has_task() };
+            // A generator that waits for its reader lends only its CPUs, so a second run of it might never start.
+            let is_in_the_way = |it: &Task| it.is_unfinished() && it.template.resources.named().next().is_some();
+            let can_be_had =
+                can_be_had && !(span.record.item > 0 && self.get(span.record.task()).is_some_and(is_in_the_way));
             if span.record.owner == ctx.id() && can_be_had && !record.has_refs_inside() {
                 continue;
             }
