@@ -29,9 +29,16 @@ const MOST_MAPPED_BYTES: usize = 16 << 20;
 
 pub struct Disk {
     folder: PathBuf,
-    open: Mutex<Map<FileId, Arc<File>>>,
+    open: Mutex<Map<FileId, OpenFile>>,
     /// The file of each read that is under way, and when that read began.
     reads: Mutex<Vec<(FileId, Instant)>>,
+}
+
+#[derive(Clone)]
+struct OpenFile {
+    file: Arc<File>,
+    /// Someone else has deleted the file, so this descriptor is all that keeps its bytes.
+    is_unlinked: bool,
 }
 
 impl Disk {
@@ -136,7 +143,7 @@ impl Disk {
 
     fn open(&self, file: FileId) -> io::Result<Arc<File>> {
         if let Some(open) = self.open_files().get(&file) {
-            return Ok(open.clone());
+            return Ok(open.file.clone());
         }
         let opened = Arc::new(File::open(self.path(file))?);
         self.keep_open(file, opened.clone());
@@ -147,14 +154,24 @@ impl Disk {
         Ok(opened)
     }
 
-    fn keep_open(&self, file: FileId, opened: Arc<File>) {
-        let mut open = self.open_files();
-        if open.len() >= MOST_OPEN_FILES {
-            // An arbitrary file is evicted. A shuffle reads its files in cycles, for which evicting the oldest is the
-            // worst policy.
-            open.extract_if(|_, _| true).next();
+    /// A file that has been unlinked is never evicted, since the checks that it has passed have told others to rely on it.
+    fn keep_open(&self, id: FileId, file: Arc<File>) {
+        while let Some((evicted, open)) = self.next_to_evict() {
+            // This may hang on a stalled disk, so the table is not locked meanwhile.
+            if open.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
+                self.open_files().entry(evicted).and_modify(|open| open.is_unlinked = true);
+            } else {
+                self.open_files().remove(&evicted);
+            }
         }
-        open.insert(file, opened);
+        self.open_files().insert(id, OpenFile { file, is_unlinked: false });
+    }
+
+    /// The choice is arbitrary. A shuffle reads its files in cycles, for which evicting the oldest is the worst policy.
+    fn next_to_evict(&self) -> Option<(FileId, OpenFile)> {
+        let open = self.open_files();
+        let linked = || open.iter().filter(|(_, open)| !open.is_unlinked);
+        linked().next().filter(|_| linked().count() >= MOST_OPEN_FILES).map(|(id, open)| (*id, open.clone()))
     }
 
     /// Unlinks the file before closing it. If another thread opens the file at the same time, then either this function
@@ -165,7 +182,7 @@ impl Disk {
         let _closed_with_the_rest_unlocked = self.open_files().remove(&file);
     }
 
-    fn open_files(&self) -> MutexGuard<'_, Map<FileId, Arc<File>>> {
+    fn open_files(&self) -> MutexGuard<'_, Map<FileId, OpenFile>> {
         self.open.lock().expect("a panic ends the process")
     }
 
@@ -253,6 +270,21 @@ mod tests {
 
         disk.delete(file);
         assert_eq!(disk.run(IoJob::Pack(vec![on_disk(0..4)])), [Err(IoError::Damaged)]);
+    }
+
+    #[test]
+    fn an_open_file_that_someone_else_has_deleted_stays_readable_however_many_others_are_opened() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::wiped(folder.path()).unwrap();
+        let read = |file| disk.run(IoJob::Pack(vec![Extent::Disk { file, range: 0..4 }]));
+        let files = Vec::from_iter((0..3 * MOST_OPEN_FILES as u64).map(FileId));
+        let (deleted, others) = files.split_at(MOST_OPEN_FILES / 4);
+        files.iter().for_each(|&file| spill(&disk, file, "warp"));
+        for &file in deleted {
+            read(file);
+            fs::remove_file(disk.path(file)).unwrap();
+        }
+        assert!(others.iter().chain(deleted).all(|&file| read(file) == [Ok("warp".into())]));
     }
 
     #[test]
