@@ -31,7 +31,9 @@ impl Drain {
         let mut records_awaited_since = Instant::now();
         let mut had_other_reason_at = Instant::now();
         let ended = node.drain(Duration::from_secs(self.timeout.into()), |report| {
-            if std::mem::replace(&mut bytes_left, report.bytes_to_move) != report.bytes_to_move {
+            // Short copies show in the bytes that are left, unless they are refused. A long one shows only at its end.
+            let is_copying = report.longest_copy > PROMISED_LIMIT / 2;
+            if std::mem::replace(&mut bytes_left, report.bytes_to_move) != report.bytes_to_move || is_copying {
                 moved_at = Instant::now();
             }
             if report.time_left.is_zero() && bytes_left > 0 && moved_at.elapsed() > PROMISED_LIMIT {
