@@ -48,6 +48,13 @@ impl Tasks {
             }
             return objects.discard_result(ctx, attempt_id, result);
         }
+        // The task's code has run, so its inputs were within reach, and a later miss begins a new outage.
+        if matches!(
+            result,
+            AttemptResult::Failed { failure: Failure::Raised(_), .. } | AttemptResult::Interrupted { .. }
+        ) {
+            self.partitions.end_outage_of_task(id.serial);
+        }
         if let Some(worker) = borrower {
             if !has_released_arguments {
                 self.pin_arguments(ctx, objects, attempt_id, worker.into());

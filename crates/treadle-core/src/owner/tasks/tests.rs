@@ -1,8 +1,9 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Permit, Tasks};
+use super::{Permit, TaskEvent, Tasks};
 use crate::owner::objects::{DeclaredLoss, Objects, Watcher};
 use crate::owner::placement::Placement;
 use crate::owner::samples::{
@@ -14,8 +15,11 @@ use crate::owner::types::{Status, Submission, Target};
 use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, FunctionId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::{ActorState, AttemptReport, AttemptResult, ChildPolicy, OwnerToNode, OwnerToOwner};
+use crate::protocol::message::{
+    ActorState, AttemptReport, AttemptResult, ChildPolicy, OwnerToNode, OwnerToOwner, ReadMiss,
+};
 use crate::protocol::task::{Function, Kind, Returns, Strategy, Template};
+use crate::protocol::timing::{GIVE_UP_AFTER, LOSS_DEADLINE};
 
 /// A driver in a cluster of four nodes with one CPU each.
 struct Submitter {
@@ -269,4 +273,36 @@ fn a_full_lineage_refuses_only_the_tasks_that_could_add_to_it_and_forgets_none()
     tasks.forget(ctx, objects, finished[0]);
     tasks.tick_lineage(ctx);
     assert!(!is_worker_stopped(ctx) && is_admitted(tasks, ctx, 1));
+}
+
+#[test]
+fn a_miss_does_not_add_to_one_that_came_before_an_attempt_that_had_its_inputs() {
+    let mut driver = Submitter::new();
+    let input = driver.submit_function(0, &[]);
+    let attempt = driver.only_attempt();
+    driver.report(attempt, inline_result("input"));
+    let reader = driver.submit_function(1, &[input]);
+    let miss = |sought_for| {
+        AttemptResult::InputMissing(ReadMiss {
+            object: input.object(0),
+            sought_for,
+            cut_off: false,
+            lacks_memory: false,
+        })
+    };
+    let raised = AttemptResult::Failed { failure: Failure::Raised(Bytes::new().into()), retryable: true };
+    for result in [miss(GIVE_UP_AFTER), raised, miss(Duration::ZERO)] {
+        let attempt = driver.only_attempt();
+        driver.report(attempt, result);
+        let Submitter { ctx, objects, placement, tasks } = &mut driver;
+        while objects.next_event().is_some() {}
+        if let Some(TaskEvent::InputMissed(missed)) = tasks.next_event() {
+            tasks.retry_after_miss(ctx, objects, placement, missed);
+        }
+        assert_eq!(objects.status(ctx, reader), Status::Pending);
+        ctx.pass_time((LOSS_DEADLINE - GIVE_UP_AFTER) / 2);
+        tasks.start_checking_parked_tasks();
+        tasks.check_one_parked_task(ctx, objects, placement);
+    }
+    driver.only_attempt();
 }

@@ -47,6 +47,10 @@ impl Partitions {
         self.pairs.get(&(reader, holder)).is_some_and(|partition| partition.outage.is_overdue(now))
     }
 
+    pub fn end_outage_of_task(&mut self, serial: u64) {
+        self.task_outages.remove(&serial);
+    }
+
     pub fn outage_of_task(&mut self, serial: u64) -> &mut Outage {
         self.task_outages.entry(serial).or_default()
     }
