@@ -16,7 +16,7 @@ use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, FunctionId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{
-    ActorState, AttemptReport, AttemptResult, ChildPolicy, OwnerToNode, OwnerToOwner, ReadMiss,
+    ActorState, AttemptReport, AttemptResult, ChildPolicy, LineageEntry, OwnerToNode, OwnerToOwner, ReadMiss, SavedTask,
 };
 use crate::protocol::task::{Function, Kind, Returns, Strategy, Template};
 use crate::protocol::timing::{GIVE_UP_AFTER, LOSS_DEADLINE};
@@ -240,17 +240,22 @@ fn an_item_with_one_replica_on_a_suspect_node_is_never_recorded_as_failed() {
 
 #[test]
 fn a_full_lineage_refuses_only_the_tasks_that_could_add_to_it_and_forgets_none() {
-    let (mut driver, code) = (Submitter::new(), Bytes::from(vec![0; 64 << 20]));
-    let finished = Vec::from_iter((0..32).map(|number| {
-        let function = Function { id: FunctionId([number; 16]), code: code.clone().into() };
-        let submission = sample_submission(sample_template(Kind::Function, 1), Vec::new());
-        assert!(!driver.tasks.is_lineage_full());
-        let task = driver.submit(Submission { target: Target::Function(function.into()), ..submission });
-        let attempt = driver.only_attempt();
-        driver.report(attempt, stored_result(stored_on(0, [2, 3]), 0));
-        task
-    }));
-    let Submitter { ctx, objects, tasks, .. } = &mut driver;
+    let (Submitter { ctx, objects, tasks, .. }, code) = (&mut Submitter::new(), Bytes::from(vec![0; 64 << 20]));
+    let inherited = |serial| RecordId { owner: other_worker(1), serial, item: 0 };
+    for number in 0..32 {
+        assert!(!tasks.is_lineage_full());
+        let function = FunctionId([number; 16]);
+        let task = SavedTask {
+            id: inherited(number.into()),
+            template: Template { function, ..Template::clone(&sample_template(Kind::Function, 1)) }.into(),
+            function: Some(Function { id: function, code: code.clone().into() }.into()),
+            arguments: Default::default(),
+            inputs: Vec::new(),
+            nested: Vec::new(),
+            held: Vec::new(),
+        };
+        tasks.inherit_lineage(ctx, objects, vec![LineageEntry::Task(task.into())]);
+    }
     let (mut permit, mut workers) = (Permit::new(ctx.id()), Tasks::new(other_worker(1)));
     let mut is_admitted = |tasks: &mut Tasks, ctx: &mut Context, retries| {
         let submission = sample_submission(sample_template(Kind::Function, retries), Vec::new());
@@ -258,7 +263,7 @@ fn a_full_lineage_refuses_only_the_tasks_that_could_add_to_it_and_forgets_none()
         permit.admit(&submission).is_some()
             || (tasks.renew(ctx, &mut permit, may_be_rerun).is_ok() && permit.admit(&submission).is_some())
     };
-    assert!(finished.iter().all(|&task| tasks.get(task).is_some()));
+    assert_eq!(tasks.inherited_count(), 32);
     assert_eq!([1, 0, 1].map(|retries| is_admitted(tasks, ctx, retries)), [false, true, false]);
 
     let mut is_worker_stopped = |ctx: &mut Context| {
@@ -268,9 +273,8 @@ fn a_full_lineage_refuses_only_the_tasks_that_could_add_to_it_and_forgets_none()
         }
         workers.is_lineage_full()
     };
-    tasks.stop_worker_if_full(ctx, other_worker(1));
     assert!(is_worker_stopped(ctx));
-    tasks.forget(ctx, objects, finished[0]);
+    tasks.inherit_lineage(ctx, objects, vec![LineageEntry::Forgotten(inherited(0))]);
     tasks.tick_lineage(ctx);
     assert!(!is_worker_stopped(ctx) && is_admitted(tasks, ctx, 1));
 }
