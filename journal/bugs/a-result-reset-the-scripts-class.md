@@ -13,12 +13,12 @@ Cloudpickle recognises a class that comes back, and assigns every member of the 
 
 ## The fix
 
-Treadle's unpickler sets the members only of a class that this process made from a pickle (`class_copies.py`). To know
-which those are, it wraps one function of cloudpickle.
+In a driver, Treadle's unpickler sets the members only of a class that was made from a pickle (`class_copies.py`). To
+know which those are, it wraps one function of cloudpickle. [The first fix had two faults](keeping-a-class-left-others-stale.md).
 
 ## The cost
 
-A change that a task makes to a class no longer reaches the process that defined the class. It does not for a class in a
+A change that a task makes to a class no longer reaches the driver that defined the class. It does not for a class in a
 module either.
 
 ## The test

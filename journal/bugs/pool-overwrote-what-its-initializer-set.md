@@ -14,8 +14,11 @@ the very object that had been sent, so the next function's copy replaced it.
 
 ## The fix
 
-Every global and class attribute that comes with the initializer keeps its value, as after a fork. So does every global
-that a function's code assigns.
+Every global and class attribute that comes with the initializer keeps its value, as after a fork.
+
+The first fix also froze each global that a function's code could assign. An independent tester of the fixes found that
+one `map` then mixed two values, since each process froze the name when it first saw it. That was worse, and is undone.
+So a global that came only with a later function, and that it sets to the very value that it has, follows the script.
 
 ## The cost
 

@@ -14,7 +14,8 @@ The pool learned of a death only from a chunk that failed, and it never sends a 
 
 An idle process first gets an empty call, whose result is an input of the chunks that follow. If that call fails, they
 are sure not to have run, and go to other processes. A first try that looked for an immediate failure did not work, since
-a call is queued before it is judged.
+a call is queued before it is judged. The second try sent those chunks last, which an independent tester of the fixes
+found. They now keep their places.
 
 ## The cost
 

@@ -88,11 +88,11 @@ def test_a_pools_calls_outlast_a_pause_of_their_node(tmp_path):
 def test_a_pool_replaces_a_process_that_ended_while_it_was_idle():
     with connected_fleet(2) as fleet:
         node, there = on_a_new_node(fleet)
-        with Pool(2, ray_remote_args=there) as pool:
-            actors = pool.map(lambda _: treadle.get_runtime_context().current_actor, range(2), 1)
+        with Pool(1, ray_remote_args=there) as pool:
+            actor = pool.apply(lambda: treadle.get_runtime_context().current_actor)
             node.drain()
             eventually(lambda: not node.is_running())
-            for actor in actors:
-                with pytest.raises(treadle.exceptions.ActorDiedError):
-                    treadle.get(actor.__ray_ready__.remote())
-            assert pool.map(abs, range(-4, 0), 1) == [4, 3, 2, 1]
+            with pytest.raises(treadle.exceptions.ActorDiedError):
+                treadle.get(actor.__ray_ready__.remote())
+            started = pool.map(lambda _: time.monotonic(), range(6), 1)
+            assert started == sorted(started)

@@ -95,19 +95,18 @@ def prepare(given):
     global weights
     weights = Model.bias = given
 
-def reset():
-    global count
-    count = 0
-
-def read():
-    return weights, Model.bias, count
+def read(_):
+    global rate
+    if rate is None:
+        rate = 1
+    return weights, Model.bias, rate
 
 weights = Model.bias = [1]
-count = 0
-with Pool(1, prepare, (weights,), ray_address=sys.argv[1]) as pool:
-    pool.apply(reset)
-    weights = Model.bias = count = None
-    assert pool.apply(read) == ([1], [1], 0)
+rate = 2
+with Pool(2, prepare, (weights,), ray_address=sys.argv[1]) as pool:
+    pool.apply(read, [0])
+    weights, Model.bias, rate = None, None, 3
+    assert pool.map(read, range(4), 1) == [([1], [1], 3)] * 4
 """
 
 

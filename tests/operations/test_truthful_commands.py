@@ -184,6 +184,18 @@ def test_a_follower_keeps_up_with_its_job_when_every_node_has_been_replaced():
         assert "after" in follower.stdout.read() and follower.wait() == 0
 
 
+def test_a_follower_does_not_move_to_another_cluster_while_its_own_is_paused(tmp_path):
+    [node] = alive(up())
+    job = submit("nightly", f"echo before; until [ -e {tmp_path}/go ]; do sleep 0.05; done; echo after")
+    with follow("--job", job) as follower:
+        assert follower.stdout.readline() == "before\n"
+        up()
+        with frozen(node["pid"]):
+            time.sleep(15)
+        (tmp_path / "go").touch()
+        assert follower.stdout.read().endswith("after\n") and follower.wait() == 0
+
+
 def test_init_joins_the_local_cluster_although_its_latest_node_is_paused(home):
     up("--nodes=3")
     *others, latest = entries(home)

@@ -343,3 +343,33 @@ def test_a_class_that_comes_back_stays_as_its_own_process_has_it(job):
         treadle.get(treadle.remote(refuse).remote())
     RefusalError().book()
     assert booked == [2, 2, "refused"]
+
+
+@pytest.mark.differs_from_ray("cloudpickle makes an empty class each time that it reads one")
+def test_reading_a_class_does_not_register_an_empty_namesake(job):
+    registry = []
+
+    class Step:
+        def __init_subclass__(cls):
+            registry.append(cls)
+
+    class Double(Step):
+        pass
+
+    treadle.get(treadle.put(Double()))
+    assert registry == [Double]
+
+
+def test_a_class_that_is_an_argument_is_as_it_was_sent_even_to_the_worker_that_made_it(job):
+    @treadle.remote
+    class Maker:
+        def make(self):
+            return type("Model", (), {"scale": 1})
+
+        def scale_of(self, model):
+            return model.scale
+
+    maker = Maker.remote()
+    model = treadle.get(maker.make.remote())
+    model.scale = 5
+    assert treadle.get(maker.scale_of.remote(model)) == 5

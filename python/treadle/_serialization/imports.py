@@ -17,7 +17,7 @@ from collections.abc import Iterable
 from types import ModuleType
 from typing import Any
 
-from treadle._serialization.class_copies import set_state_of_copy
+from treadle._serialization.class_copies import STAND_INS
 from treadle.exceptions import RaySystemError
 
 # The thread whose turn it is may be waiting for this one, in a finalizer or in the code of a module. So a thread waits
@@ -94,8 +94,8 @@ class _Source:
 
 class _Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str, /) -> Any:
-        if name == "_class_setstate" and module == "cloudpickle.cloudpickle":
-            return set_state_of_copy
+        if module == "cloudpickle.cloudpickle" and name in STAND_INS:
+            return STAND_INS[name]
         import_module(module)
         return super().find_class(module, name)
 

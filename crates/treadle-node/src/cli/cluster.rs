@@ -25,7 +25,7 @@ pub const TIMEOUT_FOR_EACH_NODE: Duration = Duration::from_secs(2);
 const TIMEOUT_FOR_SUBMISSION: Duration = Duration::from_secs(600);
 
 /// The options that say which cluster a command is about.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Debug, clap::Args)]
 pub struct ClusterOptions {
     /// Any node of the cluster, or "auto" for the latest on this machine
     #[arg(long, value_name = "HOST:PORT", env = "TREADLE_ADDRESS", default_value = AUTO)]
@@ -84,6 +84,17 @@ impl Directory {
             None => treadle_net::connect_tls(address, &self.key, Hello::Admin, time_limit),
         };
         Admin::new(address, connection, time_limit)
+    }
+
+    /// Connects to `--address` again. By now "auto" may mean another cluster, so this keeps to the key that it has.
+    pub fn reconnect(&self, address: &str) -> Option<Admin> {
+        let over = |socket: &PathBuf| treadle_net::connect_unix(socket, &self.key, Hello::Admin, TIMEOUT_FOR_EACH_NODE);
+        let connection = if address == AUTO {
+            Ok(Home::open().ok()?.live().ok()?.iter().find_map(|entry| over(&entry.socket).ok())?)
+        } else {
+            treadle_net::connect_tls(address, &self.key, Hello::Admin, TIMEOUT)
+        };
+        Admin::new(address, connection, TIMEOUT).ok()
     }
 
     /// Connects to the member, or else to the node that has replaced it at its address.

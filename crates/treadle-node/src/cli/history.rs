@@ -20,7 +20,7 @@ const NODES_ASKED_FOR_MEMBERSHIP: usize = 8;
 
 #[derive(Debug)]
 pub struct History {
-    cluster: ClusterOptions,
+    first_address: String,
     directory: Directory,
     membership: Vec<MemberState>,
     /// The place in `membership` at which the next search for an answering node begins.
@@ -30,7 +30,7 @@ pub struct History {
 impl History {
     pub fn connect(cluster: &ClusterOptions) -> Result<Self, Error> {
         let membership = cluster.connect(&cluster.address)?.membership()?;
-        Ok(Self { cluster: cluster.clone(), directory: cluster.directory()?, membership, next_to_ask: 0 })
+        Ok(Self { first_address: cluster.address.clone(), directory: cluster.directory()?, membership, next_to_ask: 0 })
     }
 
     pub fn membership(&self) -> &[MemberState] {
@@ -91,7 +91,7 @@ impl History {
         let answers =
             in_parallel(&asked, |state| self.directory.connect_to_address_of(&state.member)?.membership().ok());
         let running = |membership: &Vec<MemberState>| membership.iter().filter(|it| it.status.is_running()).count();
-        let from_first_address = || self.cluster.connect(&self.cluster.address).ok()?.membership().ok();
+        let from_first_address = || self.directory.reconnect(&self.first_address)?.membership().ok();
         match answers.into_iter().flatten().max_by_key(running).or_else(from_first_address) {
             Some(membership) => self.membership = membership,
             None => self.next_to_ask = first + NODES_ASKED_FOR_MEMBERSHIP,
@@ -104,8 +104,8 @@ impl History {
         let mut answers = in_parallel(&asked, |member| self.directory.connect_to(member)?.job_records(query).ok());
         // Through a tunnel, no node answers at the address that it advertises.
         if answers.iter().all(Option::is_none) && asked.len() == self.running().count() {
-            let first = self.cluster.connect(&self.cluster.address);
-            answers.push(first.and_then(|mut node| node.job_records_of_replicas(query)).ok());
+            let first = self.directory.reconnect(&self.first_address);
+            answers.push(first.and_then(|mut node| node.job_records_of_replicas(query).ok()));
         }
         let (records, are_complete): (Vec<_>, _) = answers.into_iter().flatten().unzip();
         (JobView::list(records.into_iter().flatten(), &self.membership), are_complete)

@@ -4,17 +4,16 @@ Such a function travels by value, with a copy of the globals that it uses, and c
 of its own. What an initializer sets would then be seen by nothing else. Here the copies share one namespace for each
 module. A name that this process may have changed keeps its value, and any other takes the value that the driver
 has sent. An assignment of the value that a name already has leaves no trace, so every name that came with the
-initializer counts as changed, and so does every name that a function's code assigns.
+initializer counts as changed.
 """
 
 from __future__ import annotations
 
-import dis
 import functools
 import hashlib
 import pickle
-from collections.abc import Callable, Iterable, Mapping
-from types import CodeType, FunctionType, ModuleType, SimpleNamespace
+from collections.abc import Callable, Mapping
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -44,9 +43,8 @@ def keep_globals_between_calls() -> Callable[[], None]:
     def set_unchanged_globals(function: Any, state: Any) -> None:
         namespace = function.__globals__
         if any(namespace is shared for shared in modules.values()):
-            names = received.setdefault(id(namespace), _Received())
-            state[1]["__globals__"] = names.accept(namespace, state[1]["__globals__"])
-            names.keep(_assigned_globals(function.__code__))
+            sent = state[1]["__globals__"]
+            state[1]["__globals__"] = received.setdefault(id(namespace), _Received()).accept(namespace, sent)
         set_function_state(function, state)
 
     @functools.wraps(set_class_state)
@@ -61,12 +59,6 @@ def keep_globals_between_calls() -> Callable[[], None]:
     cloudpickle._make_function, cloudpickle._function_setstate = make_in_shared_namespace, set_unchanged_globals
     cloudpickle._class_setstate = set_unchanged_attributes
     return keep_all
-
-
-@functools.lru_cache(maxsize=1024)
-def _assigned_globals(code: CodeType) -> frozenset[str]:
-    inner = (_assigned_globals(constant) for constant in code.co_consts if isinstance(constant, CodeType))
-    return frozenset(each.argval for each in dis.get_instructions(code) if each.opname == "STORE_GLOBAL").union(*inner)
 
 
 class _Received:
@@ -84,10 +76,6 @@ class _Received:
         accepted = {name: value for name, value in sent.items() if name not in self._changed}
         self._digests.update((name, _digest(value)) for name, value in accepted.items())
         return accepted
-
-    def keep(self, names: Iterable[str]) -> None:
-        """Counts these names as changed, if they have been given a value."""
-        self._changed.update(name for name in names if name in self._digests)
 
     def keep_all(self) -> None:
         self._changed.update(self._digests)

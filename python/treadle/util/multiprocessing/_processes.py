@@ -16,7 +16,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
@@ -84,7 +84,7 @@ class _Process:
     actor: Any
     has_answered: bool = False
     chunks_sent: int = 0
-    chunks_unfinished: int = 0
+    unfinished: list[Chunk] = field(default_factory=list)
     # An empty call that was made when the process last stopped being idle. It is an input of the chunks that follow, so
     # if it fails they are sure not to have run.
     probe: treadle.ObjectRef[Any] | None = None
@@ -208,16 +208,16 @@ class Processes:
         if len(self._processes) < self.size:
             self._processes.append(_Process(self._start_actor()))
         usable = [process for process in self._processes if process.chunks_sent != self._most_chunks]
-        process = min(usable, key=lambda each: (each.chunks_unfinished, each.chunks_sent), default=None)
-        return process if process and process.chunks_unfinished < _CHUNKS_PER_ACTOR else None
+        process = min(usable, key=lambda each: (len(each.unfinished), each.chunks_sent), default=None)
+        return process if process and len(process.unfinished) < _CHUNKS_PER_ACTOR else None
 
     def _send(self, chunk: Chunk, process: _Process) -> None:
-        if process.has_answered and not process.chunks_unfinished:
+        if process.has_answered and not process.unfinished:
             process.probe = process.actor.__ray_ready__.remote()
         ref = process.actor.run.remote(chunk.function, chunk.items, chunk.unpack, process.probe)
         when_ready(ref, partial(self._on_ready, chunk, process, process.probe, ref))
         process.chunks_sent += 1
-        process.chunks_unfinished += 1
+        process.unfinished.append(chunk)
 
     def _on_ready(
         self, chunk: Chunk, process: _Process, probe: Any, ref: treadle.ObjectRef[list[Any]], _error: object
@@ -227,10 +227,12 @@ class Processes:
             has_not_run = isinstance(error, ActorDiedError) and probe and _native.failure_of(probe)
             with self._changed, contextlib.suppress(ValueError):  # The process may have been removed already.
                 if has_not_run:
-                    self._queued.append(chunk)
-                process.chunks_unfinished -= 1
+                    self._queued.extendleft(reversed(process.unfinished))
+                    process.unfinished.clear()
+                else:
+                    process.unfinished.remove(chunk)
                 process.has_answered = True
-                is_spent = process.chunks_sent == self._most_chunks and not process.chunks_unfinished
+                is_spent = process.chunks_sent == self._most_chunks and not process.unfinished
                 if is_spent or isinstance(error, RayActorError):
                     self._processes.remove(process)  # The actor ends when its handle is dropped and its calls are done.
             self._send_queued()
