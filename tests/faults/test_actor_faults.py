@@ -245,6 +245,31 @@ def test_a_short_pause_does_not_fail_a_task_that_creates_a_named_actor(gate, log
         assert treadle.get(keeper.all.remote(), timeout=60) == ["state"]
 
 
+def test_the_calls_of_an_attempt_that_has_lost_still_run(tmp_path, log):
+    paused, busy = Gate(tmp_path / "paused"), Gate(tmp_path / "busy")
+
+    @treadle.remote
+    def order(keeper):
+        if log.add() == 1:
+            paused.hold()
+            keeper.call.remote(lambda _: busy.hold())
+            keeper.add.remote("credit")
+
+    with connected_fleet(2) as fleet:
+        home, other = fleet.members
+        keeper = Keeper.options(num_cpus=0, **near(home)).remote()
+        done = order.options(**near(other)).remote(keeper)
+        other.freeze_worker(*paused.wait_for())
+        treadle.get(done, timeout=60)
+        other.thaw()
+        time.sleep(2)  # The first attempt hears in this time that it has lost.
+        paused.open()
+        eventually(lambda: busy.arrivals())
+        time.sleep(1)  # It ends in this time.
+        busy.open()
+        eventually(lambda: treadle.get(keeper.all.remote()) == ["credit"])
+
+
 @pytest.mark.parametrize("calls_first", [False, True])
 def test_a_call_that_is_made_after_kill_runs_on_the_next_instance(calls_first):
     @treadle.remote(max_retries=0)

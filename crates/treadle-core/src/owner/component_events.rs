@@ -145,7 +145,8 @@ impl Owner {
             }
             ChildrenToCancel::Unreferenced(children) => {
                 for id in children.into_iter().rev() {
-                    if tasks.get(id).is_some_and(|task| task.template.returns != Returns::Stream)
+                    let template = tasks.get(id).map(|task| &task.template);
+                    if template.is_some_and(|it| it.kind == Kind::Function && it.returns != Returns::Stream)
                         && !objects[id].has_refs()
                     {
                         _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Unwanted);

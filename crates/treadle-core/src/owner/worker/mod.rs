@@ -115,8 +115,8 @@ pub enum ChildrenToCancel {
     All(Vec<RecordId>),
     /// As `All`, but the functions among them are cancelled by force.
     AllByForce(Vec<RecordId>),
-    /// Cancel those that nobody has a ref to, unless they are streams. The latest must go first, because cancelling a task
-    /// releases its inputs.
+    /// Cancel the functions that nobody has a ref to, unless they are streams. A call may finish what an earlier call began,
+    /// so it still runs. The latest must go first, because cancelling a task releases its inputs.
     Unreferenced(Vec<RecordId>),
 }
 
@@ -387,9 +387,9 @@ impl Worker {
             Ending::ActorExited => AttemptResult::ActorGone { may_have_run: true },
             Ending::Unreadable => self.give_up_on_inputs(task, &running, took),
         };
-        // If another attempt follows, it submits its own children.
+        // If another attempt follows, it submits its own children. A call that runs to its end counts, wanted or not.
         let was_interrupted = matches!(result, AttemptResult::Interrupted { .. });
-        let is_superseded = running.is_abandoned || was_interrupted;
+        let is_superseded = (running.is_abandoned && running.kind != Kind::Method) || was_interrupted;
         let could_be_overtaken =
             was_interrupted || (is_unreadable && !matches!(result, AttemptResult::InputMissing(_)));
         let calls_kept = (could_be_overtaken && running.kind == Kind::Method && !running.may_be_passed)
