@@ -157,3 +157,29 @@ workers and 31 nodes, and every answer was right.
 CPU time grew beyond its allowance. Memory again fell as the jobs slowed, by more than a slow leak would add, so this run does
 not show that there is none. A separate cluster ran 22,500 empty jobs, and its nodes had 6 to 12 MiB after 9,000 of them and
 6 to 9 MiB at the end.
+
+## With the history held equal, the heap is nearly level
+
+This soak ran 6,631 jobs in 40 minutes at a090b6d7, with seed 1, on a build that counted its live allocations by size. It killed 75
+workers and 37 nodes. Every answer was right, and it passed.
+
+Other programs took the machine's load to between 60 and 200. So its verdicts on the jobs' times mean nothing, and those on
+private memory little, since that follows the pace of the jobs: two nodes rose by 3 and 4 MiB as the load fell at the end. The
+counts of live bytes, descriptors, mappings and files do not depend on the pace.
+
+The history's records differ in size, so it goes on changing after it is full. We therefore replaced it three times with the same
+2,100 empty jobs, and took the least live heap in the next two minutes.
+
+| Live heap (KiB) | Minute 2 | Minute 26 | Minute 37 |
+|---|---|---|---|
+| The long-lived driver's node | 4,554 | 4,875 | 4,949 |
+| The second node | 4,228 | 4,614 | 4,663 |
+| The third node | 3,461 | 4,446 | 4,939 |
+
+The first two had the whole history from the start, and the third had all 2,000 records only at the end. Between the fillings each heap rose by about 30 KiB
+a minute, and on the first two the next filling took most of that back. So the growth of 4 MiB that earlier soaks saw is the history,
+which is bounded.
+
+What was left on those two nodes was 49 and 74 KiB in the last eleven minutes. It was in large blocks, which tables take as they
+double, and in about 1.4 KiB of small ones for each node that had died. This soak ended before any of that was due to expire.
+`tombstone_expiry.rs` in the simulator shows that a node's core drops all but a tombstone after an hour.

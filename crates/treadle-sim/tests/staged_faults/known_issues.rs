@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use treadle_core::node::Event;
-use treadle_core::owner::{Answer, Ending, Status};
+use treadle_core::owner::{Answer, Ending, Status, Step};
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::Endpoint;
 use treadle_core::protocol::link_quality::LinkSample;
@@ -48,6 +48,25 @@ fn a_waiter_is_told_in_time_although_its_owners_news_is_held_up_and_that_owner_a
     cluster.loses = Box::new(move |_, _, frame| matches!(frame, Frame::Packet(it) if (it.from, it.to) == ends));
     cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
     assert_is_told_in_time(&mut cluster, get, fault_at);
+}
+
+/// A get reads nothing until all its objects are ready.
+#[test]
+#[should_panic(expected = "no answer")]
+fn a_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find() {
+    let mut cluster = Cluster::with_stores_of(2, LARGE as u64 / 2);
+    let driver = cluster.driver;
+    let object = cluster.put(driver, LARGE);
+    let (task, _) = cluster.start_task(driver, 1);
+    cluster.run_for(seconds(5));
+    let Step::Pending(operation) = cluster.owner(driver).get(&[object.span(), task.object(0).span()], None) else {
+        panic!("the task has not ended")
+    };
+    cluster.damage_files();
+    assert_eq!(cluster.replicas(object), [(0, false), (1, false)]);
+    cluster.run_for(PROMISED_LIMIT);
+    let answer = cluster.owner(driver).take_answer(operation);
+    assert!(matches!(answer, Some(Answer::Failed(..))), "no answer");
 }
 
 /// The node tries its peers one after another, and waits until it has given up on the last.
