@@ -1,10 +1,14 @@
 """An operator who can reach only one node, through a tunnel, can still find a job, read its output and stop it."""
 
+import subprocess
+import time
+
 import pytest
 
 from support import ON_RAY, eventually
-from support.command import past_job, run, submit
+from support.command import COMMAND, past_job, run, submit
 from support.needs import need
+from support.tools import running
 
 if ON_RAY:
     pytest.skip("treadle_only: Treadle's own command line", allow_module_level=True)
@@ -26,3 +30,20 @@ def test_commands_work_through_a_tunnel():
             assert "started" in run("logs", "--job", job, "--output")
             run("stop", "nightly")
             eventually(lambda: past_job(job)["outcome"] == "stopped", 60)
+
+
+def test_submit_gets_back_to_its_node_through_a_tunnel(tmp_path):
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        [node] = fleet.start()
+        with Forwarder(node.address, fleet.network.add_host()) as tunnel:
+            fleet.network.cut([fleet.outside], [node.host])
+            script = f"echo 0; until [ -e {tmp_path}/go ]; do sleep 0.05; done; seq 1000000"
+            command = COMMAND, "submit", "--address", tunnel.address, "--", "sh", "-c", script
+            with running(*command, env=fleet.remote_environment(), stdout=subprocess.PIPE) as submitter:
+                assert submitter.stdout.readline() == b"0\n"
+                node.freeze()
+                time.sleep(12)  # The link is given up after 10 s.
+                node.thaw()
+                (tmp_path / "go").touch()
+                assert submitter.stdout.read().count(b"\n") == 1_000_000 and submitter.wait() == 0

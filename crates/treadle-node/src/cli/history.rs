@@ -33,6 +33,12 @@ impl History {
         Ok(Self { first_address: cluster.address.clone(), directory: cluster.directory()?, membership, next_to_ask: 0 })
     }
 
+    /// Does what [`Self::connect_to`] does, and also tries `--address`, which may be a tunnel to the node.
+    pub fn reconnect_to(&self, node: NodeId) -> Option<Admin> {
+        let through_first = || self.directory.reconnect(&self.first_address).filter(|it| it.member().id == node);
+        self.connect_to(node).or_else(through_first)
+    }
+
     pub fn membership(&self) -> &[MemberState] {
         &self.membership
     }

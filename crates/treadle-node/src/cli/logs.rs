@@ -119,7 +119,7 @@ impl JobOutput {
         let (kept, position) = (&mut self.job.details.as_mut()?.output, self.position?);
         if self.job.is_submitted && kept.start > position {
             let (mut node, mut output) =
-                (self.history.connect_to(self.job.node)?, OutputTail { start: position, text: String::new() });
+                (self.history.reconnect_to(self.job.node)?, OutputTail { start: position, text: String::new() });
             while output.end() < kept.start {
                 let mut live = node
                     .live_output(self.job.id, output.end(), Follower::Onlooker)

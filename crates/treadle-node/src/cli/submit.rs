@@ -158,7 +158,7 @@ impl OutputStreamer {
                 None => {}
             }
             sleep(POLL);
-            link = self.history.connect_to(self.node_id);
+            link = self.history.reconnect_to(self.node_id);
         }
     }
 
