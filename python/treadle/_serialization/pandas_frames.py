@@ -20,7 +20,7 @@ import numpy as np
 import pandas as pd
 
 from treadle import _native
-from treadle._serialization import pickling
+from treadle._serialization import file_views, pickling
 
 _IS_SUPPORTED = pd.__version__.startswith(("3.0.", "3.1."))
 # Columns of these kinds of object are pickled block by block. Other objects might refer to each other, or to the frame
@@ -48,7 +48,7 @@ class _DeclinedError(Exception):
 
 def split(frame: Any) -> list[Any] | None:
     """Returns the arguments from which `assemble` rebuilds the value, or `None` if it must be pickled."""
-    if not _IS_SUPPORTED or frame._attrs or not frame._flags.allows_duplicate_labels:
+    if not _IS_SUPPORTED or frame._attrs or not frame._flags.allows_duplicate_labels or file_views.columns_in(frame):
         return None
     items: list[Any] = []
     try:

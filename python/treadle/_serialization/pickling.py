@@ -21,7 +21,7 @@ from typing import Any, TypeVar
 import cloudpickle
 
 from treadle._native import ObjectRef
-from treadle._serialization import code, sets, tables
+from treadle._serialization import code, file_views, sets, tables
 from treadle._serialization.imports import import_module, loads
 from treadle.exceptions import SerializationError
 
@@ -110,6 +110,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
             self._kinds.add(kind)
             return reducer(obj)
+        if (reduced := file_views.reduce(obj)) is not None:
+            return reduced
         if str(kind.__module__).startswith(tables.LIBRARIES):
             return tables.reduce(obj)
         if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:

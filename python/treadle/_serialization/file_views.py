@@ -1,0 +1,63 @@
+"""Makes a view of a `numpy.memmap` arrive read-only.
+
+Its reader has only a copy, since another machine may lack the file. A write that was meant for the file must therefore
+raise, and not vanish.
+"""
+
+from __future__ import annotations
+
+import sys
+from typing import Any
+
+
+def reduce(value: Any) -> Any:
+    """Returns how to pickle an array or a frame that is a view of a file, and `None` for any other value."""
+    if (numpy := sys.modules.get("numpy")) is None:
+        return None
+    if issubclass(kind := type(value), numpy.ndarray):
+        if not _is_view_of_a_file(value):
+            return None
+        return _read_only_array, (numpy.array(value), kind) if kind is numpy.memmap else (value.copy("A"),)
+    pandas = sys.modules.get("pandas")
+    if not issubclass(kind, (getattr(pandas, "DataFrame", ()), getattr(pandas, "Series", ()))):
+        return None
+    return (_read_only_frame, (value.copy(), columns)) if (columns := columns_in(value)) else None
+
+
+def columns_in(frame: Any) -> list[int]:
+    """Returns the positions of the columns that are views of a file. A series is its own only column."""
+    blocks = [block for block in frame._mgr.blocks if _is_view_of_a_file(block.values)]
+    return sorted(int(position) for block in blocks for position in _columns_of(frame, block))
+
+
+def _is_view_of_a_file(array: Any) -> bool:
+    numpy = sys.modules["numpy"]
+    if not isinstance(array, numpy.ndarray):
+        return False
+    # The base of a view from `as_strided` is not an array, but has the array as its own base.
+    while array is not None and not isinstance(array, numpy.memmap):
+        array = getattr(array, "base", None)
+    return array is not None and array.mode not in ("c", None)
+
+
+def _columns_of(frame: Any, block: Any) -> Any:
+    return block.mgr_locs if frame.ndim == 2 else [0]
+
+
+def _read_only_array(array: Any, kind: type | None = None) -> Any:
+    array = array if kind is None else array.view(kind)
+    array.flags.writeable = False
+    return array
+
+
+def _read_only_frame(frame: Any, columns: list[int]) -> Any:
+    views = set(columns)
+    if frame.ndim == 2:
+        # Copying joins the columns of one type in a block. Those that are not views of a file must stay writable.
+        joined = [block.mgr_locs for block in frame._mgr.blocks if not views.isdisjoint(block.mgr_locs)]
+        for position in sorted({each for positions in joined for each in positions} - views):
+            frame.isetitem(position, frame.iloc[:, position].to_numpy(copy=True))
+    for block in frame._mgr.blocks:
+        if not views.isdisjoint(_columns_of(frame, block)):
+            block.values.flags.writeable = False
+    return frame
