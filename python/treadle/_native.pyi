@@ -73,11 +73,11 @@ class Hooks(Protocol):
     def lost_error(self, refs: list[ObjectRef[Any]], failure: Failure, /) -> BaseException:
         """Returns the exception that `wait` raises when these refs are lost. `failure` is that of the first ref."""
 
-    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None] | None:
+    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None, bool] | None:
         """Encodes the error that a task raised.
 
-        Returns the `Failure.payload`, whether to retry the task, and the `Failure.interruption` that caused the error,
-        if one did. Returns `None` to end the actor for good.
+        Returns the `Failure.payload`, whether to retry the task, the `Failure.interruption` that caused the error, if
+        one did, and whether the attempt was refused as a duplicate. Returns `None` to end the actor for good.
 
         This is also called when the arguments cannot be decoded, when the results cannot be encoded, and when there are
         too few or too many results. It is not called for the interruption of a cancelled task. If this hook raises, the
@@ -406,6 +406,10 @@ class Task:
 
     @property
     def id(self) -> str: ...
+    @property
+    def original_id(self) -> str:
+        """The same as `id`, unless the driver is running a gone worker's task again as one of its own."""
+
     @property
     def attempt(self) -> int: ...
     @property

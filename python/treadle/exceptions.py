@@ -144,6 +144,13 @@ class GeneratorDivergedError(RayError):
     """The generator was retried after it had yielded items, and yielded other ones, so its stream cannot go on."""
 
 
+class DuplicateAttemptError(RayError):
+    """The task was run again, and asked a `Queue` that another of its attempts had already read.
+
+    Let it escape from the task. It is the task's outcome only if that other attempt can no longer give one.
+    """
+
+
 class ObjectRefStreamEndOfStreamError(RayError):
     """The generator ended before it yielded this item."""
 

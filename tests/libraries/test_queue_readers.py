@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import os
 import time
 
 import pytest
 
 import treadle
+from support import eventually
 from support.fleets import connected_fleet
-from treadle.util.queue import Queue
+from treadle.util.queue import Empty, Queue
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 pytestmark = pytest.mark.treadle_only("Ray's queue loses these items")
 
@@ -90,3 +93,75 @@ def test_a_long_pause_of_the_queues_node_loses_no_item(fleet, log):
         assert treadle.get(reading, timeout=40) == [0, 1, 2, 3, 4]
     except treadle.exceptions.RayActorError:
         assert drained(queue) == [0, 1, 2, 3, 4, "end"]
+
+
+@pytest.mark.parametrize("before_the_pause", [0, 3])
+def test_a_reader_that_runs_twice_at_once_gets_every_item(fleet, log, before_the_pause):
+    @treadle.remote
+    def collect(queue):
+        log.add("started")
+        items = [queue.get() for _ in range(before_the_pause)]
+        log.add("reading")
+        return items + list(iter(queue.get, "end"))
+
+    queue = Queue()
+    queue.put_nowait_batch(range(before_the_pause))
+    fleet.start()
+    [node] = fleet.start()
+    eventually(lambda: len(treadle.nodes()) == 3)
+    there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
+    reading = collect.options(scheduling_strategy=there).remote(queue)
+    log.wait_for(2)
+    node.freeze()
+    log.wait_for(3)
+    node.thaw()
+    for item in range(before_the_pause, 40):
+        queue.put(item)
+        time.sleep(0.02)
+    queue.put("end")
+    assert treadle.get(reading, timeout=30) == list(range(40))
+
+
+def test_a_retry_does_not_pass_over_the_items_that_its_task_has_lost(fleet, tmp_path):
+    @treadle.remote(max_retries=-1)
+    def collect(queue, taken_before_crash):
+        if not (crashed := tmp_path / str(taken_before_crash)).exists():
+            crashed.touch()
+            queue.get_nowait_batch(taken_before_crash)
+            os._exit(1)
+        return list(iter(queue.get, "end"))
+
+    queue = Queue()
+    queue.put_nowait_batch([0, 1, "end"] * 2)
+    assert treadle.get(collect.remote(queue, 0)) == [0, 1]
+    with pytest.raises(treadle.exceptions.RayError, match="run again"):
+        treadle.get(collect.remote(queue, 1))
+    assert drained(queue) == [1, "end"]
+
+
+def test_no_item_is_taken_while_an_attempt_that_found_none_may_still_win(fleet, log, tmp_path):
+    @treadle.remote
+    def poll(queue):
+        try:
+            items = [queue.get_nowait()]
+        except Empty:
+            items = []
+        finally:
+            log.add("asked")
+        while not (tmp_path / str(len(items))).exists():
+            time.sleep(0.05)
+        return items
+
+    queue = Queue()
+    queue.size()
+    fleet.start()
+    [node] = fleet.start()
+    eventually(lambda: len(treadle.nodes()) == 3)
+    polling = poll.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True)).remote(queue)
+    log.wait_for(1)
+    node.freeze()
+    queue.put(1)
+    log.wait_for(2)
+    (tmp_path / "0").touch()
+    node.thaw()
+    assert treadle.get(polling, timeout=30) + drained(queue) == [1]

@@ -20,6 +20,7 @@ from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.wind_down import wind_down
+from treadle.exceptions import DuplicateAttemptError
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -143,18 +144,16 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
     return ActorHost(cls) if details.concurrency == (1,) else ThreadedHost(cls, details.concurrency)
 
 
-def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None] | None:
-    """Returns the pickled error, whether to retry the task, and the non-final loss that caused it, if one did.
-
-    Returns `None` to end the actor for good.
-    """
+def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None, bool] | None:
+    """Implements `Hooks.encode_error`."""
     if _ends_actor(task, error):
         current.actor_is_exiting = True
         return None
     if isinstance(error, SystemExit):
         _crash(error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
-    return errors.encode(task.name, error), retry, errors.interruption_behind(error)
+    is_duplicate = task.kind == "function" and type(error) is DuplicateAttemptError
+    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate
 
 
 def _ends_actor(task: Task, error: BaseException) -> bool:

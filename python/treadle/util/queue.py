@@ -7,13 +7,15 @@ import contextlib
 import os
 import queue
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import treadle
-from treadle.exceptions import ActorUnavailableError, RayError
+from treadle import _native
+from treadle.exceptions import ActorUnavailableError, DuplicateAttemptError, RayError
 
 __all__ = ["Empty", "Full", "Queue"]
 
@@ -30,6 +32,46 @@ class Full(queue.Full):
     """The queue had too little room."""
 
 
+class _Attempt(NamedTuple):
+    """One run of a function task."""
+
+    task: str
+    name: str
+
+    @staticmethod
+    def current() -> _Attempt | None:
+        if (task := _native.current_task()) is None or task.kind != "function":
+            return None
+        return _Attempt(task.original_id, f"{task.id}.{task.attempt}")
+
+
+@dataclass(slots=True)
+class _Reader:
+    """What one task has had from the queue.
+
+    Only one attempt's result counts, so an attempt may take items only if no other could end on what it has learnt.
+    """
+
+    taker: str = ""
+    items_taken: int = 0
+    # The attempts that have learnt how many items there were. Two are enough to refuse every attempt.
+    informed: tuple[str, ...] = ()
+
+    def inform(self, attempt: str) -> None:
+        self._refuse_if_another_has_taken(attempt)
+        self.informed = tuple({*self.informed, attempt})[:2]
+
+    def admit(self, attempt: str) -> None:
+        self._refuse_if_another_has_taken(attempt)
+        if self.informed not in ((), (attempt,)):
+            raise DuplicateAttemptError
+        self.taker = attempt
+
+    def _refuse_if_another_has_taken(self, attempt: str) -> None:
+        if self.items_taken and attempt != self.taker:
+            raise DuplicateAttemptError
+
+
 class _QueueActor:
     """Keeps the items. A call that waits changes nothing, because its caller may have gone by the time it ends."""
 
@@ -38,12 +80,15 @@ class _QueueActor:
         self._items: deque[Any] = deque()
         self._has_items, self._has_room = asyncio.Event(), asyncio.Event()
         # The items that were taken and may not have reached their reader, by the reader's ticket.
-        self._taken: dict[bytes, list[Any]] = {}
+        self._taken: dict[bytes, tuple[list[Any], _Reader]] = {}
+        self._readers: defaultdict[str, _Reader] = defaultdict(_Reader)
         # The tickets that were settled before their `take` had started, or whose `take` will never arrive.
         self._void: set[bytes] = set()
         self._note_change()
 
-    def qsize(self) -> int:
+    def qsize(self, attempt: _Attempt | None = None) -> int:
+        if attempt is not None:
+            self._readers[attempt.task].inform(attempt.name)
         return len(self._items)
 
     def empty(self) -> bool:
@@ -68,19 +113,27 @@ class _QueueActor:
         self._note_change()
         return True
 
-    def take(self, ticket: bytes, count: int) -> list[Any] | None:
+    def take(self, ticket: bytes, count: int, attempt: _Attempt | None, may_give_up: bool) -> list[Any] | None:
+        reader, name = (_Reader(), "") if attempt is None else (self._readers[attempt.task], attempt.name)
+        reader.admit(name)
         if ticket in self._void or count > len(self._items):
+            if may_give_up:
+                reader.inform(name)
             return None
-        self._taken[ticket] = [self._items.popleft() for _ in range(count)]
+        items = [self._items.popleft() for _ in range(count)]
+        self._taken[ticket] = items, reader
+        reader.items_taken += count
         self._note_change()
-        return self._taken[ticket]
+        return items
 
     def confirm(self, ticket: bytes) -> None:
         self._taken.pop(ticket, None)
 
     def give_back(self, ticket: bytes) -> None:
         if ticket in self._taken:
-            self._items.extendleft(reversed(self._taken.pop(ticket)))
+            items, reader = self._taken.pop(ticket)
+            self._items.extendleft(reversed(items))
+            reader.items_taken -= len(items)
             self._note_change()
         else:
             self._void.add(ticket)
@@ -104,6 +157,9 @@ class Queue:
 
     It holds at most `maxsize` items, or any number if that is zero. An actor keeps the items, so they are lost if that
     actor dies. `actor_options` are that actor's options.
+
+    Only one attempt at a task is given items. If that attempt dies or raises, a retry that reads the queue fails with
+    `DuplicateAttemptError`, because it would miss the items that are gone.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
@@ -117,10 +173,11 @@ class Queue:
         return self.qsize()
 
     def qsize(self) -> int:
-        return int(treadle.get(self.actor.qsize.remote()))
+        with _as_this_attempt() as attempt:
+            return int(treadle.get(self.actor.qsize.remote(attempt)))
 
     def empty(self) -> bool:
-        return bool(treadle.get(self.actor.empty.remote()))
+        return not self.qsize()
 
     def full(self) -> bool:
         return bool(treadle.get(self.actor.full.remote()))
@@ -148,15 +205,15 @@ class Queue:
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
         """Takes an item. Raises `Empty` if there is none within `timeout` seconds, or at once if not `block`."""
         deadline = _Deadline(block, timeout, Empty("The queue is empty."))
-        while (items := self._take(1)) is None:
+        while (items := self._take(1, may_give_up=not block or timeout is not None)) is None:
             treadle.get(self.actor.wait_for_items.remote(deadline.time_left()))
         return items[0]
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> Any:
         deadline = _Deadline(block, timeout, Empty("The queue is empty."))
         while True:
-            with self._ticket() as ticket:
-                items = await self.actor.take.remote(ticket, 1)
+            with _as_this_attempt() as attempt, self._ticket() as ticket:
+                items = await self.actor.take.remote(ticket, 1, attempt, may_give_up=True)
             if items is not None:
                 self._tell("confirm", ticket)
                 return items[0]
@@ -171,7 +228,7 @@ class Queue:
             raise TypeError(f"num_items must be an int, not {type(num_items).__name__}.")
         if num_items < 0:
             raise ValueError(f"num_items must not be negative, not {num_items}.")
-        if (items := self._take(num_items)) is None:
+        if (items := self._take(num_items, may_give_up=True)) is None:
             raise Empty(f"{num_items} items were asked for, but the queue has fewer.")
         return items
 
@@ -184,9 +241,9 @@ class Queue:
         treadle.kill(self.actor)
         self.actor = None
 
-    def _take(self, count: int) -> list[Any] | None:
-        with self._ticket() as ticket:
-            items: list[Any] | None = treadle.get(self.actor.take.remote(ticket, count))
+    def _take(self, count: int, *, may_give_up: bool) -> list[Any] | None:
+        with _as_this_attempt() as attempt, self._ticket() as ticket:
+            items: list[Any] | None = treadle.get(self.actor.take.remote(ticket, count, attempt, may_give_up))
         if items is not None:
             self._tell("confirm", ticket)
         return items
@@ -211,6 +268,18 @@ class Queue:
         if (actor := self.actor) is not None:
             with contextlib.suppress(RayError):  # The job has ended.
                 getattr(actor, method).remote(ticket).future().add_done_callback(on_answer)
+
+
+@contextlib.contextmanager
+def _as_this_attempt() -> Iterator[_Attempt | None]:
+    """Raises the actor's refusal as this attempt's own error, which its owner tells from a call's failure."""
+    try:
+        yield _Attempt.current()
+    except DuplicateAttemptError:
+        raise DuplicateAttemptError(
+            "This task was run again, but another attempt at it has already read the queue. Any items that it took are "
+            "not in the queue any more. Put them back, and submit the task anew."
+        ) from None
 
 
 class _Deadline:

@@ -191,6 +191,10 @@ pub enum Ending {
         retryable: bool,
         by: Interruption,
     },
+    /// The task raised `error` because only another of its attempts may go on.
+    Duplicate {
+        error: Blob,
+    },
     /// The task was not run, because this machine's disk refused its environment with `error`.
     NodeUnfit {
         error: Blob,

@@ -103,6 +103,7 @@ impl Executor {
                 AttemptResult::Failed { .. }
                 | AttemptResult::NodeUnfit { .. }
                 | AttemptResult::Interrupted { .. }
+                | AttemptResult::Duplicate(_)
                 | AttemptResult::InputMissingOutOfOrder(_),
                 Kind::Method,
             ) => {}

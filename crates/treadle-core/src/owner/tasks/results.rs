@@ -136,6 +136,10 @@ impl Tasks {
                     self.retry_or_fail(ctx, objects, placement, id, Failure::Raised(error), retryable);
                 }
             }
+            (AttemptResult::Duplicate(_), _) if self.in_flight.has_any(id.serial) => {}
+            (AttemptResult::Duplicate(error), _) => {
+                self.retry_or_fail(ctx, objects, placement, id, Failure::Raised(error), false)
+            }
             (AttemptResult::InputMissing(miss) | AttemptResult::InputMissingOutOfOrder(miss), _) => {
                 self.on_input_missing(ctx, objects, placement, id, node, miss);
             }

@@ -142,7 +142,10 @@ impl Tasks {
         // A rerun has done its work once it has repeated the items, even if it then fails in a way that could be retried.
         let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false })
             || matches!(result, AttemptResult::Failed { .. }) && self.has_repeated_all(objects, id, yielded.count);
-        let has_failed = matches!(result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. });
+        let has_failed = matches!(
+            result,
+            AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. } | AttemptResult::Duplicate(_)
+        );
         let (is_replacement, yields_items) =
             (self.table[id].template.replaces.is_some(), self.table[id].template.returns.yields_items());
         if is_replacement && (has_returned || (has_raised && yields_items)) {

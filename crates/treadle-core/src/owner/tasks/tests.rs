@@ -144,6 +144,24 @@ fn a_straggler_costs_no_retry_and_only_the_first_result_counts() {
 }
 
 #[test]
+fn a_duplicate_attempt_is_not_replaced_and_fails_its_task_only_if_it_is_the_last() {
+    for last_result in [inline_result("done"), AttemptResult::Duplicate(Vec::new().into())] {
+        let mut driver = Submitter::new();
+        driver.ctx.set_member(1, MemberStatus::Draining);
+        let task = driver.submit_function(3, &[]);
+        let straggler = driver.only_attempt();
+        driver.set_health(straggler.0, Health::Suspect);
+        let speculative = driver.only_attempt();
+        driver.report(speculative, AttemptResult::Duplicate(Vec::new().into()));
+        assert!(driver.poll().is_empty() && driver.objects[task].is_pending());
+        let has_succeeded = matches!(last_result, AttemptResult::Succeeded(_));
+        driver.report(straggler, last_result);
+        assert!(driver.poll().is_empty() && !driver.objects[task].is_pending());
+        assert_eq!(driver.objects[task].piece(0).is_some(), has_succeeded);
+    }
+}
+
+#[test]
 fn an_attempt_gives_back_the_room_that_it_took_even_if_a_soft_affinity_has_given_way_since() {
     let mut driver = Submitter::new();
     let strategy = Strategy::OnNode { node: sample_node(2), soft: true };

@@ -125,7 +125,8 @@ impl AttemptReport {
                     + if let OutputBody::Inline(segment) = body { segment.data.len() } else { 0 }
             }
             AttemptResult::Failed { failure: Failure::Raised(error), .. }
-            | AttemptResult::Interrupted { error, .. } => error.len(),
+            | AttemptResult::Interrupted { error, .. }
+            | AttemptResult::Duplicate(error) => error.len(),
             _ => 0,
         }
     }
@@ -166,6 +167,9 @@ pub enum AttemptResult {
     ActorGone {
         may_have_run: bool,
     },
+    /// The task raised this error because another of its attempts has done something that cannot be repeated. No further
+    /// attempt could help, so the error is the task's outcome unless another attempt is still in flight.
+    Duplicate(Blob),
 }
 
 impl AttemptResult {

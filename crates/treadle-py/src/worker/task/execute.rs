@@ -83,6 +83,11 @@ impl Task {
     }
 
     #[getter]
+    fn original_id(&self) -> String {
+        finish::record_made_by(self).to_string()
+    }
+
+    #[getter]
     fn attempt(&self) -> u32 {
         self.attempt.0
     }

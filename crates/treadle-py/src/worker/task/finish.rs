@@ -26,8 +26,9 @@ use crate::worker::output::drain_output;
 use crate::worker::priority;
 use crate::{clock, hooks, threads};
 
-/// The pickled exception, whether the task should be retried, and the non-final loss that caused it, if one did.
-type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>);
+/// The pickled exception, whether the task should be retried, the non-final loss that caused it, if one did, and whether
+/// the attempt was refused as a duplicate.
+type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>, bool);
 type Values = SmallVec<[Encoded; 1]>;
 
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
@@ -46,7 +47,7 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
 }
 
 /// The driver runs a gone worker's task as one of its own, which makes the first task's records.
-fn record_made_by(task: &Task) -> RecordId {
+pub(super) fn record_made_by(task: &Task) -> RecordId {
     task.template.replaces.map_or(task.record, |replaced| replaced.record)
 }
 
@@ -75,7 +76,8 @@ pub fn with_error(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
         Ending::Cancelled
     } else {
         match hooks::call(py, "encode_error", (task, error.into_value(py)))?.extract::<Option<EncodedError>>()? {
-            Some((error, retryable, interruption)) => match interruption.and_then(|it| wire::from_bytes(&it).ok()) {
+            Some((error, _, _, true)) => Ending::Duplicate { error: error.into() },
+            Some((error, retryable, interruption, _)) => match interruption.and_then(|it| wire::from_bytes(&it).ok()) {
                 Some(by) => Ending::Blocked { error: error.into(), retryable, by },
                 None => Ending::Raised { error: error.into(), retryable },
             },
