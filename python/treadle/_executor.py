@@ -2,23 +2,34 @@
 
 from __future__ import annotations
 
+import atexit
 import concurrent.futures
 import contextlib
+import os
+import sys
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from typing import Any, ParamSpec, TypeVar, Unpack
 
 from treadle import _native, _options
 from treadle._native import ObjectRef
-from treadle._objects import futures
+from treadle._objects import callbacks, futures
+from treadle._objects.resumable import is_transient
 from treadle._options import TaskOptions
 from treadle._remote import remote
 from treadle._serialization.pickling import Copied
 from treadle._session.cluster_info import cluster_resources
-from treadle.exceptions import RayError
+from treadle.exceptions import ObjectLostError, RayError
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+# How often a wait looks whether a future's callbacks have returned. `Executor` says why there is no lock.
+_POLL_SECONDS = 0.002
+# The futures of all executors whose callbacks have yet to return, each with its executor.
+_unfinished: dict[_Future[Any], Executor] = {}
+_is_exiting = False
 
 
 def _by_value(argument: object) -> object:
@@ -33,18 +44,86 @@ def _call(function: Callable[..., object], /, *args: object, **kwargs: object) -
 class _Future(futures.Future[T]):
     """A future that cancels its task when it is cancelled."""
 
+    def __init__(self) -> None:
+        super().__init__()
+        # The threads that are submitting or ending this future. None of them can wait for it meanwhile.
+        self._busy_threads: list[int] = []
+
     def follow(self, ref: ObjectRef[Any]) -> None:
         super().follow(ref)
         if self.cancelled():
             _cancel_task(ref)
 
     def cancel(self) -> bool:
-        ref = self._ref
-        if not super().cancel():
-            return False
-        if ref is not None:
-            _cancel_task(ref)
-        return True
+        with self.in_hand():
+            ref = self._ref
+            if not super().cancel():
+                return False
+            if ref is not None:
+                _cancel_task(ref)
+            return True
+
+    def settle(self, value: Any, error: BaseException | None) -> None:
+        with self.in_hand():
+            if isinstance(error, ObjectLostError) and is_transient(error) and (ref := self._ref) is not None:
+                error.object_refs = [ref]
+                error.add_note("The future keeps this error, but its call goes on. Its ref is in `object_refs`.")
+            super().settle(value, error)
+
+    @contextlib.contextmanager
+    def in_hand(self) -> Iterator[None]:
+        self._busy_threads.append(threading.get_ident())
+        try:
+            yield
+        finally:
+            self._busy_threads.remove(threading.get_ident())
+            if self.done() and not self._busy_threads:
+                _unfinished.pop(self, None)
+
+    def is_in_this_threads_hand(self) -> bool:
+        return threading.get_ident() in self._busy_threads
+
+
+def _wait_for(unfinished: list[_Future[Any]]) -> None:
+    """Waits for the futures and their callbacks. A callback waits for no others, since they may be waiting for it."""
+    others = [future for future in unfinished if not future.is_in_this_threads_hand()]
+    for future in others:
+        with contextlib.suppress(concurrent.futures.CancelledError):
+            future.exception()
+    if len(others) == len(unfinished) and not callbacks.is_callback_thread():
+        for future in others:
+            while future in _unfinished:
+                time.sleep(_POLL_SECONDS)
+
+
+def _is_driver() -> bool:
+    return _native.is_connected() and not _native.identity()["is_worker"]
+
+
+def _finish_before_exit() -> None:
+    """A job's end would drop its calls. Those of a worker go on, because it stays for as long as they need it."""
+    if _is_driver() and not isinstance(getattr(sys, "last_value", None), KeyboardInterrupt):
+        try:
+            for future in (unfinished := [*_unfinished.copy()]):
+                future.settle_on_this_thread()
+            _wait_for(unfinished)
+        except KeyboardInterrupt:
+            _unfinished.clear()
+            raise
+
+
+@atexit.register
+def _close_all() -> None:
+    """Finishes the calls that threads have submitted since the main one ended. This runs before the job is ended."""
+    global _is_exiting
+    _is_exiting = _is_driver()
+    _finish_before_exit()
+
+
+# As with the standard executors, the calls end before any `atexit` function removes what they use.
+with contextlib.suppress(RuntimeError):  # The interpreter is already ending.
+    threading._register_atexit(_finish_before_exit)  # type: ignore[attr-defined]
+os.register_at_fork(after_in_child=_unfinished.clear)
 
 
 def _cancel_task(ref: ObjectRef[Any]) -> None:
@@ -57,16 +136,17 @@ class Executor(concurrent.futures.Executor):
 
     Arguments and results are copies, as with a process pool. A ref that is given as an argument is replaced by its
     value, which is read in place, so use `put` for data that many calls share. Cancelling a future interrupts its task,
-    even if the task has started.
+    even if the task has started. The program does not exit until its calls have ended, unless it ends its job first.
+
+    A future ends with an `ObjectLostError` even if that is not final. Its call then goes on, and the error's
+    `object_refs` has the ref with which to ask again.
     """
 
     def __init__(self, **options: Unpack[TaskOptions]) -> None:
         if "num_returns" in options or "max_calls" in options:
             raise ValueError("An Executor takes neither 'num_returns' nor 'max_calls'.")
         self._options = _options.merged({}, _options.checked("task", options))
-        # Each unfinished future, with the thread that is still submitting it, if one is. There is no lock, because a
-        # finalizer or a signal handler may call the executor in the middle of `submit`.
-        self._unfinished: dict[concurrent.futures.Future[Any], int | None] = {}
+        # There is no lock, because a finalizer or a signal handler may call the executor in the middle of `submit`.
         self._is_open = True
 
     @property
@@ -79,29 +159,24 @@ class Executor(concurrent.futures.Executor):
         options: dict[str, Any] = {"name": getattr(fn, "__name__", type(fn).__name__)} | self._options
         task: Any = _call.options(**options)
         future: _Future[T] = _Future()
-        try:
-            # The future is listed before the check, so `shutdown` either sees it or has this call refused.
-            self._unfinished[future] = threading.get_ident()
-            if not self._is_open:
-                raise RuntimeError("cannot schedule new futures after shutdown")
-            named = {name: _by_value(argument) for name, argument in kwargs.items()}
-            future.follow(task.remote(Copied(fn), *map(_by_value, args), **named))
-            self._unfinished[future] = None
-        except BaseException:
-            future.cancel()
-            raise
-        finally:
-            future.add_done_callback(self._unfinished.pop)
+        with future.in_hand():
+            try:
+                # The future is listed before the check, so `shutdown` either sees it or has this call refused.
+                _unfinished[future] = self
+                if not self._is_open or _is_exiting:
+                    raise RuntimeError("cannot schedule new futures after shutdown")
+                named = {name: _by_value(argument) for name, argument in kwargs.items()}
+                future.follow(task.remote(Copied(fn), *map(_by_value, args), **named))
+            except BaseException:
+                future.cancel()
+                raise
         return future
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        """Refuses further calls. The job itself goes on."""
+        """Refuses further calls. With `wait`, returns once all calls and their callbacks have. The job goes on."""
         self._is_open = False
-        unfinished = self._unfinished.copy()
+        unfinished = [future for future, executor in _unfinished.copy().items() if executor is self]
         for future in unfinished if cancel_futures else ():
             future.cancel()
-        for future, submitter in unfinished.items() if wait else ():
-            # A `submit` that this call has interrupted cannot go on until this call returns.
-            if submitter != threading.get_ident():
-                with contextlib.suppress(concurrent.futures.CancelledError):
-                    future.exception()
+        if wait:
+            _wait_for(unfinished)

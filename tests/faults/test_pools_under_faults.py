@@ -96,3 +96,15 @@ def test_a_pool_replaces_a_process_that_ended_while_it_was_idle():
                 treadle.get(actor.__ray_ready__.remote())
             started = pool.map(lambda _: time.monotonic(), range(6), 1)
             assert started == sorted(started)
+
+
+def test_an_executors_call_can_be_read_after_its_future_has_met_a_transient_error():
+    with connected_fleet(2) as fleet:
+        node, there = on_a_new_node(fleet)
+        actor = treadle.remote(type("Maker", (), {"make": lambda _: -7})).options(**there).remote()
+        treadle.get(actor.make.remote())
+        node.freeze()
+        error = treadle.Executor().submit(abs, actor.make.remote()).exception(PROMISE_S)
+        node.thaw()
+        assert not error.is_final
+        assert patiently(lambda: treadle.get(list(error.object_refs))) == [7]

@@ -3,6 +3,8 @@
 import asyncio
 import concurrent.futures
 import os
+import subprocess
+import sys
 import time
 from unittest.mock import Mock
 
@@ -71,6 +73,39 @@ def test_an_interrupted_submit_leaves_nothing_for_shutdown_to_wait_for(monkeypat
     monkeypatch.setattr("treadle._objects.futures.resolve", Mock(side_effect=KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt), treadle.Executor() as executor:
         executor.submit(int)
+
+
+def test_shutdown_waits_for_callbacks_but_not_from_inside_one(gate):
+    saved = []
+
+    def save(future):
+        executor.shutdown()
+        time.sleep(0.3)
+        saved.append(future)
+
+    with treadle.Executor() as executor:
+        for future in [executor.submit(gate.hold) for _ in range(3)]:
+            future.add_done_callback(save)
+        gate.open()
+    assert len(saved) == 3
+
+
+EXITING_EARLY = """
+import atexit, threading, time, treadle
+
+def submit(name):
+    treadle.Executor().submit(time.sleep, 0.3).add_done_callback(lambda it: print(name, it.result(), flush=True))
+
+treadle.init("local", num_cpus=1)
+atexit.register(print, "atexit", flush=True)
+submit("main")
+threading.Thread(target=lambda: (threading.main_thread().join(), submit("thread"))).start()
+"""
+
+
+def test_a_program_does_not_exit_before_its_calls_and_their_callbacks_have_ended():
+    lines = subprocess.check_output([sys.executable, "-c", EXITING_EARLY], text=True, timeout=60).splitlines()
+    assert lines[0] == "main None" and sorted(lines[1:]) == ["atexit", "thread None"]
 
 
 def test_asyncio_can_use_it():

@@ -65,6 +65,11 @@ class Future(concurrent.futures.Future[T]):
         self._settle_if_left_to_this_thread(timeout)
         return super().exception(timeout)
 
+    def settle_on_this_thread(self) -> None:
+        """Waits for the ref, and needs no other thread. An interpreter that is ending may refuse to start one."""
+        if (ref := self._ref) is not None:
+            _settle_if_read(ref, None, self.settle)
+
     def _settle_if_left_to_this_thread(self, timeout: float | None) -> None:
         """A finalizer may wait for a future on the very thread that was about to settle it."""
         if (ref := self._ref) is not None and callbacks.is_callback_thread() and _native.is_ready(ref):
