@@ -98,3 +98,16 @@ def test_a_call_gets_no_results_of_an_earlier_call_that_failed(parallel, monkeyp
         patch.setattr(TreadleBackend, "submit", submit_and_wait)
         parallel(joblib.delayed(divmod)(1, number) for number in range(4))
     assert parallel(joblib.delayed(abs)(number) for number in range(2)) == [0, 1]
+
+
+def test_a_call_sees_a_large_array_as_it_is_although_an_earlier_call_is_still_open(parallel, gate):
+    def step(_weights, is_held):
+        return gate.hold() if is_held else None
+
+    weights = np.zeros(1 << 18)
+    steps = joblib.Parallel(2, batch_size=1, return_as="generator")(joblib.delayed(step)(weights, it) for it in (0, 1))
+    next(steps)
+    weights += 1
+    seen = parallel([joblib.delayed(np.max)(weights)])
+    gate.open()
+    assert (seen, list(steps)) == ([1], [None])

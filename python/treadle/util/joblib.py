@@ -69,6 +69,11 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
     def retrieve_result_callback(self, future: Future[Any]) -> Any:
         return future.result()
 
+    def start_call(self) -> None:
+        # Another `Parallel` may still be open on this backend, and its arrays may have changed since it stored them.
+        earlier, self._shared = self._shared, {}
+        earlier.clear()
+
     def stop_call(self) -> None:
         self._shared.clear()
 
@@ -91,9 +96,10 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
             return value
         if not type(value).__weakrefoffset__:
             return value
-        shared = self._shared.get(key := id(value))
+        table = self._shared  # A call that starts while this value is being stored must not be given it.
+        shared = table.get(key := id(value))
         if shared is None or shared.original() is not value:
-            shared = self._shared[key] = _Shared(value, partial(self._shared.pop, key))
+            shared = table[key] = _Shared(value, partial(table.pop, key))
         return shared
 
 
