@@ -321,6 +321,25 @@ def test_a_frame_matches_nan_or_refuses_it_where_pandas_goes_by_identity(enabled
                 query.compute()
 
 
+def test_looking_for_a_key_that_is_not_equal_to_its_copy_is_refused(enabled):
+    def lookups(key):
+        frame = frame_of_keys([key, "other"], 2)
+        found = [frame.key.isin([key, "absent"]), frame.isin({"key": [key, "absent"]})]
+        return [*found, frame.key.map({key: 1, "other": 0}, meta=("key", int))]
+
+    def comparisons(key):
+        column = frame_of_keys([key, "other"], 2).key
+        return [column == key, column.ne(key), column.replace({key: "found"}) == "found"]
+
+    with dask.config.set({"dataframe.convert-string": False}):
+        plain = two_keys("plain instances")[0]
+        for query in (*lookups(plain), *comparisons(plain), *lookups(np.datetime64("NaT", "s"))):
+            with pytest.raises(UnsupportedError, match="cannot be a key"):
+                query.compute()
+        for query in (*lookups(np.nan), *lookups((1, "pair")), *comparisons(5)):
+            assert query.compute().to_numpy().sum() == 20
+
+
 @pytest.mark.parametrize("kind", ["importable functions", "NumPy's functions"])
 def test_rows_are_matched_by_importable_functions_and_may_carry_any_object(enabled, kind):
     with dask.config.set({"dataframe.convert-string": False}):

@@ -7,8 +7,9 @@ of the user's script, would make a group of its own in each partition, and would
 from __future__ import annotations
 
 import functools
+import itertools
 import numbers
-from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from typing import Any
 
 from dask._task_spec import DataNode, Task
@@ -162,6 +163,55 @@ def _call_merge(function: Any, left: Any, /, *arguments: Any, **keywords: Any) -
     return function(left, *arguments, **keywords)
 
 
+def _call_lookup(function: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    """Checks the keys that `isin`, `map` or `replace` looks for. Of the NaNs, only Python's own matches a copy."""
+    if len(arguments) > 1 and _has_objects(rows := arguments[0]):
+        sought = _sought_by(_name_of(function), arguments[1], is_by_column=hasattr(type(rows), "columns"))
+        check([key for key in _flattened(sought) if type(key) not in (float, complex)])
+    return function(*arguments, **keywords)
+
+
+def _sought_by(method: str, argument: Any, *, is_by_column: bool) -> Iterator[Any]:
+    if method == "method.isin" and hasattr(type(argument), "iloc"):
+        yield from argument.to_numpy().ravel() if _has_objects(argument) else ()
+    elif hasattr(type(argument), "iloc"):
+        yield from argument.index if _has_objects(argument.index) else ()
+    elif isinstance(argument, Mapping):
+        yield from argument
+        for of_column in argument.values() if is_by_column else ():
+            if method == "method.isin" or isinstance(of_column, Mapping | list):
+                yield from _sought_by(method, of_column, is_by_column=False)
+    elif method != "method.map" and (_has_objects(argument) or not hasattr(argument, "dtype")):
+        if isinstance(argument, Collection) and not isinstance(argument, str | bytes):
+            yield from argument
+        else:
+            yield argument
+
+
+def _flattened(keys: Iterable[Any]) -> Iterator[Any]:
+    for key in keys:
+        yield from _flattened(key) if isinstance(key, tuple) else (key,)
+
+
+def _call_comparison(function: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    """Checks what a column of objects is compared with. A lone NaN equals nothing, and so neither does its copy."""
+    for rows, other in itertools.permutations(arguments[:2], 2):
+        if _has_objects(rows):
+            kind: type = type(other)
+            if not hasattr(kind, "iloc"):
+                check([] if is_scalar(kind) else [other])
+            elif rows is arguments[0]:
+                check_rows(other)
+    return function(*arguments, **keywords)
+
+
+def _has_objects(rows: Any) -> bool:
+    """Whether this is a frame, a column or an array that holds Python's objects, or has them as categories."""
+    dtypes = rows.dtypes if hasattr(type(rows), "iloc") and rows.ndim == 2 else [getattr(rows, "dtype", None)]
+    plain = (getattr(getattr(dtype, "categories", None), "dtype", dtype) for dtype in dtypes)
+    return any(str(dtype) == "object" for dtype in plain)
+
+
 def _check_columns(frame: Any, labels: list[Any]) -> None:
     for label in labels:
         if isinstance(label, Hashable) and label in frame.columns:
@@ -182,11 +232,18 @@ def _getter(key: Any) -> Callable[[Any], Any]:
 
 _OF_GROUPS = ("dask.dataframe.groupby.", "dask.dataframe.dask_expr._groupby.")
 _CALLERS: dict[str, Callable[..., Any]] = {
+    "_operator.eq": _call_comparison,
+    "_operator.ne": _call_comparison,
     "dask.bag.core.chunk_distinct": _call_distinct,
     "dask.dataframe.dask_expr._reductions.ReductionConstantDim.chunk": _call_checking_index,
     "dask.dataframe.methods.unique": _call_checking_rows,
     "dask.dataframe.multi.merge_chunk": _call_merge,
     "method.drop_duplicates": _call_checking_rows,
+    "method.eq": _call_comparison,
+    "method.isin": _call_lookup,
+    "method.map": _call_lookup,
+    "method.ne": _call_comparison,
+    "method.replace": _call_lookup,
     "toolz.itertoolz.frequencies": _call_checking_items,
     "toolz.itertoolz.groupby": _call_checking_items,
     "toolz.itertoolz.join": _call_join,
