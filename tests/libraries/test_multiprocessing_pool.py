@@ -230,3 +230,15 @@ def test_a_pool_connects_by_itself(shared_cluster):
     with Pool(1, ray_address=shared_cluster.address) as pool:
         assert pool.apply(abs, [-1]) == 1
         assert treadle.cluster_resources()["CPU"] == 6
+
+
+@pytest.mark.treadle_only("Ray's pool keeps the job's first folder")
+def test_a_new_pool_has_the_present_folder_and_variables(job, tmp_path, monkeypatch):
+    for month in ("january", "february"):
+        (tmp_path / month).mkdir()
+        monkeypatch.chdir(tmp_path / month)
+        monkeypatch.setenv("MONTH", f"${month}")
+        monkeypatch.setenv("OWN", month)
+        with Pool(1, ray_remote_args={"runtime_env": {"env_vars": {"OWN": "kept"}}}) as pool:
+            assert pool.apply(os.getcwd) == os.getcwd()
+            assert pool.map(os.getenv, ["MONTH", "OWN"]) == [f"${month}", "kept"]

@@ -150,11 +150,7 @@ class JobSetup(NamedTuple):
     def set_environment(self, copies: Mapping[CodePackage, str]) -> None:
         """Sets this process's variables and its module path. `copies` has the folder of each shipped package."""
         variables = _expanded(self.env_vars)
-        for name in variables.keys() & _SEARCH_PATHS:
-            entries = variables[name].split(os.pathsep)
-            variables[name] = os.pathsep.join(each for each in entries if not self._weak_spot_in(name, each))
-        os.environ.update(variables)
-        time.tzset()
+        self._set_variables(variables)
         own, installed = split_at_standard_library(self.module_path)
         shipped = []
         for package, copy in copies.items():
@@ -173,6 +169,26 @@ class JobSetup(NamedTuple):
             later[:0] = sys.path  # The driver's installation is not on this machine, so the node's takes its place.
         extra = map(os.path.abspath, _entries(variables.get("PYTHONPATH")))
         sys.path[:] = dict.fromkeys([*shipped, *extra, *self._safe(own), *later, *sys.path])
+
+    def follow(self, folder: str | None, variables: Mapping[str, str | None]) -> None:
+        """Makes the changes that another process has made since it started. It does not leave a `working_dir`."""
+        if folder is not None and not any(package.is_working_dir for package in self.code_packages):
+            os.chdir("/")  # If this machine lacks the folder, its files must not be looked for in the earlier one.
+            self._replace(folder=folder, module_path=[])._warn_of_unsafe_paths(None)
+            self._enter_folder(folder)
+        changed = {name: value for name, value in variables.items() if name not in _READ_AT_START}
+        for name in changed:
+            if changed[name] is None:
+                os.environ.pop(name, None)
+        self._set_variables({name: value for name, value in changed.items() if value is not None})
+
+    def _set_variables(self, variables: dict[str, str]) -> None:
+        """Sets the variables, after taking the unsafe entries out of the search paths among them."""
+        for name in variables.keys() & _SEARCH_PATHS:
+            entries = variables[name].split(os.pathsep)
+            variables[name] = os.pathsep.join(each for each in entries if not self._weak_spot_in(name, each))
+        os.environ.update(variables)
+        time.tzset()
 
     def _weak_spot_in(self, variable: str, entry: str) -> str | None:
         """Judges an entry that `env_vars` puts in a search path. The node has judged those that it has itself."""

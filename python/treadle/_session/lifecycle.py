@@ -18,6 +18,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 from treadle import _native, _options
 from treadle._options import checks
 from treadle._options.labels import check_node_labels
+from treadle._runtime_env import drift
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
 from treadle._session import job_ending
@@ -196,6 +197,7 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
                 "The node stopped answering as this driver connected to it. Try another node."
             )
         setup.check_nodes(nodes)
+        drift.note_start()
         archives: dict[str, _native.ObjectRef[bytes]] = {}
         _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes), archives).encode())
         pickle.dumps(archives)  # A ref that is pickled with plain `pickle` keeps its object until the job ends.

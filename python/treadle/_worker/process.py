@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, NoReturn
 
 from treadle import _native
-from treadle._runtime_env import task_environment
+from treadle._runtime_env import drift, task_environment
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._serialization import errors
@@ -108,6 +108,7 @@ class _Worker:
         task_environment.adopt(environment)
         setup = task_environment.setup_of_this_process()
         setup.apply(self._code_cache)
+        drift.note_start()
         if setup.as_ray:
             install_as_ray()
         self._resource_variables = _ResourceVariables(setup)

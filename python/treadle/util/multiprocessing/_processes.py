@@ -24,6 +24,7 @@ import treadle
 from treadle import _native
 from treadle._objects.callbacks import when_ready
 from treadle._objects.resumable import is_transient
+from treadle._runtime_env.drift import Drift
 from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError
 from treadle.util.multiprocessing._globals import keep_globals_between_calls
 
@@ -55,8 +56,9 @@ class Chunk:
 
 
 class PoolActor:
-    def __init__(self, start: list[treadle.ObjectRef[Any]]) -> None:
+    def __init__(self, drift: Drift, start: list[treadle.ObjectRef[Any]]) -> None:
         """`start` holds a ref to the initializer and its arguments, which must not be unpickled before this runs."""
+        drift.apply()
         keep_received = keep_globals_between_calls()
         initializer, initargs = treadle.get(start[0])
         keep_received()

@@ -18,6 +18,7 @@ from multiprocessing import TimeoutError
 from typing import Any, Self
 
 import treadle
+from treadle._runtime_env.drift import Drift
 from treadle.exceptions import ClusterUnreachableError
 from treadle.util.multiprocessing._processes import (
     CHECK_SECONDS,
@@ -219,6 +220,8 @@ class Pool:
 
     Each actor first calls `initializer(*initargs)`, and is replaced after `maxtasksperchild` chunks of work.
     `ray_remote_args` are the actors' options. `context` is ignored, since the nodes start the processes.
+    They start in this process's present folder, unless they have a `working_dir`, and are given the environment
+    variables that it has changed since its job began.
 
     If this process has no cluster yet, the pool connects to `ray_address`, or to the cluster that `init` would find. If
     there is none, the pool starts a node with `processes` CPUs.
@@ -242,7 +245,9 @@ class Pool:
         if size > cpus:
             raise ValueError(f"A pool of {size} processes needs as many CPUs, but the cluster has {cpus}.")
         actor_class: Any = POOL_ACTOR.options(**(ray_remote_args or {}))
-        start_actor = partial(actor_class.remote, [treadle.put((initializer, tuple(initargs or ())))])
+        own_variables = ((ray_remote_args or {}).get("runtime_env") or {}).get("env_vars") or ()
+        drift = Drift.of_this_process(ignored=own_variables)
+        start_actor = partial(actor_class.remote, drift, [treadle.put((initializer, tuple(initargs or ())))])
         self._processes = Processes(size, maxtasksperchild or None, start_actor)
         self._feeds: set[_Feed] = set()
         self._closer = threading.Thread(target=self._finish_feeds, name="treadle-pool-closer", daemon=True)
