@@ -1,10 +1,12 @@
 """`util.multiprocessing.Pool` has the methods of the standard library's pool, on actors."""
 
 import itertools
+import multiprocessing.util
 import os
 import queue
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
@@ -242,3 +244,25 @@ def test_a_new_pool_has_the_present_folder_and_variables(job, tmp_path, monkeypa
         with Pool(1, ray_remote_args={"runtime_env": {"env_vars": {"OWN": "kept"}}}) as pool:
             assert pool.apply(os.getcwd) == os.getcwd()
             assert pool.map(os.getenv, ["MONTH", "OWN"]) == [f"${month}", "kept"]
+
+
+@pytest.mark.treadle_only("Ray's pool runs no exit handlers")
+@pytest.mark.parametrize("ending", ["join", "shutdown"])
+def test_join_waits_for_what_the_processes_do_as_they_exit(job, tmp_path, ending):
+    def write_late(name, seconds):
+        time.sleep(seconds)
+        (tmp_path / f"{name}-{os.getpid()}").touch()
+
+    def start(_):
+        multiprocessing.util.Finalize(None, write_late, ("handler", 0.3), exitpriority=1)
+        threading.Thread(target=write_late, args=("thread", 0.6)).start()
+
+    pool = Pool(2, maxtasksperchild=2)
+    pool.map(start, range(3), 1)
+    pool.close()
+    if ending == "join":
+        pool.join()
+    else:
+        pool._closer.join()
+        treadle.shutdown()
+    assert sorted(path.name.partition("-")[0] for path in tmp_path.iterdir()) == ["handler"] * 2 + ["thread"] * 2

@@ -12,7 +12,8 @@ import os
 import pickle
 import threading
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from typing import TYPE_CHECKING, Any, Protocol
 
 from treadle import _native, _options
@@ -22,7 +23,7 @@ from treadle._runtime_env import drift
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
 from treadle._session import job_ending
-from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
+from treadle.exceptions import ClusterUnreachableError, RayError, RaySystemError, UnsupportedError
 from treadle.job_config import JobConfig
 
 if TYPE_CHECKING:
@@ -33,6 +34,7 @@ if TYPE_CHECKING:
 _PROGRAM = os.path.join(os.path.dirname(os.path.abspath(_native.__file__)), "bin", "treadle")
 # These keywords configure Ray's Python logger. Treadle has none, so it accepts and ignores them.
 _LOGGING = {"configure_logging", "logging_format", "logging_level"}
+_WIND_DOWN_SECONDS = 25
 _UNSUPPORTED = {
     "_node_ip_address",
     "_system_config",
@@ -60,6 +62,7 @@ class _Driver:
         self.embedded: Node | None = None
         self.output_printer: OutputPrinter | None = None
         self.exiting = False
+        self.awaited: set[_native.ObjectRef[Any]] = set()
         # Whether the thread that holds the lock is in the middle of starting or ending a job.
         self.is_changing = False
 
@@ -291,9 +294,18 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
         if _native.is_connected() and _native.identity()["is_worker"]:
             return
         try:
+            if awaited := [*_driver.awaited.copy()]:
+                with contextlib.suppress(RayError):  # An actor that is out of reach is passed over.
+                    _native.wait(awaited, len(awaited), _WIND_DOWN_SECONDS)
             _native.await_ended_actors()
         finally:
             _end_job()
+
+
+def await_at_shutdown(ref: _native.ObjectRef[Any]) -> Callable[[], None]:
+    """Has `shutdown` wait for a call in which an actor has begun to wind down. Returns a function that undoes this."""
+    _driver.awaited.add(ref)
+    return partial(_driver.awaited.discard, ref)
 
 
 def _end_job() -> None:

@@ -32,7 +32,7 @@ def wind_down(close_actor: Callable[[], None]) -> None:
     """
     # The collector may close the layers of a file in an order that drops what is buffered, so the files are held here.
     files = _writable_files()
-    steps = close_actor, gc.collect, lambda: _flush(files), _join_threads, atexit._run_exitfuncs, _finish_files
+    steps = close_actor, gc.collect, lambda: _flush(files), join_threads, atexit._run_exitfuncs, _finish_files
     for step in steps:
         try:
             step()
@@ -44,7 +44,7 @@ def _other_threads() -> list[threading.Thread]:
     return [thread for thread in threading.enumerate() if not thread.daemon and thread is not threading.main_thread()]
 
 
-def _join_threads() -> None:
+def join_threads() -> None:
     # These are the functions with which the standard library's pools finish their work. A pool that a daemon thread
     # has started has only daemon threads.
     pool_exits = list(getattr(threading, "_threading_atexits", ()))

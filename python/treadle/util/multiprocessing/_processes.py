@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import contextlib
 import multiprocessing.pool
+import multiprocessing.util
 import threading
 import time
 from collections import deque
@@ -25,6 +26,8 @@ from treadle import _native
 from treadle._objects.callbacks import when_ready
 from treadle._objects.resumable import is_transient
 from treadle._runtime_env.drift import Drift
+from treadle._session import lifecycle
+from treadle._worker.wind_down import join_threads
 from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError
 from treadle.util.multiprocessing._globals import keep_globals_between_calls
 
@@ -76,6 +79,11 @@ class PoolActor:
                 results.append(PoolTaskError(traced))
         return results
 
+    def finish(self) -> None:
+        """Does what a standard pool's process does as it exits. This is a call, so that `join` can wait for it."""
+        multiprocessing.util._exit_function()  # type: ignore[attr-defined]
+        join_threads()
+
 
 # As in Ray, these actors hold no CPU, so a function that runs in a pool can itself use tasks or another pool.
 POOL_ACTOR = treadle.remote(num_cpus=0, scheduling_strategy="SPREAD")(PoolActor)
@@ -110,6 +118,7 @@ class Processes:
         # The chunks whose callbacks have not yet returned, each with a lock that whoever calls the callback takes.
         self._unfinished: dict[Chunk, threading.Lock] = {}
         self._out_of_reach: dict[Chunk, BaseException] = {}
+        self._finishing: set[treadle.ObjectRef[None]] = set()
         self._is_sending = self._is_send_due = False
         self._this_thread = _ThreadState()
         self._stop_when_idle = False
@@ -127,7 +136,7 @@ class Processes:
         with self._changed:
             self._stop_when_idle = True
             if not self._unfinished:
-                self._processes.clear()
+                self._retire(*self._processes)
 
     def kill(self) -> None:
         """Kills the actors, and fails every chunk that is unfinished or is submitted later."""
@@ -166,6 +175,11 @@ class Processes:
     def wait_until_idle(self) -> None:
         with self._changed:
             self._changed.wait_for(lambda: not self._unfinished)
+
+    def wait_until_finished(self) -> None:
+        """Waits until the retired processes have run their exit handlers. Raises if one is out of reach just now."""
+        for ref in self._finishing.copy():
+            self._wait_for_finish(ref)
 
     def wait_for_room(self) -> None:
         """Returns once no chunk is waiting for an actor."""
@@ -227,7 +241,7 @@ class Processes:
         with self.marking_thread(is_in_step=True):
             results, error = _read(chunk, ref)
             has_not_run = isinstance(error, ActorDiedError) and probe and _native.failure_of(probe)
-            with self._changed, contextlib.suppress(ValueError):  # The process may have been removed already.
+            with self._changed:
                 if has_not_run:
                     self._queued.extendleft(reversed(process.unfinished))
                     process.unfinished.clear()
@@ -236,7 +250,7 @@ class Processes:
                 process.has_answered = True
                 is_spent = process.chunks_sent == self._most_chunks and not process.unfinished
                 if is_spent or isinstance(error, RayActorError):
-                    self._processes.remove(process)  # The actor ends when its handle is dropped and its calls are done.
+                    self._retire(process)
             self._send_queued()
             if has_not_run:
                 return
@@ -260,7 +274,29 @@ class Processes:
                 if not self._unfinished:
                     self._changed.notify_all()
                     if self._stop_when_idle:
-                        self._processes.clear()
+                        self._retire(*self._processes)
+
+    def _retire(self, *processes: _Process) -> None:
+        """An actor ends when its handle is dropped and its calls are done."""
+        for process in processes:
+            # The process may have been removed already, or the job may have ended.
+            with contextlib.suppress(ValueError, RayError):
+                self._processes.remove(process)
+                self._finishing.add(ref := process.actor.finish.remote())
+                when_ready(ref, partial(self._on_finished, ref, lifecycle.await_at_shutdown(ref)))
+
+    def _on_finished(self, ref: treadle.ObjectRef[None], stop_awaiting: Callable[[], None], _error: object) -> None:
+        stop_awaiting()
+        with contextlib.suppress(RayError):
+            self._wait_for_finish(ref)
+
+    def _wait_for_finish(self, ref: treadle.ObjectRef[None]) -> None:
+        try:
+            treadle.get(ref)
+        except RayError as error:
+            if is_transient(error):
+                raise
+        self._finishing.discard(ref)
 
 
 def _read(chunk: Chunk, ref: treadle.ObjectRef[list[Any]]) -> tuple[list[Any], BaseException | None]:

@@ -332,7 +332,11 @@ class Pool:
         self._processes.kill()
 
     def join(self) -> None:
-        """Waits until the work that was submitted has ended. Call `close` or `terminate` first."""
+        """Waits until the work that was submitted has ended. Call `close` or `terminate` first.
+
+        After `close`, it also waits for each process's `multiprocessing.util.Finalize` handlers, and up to 20 s for its
+        threads. After an `ObjectLostError` that is not final, call it again.
+        """
         if self._is_open:
             raise ValueError("Pool is still running")
         if not self._processes.can_wait_until_idle():
@@ -342,6 +346,8 @@ class Pool:
         if not self._is_terminated:
             self._closer.join()
         self._processes.wait_until_idle()
+        if not self._is_terminated:
+            self._processes.wait_until_finished()
 
     def _finish_feeds(self) -> None:
         for feed in list(self._feeds):
