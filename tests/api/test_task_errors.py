@@ -350,3 +350,27 @@ def test_a_bulky_exception_that_refers_to_itself_keeps_its_class():
     with pytest.raises(KeyError, match="left out") as caught:
         treadle.get(fail.remote())
     assert caught.value.inner.args == (7,)
+
+
+@pytest.mark.treadle_only("Ray calls `__init__` again")
+def test_an_exception_keeps_its_args_and_slots_however_it_travels():
+    class NotFoundError(OSError):
+        __slots__ = ("table", "unset")
+
+        def __init__(self, key, table=None):
+            super().__init__(errno.ENOENT, f"no row {key}", "rows.csv")
+            self.table, self.itself = table, self
+
+    @treadle.remote
+    def raising(error):
+        raise error()
+
+    def make():
+        return NotFoundError(5, "sales")
+
+    raised = raising.remote(make).future().exception()
+    group = raising.remote(lambda: ExceptionGroup("several", [make()])).future().exception()
+    for error in (raised.cause, group.exceptions[0], treadle.get(echo.remote(make()))):
+        assert (error.args, str(error), error.table) == (make().args, str(make()), "sales")
+        assert error.itself is error and not hasattr(error, "unset")
+    assert isinstance(raising.remote(lambda: NotFoundError(5, threading.Lock())).future().exception(), RayTaskError)

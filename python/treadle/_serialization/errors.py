@@ -12,6 +12,7 @@ from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native, exceptions
+from treadle._serialization import exception_state
 from treadle._serialization.imports import loads
 from treadle._serialization.pickling import dumps
 from treadle.exceptions import ObjectLostError, RayError, RayTaskError
@@ -114,7 +115,8 @@ def _pickle_cause(cause: BaseException) -> list[bytes]:
     The pickles are not test-loaded here, because that would give the worker's own classes copies of their globals.
     """
     pickles = []
-    for candidate in (cause, _WithoutInit(cause)):
+    other_way = _WithInit if exception_state.is_needed_for(type(cause)) else _WithoutInit
+    for candidate in (cause, other_way(cause)):
         with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
             pickles.append(dumps(candidate))
             if _pickles_itself(type(cause)):  # What the class's own pickle leaves out may be large, or secret.
@@ -151,23 +153,20 @@ def _pickles_itself(kind: type[BaseException]) -> bool:
 
 
 class _WithoutInit:
-    """Pickles an exception so that unpickling does not call its `__init__`.
-
-    Plain pickling calls `__init__` with the exception's `args`, which fails for a class that takes other arguments.
-    """
+    """Pickles an exception so that unpickling does not call its `__init__`."""
 
     def __init__(self, error: BaseException) -> None:
         self._error = error
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _rebuild, (type(self._error), *self._parts())
+    def __reduce__(self) -> Any:
+        return exception_state.rebuild, (type(self._error), exception_state.state_of(self._error))
 
-    def _parts(self) -> tuple[tuple[Any, ...], dict[str, Any], dict[str, Any]]:
-        error = self._error
-        slots = {name: getattr(error, name, None) for name in exceptions._slots_of(type(error))}
-        if isinstance(error, AttributeError):
-            del slots["obj"]  # This is the object that lacked the attribute, which is often a whole actor.
-        return exceptions._ARGS.__get__(error), dict(vars(error)), slots
+
+class _WithInit(_WithoutInit):
+    """Pickles an exception as plain pickle does, which works even if one of its slots cannot be pickled."""
+
+    def __reduce__(self) -> Any:
+        return self._error.__reduce__()
 
 
 class _CutDown(_WithoutInit):
@@ -179,7 +178,7 @@ class _CutDown(_WithoutInit):
         self._part_bytes, self._most_parts = part_bytes, most_parts
 
     def __reduce__(self) -> tuple[Any, ...]:
-        args, fields, slots = self._parts()
+        args, fields, slots = exception_state.state_of(self._error)
         args = tuple(map(self._reduced, self._few(args, _LEFT_OUT)))
         fields = {name: self._reduced(part) for name, part in self._few(list(fields.items()))}
         slots = {name: self._reduced(part) for name, part in slots.items()}
@@ -188,7 +187,7 @@ class _CutDown(_WithoutInit):
             if isinstance(method := getattr(type(self._error), name), FunctionType):
                 with contextlib.suppress(Exception):
                     texts[name] = _shortened(method(self._error), self._part_bytes)
-        return _rebuild_with_texts, (texts, type(self._error), args, fields, slots)
+        return _rebuild_with_texts, (texts, type(self._error), (args, fields, slots))
 
     def _few(self, parts: Sequence[Any], *gap: object) -> Sequence[Any]:
         kept = self._most_parts // 2
@@ -205,32 +204,18 @@ class _CutDown(_WithoutInit):
         return _LEFT_OUT.encode() if isinstance(value, bytes) else _LEFT_OUT
 
 
-def _rebuild_with_texts(texts: dict[str, str], kind: type[BaseException], *parts: Any) -> BaseException:
+def _rebuild_with_texts(
+    texts: dict[str, str], kind: type[BaseException], state: exception_state.State
+) -> BaseException:
     """If the class's `__str__` or `__repr__` needs a part that is missing, a subclass gives the original text."""
-    error = _rebuild(kind, *parts)
+    error = exception_state.rebuild(kind, state)
     with contextlib.suppress(Exception):
         if all(getattr(kind, name)(error) == text for name, text in texts.items()):
             return error
     members: dict[str, Any] = {name: lambda _self, text=text: text for name, text in texts.items()}
     members |= {"__module__": kind.__module__, "__qualname__": kind.__qualname__, "__slots__": ()}
     with contextlib.suppress(Exception):  # The class is free to refuse subclasses, in any way it likes.
-        return _rebuild(type(kind.__name__, (kind,), members), *parts)
-    return error
-
-
-def _rebuild(
-    kind: type[BaseException], args: tuple[Any, ...], fields: dict[str, Any], slots: dict[str, Any]
-) -> BaseException:
-    error: BaseException
-    if issubclass(kind, BaseExceptionGroup):
-        error = BaseExceptionGroup.__new__(kind, slots["message"], slots["exceptions"])
-    else:
-        error = kind.__new__(kind)
-    exceptions._ARGS.__set__(error, args)
-    vars(error).update(fields)
-    for name, value in slots.items():
-        if value is not getattr(error, name, ...):
-            object.__setattr__(error, name, value)
+        return exception_state.rebuild(type(kind.__name__, (kind,), members), state)
     return error
 
 

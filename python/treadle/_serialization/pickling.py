@@ -21,7 +21,7 @@ from typing import Any, TypeVar
 import cloudpickle
 
 from treadle._native import ObjectRef
-from treadle._serialization import code, file_views, sets, tables
+from treadle._serialization import code, exception_state, file_views, sets, tables
 from treadle._serialization.imports import import_module, loads
 from treadle.exceptions import SerializationError
 
@@ -117,7 +117,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:
             tables.check_subclass(obj)
         self._kinds.add(kind)
-        return NotImplemented
+        return exception_state.reduce(obj) if exception_state.is_needed_for(kind) else NotImplemented
 
 
 class Copied:

@@ -1,0 +1,73 @@
+"""Takes an exception apart, and puts it together again without calling its `__init__`.
+
+Plain pickling calls `__init__` with the exception's `args`. That fails, or gives another exception, if `__init__` takes
+other arguments than those that it passes on. It also leaves out the exception's slots.
+"""
+
+from __future__ import annotations
+
+import copyreg
+from types import FunctionType
+from typing import Any
+
+from treadle.exceptions import _ARGS, _slots_of
+
+# An exception's `args`, its `__dict__` and its slots.
+State = tuple[tuple[Any, ...], dict[str, Any], dict[str, Any]]
+
+_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
+_CONSTRUCTORS = ("__new__", "__init__")
+
+
+def is_needed_for(kind: type) -> bool:
+    """Whether Python code constructs this exception or gives it slots, and nothing says how to pickle it."""
+    if not issubclass(kind, BaseException) or kind in copyreg.dispatch_table:
+        return False
+    bases = [base for base in kind.__mro__ if base.__module__ != "builtins"]
+    if any(name in vars(base) for base in bases for name in _HOOKS):
+        return False
+    constructors = [getattr(base, name) for base in bases for name in _CONSTRUCTORS if name in vars(base)]
+    # An extension's constructor may set state that Python cannot see.
+    is_visible = all(isinstance(constructor, FunctionType) for constructor in constructors)
+    return is_visible and (bool(constructors) or any(vars(base).get("__slots__") for base in bases))
+
+
+def reduce(error: BaseException) -> tuple[Any, ...]:
+    """The state is set last, because it may refer back to the exception."""
+    state = state_of(error)
+    return _blank, (type(error), *_group_arguments(type(error), state)), state, None, None, _set_state
+
+
+def state_of(error: BaseException) -> State:
+    names = _slots_of(type(error))
+    if isinstance(error, AttributeError):
+        names.remove("obj")  # This is the object that lacked the attribute, which is often a whole actor.
+    slots = {name: value for name in names if (value := getattr(error, name, names)) is not names}
+    return _ARGS.__get__(error), dict(vars(error)), slots
+
+
+def rebuild(kind: type[BaseException], state: State) -> BaseException:
+    _set_state(error := _blank(kind, *_group_arguments(kind, state)), state)
+    return error
+
+
+def _group_arguments(kind: type[BaseException], state: State) -> tuple[Any, ...]:
+    return (state[2]["message"], state[2]["exceptions"]) if issubclass(kind, BaseExceptionGroup) else ()
+
+
+def _blank(kind: type[BaseException], *arguments: Any) -> BaseException:
+    layout: Any = kind
+    while isinstance(layout.__new__, FunctionType):
+        layout = layout.__base__
+    error: BaseException = layout.__new__(kind, *arguments)
+    return error
+
+
+def _set_state(error: BaseException, state: State) -> None:
+    args, fields, slots = state
+    _ARGS.__set__(error, args)
+    vars(error).update(fields)
+    for name, value in slots.items():
+        is_set_already = isinstance(error, BaseExceptionGroup) and name in ("message", "exceptions")
+        if not is_set_already and value is not getattr(error, name, ...):
+            object.__setattr__(error, name, value)
