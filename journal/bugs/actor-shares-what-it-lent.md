@@ -14,9 +14,10 @@ are running tasks.
 
 ## The fix
 
-Other jobs may now borrow only CPUs. They would have waited for the resource if there had been no fault, and they wait now.
+Lending other jobs only CPUs was built and undone. One lost machine then kept its job's GPUs from every other job for an hour,
+which is [an earlier bug](lost-machine-blocked-healthy-actors.md), and less than the documents promise.
 
-Within one job this is open, and no rule can close it. Say that a task has created an actor with the only GPU, and that the
+So this is open, and within one job no rule can close it. Say that a task has created an actor with the only GPU, and that the
 task's worker falls silent. Its retry creates the same actor. If the retry does not get the GPU, it waits for a silence that may
 last an hour, although promise 7 says that it is computed again. If it does, and the silence ends, there are two living actors
 with state, and either may be called at any time. Ending one destroys state that no fault has touched. Making one wait for the
@@ -25,10 +26,8 @@ So sharing is the only outcome that breaks none of the seven promises.
 
 ## The cost
 
-The GPUs and custom resources of a silent job stay out of other jobs' reach for up to an hour, unless someone stops that job.
-`available_resources` still counts them.
+None.
 
 ## The test
 
-`test_the_actor_of_a_silent_job_lends_other_jobs_only_its_cpus`. The open case is
 `tests/known_issues/promise/actor_shares_what_it_lent.py`.

@@ -10,7 +10,6 @@ import pytest
 
 import treadle
 from support import MIB, eventually
-from support.processes import driver, paused
 from support.signals import Gate
 from support.tasks import Keeper, echo, stays_pending
 from treadle.exceptions import ObjectLostError
@@ -215,30 +214,6 @@ def test_an_actor_starts_no_call_while_a_task_runs_with_what_it_lent(gate, needs
     # The borrower now waits for the actor, which must not wait for it in turn.
     gate.open()
     assert [get_patiently(asked), get_patiently(borrower)] == [["state"]] * 2
-
-
-def test_the_actor_of_a_silent_job_lends_other_jobs_only_its_cpus(cluster):
-    cluster.add_node(num_cpus=1, num_gpus=1, resources={"licence": 1}, object_store_memory=100 * MIB)
-    cluster.connect()
-    program = f"""
-        from support.tasks import Keeper
-        treadle.init(address={cluster.address!r})
-        model = Keeper.options(num_cpus=1, num_gpus=1, resources={{"licence": 1}}).remote("state")
-        for _ in range(2):
-            say(*treadle.get(model.all.remote()))
-            input()
-    """
-    with driver(program) as owner:
-        assert owner.hear() == "state"
-        with paused(owner.process):
-            actor = Keeper.options(num_cpus=0, resources={"licence": 1}).remote()
-            refs = [actor.pid.remote(), echo.options(num_gpus=1).remote(1)]
-            eventually(lambda: treadle.available_resources().get("licence") or treadle.wait(refs, timeout=0)[0], 60)
-            assert treadle.get(echo.remote(1), timeout=30) == 1
-            assert not treadle.wait(refs, timeout=2)[0]
-        owner.resume()
-        assert owner.hear() == "state"
-    assert treadle.get(refs, timeout=60)[1] == 1
 
 
 def test_a_gpu_on_loan_is_not_given_out_while_another_is_free():

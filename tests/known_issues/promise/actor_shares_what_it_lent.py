@@ -1,10 +1,9 @@
 # also: --blocked-task
-"""An actor has a node's only licence, and its creator is paused until another actor of the job has borrowed the licence.
-With `--blocked-task` the borrower is a task that waits in `get`. Once the creator is back, the actor must not run beside
-the borrower. The control does not pause the creator.
+"""An actor has a node's only licence, and its driver is paused until another job's actor has borrowed the licence. With
+`--blocked-task` the borrower is a task that waits in `get`. Once the driver is back, the actor must not run beside the
+borrower. The control does not pause the driver.
 """
 
-import os
 import signal
 import sys
 import time
@@ -12,10 +11,25 @@ import traceback
 
 import treadle
 from support.fleets import connected_fleet
-from support.tasks import Keeper
+from support.processes import driver
 
 CONTROL = "--control" in sys.argv
 BLOCKED_TASK = "--blocked-task" in sys.argv
+PROGRAM = """
+import pathlib
+
+@treadle.remote(num_cpus=0, resources={{"licence": 1}})
+class Model:
+    def touch(self, name):
+        pathlib.Path({folder!r}, name).touch()
+
+treadle.init({address!r})
+model = Model.remote()
+say(treadle.get(model.touch.remote("first call")))
+input()
+ref = model.touch.remote("second call")
+input()
+"""
 
 
 def borrow(mark):
@@ -39,20 +53,19 @@ def appears(mark, seconds):
 
 def main():
     with connected_fleet(1, resources="licence=1") as fleet:
-        owner, model = Keeper.remote(), Keeper.options(resources={"licence": 1})
-        treadle.get(owner.call.remote(lambda items: items.append(model.remote())))
-        pid, [lender] = treadle.get([owner.pid.remote(), owner.all.remote()])
-        treadle.get(lender.pid.remote())
-        if not CONTROL:
-            os.kill(pid, signal.SIGSTOP)
-        with_licence = treadle.remote(resources={"licence": 1})
-        actor = None if BLOCKED_TASK else with_licence(Borrower).remote()
-        borrower = (with_licence(borrow) if actor is None else actor.borrow).remote(fleet.folder / "borrowed")
-        is_borrowed = appears(fleet.folder / "borrowed", 45)
-        os.kill(pid, signal.SIGCONT)
-        time.sleep(5)
-        has_run = treadle.wait([lender.pid.remote()], timeout=20)[0]
-        is_shared = is_borrowed and has_run and not treadle.wait([borrower], timeout=1)[0]
+        program = PROGRAM.format(address=fleet.members[0].address, folder=str(fleet.folder))
+        with driver(program) as owner:
+            owner.hear()
+            if not CONTROL:
+                owner.process.send_signal(signal.SIGSTOP)
+            with_licence = treadle.remote(resources={"licence": 1})
+            actor = None if BLOCKED_TASK else with_licence(Borrower).remote()
+            borrower = (with_licence(borrow) if actor is None else actor.borrow).remote(fleet.folder / "borrowed")
+            is_borrowed = appears(fleet.folder / "borrowed", 45)
+            owner.process.send_signal(signal.SIGCONT)
+            owner.resume()
+            has_run = appears(fleet.folder / "second call", 20)
+            is_shared = is_borrowed and has_run and not treadle.wait([borrower], timeout=1)[0]
     return is_shared and "an actor and its borrower had a node's only licence at once"
 
 

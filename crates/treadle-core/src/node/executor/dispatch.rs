@@ -27,7 +27,7 @@ impl Executor {
         let mut budget = BUDGET;
         while let Some(attempt_id) = self.scheduler.choose_next(ctx, &self.tasks, &self.workers) {
             let task = &self.tasks[attempt_id];
-            if task.may_spill_back && !self.scheduler.has_regular_slot_for(task.job, task.resources()) {
+            if task.may_spill_back && !self.scheduler.has_regular_slot_for(task.resources()) {
                 self.backpressure.signal_busy(ctx, attempt_id.record.owner, task.resources(), Duration::ZERO);
                 self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
             } else if self.installations.is_needed_by(task) {
@@ -75,7 +75,7 @@ impl Executor {
     /// Grants a slot for the task, assigns it to an idle worker or a new one, and asks for its inputs.
     fn start_task(&mut self, ctx: &mut Context, first: AttemptId) {
         let Task { job, ref batch, .. } = self.tasks[first];
-        let gpus = self.scheduler.gpus_for(job, &batch.template.resources);
+        let gpus = self.scheduler.gpus_for(&batch.template.resources);
         let idle = if self.scheduler.needs_new_worker(first) {
             None
         } else {

@@ -25,7 +25,6 @@ mod slots;
 mod solo_retries;
 mod waiting_tasks;
 
-use std::borrow::Cow;
 use std::mem;
 use std::time::Duration;
 
@@ -276,7 +275,6 @@ impl Scheduler {
                 task.resources().cpu == 0 || job.cpu_used() + task.resources().cpu <= ctx.member().resources.cpu;
             if !has_worker
                 || !is_within_cpus
-                || !self.slots_open_to(task.job, task.resources()).fits_but_for_cpus(task.resources())
                 || self.solo_retries.holds_back(tasks, workers, attempt_id, task.job)
                 || !self.admission.admits(ctx, tasks, workers, task, reservations.input_memory)
             {
@@ -329,28 +327,15 @@ impl Scheduler {
         self.extra_slot_due(ctx, workers, &self.jobs[&task.job], task).is_some_and(is_imminent)
     }
 
-    /// The slots as a task of this job finds them. A loan's CPUs may go to any job, but the rest stays within the lender's
-    /// job, because the lender may come back while the borrower can neither be waited for nor be ended.
-    fn slots_open_to(&self, job: JobId, wanted: &Resources) -> Cow<'_, Slots> {
-        let mut slots = Cow::Borrowed(&self.slots);
-        if wanted.named().next().is_some() {
-            let withheld = self.grants.values().filter(|(lender, grant)| *lender != job && grant.is_on_loan());
-            withheld.for_each(|(_, grant)| slots.to_mut().withhold(grant));
-        }
-        slots
-    }
-
-    pub fn has_regular_slot_for(&self, job: JobId, resources: &Resources) -> bool {
-        self.slots_open_to(job, resources).fits(resources)
+    pub fn has_regular_slot_for(&self, resources: &Resources) -> bool {
+        self.slots.fits(resources)
     }
 
     /// Returns whether a new task of the job would find a free slot and no queue. That is also true if the job has
     /// ended.
     pub fn could_start_at_once(&self, ctx: &Context, job: JobId, resources: &Resources) -> bool {
-        self.jobs.get(&job).is_none_or(|queues| {
-            self.has_regular_slot_for(job, resources)
-                && queues.queue(resources).is_none()
-                && !has_too_much_uncommitted(ctx, queues)
+        self.jobs.get(&job).is_none_or(|job| {
+            self.slots.fits(resources) && job.queue(resources).is_none() && !has_too_much_uncommitted(ctx, job)
         })
     }
 
@@ -432,8 +417,7 @@ impl Scheduler {
         } else if task.resources().cpu > 0 {
             self.extra_slots.note_regular_grant(now);
         }
-        let gpus = self.gpus_for(task.job, task.resources());
-        self.grants.insert(worker, (task.job, self.slots.take(now, task.resources(), gpus, is_extra)));
+        self.grants.insert(worker, (task.job, self.slots.take(now, task.resources(), is_extra)));
         self.admission.note_admitted(now, first, task);
         batch
     }
@@ -508,8 +492,8 @@ impl Scheduler {
     }
 
     /// Returns the GPUs that `grant_slot` would now give to the task that `choose_next` returned.
-    pub fn gpus_for(&self, job: JobId, resources: &Resources) -> Vec<u32> {
-        self.slots_open_to(job, resources).choose_gpus(resources).expect("the task was chosen because it fits")
+    pub fn gpus_for(&self, resources: &Resources) -> Vec<u32> {
+        self.slots.choose_gpus(resources).expect("the task was chosen because it fits")
     }
 
     /// Returns the GPUs of the worker's slot, or `None` if the worker has no slot.

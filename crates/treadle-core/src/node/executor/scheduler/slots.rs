@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use crate::protocol::resources::{CPU, GPU, Resources, UNIT};
 use crate::protocol::time::Time;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(super) struct Slots {
     total: Resources,
     /// The CPUs in use may exceed the total, because a task that wakes from `get` does not wait for its CPUs.
@@ -149,14 +149,8 @@ impl Slots {
         with_room.get(..wanted.div_ceil(UNIT) as usize).map(<[u32]>::to_vec)
     }
 
-    /// Counts all but the CPUs of a grant that is on loan as if they were in use.
-    pub fn withhold(&mut self, grant: &SlotGrant) {
-        self.used.add(&grant.resources);
-        self.used.cpu -= grant.resources.cpu;
-        grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += grant.resources.get(GPU).min(UNIT));
-    }
-
-    pub fn take(&mut self, now: Time, resources: &Resources, gpus: Vec<u32>, is_extra: bool) -> SlotGrant {
+    pub fn take(&mut self, now: Time, resources: &Resources, is_extra: bool) -> SlotGrant {
+        let gpus = self.choose_gpus(resources).expect("the caller checked that the resources fit");
         gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += resources.get(GPU).min(UNIT));
         let grant = SlotGrant {
             resources: resources.clone(),
@@ -242,8 +236,7 @@ mod tests {
     fn fractions_are_packed_onto_one_gpu_so_that_a_whole_gpu_stays_free() {
         let gpus = |amount| Resources::from_amounts([(GPU, amount)]);
         let mut slots = Slots::new(gpus(2.0));
-        let grants = [0.5, 0.25, 1.0]
-            .map(|amount| slots.take(Time(0), &gpus(amount), slots.choose_gpus(&gpus(amount)).unwrap(), false));
+        let grants = [0.5, 0.25, 1.0].map(|amount| slots.take(Time(0), &gpus(amount), false));
         assert_eq!(grants.each_ref().map(SlotGrant::gpus), [[0], [0], [1]]);
         assert!(slots.fits(&gpus(0.25)) && !slots.fits(&gpus(0.5)));
         slots.check_invariants(grants.iter());
