@@ -187,6 +187,17 @@ def test_a_returned_result_is_computed_again_from_an_input_whose_creator_and_onl
         assert get_after_killing(fleet, doomed, result) == noise(LARGE)
 
 
+def test_a_returned_result_is_computed_again_while_its_creators_machine_is_silent():
+    with connected_fleet(3, networked=True) as fleet:
+        doomed = fleet.members[2]
+        there = preferring(doomed)
+        [result] = treadle.get(pinned(treadle.remote(lambda: [there.remote(treadle.put(7))]), doomed).remote())
+        treadle.wait([result], fetch_local=False)
+        fleet.power_off(doomed.host)
+        assert get_eventually(result) == noise(7)
+        assert get_eventually(build.remote([result])) == noise(noise(7))
+
+
 def test_a_result_is_computed_again_if_its_owner_dies_as_soon_as_it_has_returned_the_ref():
     with connected_fleet(4) as fleet:
         for node in fleet.members[1:]:

@@ -1,5 +1,6 @@
-"""A task submits a deterministic task and returns its ref. The machine that has both that worker and the result's only copy
-then loses power, and stays off. The result must be computed again within a minute. The control starts the machine again.
+"""A task submits a chain of two deterministic tasks, and returns the last one's ref. The machine that has both that worker
+and the result's only copy then loses power, and stays off. The result must be computed again within a minute. The control
+starts the machine again.
 """
 
 import sys
@@ -19,8 +20,8 @@ def main():
     with connected_fleet(3, networked=True) as fleet:
         doomed = fleet.members[2]
         there = NodeAffinitySchedulingStrategy(doomed.node_id, soft=True)
-        child = treadle.remote(copies=1, num_cpus=0, scheduling_strategy=there)(lambda: bytes(300 * KIB))
-        [result] = treadle.get(pinned(treadle.remote(lambda: [child.remote()]), doomed).remote())
+        child = treadle.remote(copies=1, num_cpus=0, scheduling_strategy=there)(lambda _: bytes(300 * KIB))
+        [result] = treadle.get(pinned(treadle.remote(lambda: [child.remote(child.remote(None))]), doomed).remote())
         treadle.wait([result], fetch_local=False)
         fleet.power_off(doomed.host)
         if CONTROL:

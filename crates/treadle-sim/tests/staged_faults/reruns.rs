@@ -161,6 +161,32 @@ fn a_result_is_not_returned_before_its_task_has_reached_the_driver() {
     read(&mut cluster, driver, child);
 }
 
+#[test]
+fn what_the_driver_has_made_in_place_of_a_silent_creator_gives_way_when_that_creator_is_back() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let (parent, creator) = cluster.start_task(driver, 1);
+    let child = run_task(&mut cluster, creator, 1, &[], &[]);
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child])));
+    cluster.owner(creator).release(child.span());
+    cluster.run_for(seconds(1));
+
+    cluster.cut_off(1);
+    run_again(&mut cluster, child);
+    cluster.run_for(seconds(1));
+    read(&mut cluster, driver, child);
+
+    cluster.heal();
+    cluster.run_for(seconds(60));
+    assert!(matches!(cluster.replicas(child)[..], [(1, _)]));
+    let reader = cluster.submit_with_arguments(driver, cluster.template(2, Returns::Fixed(1)), &[child], &[]);
+    let worker = cluster.start_attempt(reader);
+    cluster.finish(worker, reader, Ending::Returned(output(reader, 1, SMALL, &[])));
+    cluster.owner(driver).release(parent.span(0..1));
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.replicas(child), []);
+}
+
 fn is_packet_between(frame: &Frame, sender: OwnerId, receiver: OwnerId) -> bool {
     matches!(frame, Frame::Packet(packet) if packet.from == sender.into() && packet.to == receiver.into())
 }

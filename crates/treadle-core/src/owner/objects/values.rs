@@ -15,6 +15,7 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, RecordId, Span};
 use crate::protocol::message::{
     AttemptResult, NestedRefs, OutputBody, OwnerToNode, OwnerToOwner, RequestId, TaskOutput,
 };
+use crate::protocol::outcome::Outcome;
 use crate::protocol::wire::Blobs;
 
 const INLINE_BYTES: u32 = 32 << 10;
@@ -199,6 +200,29 @@ impl Objects {
         self.table[id].clear_trimmed();
         self.table.mark_for_gc(id);
         self.on_saved_record_changed(id);
+    }
+
+    pub fn is_unavailable_with_silent_creator(&self, ctx: &Context, id: RecordId) -> bool {
+        !self.owns(id) && self.judges_replicas_of(ctx, id) && self.unavailable.contains(id)
+    }
+
+    /// Lets the readers of a borrowed record have what a replacement has made, which has no refs inside.
+    pub fn accept_output_for_silent_creator(
+        &mut self,
+        ctx: &mut Context,
+        id: RecordId,
+        attempt_id: AttemptId,
+        output: TaskOutput,
+    ) {
+        let outcome = match self.accept_output_as(ctx, id, attempt_id, output) {
+            RecordState::Stored(locations) => Outcome::Stored(locations),
+            RecordState::Value(piece) => Outcome::Value(piece.into()),
+            RecordState::Pieces(pieces) => Outcome::Values(Arc::new(Blobs(pieces))),
+            state => unreachable!("an output cannot be {state:?}"),
+        };
+        self.set_search_result(id, None);
+        self.on_located(ctx, id, outcome);
+        self.examine_soon(id);
     }
 
     /// Frees whatever an attempt that does not count has made.

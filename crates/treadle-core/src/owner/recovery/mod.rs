@@ -311,7 +311,7 @@ impl Recovery {
         if health == Health::Healthy && !needs_rerun {
             return objects.mark_available(ctx, id);
         }
-        let may_rerun = record.has_task() && !tasks.is_being_computed(id);
+        let may_rerun = (record.has_task() || tasks.can_stand_in(objects, id)) && !tasks.is_being_computed(id);
         let last_good = self.stripes(ctx, objects, id).last_good();
         // After a move, the deadline may pass before the new node has given up on the holders, which is too late to search.
         if health == Health::Suspect && ctx.cluster().has_moved() && !objects.unavailable().contains(id) {

@@ -3,6 +3,9 @@
 //! Only its owner can submit a task, so the driver runs a *replacement*: a task of its own, with the same function and
 //! arguments, whose template names the task that it stands for. The worker binds each result to that task's records, and the
 //! node stores it as theirs. A result is accepted only if it has the first result's digest, as after any rerun.
+//!
+//! The driver also runs a replacement while the worker is only silent. The worker still owns the record then, so the result
+//! only serves readers meanwhile. No standby record names it, and a worker that comes back has it deleted as an orphan.
 
 use std::sync::Arc;
 
@@ -202,6 +205,15 @@ impl Tasks {
         self.inherited.is_running(id.task())
     }
 
+    /// Whether the driver can make this record again although its creator, which is silent, still owns it. The driver can
+    /// neither make that creator's freed objects again, nor count the refs inside its records.
+    pub fn can_stand_in(&self, objects: &Objects, id: RecordId) -> bool {
+        let is_plain = objects.standby().get(id).is_some_and(|saved| saved.nested.is_empty());
+        self.inherited.get(id).filter(|_| is_plain).is_some_and(|(task, _)| {
+            !task.template.returns.yields_items() && task.held.len() == task.inputs.len() + task.nested.len()
+        })
+    }
+
     pub(super) fn submit_replacement(
         &mut self,
         ctx: &mut Context,
@@ -251,6 +263,8 @@ impl Tasks {
         if is_same && needs_rerun(objects, record) {
             objects.accept_recomputed_output(ctx, record, attempt_id, output);
             objects.examine_soon(record);
+        } else if is_same && output.nested.is_none() && objects.is_unavailable_with_silent_creator(ctx, record) {
+            objects.accept_output_for_silent_creator(ctx, record, attempt_id, output);
         } else {
             objects.discard_output(ctx, record, attempt_id, output);
         }
