@@ -20,6 +20,7 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
+from drills.repair import drain
 from drills.waiters import pinned
 from faultkit.processes import out_of_descriptors
 from support.fleets import connected_fleet
@@ -131,6 +132,24 @@ def test_a_result_is_computed_again_after_the_end_of_an_actor_whose_handle_its_t
         assert get_after_killing(fleet, doomed, result) == noise(LARGE)
         del result
         eventually(lambda: fleet.total("stored_parts") == 0)
+
+
+def test_a_worker_whose_actors_handle_the_driver_keeps_for_reruns_holds_up_no_drain():
+    with connected_fleet(3) as fleet:
+        home, leaving, doomed = fleet.members
+        keeper_class, there = pinned(Keeper, home), preferring(doomed, treadle.remote(copies=1)(lambda _: noise(7)))
+
+        def parent():
+            keeper = keeper_class.remote()
+            results = [there.remote([keeper]), there.remote(treadle.put([keeper, LARGE]))]
+            treadle.wait(results, num_returns=2, fetch_local=False)
+            return treadle.get(keeper.pid.remote()), results
+
+        pid, results = treadle.get(pinned(treadle.remote(parent), leaving).remote())
+        eventually(lambda: is_gone(pid))
+        assert drain(leaving).returncode == 0
+        fleet.kill(doomed)
+        assert get_eventually(results) == [noise(7)] * 2
 
 
 def test_a_result_is_computed_again_although_a_ref_among_its_arguments_was_pending_when_it_was_made(gate):

@@ -138,14 +138,11 @@ impl Oracle {
                 || !self.has_created_records(worker),
             "a task with a timeout was given to a worker that owns records: {id:?}"
         );
-        let refs: Option<Vec<ObjectId>> = call.refs.iter().map(|held| held.unless_actor()).collect();
-        // A ref to an object that was not ready, or to another process's, may lead to an actor, which lineage must not keep.
-        let refs = refs.filter(|refs| refs.iter().all(|&it| it.record.owner == id.owner && self.is_settled(it)));
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
         task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None, missing: None });
         if task.runs.len() == 1 {
-            let keeps_its_refs = call.refs.is_empty() || (refs.is_some() && call.steps == 0);
-            task.is_pure = call.deterministic && keeps_its_refs && call.end == CallEnd::Return;
+            let uses_no_refs = call.refs.is_empty() || call.steps == 0;
+            task.is_pure = call.deterministic && uses_no_refs && call.end == CallEnd::Return;
         }
         task.is_flaky = call.end == CallEnd::Flake;
         let inputs = task.inputs.clone();
