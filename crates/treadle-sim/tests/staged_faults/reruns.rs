@@ -180,7 +180,9 @@ fn what_the_driver_has_made_in_place_of_a_silent_creator_gives_way_when_that_cre
     cluster.run_for(seconds(60));
     assert!(matches!(cluster.replicas(child)[..], [(1, _)]));
     let reader = cluster.submit_with_arguments(driver, cluster.template(2, Returns::Fixed(1)), &[child], &[]);
+    // The driver has gone back to the creator's replica, so this task does not miss its input and move.
     let worker = cluster.start_attempt(reader);
+    assert_eq!(worker.home, cluster.node_id(2));
     cluster.finish(worker, reader, Ending::Returned(output(reader, 1, SMALL, &[])));
     cluster.owner(driver).release(parent.span(0..1));
     cluster.run_for(seconds(3));

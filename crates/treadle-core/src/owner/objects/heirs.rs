@@ -306,6 +306,12 @@ impl Objects {
             if record.heir() == HeirStatus::NoneDuringSilence {
                 record.set_heir(HeirStatus::Unknown);
             }
+            // The creator is about to have the driver's replicas deleted.
+            if record.set_remade(false)
+                && let Some(saved) = self.standby.get(id)
+            {
+                record.set_borrowed_state(saved.outcome.clone().into());
+            }
             return;
         }
         self.lookups.note_silent_creator();

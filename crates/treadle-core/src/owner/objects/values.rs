@@ -220,6 +220,7 @@ impl Objects {
             RecordState::Pieces(pieces) => Outcome::Values(Arc::new(Blobs(pieces))),
             state => unreachable!("an output cannot be {state:?}"),
         };
+        self.table[id].set_remade(true);
         self.set_search_result(id, None);
         self.on_located(ctx, id, outcome);
         self.examine_soon(id);

@@ -60,6 +60,8 @@ pub(super) struct RareFields {
     pub keeps_an_actor: bool,
     pub is_searched_for_actors: bool,
     pub is_removal_reported: bool,
+    /// For a borrowed record, its outcome is what the driver made while its creator was silent.
+    pub is_remade: bool,
     /// The result of the last search for replicas, if no listed holder has been within reach since that search.
     pub search_result: Option<SearchResult>,
     /// What the record was before it was stored for an heir. It is kept until every stripe has two holders.
@@ -419,6 +421,15 @@ impl Record {
     /// Returns whether this is the first search.
     pub fn mark_searched_for_actors(&mut self) -> bool {
         !mem::replace(&mut self.rare().is_searched_for_actors, true)
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_remade(&mut self, is_remade: bool) -> bool {
+        let is_change = self.rare_is(|rare| rare.is_remade) != is_remade;
+        if is_change {
+            self.rare().is_remade = is_remade;
+        }
+        is_change
     }
 
     pub fn report_removal(&mut self) {
