@@ -16,7 +16,8 @@ had inherited nothing.
 ## The fix
 
 **Still open.** No fix has been tried. The driver cannot simply delete the copies, because a creator that is only
-partitioned may still hold the ref, or may have lent it.
+partitioned may still hold the ref, or may have lent it. To delete safely, the driver would need the creator's earlier word that only
+the driver borrows the object, and a promise to lend it no further. That is a transfer of ownership while the creator lives.
 
 ## The cost
 

@@ -1,0 +1,25 @@
+"""A task is given a ref to a pending object, and an actor then passes that task's result into the object. Once the program
+has dropped both, the result must be freed within a minute. With `--control` the actor passes on something else.
+"""
+
+import sys
+import time
+
+import treadle
+from support import KIB, eventually
+from support.fleets import connected_fleet
+from support.tasks import Keeper
+
+with connected_fleet(1) as fleet:
+    keeper = Keeper.remote()
+    pending = treadle.remote(num_cpus=0)(lambda it: eventually(lambda: treadle.get(it.all.remote()))).remote(keeper)
+    result = treadle.remote(lambda _: bytes(300 * KIB)).remote([pending])
+    treadle.wait([result], fetch_local=False)
+    keeper.add.remote([None if "--control" in sys.argv else result])
+    treadle.wait([pending])
+    del keeper, pending, result
+    deadline = time.monotonic() + 60
+    while (left := fleet.total("stored_parts")) and time.monotonic() < deadline:
+        time.sleep(1)
+print(f"BUG: {left:.0f} copies are left" if left else "ok: the result was freed")
+sys.exit(int(left > 0))
