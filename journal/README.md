@@ -172,6 +172,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [check-after-the-fixes](runs/check-after-the-fixes.md) | 1.4 million requests and 241 faults after the fixes, and the five bugs that they found. |
 | [check-of-clocks-and-silences](runs/check-of-clocks-and-silences.md) | The check without its last excuses, wrong clocks, silences of hours, and the bugs that they showed. |
 | [check-after-the-review](runs/check-after-the-review.md) | Both checkers at db45d5c2, the three bugs that they showed, and a review of the simulator's oracle. |
+| [check-by-testers](runs/check-by-testers.md) | Both checkers and directed cases at a090b6d7, the twelve bugs that they showed, and which have been fixed. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job is no slower after the fixes in `bugs`, but a shuffle of pandas frames is. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
 | [simulator-searches](runs/simulator-searches.md) | The early searches of the simulator, and the bugs that they found. |
