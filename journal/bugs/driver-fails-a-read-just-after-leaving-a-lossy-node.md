@@ -14,13 +14,13 @@ although it may have had nothing to read until now.
 
 ## The fix
 
-This is still open.
+Such a get fails only if loss has been seen since it last had nothing to read (`check_read_under_loss` in `owner/reads/get.rs`).
 
 ## The cost
 
-None.
+While the loss goes on, the error for an object that has only just been saved comes with the next sign of loss, usually within 2 s.
 
 ## The test
 
-The staged test `a_driver_that_has_left_a_lossy_link_reads_a_result_that_is_saved_soon_afterwards`,
-which is expected to fail.
+The staged test `a_driver_that_has_left_a_lossy_link_reads_a_result_that_is_saved_soon_afterwards` in
+`lossy_driver_links.rs`.

@@ -15,25 +15,6 @@ use treadle_core::protocol::timing::{PROMISED_LIMIT, TICK};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 use crate::deadlines::assert_is_told_in_time;
-use crate::lossy_driver_links::{cluster_with_remote_driver, trickle};
-
-#[test]
-#[should_panic(expected = "a needless error")]
-fn a_driver_that_has_left_a_lossy_link_reads_a_result_that_is_saved_soon_afterwards() {
-    let mut cluster = cluster_with_remote_driver();
-    let (task, worker) = cluster.start_task(cluster.driver, 1);
-    let get = cluster.start_get(cluster.driver, task.object(0));
-    assert!(trickle(&mut cluster, &get, 1, PROMISED_LIMIT).is_none());
-    cluster.move_driver(1);
-    cluster.run_for(seconds(6));
-    // The read takes a moment, as any does over a network.
-    let driver = Endpoint::from(cluster.driver);
-    cluster.loses = Box::new(move |_, to, frame| to == driver && frame.lane() == Lane::Bulk);
-    cluster.finish(worker, task, Ending::Returned(output(task, 1, 30 * LARGE, &[])));
-    cluster.run_for(seconds(1));
-    cluster.heal();
-    assert!(matches!(cluster.answer(get), Answer::Pieces(..)), "a needless error");
-}
 
 /// Under packet loss one channel can stand still behind a large message, while small ones on other channels pass.
 #[test]

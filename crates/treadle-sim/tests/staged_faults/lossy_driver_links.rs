@@ -4,18 +4,18 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use treadle_core::owner::{Answer, Step};
+use treadle_core::owner::{Answer, Ending, Step};
 use treadle_core::protocol::frame::{Frame, Lane, Packet};
-use treadle_core::protocol::ids::OwnerId;
+use treadle_core::protocol::ids::{Endpoint, OwnerId};
 use treadle_core::protocol::link_quality::{DriverLinkSample, Segments};
 use treadle_core::protocol::message::{Message, OwnerToNode};
 use treadle_core::protocol::timing::{FORGET_AFTER, LINK_SAMPLE_PERIOD, PROMISED_LIMIT};
 
-use crate::cluster::{Cluster, Get, SMALL, seconds};
+use crate::cluster::{Cluster, Get, LARGE, SMALL, output, seconds};
 
 const HUGE: usize = 9 << 20;
 
-pub fn cluster_with_remote_driver() -> Cluster {
+fn cluster_with_remote_driver() -> Cluster {
     let mut cluster = Cluster::start(2);
     let driver = cluster.driver;
     cluster.owner(driver).set_remote(true);
@@ -23,7 +23,7 @@ pub fn cluster_with_remote_driver() -> Cluster {
 }
 
 /// Runs the cluster while a frame trickles to the driver, and returns the get's answer if that comes within the time.
-pub fn trickle(cluster: &mut Cluster, get: &Get, lost_of_three: u32, duration: Duration) -> Option<Answer> {
+fn trickle(cluster: &mut Cluster, get: &Get, lost_of_three: u32, duration: Duration) -> Option<Answer> {
     let (driver, end) = (cluster.driver, cluster.now + duration);
     let &Get::Waiting(reader, operation) = get else { panic!("the get must wait for the link") };
     while cluster.now < end {
@@ -114,4 +114,21 @@ fn a_get_that_has_yet_to_begin_its_read_because_it_waits_for_a_task_fails_in_tim
     };
     assert!(is_transient(trickle(&mut cluster, &Get::Waiting(driver, operation), 1, PROMISED_LIMIT)));
     assert!(trickle(&mut cluster, &for_the_task, 1, PROMISED_LIMIT).is_none(), "a slow task has lost nothing");
+}
+
+#[test]
+fn a_driver_that_has_left_a_lossy_link_reads_a_result_that_is_saved_soon_afterwards() {
+    let mut cluster = cluster_with_remote_driver();
+    let (task, worker) = cluster.start_task(cluster.driver, 1);
+    let get = cluster.start_get(cluster.driver, task.object(0));
+    assert!(trickle(&mut cluster, &get, 1, PROMISED_LIMIT).is_none());
+    cluster.move_driver(1);
+    cluster.run_for(seconds(6));
+    // The read takes a moment, as any does over a network.
+    let driver = Endpoint::from(cluster.driver);
+    cluster.loses = Box::new(move |_, to, frame| to == driver && frame.lane() == Lane::Bulk);
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, 30 * LARGE, &[])));
+    cluster.run_for(seconds(1));
+    cluster.heal();
+    assert!(matches!(cluster.answer(get), Answer::Pieces(..)), "a needless error");
 }

@@ -60,6 +60,8 @@ struct Get {
     state: GetState,
     outage: Outage,
     began_at: Time,
+    /// The latest time at which the get was found to have nothing to read.
+    had_nothing_to_read_at: Time,
     /// When this get last had a reason to wait that was no fault, and when it first met a fault after that.
     excused_until: Time,
     met_fault_at: Option<Time>,
@@ -168,10 +170,15 @@ impl Get {
     }
 
     /// Returns the object to report as lost, if the get needs it to cross a link that has long been lossy, and is overdue.
-    fn check_read_under_loss(&self, ctx: &Context, objects: &Objects) -> Option<ObjectId> {
+    /// A link counts as lossy for some time after the loss has ended, so loss must have been seen since there was anything to read.
+    fn check_read_under_loss(&mut self, ctx: &Context, objects: &Objects) -> Option<ObjectId> {
         let is_stored = |span: &&Span| objects.get(span.record).is_some_and(|it| it.locations().is_some());
         let yet_to_read = || self.spans.iter().find(is_stored).map(|span| span.first());
-        ctx.is_overdue_under_loss(self.began_at).then(|| self.being_read().next().or_else(yet_to_read))?
+        let object = ctx.is_overdue_under_loss(self.began_at).then(|| self.being_read().next().or_else(yet_to_read))?;
+        if object.is_none() {
+            self.had_nothing_to_read_at = ctx.now();
+        }
+        object.filter(|_| ctx.has_seen_long_loss_since(self.had_nothing_to_read_at))
     }
 
     fn is_reading_more_than(&self, objects: &Objects, bytes: u64) -> bool {
@@ -252,6 +259,7 @@ impl Gets {
             state: GetState::Waiting,
             outage,
             began_at: ctx.now(),
+            had_nothing_to_read_at: Time::default(),
             excused_until: ctx.now(),
             met_fault_at: None,
         };
@@ -434,8 +442,8 @@ impl Gets {
             overdue.extend(get.check_whole_wait(ctx, objects, has_large_read).map(|object| (operation, object)));
         }
         let check =
-            |(&operation, get): (&OperationId, &Get)| Some((operation, get.check_read_under_loss(ctx, objects)?));
-        overdue.extend(self.unanswered.iter().filter_map(check));
+            |(&operation, get): (&OperationId, &mut Get)| Some((operation, get.check_read_under_loss(ctx, objects)?));
+        overdue.extend(self.unanswered.iter_mut().filter_map(check));
         for (operation, object) in overdue {
             let Some(get) = self.unanswered.get(&operation) else { continue };
             if let GetState::Reading { id, .. } = get.state {

@@ -41,7 +41,7 @@ pub struct ClusterHealth {
     /// Since when this process's node has owed it an answer.
     own_node_silent_since: Option<Time>,
     lag: Lag,
-    link_lossy_for: Option<Duration>,
+    long_loss_seen_at: Option<Time>,
     member_states: Map<NodeId, MemberState>,
     has_membership: bool,
     /// A driver that has moved may know of nodes that its present node has never heard of.
@@ -76,7 +76,7 @@ impl ClusterHealth {
             own_node_health: Health::Healthy,
             own_node_silent_since: None,
             lag: Lag::None,
-            link_lossy_for: None,
+            long_loss_seen_at: None,
             has_membership: false,
             has_moved: false,
             unhealthy: Map::default(),
@@ -222,13 +222,13 @@ impl ClusterHealth {
         self.lag != Lag::None
     }
 
-    /// For how long packet loss has nearly stopped a remote driver's link, if it is doing so now.
-    pub(super) fn link_lossy_for(&self) -> Option<Duration> {
-        self.link_lossy_for
+    /// When packet loss was last seen, if it has long nearly stopped a remote driver's link and is believed to go on.
+    pub(super) fn long_loss_seen_at(&self) -> Option<Time> {
+        self.long_loss_seen_at
     }
 
-    pub(super) fn set_link_lossy_for(&mut self, duration: Option<Duration>) {
-        self.link_lossy_for = duration;
+    pub(super) fn set_long_loss_seen_at(&mut self, at: Option<Time>) {
+        self.long_loss_seen_at = at;
     }
 
     pub(super) fn lag(&self) -> Lag {

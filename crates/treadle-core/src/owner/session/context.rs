@@ -329,7 +329,11 @@ impl Context {
 
     /// Whether a transfer that began at this time must be waited for no longer, because this driver's link has long been lossy.
     pub fn is_overdue_under_loss(&self, began_at: Time) -> bool {
-        self.cluster.link_lossy_for() >= Some(LOSS_DEADLINE) && self.now - began_at >= SMALL_READ_DEADLINE
+        self.cluster.long_loss_seen_at().is_some() && self.now - began_at >= SMALL_READ_DEADLINE
+    }
+
+    pub fn has_seen_long_loss_since(&self, time: Time) -> bool {
+        self.cluster.long_loss_seen_at() >= Some(time)
     }
 
     /// Whether a node should be given tasks and replicas.

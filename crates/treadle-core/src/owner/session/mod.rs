@@ -208,7 +208,7 @@ impl Session {
     }
 
     fn lag(&self, now: Time) -> Lag {
-        self.link.lag(now, self.packet_loss.lossy_for(now).is_some())
+        self.link.lag(now, self.packet_loss.is_lossy(now))
     }
 
     pub fn on_watch_request_answered(&mut self, ctx: &mut Context) {
@@ -283,7 +283,7 @@ impl Session {
         if self.link.health(ctx.now) != Health::Healthy {
             self.packet_loss.on_silence(ctx.now);
         }
-        ctx.cluster.set_link_lossy_for(self.packet_loss.lossy_for(ctx.now));
+        ctx.cluster.set_long_loss_seen_at(self.packet_loss.long_loss_seen_at(ctx.now));
         self.link.is_watch_request_due(ctx.now)
     }
 
@@ -309,8 +309,7 @@ impl Session {
             if ctx.is_remote {
                 self.link.begin_round_trip(ctx.now);
             }
-            let (watching, is_link_lossy) =
-                (watching.into_iter().collect(), self.packet_loss.lossy_for(ctx.now).is_some());
+            let (watching, is_link_lossy) = (watching.into_iter().collect(), self.packet_loss.is_lossy(ctx.now));
             ctx.emit(Effect::Send(Frame::WatchRequest { watching, is_link_lossy }));
         }
     }

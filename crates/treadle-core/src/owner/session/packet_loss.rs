@@ -4,11 +4,10 @@
 //! answer. The verdict outlasts a move to another node, since the loss is most likely near the driver.
 
 use std::mem;
-use std::time::Duration;
 
 use crate::protocol::link_quality::DriverLinkSample;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{JUDGE_DRIVER_LINK_OVER, LOSSY_LINK_BELIEVED_FOR};
+use crate::protocol::timing::{JUDGE_DRIVER_LINK_OVER, LOSS_DEADLINE, LOSSY_LINK_BELIEVED_FOR};
 
 #[derive(Debug, Default)]
 pub(super) struct PacketLoss {
@@ -40,8 +39,14 @@ impl PacketLoss {
         self.episode.filter(|&(_, seen_at)| now - seen_at < LOSSY_LINK_BELIEVED_FOR)
     }
 
-    /// Returns for how long the link has been seen to be lossy, if it still counts as lossy.
-    pub fn lossy_for(&self, now: Time) -> Option<Duration> {
-        self.current_episode(now).map(|(since, seen_at)| seen_at - since)
+    pub fn is_lossy(&self, now: Time) -> bool {
+        self.current_episode(now).is_some()
+    }
+
+    /// Returns when the link was last seen to be lossy, if it still counts as lossy and had by then been so for `LOSS_DEADLINE`.
+    pub fn long_loss_seen_at(&self, now: Time) -> Option<Time> {
+        self.current_episode(now)
+            .filter(|&(since, seen_at)| seen_at - since >= LOSS_DEADLINE)
+            .map(|(_, seen_at)| seen_at)
     }
 }
