@@ -15,6 +15,9 @@ use crate::protocol::timing::{FAILOVER_RETRY_EVERY, GIVE_UP_AFTER, STAY_AFTER_FA
 
 /// How many other nodes are offered at a time. They are dialled one after another.
 const CANDIDATES: usize = 4;
+/// A driver that has no node goes back to its first address after this many others have failed. That address may be its only
+/// way in, and must be tried soon after a fault has ended.
+const DIALS_BETWEEN_TRIES_OF_FIRST: usize = 2;
 
 /// Why a driver is looking for a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +118,11 @@ impl Failover {
         if chosen.iter().all(|it| it.id != self.first.id) {
             chosen.push(self.first.clone());
         }
+        if !is_isolated {
+            let rounds = chosen.chunks(DIALS_BETWEEN_TRIES_OF_FIRST);
+            chosen = rounds.flat_map(|round| round.iter().chain([&self.first])).cloned().collect();
+            chosen.dedup_by_key(|member| member.id);
+        }
         chosen
     }
 
@@ -147,9 +155,9 @@ mod tests {
     }
 
     #[test]
-    fn every_machine_is_tried_before_any_is_tried_twice() {
-        let mut failover = Failover::new(node(0, 0));
-        assert_eq!(machines(&mut failover, Time(0), MoveReason::NodeLost, &node(0, 0))[..3], [0, 1, 2]);
+    fn every_machine_is_tried_before_any_is_tried_twice_and_the_first_address_is_tried_in_between() {
+        let mut failover = Failover::new(node(9, 0));
+        assert_eq!(machines(&mut failover, Time(0), MoveReason::NodeLost, &node(0, 0)), [0, 1, 9, 2, 0, 9]);
     }
 
     #[test]
