@@ -28,6 +28,10 @@ One case is still open. At 0.3 Mbit/s, with a queue of 3.5 s, TCP can hold back 
 for news, so the driver still moves, or gives an error that is not final. A proxy that buffers 15 s of data has the same
 effect. The cure would be a window of Treadle's own, which keeps such queues short.
 
+Since BBR is [started afresh during a stall](a-link-paused-after-a-stall.md), that read has succeeded in 9 runs of 9 with BBR, at 0.2
+and 0.3 Mbit/s. With CUBIC it still fails, so the script now asks for CUBIC. Letting a lagging read go on while its bytes arrive
+is no cure, because packet loss beyond a proxy looks the same, and there the reader must be told within 30 s.
+
 ## The cost
 
 News can wait 2 s longer behind a large value. A remote driver's bridge thread wakes four times a second.

@@ -167,6 +167,10 @@ class Network:
         host.run("tc qdisc delete dev eth0 root")
         self._router.run(f"tc qdisc delete dev {self._port(host)} root")
 
+    def use_cubic(self, host: Host) -> None:
+        """Gives this host's new connections Linux's usual congestion control, whatever the machine's own default is."""
+        host.run(f"ip route replace default via {_ROUTER} congctl cubic")
+
     def close(self) -> None:
         for host in [*self.hosts, self._router]:
             os.close(host.descriptor)

@@ -1,6 +1,7 @@
 # shows: sometimes
 """A remote driver reads 1.7 MB over a link of 0.3 Mbit/s, whose queue holds 3.5 s of data. Nothing has failed, so the read
-must succeed, but it can give an error that is not final. The control's link has 8 Mbit/s.
+must succeed, but it can give an error that is not final. The nodes use CUBIC, which keeps the queue full.
+The control's link has 8 Mbit/s.
 """
 
 import os
@@ -16,6 +17,8 @@ MBIT_S = 8 if "--control" in sys.argv else 0.3
 def main():
     with Fleet(networked=True) as fleet:
         address = fleet.start(2)[0].address
+        for node in fleet.members:
+            fleet.network.use_cubic(node.host)
         os.environ.update(fleet.remote_environment())
         with treadle.init(address=address):
             value = treadle.remote(lambda: os.urandom(1_700_000)).remote()
