@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import treadle
-from faultkit import Fleet
+from faultkit import Fleet, out_of_descriptors
 from support import MIB
 from support.needs import cannot_run, need
 from treadle.exceptions import RuntimeEnvSetupError, WorkerCrashedError
@@ -25,11 +25,32 @@ def work(number):
     return number
 
 
+@treadle.remote
+class Maker:
+    made = 0
+
+    def make(self, size):
+        self.made += 1
+        return bytes([self.made]) * size
+
+
 @pytest.fixture
 def fleet():
     with Fleet(cpus=2, object_store_memory="64MiB") as fleet:
         yield fleet
         treadle.shutdown()
+
+
+def test_an_actor_lives_on_although_its_node_can_open_no_file_when_it_returns_large_values():
+    with Fleet() as fleet:
+        [node] = fleet.start()
+        with treadle.init(address=node.address):
+            maker, sizes = Maker.remote(), [3 * MIB, 9 * MIB, 30 * MIB]
+            treadle.get(maker.make.remote(1))
+            with out_of_descriptors(node.pid):
+                made = [maker.make.remote(size) for size in sizes]
+                time.sleep(4)
+            assert treadle.get(made, timeout=60) == [bytes([nth]) * size for nth, size in enumerate(sizes, 2)]
 
 
 def test_tasks_leave_a_node_that_cannot_start_workers_and_spend_no_retry(fleet):

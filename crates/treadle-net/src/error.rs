@@ -32,6 +32,8 @@ pub enum Error {
     TimedOut,
     #[error("the other side closed the link")]
     Closed,
+    #[error("this process can open no more files. Raise its limit with `ulimit -n`")]
+    NoDescriptors,
     #[error("bad frame: {0}")]
     BadFrame(&'static str),
     #[error(transparent)]

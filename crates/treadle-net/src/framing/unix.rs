@@ -6,8 +6,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
-    recvmsg, sendmsg,
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, RecvMsg, ReturnFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recv, recvmsg, sendmsg,
 };
 use serde::de::DeserializeOwned;
 
@@ -47,12 +47,45 @@ fn send(socket: BorrowedFd<'_>, slices: &[IoSlice<'_>], files: &[BorrowedFd<'_>]
     Ok(retry_on_intr(|| sendmsg(socket, slices, &mut control, SendFlags::DONTWAIT | SendFlags::NOSIGNAL))?)
 }
 
+/// Takes bytes that have been peeked at off the socket, by reading them again into the same places. Their descriptors are closed,
+/// since peeking has duplicated them.
+fn consume(socket: BorrowedFd<'_>, slices: &mut [IoSliceMut<'_>], mut count: usize) -> io::Result<()> {
+    for slice in slices {
+        let len = slice.len().min(count);
+        if len > 0 && retry_on_intr(|| recv(socket, &mut slice[..len], RecvFlags::DONTWAIT))?.0 < len {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        count -= len;
+    }
+    Ok(())
+}
+
 impl FrameReader {
     /// Reads from the socket once, and appends the frames that the read completes.
     pub(crate) fn receive_on<T: DeserializeOwned>(
         &mut self,
         socket: BorrowedFd<'_>,
         frames: &mut Vec<T>,
+    ) -> Result<Received> {
+        self.read(socket, frames, RecvFlags::empty())
+    }
+
+    /// Works like [`Self::receive_on`], but if this process can take no more descriptors just now, it fails with
+    /// [`Error::NoDescriptors`] and leaves the stream as it was. A plain read would lose those descriptors, so this one
+    /// peeks first.
+    pub(crate) fn receive_without_loss_on<T: DeserializeOwned>(
+        &mut self,
+        socket: BorrowedFd<'_>,
+        frames: &mut Vec<T>,
+    ) -> Result<Received> {
+        self.read(socket, frames, RecvFlags::PEEK)
+    }
+
+    fn read<T: DeserializeOwned>(
+        &mut self,
+        socket: BorrowedFd<'_>,
+        frames: &mut Vec<T>,
+        flags: RecvFlags,
     ) -> Result<Received> {
         with_scratch(|scratch| {
             let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
@@ -63,13 +96,20 @@ impl FrameReader {
             // the scratch space.
             let spare = if direct == 0 { scratch.len() / 4 } else { 4096 };
             let mut slices = [IoSliceMut::new(destination), IoSliceMut::new(&mut scratch[..spare])];
-            let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
-            let count = match retry_on_intr(|| recvmsg(socket, &mut slices, &mut control, flags)) {
-                Err(Errno::AGAIN) => return Ok(Received::Nothing),
-                result => result?.bytes,
-            };
+            let flags = flags | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+            let RecvMsg { bytes: count, flags: returned, .. } =
+                match retry_on_intr(|| recvmsg(socket, &mut slices, &mut control, flags)) {
+                    Err(Errno::AGAIN) => return Ok(Received::Nothing),
+                    result => result?,
+                };
             if count == 0 {
                 return Err(Error::Closed);
+            }
+            if flags.contains(RecvFlags::PEEK) {
+                if returned.contains(ReturnFlags::CTRUNC) {
+                    return Err(Error::NoDescriptors);
+                }
+                consume(socket, &mut slices, count)?;
             }
             // A read stops at a message with descriptors, so in that case even a short read does not show that the
             // socket is empty.

@@ -8,6 +8,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -16,6 +17,7 @@ use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Sleep, sleep};
 use treadle_core::protocol::frame::Lane;
 
 pub(crate) use connector::start_tls;
@@ -24,10 +26,12 @@ pub(crate) use progress::DriverLinkMeter;
 pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::framing::{FRAGMENT_BYTES, FrameReader, FrameWriter, Received};
 use crate::memory::Buffer;
 use crate::socket;
+
+const PAUSE_WITHOUT_DESCRIPTORS: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub struct Link {
@@ -36,6 +40,8 @@ pub struct Link {
     writer: FrameWriter,
     /// The copy that the reader waits for, which another thread is making. The socket is not read meanwhile.
     copying: Option<JoinHandle<io::Result<Bytes>>>,
+    /// While this process can take no more descriptors, the socket is not read until this pause has ended.
+    pause: Option<Pin<Box<Sleep>>>,
 }
 
 #[derive(Debug)]
@@ -53,7 +59,7 @@ impl Link {
         // A runtime with one thread would keep every other link's small messages waiting while it copied a large result.
         let has_one_thread = Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread;
         let reader = FrameReader::for_a_store().with_deferred_copies(has_one_thread);
-        Self { socket_kind, reader, writer, copying: None }
+        Self { socket_kind, reader, writer, copying: None, pause: None }
     }
 
     /// Moves the link's socket from the tokio runtime that made the link to the runtime that calls this function.
@@ -130,11 +136,21 @@ impl Link {
             return Poll::Ready(self.reader.resume(copy.map_err(io::Error::from)??, frames));
         }
         loop {
+            if let Some(pause) = &mut self.pause {
+                ready!(pause.as_mut().poll(cx));
+                self.pause = None;
+            }
             let received = match &mut self.socket_kind {
                 LinkSocket::Unix(socket) => {
                     ready!(socket.poll_read_ready(cx))?;
-                    let read = || self.reader.receive_on(socket.as_fd(), frames);
-                    read_once(|attempt| socket.try_io(Interest::READABLE, attempt), read)?
+                    let read = || self.reader.receive_without_loss_on(socket.as_fd(), frames);
+                    match read_once(|attempt| socket.try_io(Interest::READABLE, attempt), read) {
+                        Err(Error::NoDescriptors) => {
+                            self.pause = Some(Box::pin(sleep(PAUSE_WITHOUT_DESCRIPTORS)));
+                            continue;
+                        }
+                        received => received?,
+                    }
                 }
                 LinkSocket::Tls(tls) => ready!(tls.poll_receive(cx, &mut self.reader, frames))?,
             };
