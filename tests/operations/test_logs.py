@@ -4,12 +4,13 @@ import json
 import os
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import treadle
 from support import MIB, eventually
-from support.command import COMMAND, alive, refusal, run, up
+from support.command import COMMAND, alive, foreground, refusal, run, up
 from support.processes import is_gone
 from support.tools import running
 
@@ -78,3 +79,30 @@ def test_a_start_that_fails_leaves_the_log_of_a_killed_node(tmp_path):
     (tmp_path / "node.log").write_text("last words\n")
     refusal("node", f"--dir={tmp_path}", taken)
     assert (tmp_path / "node.log").read_text().startswith("last words")
+
+
+@treadle.remote
+def count_to(last):
+    for number in range(last):
+        print(f"{number:0100}")
+
+
+def test_a_node_in_the_foreground_runs_tasks_and_leaves_while_nobody_reads_its_output():
+    with running(COMMAND, "node", "--cpus=1", stdout=subprocess.PIPE, text=True) as node:
+        address = node.stdout.readline().strip()
+        with treadle.init(address, log_to_driver=False):
+            treadle.get(count_to.remote(30_000), timeout=45)
+        run("drain", address, "--timeout=0", f"--address={address}")
+        assert node.wait(45) == 0
+
+
+def test_a_node_in_the_foreground_writes_all_that_was_printed_before_it_exits():
+    with foreground("--cpus=1") as node, ThreadPoolExecutor() as threads:
+        try:
+            address = node.stdout.readline().strip()
+            lines = threads.submit(node.stdout.readlines)
+            with treadle.init(address, log_to_driver=False):
+                treadle.get(count_to.remote(5000))
+        finally:
+            node.send_signal(signal.SIGINT)
+        assert [int(line.split()[-1]) for line in lines.result()] == list(range(5000))

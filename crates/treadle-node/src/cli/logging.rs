@@ -1,7 +1,9 @@
 //! Sets up a node's logging. A background thread does the writing, and lines are dropped if that thread falls behind,
 //! because a stalled disk must not stall the node.
 
+use std::fs::File;
 use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::{env, panic};
 
@@ -13,7 +15,7 @@ use tracing_subscriber::fmt::{self, MakeWriter};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::registry::LookupSpan;
 use tracing_subscriber::util::SubscriberInitExt;
-use treadle_node::logs::{self, Log, Rotating};
+use treadle_node::logs::{Log, Relay, Rotating};
 
 const MOST_WAITING_LINES: usize = 512;
 
@@ -70,9 +72,32 @@ fn log_panics(folder: &Path) {
 /// Redirects this process's standard output to the output log. Workers copy what they print to the node's standard
 /// output.
 pub fn capture_output(folder: &Path) -> io::Result<()> {
+    relay_standard_output_to(Rotating::open(Log::Output, folder)?).map(drop)
+}
+
+/// Stands between the workers of a node in the foreground and its standard output, which may stall. Dropping this guard
+/// writes the lines that are still queued.
+#[derive(Debug)]
+pub struct ForegroundOutput(Relay);
+
+impl ForegroundOutput {
+    pub fn start() -> io::Result<Self> {
+        relay_standard_output_to(File::from(io::stdout().as_fd().try_clone_to_owned()?)).map(Self)
+    }
+}
+
+impl Drop for ForegroundOutput {
+    fn drop(&mut self) {
+        // The workers are gone, so this closes the last end through which the pipe could be written.
+        let _ = File::create("/dev/null").map(rustix::stdio::dup2_stdout);
+        self.0.finish();
+    }
+}
+
+fn relay_standard_output_to(log: impl Write + Send + 'static) -> io::Result<Relay> {
     let (pipe, far_end) = io::pipe()?;
-    logs::relay(pipe, Rotating::open(Log::Output, folder)?)?;
-    Ok(rustix::stdio::dup2_stdout(&far_end)?)
+    rustix::stdio::dup2_stdout(&far_end)?;
+    Relay::start(pipe, log)
 }
 
 /// Detaches this process from its terminal, and redirects standard error to standard output.

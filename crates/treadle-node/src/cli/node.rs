@@ -15,7 +15,7 @@ use treadle_node::processes::Process;
 
 use super::folder::{self, Folder};
 use super::launcher_socket::LauncherSocket;
-use super::logging::{self, Logging};
+use super::logging::{self, ForegroundOutput, Logging};
 use super::options::NodeOptions;
 use super::{Error, history_folder, say_meanwhile, search_paths};
 
@@ -51,6 +51,7 @@ struct Started {
 
 impl Node {
     pub fn run(self) -> Result<(), Error> {
+        let _output = self.launcher.is_none().then(ForegroundOutput::start).transpose().map_err(Error::Launch)?;
         let started = if self.launcher.is_some() { self.start_for_launcher()? } else { self.start()? };
         if self.launcher.is_none() {
             say_meanwhile(&started.entry.address);

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::relay::relay;
+pub use self::relay::Relay;
 pub use self::rotating::Rotating;
 pub use self::tail::{LogCursor, Tail};
 
