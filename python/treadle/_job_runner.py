@@ -5,7 +5,8 @@
 `python -m treadle._job_runner run SCRATCH` is how a node runs a submitted job. The runner reads a `Submission` and
 the archive from its standard input, runs the command, and exits with the command's status. If its standard input closes
 first, because the job was stopped or the node is gone, it ends the command. In both cases it also ends every process
-that the command has started, and removes the folder SCRATCH.
+that the command has started, and removes the folder SCRATCH. If the command has exited by itself, those processes are
+first given time to finish.
 
 The runner is two processes, each of which adopts orphans, and ends the command if the other is killed.
 """
@@ -31,6 +32,8 @@ from treadle.exceptions import RuntimeEnvSetupError
 
 _PR_SET_CHILD_SUBREAPER = 36
 _SECONDS_BEFORE_KILL = 3.0
+# After the command has exited, what it has left running gets this long to finish. A filter gets longer.
+_SECONDS_TO_FINISH, _MINUTES_FOR_FILTERS = 3.0, 10
 _POLL_SECONDS = 0.02
 # These are the statuses that a shell gives.
 _CANNOT_RUN, _NOT_FOUND, _SIGNAL_BASE = 126, 127, 128
@@ -72,7 +75,11 @@ def run(scratch: str, submission: Submission) -> int:
         woken, wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)
         variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission)
-        return _wait(_spawn(command, variables), woken, parent_gone)
+        status = _wait(_spawn(command, variables), woken, parent_gone)
+        if status is None:
+            return _SIGNAL_BASE + signal.SIGTERM
+        _let_descendants_finish(woken, parent_gone)
+        return status
     except (OSError, RuntimeEnvSetupError) as error:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
         return _NOT_FOUND if isinstance(error, FileNotFoundError) else _CANNOT_RUN
@@ -140,16 +147,49 @@ def _new_process_group() -> int:
     return leader
 
 
-def _wait(command: int, woken: int, parent_gone: int) -> int:
-    """Reaps children until the command has exited or is no longer wanted, and returns the job's status."""
+def _wait(command: int, woken: int, parent_gone: int) -> int | None:
+    """Reaps children until the command has exited, and returns its status, or None once the job is no longer wanted."""
     while True:
         pid, status = os.waitpid(-1, os.WNOHANG)
         if pid == command:
             return _shell_status(status)
-        if pid == 0:
-            if select.select([sys.stdin, parent_gone, woken], [], [])[0] != [woken]:
-                return _SIGNAL_BASE + signal.SIGTERM
-            os.read(woken, 4096)
+        if pid == 0 and not _sleep_while_wanted(woken, parent_gone):
+            return None
+
+
+def _sleep_while_wanted(woken: int, parent_gone: int, seconds: float | None = None) -> bool:
+    """Sleeps until a signal comes or the time is up, and returns whether the job is still wanted."""
+    ready = select.select([sys.stdin, parent_gone, woken], [], [], seconds)[0]
+    if ready == [woken]:
+        os.read(woken, 4096)
+    return ready in ([], [woken])
+
+
+def _let_descendants_finish(woken: int, parent_gone: int) -> None:
+    """A shell exits without waiting for a filter such as `>(gzip > file)`, which may have much left to write."""
+    exited_at = time.monotonic()
+    while _has_children():
+        waited = time.monotonic() - exited_at
+        if waited >= _SECONDS_TO_FINISH and not any(_has_input_ended(pid) for pid, _ in _descendants()):
+            return
+        if waited >= 60 * _MINUTES_FOR_FILTERS:
+            notice = f"ending the processes that still run {_MINUTES_FOR_FILTERS} minutes after the command's exit"
+            print(f"treadle: {notice}", file=sys.stderr)
+            return
+        if not _sleep_while_wanted(woken, parent_gone, seconds=0.5):
+            return
+
+
+def _has_input_ended(pid: int) -> bool:
+    """Whether the process's standard input is a pipe that nobody can write to any more."""
+    path = f"/proc/{pid}/fd/0"
+    with contextlib.suppress(OSError):
+        if os.readlink(path).startswith("pipe:"):
+            with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as pipe:
+                watched = select.poll()
+                watched.register(pipe, select.POLLHUP)
+                return bool(watched.poll(0))
+    return False
 
 
 def _end_descendants() -> None:
@@ -159,7 +199,7 @@ def _end_descendants() -> None:
     time on a CPU.
     """
     kill_at, groups = time.monotonic() + _SECONDS_BEFORE_KILL, set()
-    for group in _groups_of_descendants() if _has_children() else ():
+    for _, group in _descendants() if _has_children() else ():
         if group not in groups:
             groups.add(group)
             _signal_group(group, signal.SIGTERM)
@@ -167,7 +207,7 @@ def _end_descendants() -> None:
             break
     while _has_children():
         if time.monotonic() >= kill_at:
-            for group in _groups_of_descendants():
+            for _, group in _descendants():
                 _signal_group(group, signal.SIGKILL)
         time.sleep(_POLL_SECONDS)
 
@@ -182,8 +222,8 @@ def _has_children() -> bool:
     return True
 
 
-def _groups_of_descendants() -> Iterator[int]:
-    """Yields the process group of each descendant. Most descendants' pids follow this one's, so those come first."""
+def _descendants() -> Iterator[tuple[int, int]]:
+    """Yields the pid and process group of each descendant. Most pids follow this one's, so those come first."""
     me = os.getpid()
     descendants, unplaced = {me}, dict[int, list[tuple[int, int]]]()
     for pid in sorted(map(int, filter(str.isdigit, os.listdir("/proc"))), key=lambda pid: (pid < me, pid)):
@@ -197,7 +237,7 @@ def _groups_of_descendants() -> Iterator[int]:
         for descendant, its_group in found:
             descendants.add(descendant)
             found += unplaced.pop(descendant, [])
-            yield its_group
+            yield descendant, its_group
 
 
 def _signal_group(group: int, number: int) -> None:

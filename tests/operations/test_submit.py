@@ -2,6 +2,7 @@
 
 import contextlib
 import getpass
+import gzip
 import signal
 import subprocess
 import sys
@@ -174,3 +175,21 @@ def test_the_drivers_that_one_command_starts_are_one_job():
     assert [past_job(driver)["job_id"] for driver in drivers] == [job["job_id"]] * 2
     treadle.init(address)
     assert treadle.get_runtime_context().get_job_id() not in [job["job_id"], *drivers]
+
+
+@pytest.mark.parametrize("seconds", [0.5, 5])
+def test_a_filter_finishes_its_file_after_the_command_has_exited_and_a_server_is_ended(seconds, tmp_path):
+    up()
+    file = tmp_path / "out.gz"
+    script = f"sleep 600 & echo $!; seq 1000 > >(sleep {seconds}; gzip > {file})"
+    assert is_gone(int(run("submit", "--", "bash", "-c", script)))
+    assert gzip.decompress(file.read_bytes()).split() == [b"%d" % number for number in range(1, 1001)]
+
+
+def test_stop_ends_a_filter_that_has_outlived_the_command():
+    up()
+    script = "true > >(while kill -0 $$ 2> /dev/null; do sleep 0.05; done; echo $BASHPID; exec sleep 600)"
+    with following("--name=filter", "--", "bash", "-c", script) as client:
+        pid = int(client.stdout.readline())
+        run("stop", "filter")
+        assert is_gone(pid) and client.wait() == 143
