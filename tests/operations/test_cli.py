@@ -1,5 +1,6 @@
 """The `treadle` command: it starts what was asked for, says why when it cannot, and leaves nothing behind."""
 
+import fcntl
 import os
 import signal
 import socket
@@ -13,6 +14,7 @@ import treadle
 from support import MIB, eventually, leaks
 from support.command import COMMAND, alive, foreground, free_ports, refusal, run, up
 from support.processes import is_gone
+from support.tools import running
 
 pytestmark = [pytest.mark.treadle_only("Treadle's own command line"), pytest.mark.usefixtures("down")]
 
@@ -172,6 +174,20 @@ def test_drain_returns_when_the_node_has_left(name):
     eventually(lambda: is_gone(leaving["pid"]))
     eventually(lambda: [node["pid"] for node in alive()] == [staying["pid"]])
     assert "treadle status" in refusal("drain", "0123")
+
+
+def test_drain_returns_when_the_nodes_folder_is_free(tmp_path):
+    with running(COMMAND, "node", "--dir", tmp_path / "node", stdout=subprocess.PIPE, text=True) as node:
+        address = node.stdout.readline().strip()
+        spill = tmp_path / "node" / "spill"
+        for number in range(10_000):
+            (spill / f"slow-to-remove-{number}").mkdir(parents=True)
+        run("drain", address, f"--address={address}")
+        assert not spill.exists()
+        folder = os.open(tmp_path / "node", os.O_RDONLY)
+        fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        os.close(folder)
+        assert node.wait() == 0
 
 
 def test_completions_know_the_options():

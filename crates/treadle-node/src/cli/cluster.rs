@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use treadle_core::Map;
 use treadle_core::job_history::{JobRecord, Query};
@@ -203,8 +203,14 @@ impl Admin {
                 Ok(Reply::Accepted) => {}
                 Ok(Reply::NodeStatus(node_status)) => node_status.report.drain.iter().try_for_each(&mut on_progress)?,
                 Ok(Reply::Left(report)) => {
-                    // The node never answers this request. The request fails when the daemon has exited.
+                    // The node never answers this request. The request fails when the node has removed its files.
+                    let asked_at = Instant::now();
                     let _ = self.ask(Request::AwaitDeparture);
+                    if asked_at.elapsed() >= self.time_limit {
+                        tell!(
+                            "warning: the node is still removing its files, and no other can use its folder until then."
+                        );
+                    }
                     return Ok(report);
                 }
                 Ok(_) => return Err(self.wrong_reply()),

@@ -39,10 +39,14 @@ enum Launcher {
     Driver,
 }
 
-/// The fields are dropped in this order, so no process finds a discovery entry whose files have been removed.
 struct Started {
     daemon: Daemon,
     entry: Entry,
+    files: Files,
+}
+
+/// The fields are dropped in this order, so no process finds a discovery entry whose files have been removed.
+struct Files {
     _registration: Registration,
     _logging: Logging,
     _folder: Folder,
@@ -56,7 +60,10 @@ impl Node {
         if self.launcher.is_none() {
             say_meanwhile(&started.entry.address);
         }
-        started.daemon.run();
+        let Started { daemon, files, .. } = started;
+        let drain_callers = daemon.run();
+        drop(files);
+        drop(drain_callers);
         Ok(())
     }
 
@@ -108,14 +115,13 @@ impl Node {
             embedded: self.launcher == Some(Launcher::Driver),
             started: SystemTime::now(),
         };
-        Ok(Started {
+        let files = Files {
             _registration: home.register(&entry)?,
-            daemon,
-            entry,
             _logging: logging,
             _folder: folder,
             _key_folder: key_folder,
-        })
+        };
+        Ok(Started { daemon, entry, files })
     }
 
     fn config(&self, home: &Home, folder: &Path, key_file: PathBuf) -> Result<Config, Error> {

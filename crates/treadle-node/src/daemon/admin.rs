@@ -2,6 +2,7 @@
 //! key connects with `Hello::Admin`, and then calls `Connection::request`.
 
 use std::future::{pending, poll_fn};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,9 +92,10 @@ pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
                 let departure = departure.take()?;
                 let report = departure.borrow().clone()?;
                 send(&mut link, &Reply::Left(report)).await?;
+                // The connection outlasts the daemon, so that the caller can tell when the node's ports and folder are free.
+                let connection = link.as_fd().try_clone_to_owned();
+                context.drain_callers.lock().expect("a panic ends the daemon").0.extend(connection);
                 drop(departure);
-                // The link stays open until the daemon exits, so that the caller can tell when the daemon's ports are
-                // free.
                 return pending().await;
             };
             send(&mut link, &reply).await?;

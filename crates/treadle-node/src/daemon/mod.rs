@@ -34,10 +34,11 @@ mod threads;
 mod zygote;
 mod zygotes;
 
-use std::sync::Arc;
+use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use std::{io, panic, process};
+use std::{io, mem, panic, process};
 
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -64,6 +65,11 @@ pub struct Daemon {
     core_loop: JoinHandle<()>,
 }
 
+/// The connections of the commands that have drained the node. Dropping this closes them, which tells those commands
+/// that another node can take this one's place.
+#[derive(Debug, Default)]
+pub struct DrainCallers(Vec<OwnedFd>);
+
 /// The state that all of the daemon's tasks share.
 #[derive(Debug)]
 struct Context {
@@ -77,6 +83,7 @@ struct Context {
     has_joined: AtomicBool,
     /// Once the node has left, this holds the report of the work and data that ended with it.
     departure: tokio::sync::watch::Sender<Option<DrainReport>>,
+    drain_callers: Mutex<DrainCallers>,
     jobs: Jobs,
     /// The number of drivers and submitted commands that have been given an id.
     drivers: AtomicU32,
@@ -103,10 +110,11 @@ impl Daemon {
     }
 
     /// Returns once the node has left, and its workers are gone.
-    pub fn run(self) {
+    pub fn run(self) -> DrainCallers {
         self.runtime.block_on(self.core_loop).expect("nobody cancels the core loop");
         // An I/O job that is stuck on a bad disk must not keep the process alive.
         self.runtime.shutdown_timeout(Duration::from_secs(1));
+        mem::take(&mut self.context.drain_callers.lock().expect("a panic ends the daemon"))
     }
 }
 
@@ -128,7 +136,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     };
     let (inbox, inputs) = inbox::channel();
     let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());
-    let ((has_joined, departure, drivers), jobs) = (Default::default(), Jobs::new(&config, member.id));
+    let ((has_joined, departure, drain_callers, drivers), jobs) = (Default::default(), Jobs::new(&config, member.id));
     let context = Arc::new(Context {
         member,
         _machine: machine,
@@ -138,6 +146,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         inbox,
         has_joined,
         departure,
+        drain_callers,
         threads,
         jobs,
         drivers,

@@ -286,7 +286,7 @@ mod tests {
         let member = Member::clone(&Member::sample(id));
         let ((inbox, mut ours), (heard, mut theirs)) = (inbox::channel(), inbox::channel());
         let (peer, connector, heartbeats) = (Arc::new(member.clone()), Connector::new(key.clone()), Default::default());
-        let (has_joined, departure) = Default::default();
+        let (has_joined, departure, drain_callers) = Default::default();
         let (jobs, drivers) = (Jobs::new(&config_in(Path::new("unused")), member.id), Default::default());
         let context = Arc::new(Context {
             member,
@@ -298,6 +298,7 @@ mod tests {
             threads,
             has_joined,
             departure,
+            drain_callers,
             jobs,
             drivers,
         });
