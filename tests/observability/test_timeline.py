@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import time
 
 import pytest
@@ -44,6 +45,29 @@ def test_tasks_nested_tasks_and_failures_are_on_their_nodes_at_their_times(share
     assert {name for name, event in ran.items() if event["cat"] == "failed"} == {"fail"}
     assert ran["parent"]["dur"] >= 200_000
     assert started - 10 < ran["parent"]["ts"] / 1e6 < time.time()
+
+
+def test_runs_that_end_with_their_worker_are_shown_as_failed_and_calls_that_never_began_are_not(gate):
+    def crash(*_):
+        gate.hold()
+        os._exit(1)
+
+    keeper = Keeper.remote()
+    refs = [
+        treadle.remote(name="crash", max_retries=0)(crash).remote(),
+        keeper.call.remote(crash),
+        keeper.pid.remote(),
+        keeper.pid.remote(),
+    ]
+    gate.wait_for(2)
+    treadle.wait([treadle.remote(name="overrun", max_retries=0, timeout=1)(lambda: time.sleep(600)).remote()])
+    gate.open()
+    treadle.wait(refs, num_returns=len(refs))
+    events = treadle.timeline()
+    failed = [event for event in slices(events) if event["cat"] == "failed"]
+    assert sorted(event["name"] for event in failed) == ["Keeper.call", "crash", "overrun"]
+    assert all(900_000 <= event["dur"] < 100_000_000 for event in failed)
+    assert_no_track_overlaps(events)
 
 
 def test_an_actors_overlapping_calls_get_tracks_of_their_own(gate):

@@ -183,7 +183,7 @@ impl Executor {
         let gpus = self.scheduler.gpus_of(worker).unwrap_or_default();
         let mut messages = Vec::new();
         for &attempt_id in attempt_ids {
-            let (batch, execution) = self.tasks.send(attempt_id, worker, ctx.new_id(), gpus);
+            let (batch, execution) = self.tasks.send(ctx, attempt_id, worker, gpus);
             match messages.last_mut() {
                 Some(NodeToOwner::Execute { batch: same, executions }) if same == batch => executions.push(execution),
                 _ => messages.push(NodeToOwner::Execute { batch: batch.clone(), executions: vec![execution] }),

@@ -48,6 +48,10 @@ impl History {
         self.runs.push_back(Run { name, ended_at, micros: took.as_micros() as u64, worker: worker.number, has_failed });
     }
 
+    pub fn last_end_on(&self, worker: OwnerId) -> Option<Time> {
+        self.runs.iter().rfind(|run| run.worker == worker.number).map(|run| run.ended_at)
+    }
+
     /// Returns the latest runs whose numbers are below `before`, newest first.
     pub fn page(&self, real_now: Time, before: u64) -> HistoryPage {
         let end = before.saturating_sub(self.forgotten).min(self.runs.len() as u64) as usize;

@@ -110,8 +110,25 @@ impl JobTable {
     ) {
         let Some(record) = self.0.get_mut(&task.job) else { return };
         let has_failed = matches!(result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. });
-        let capacity = (ctx.cpus().max(1) * RUNS_PER_CPU).min(MOST_RUNS);
-        record.history.add(capacity, &task.batch.template.name, worker, has_failed, ended_at, took);
+        record.history.add(history_capacity(ctx), &task.batch.template.name, worker, has_failed, ended_at, took);
+    }
+
+    /// Records as failed the runs that have ended with their worker's program, which reports no times for them. Each is taken
+    /// to have begun when it was sent, or when the worker's last reported run ended if that was later.
+    pub fn record_runs_cut_short<'t>(
+        &mut self,
+        ctx: &Context,
+        job: JobId,
+        worker: OwnerId,
+        tasks: impl Iterator<Item = &'t Task>,
+    ) {
+        let Some(JobRecord { history, .. }) = self.0.get_mut(&job) else { return };
+        let (now, mut free_since) = (ctx.real_now(), None);
+        for task in tasks {
+            let free_since = *free_since.get_or_insert_with(|| history.last_end_on(worker).unwrap_or_default());
+            let took = now - task.sent_at.max(free_since);
+            history.add(history_capacity(ctx), &task.batch.template.name, worker, true, now, took);
+        }
     }
 
     /// Counts and logs an attempt if it has failed. An attempt that was killed because its job had ended did not fail.
@@ -136,4 +153,8 @@ impl JobTable {
             ctx.record_incident(Incident::task_failed(task.job, &task.batch.template.name, &cause));
         }
     }
+}
+
+fn history_capacity(ctx: &Context) -> usize {
+    (ctx.cpus().max(1) * RUNS_PER_CPU).min(MOST_RUNS)
 }

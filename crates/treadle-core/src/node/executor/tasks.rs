@@ -60,6 +60,8 @@ pub(super) struct Task {
     pub must_run_alone: bool,
     /// Orders the tasks that have been sent to one worker.
     sent_order: u64,
+    /// When the task was last sent to a worker, by the clock that includes pauses.
+    pub sent_at: Time,
     /// How much of the prefetch budget the task holds until it ends.
     prefetch_bytes: u64,
 }
@@ -119,6 +121,7 @@ impl Task {
             arguments: spec.arguments,
             must_run_alone: spec.must_run_alone,
             sent_order: 0,
+            sent_at: Time::default(),
             prefetch_bytes: 0,
         }
     }
@@ -271,13 +274,13 @@ impl TaskTable {
     /// Marks the task as sent, and moves its inputs into the message for the worker.
     pub fn send(
         &mut self,
+        ctx: &mut Context,
         attempt_id: AttemptId,
         worker: OwnerId,
-        order: u64,
         gpus: &[u32],
     ) -> (&Arc<Batch>, Execution) {
         let task = self.known(attempt_id);
-        (task.state, task.sent_order) = (TaskState::Sent(worker), order);
+        (task.state, task.sent_order, task.sent_at) = (TaskState::Sent(worker), ctx.new_id(), ctx.real_now());
         assert!(
             task.streamed_to.take().is_none_or(|to| to == worker),
             "a task's inputs were streamed to another worker"

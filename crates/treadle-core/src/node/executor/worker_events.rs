@@ -261,8 +261,9 @@ impl Executor {
             Some(Stopping::ToShrink | Stopping::Shrunk { .. }) => return self.workers.note_shrunk(id, false),
             None => {}
         }
-        let actor = worker.actor;
-        for attempt_id in self.tasks.in_order_sent(&worker.sent) {
+        let (actor, sent) = (worker.actor, self.tasks.in_order_sent(&worker.sent));
+        self.jobs.record_runs_cut_short(ctx, worker.job, id, sent.iter().take(1).map(|&first| &self.tasks[first]));
+        for attempt_id in sent {
             let template = &self.tasks[attempt_id].batch.template;
             let result = match template.kind {
                 Kind::Method => AttemptResult::ActorGone { may_have_run: true },
@@ -481,6 +482,8 @@ impl Executor {
         let sent = self.workers.get(id).map(|worker| self.tasks.in_order_sent(&worker.sent));
         for attempt_id in sent.into_iter().flatten() {
             if attempt_id == stopped {
+                let task = &self.tasks[stopped];
+                self.jobs.record_runs_cut_short(ctx, task.job, id, std::iter::once(task));
                 self.end_stopped_task(ctx, id, stopped, &failure, memory_kill);
             } else {
                 self.tasks.require_to_run_alone(attempt_id);
@@ -576,6 +579,8 @@ impl Executor {
         let is_batch = sent.len() > 1 && sent.iter().any(|&attempt_id| self.tasks[attempt_id].batch.is_brief());
         let last_started = sent.iter().position(|attempt_id| Some(attempt_id.fingerprint()) == worker.last_started);
         let started = last_started.map_or(usize::from(!is_batch), |position| position + 1);
+        let cut_short = sent[..started.min(sent.len())].iter().map(|&attempt_id| &self.tasks[attempt_id]);
+        self.jobs.record_runs_cut_short(ctx, worker.job, id, cut_short);
         let crashed = if worker.killed_to_stop.is_none() { started } else { 0 };
         for (position, attempt_id) in sent.into_iter().enumerate() {
             let result = match &worker.killed_to_stop {
