@@ -15,7 +15,7 @@ An option stayed on uv's command line unless Treadle knew of another way to pass
 The rule is now the other way round. The command line holds only flags, and values from uv's own fixed lists. Any other
 value goes in a variable or among the requirements, or its option is refused, with the advice to set it in a `uv.toml`
 (`uv_inputs.py`). `--reinstall-package` and its like become the flags for every package, which install the same in an empty
-environment.
+environment. At first that refused `-U -P name`, since uv then had one flag twice. Each flag is now given once.
 
 **Still open.** git takes a repository's URL only on its command line, where it also puts those of submodules. A build runs
 whatever commands it likes, and `--config-settings-package` must name the package that is built. Linux shows a command

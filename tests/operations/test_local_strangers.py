@@ -388,6 +388,7 @@ def test_no_command_line_shows_the_value_of_any_option_of_uvs(public, tmp_path, 
     (folder / "more").write_text("weft")
     options = ["--no-index", "-f", str(folder), "-c", f"{folder}/pins", f"--requirement={folder}/more", "-q"]
     options += [f"--reinstall-package={secret}", "--reinstall", "--refresh-package", secret, "-P", secret]
+    options += ["-qU", f"-P{secret}", "--force-reinstall"]
     options += ["--trusted-host", f"https://{secret}", f"--cache-dir={tmp_path}/{secret}", "--link-mode", "copy"]
     pip = {"packages": [wheels.slow_project(tmp_path / "slow", "warp", gate)], "pip_install_options": options}
     with treadle.init(up(SMALL), runtime_env={"pip": pip}):

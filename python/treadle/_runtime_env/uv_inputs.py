@@ -46,7 +46,8 @@ _LIST_VARIABLES = {
     "--no-sources-package": "UV_NO_SOURCES_PACKAGE",
 }
 _SINGLE_VARIABLES = {"--exclude-newer": "UV_EXCLUDE_NEWER", "--cache-dir": "UV_CACHE_DIR", "--cert": "SSL_CERT_FILE"}
-_FLAG = re.compile(r"--[a-z-]+|-[qvnU]+")
+_FLAG = re.compile(r"--[a-z-]+|-[qvn]")
+_FLAG_NAMES = {"-U": "--upgrade", "--force-reinstall": "--reinstall"}
 # An environment outlives the folder that it was built from, so it gets a copy of a project and never a link to it.
 _EDITABLE = re.compile(r"^\s*(-e|--editable)[\s=]*(?=[./$~]|file:)")
 
@@ -143,7 +144,7 @@ class UvInputs:
     def _take_names(self, options: list[str]) -> None:
         """Adds the options that are only uv's own words to `install_options`, and moves or refuses the rest."""
         listed: dict[str, list[str]] = {}
-        option, words = "", iter(options)
+        option, words = "", (word for given in options for word in _spelt_out(given))
         for word in words:
             previous, (option, _, value) = option, word.partition("=")
             if option in _WITH_FIXED_CHOICES:
@@ -223,6 +224,14 @@ class UvInputs:
 
     def _is_shipped(self, path: Path) -> bool:
         return self._working_dir_digest is not None and path.is_relative_to(self._folder)
+
+
+def _spelt_out(word: str) -> list[str]:
+    """Splits a word such as `-qU` or `-Pname`, and gives each flag one name, since uv refuses a repeated flag."""
+    words = [word]
+    if word != "-" and (short := re.fullmatch(r"-([qvnU]*)(?:(P)=?(.*))?", word)):
+        words = [*(f"-{letter}" for letter in short[1] + (short[2] or "")), *filter(None, [short[3]])]
+    return [_FLAG_NAMES.get(each, each) for each in words]
 
 
 def _settings_in(folders: list[Path]) -> list[Path]:
