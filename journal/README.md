@@ -175,7 +175,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [check-by-testers](runs/check-by-testers.md) | Both checkers and directed cases at a090b6d7, the twelve bugs that they showed, and which have been fixed. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job is no slower after the fixes in `bugs`, but a shuffle of pandas frames is. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
-| [simulator-searches](runs/simulator-searches.md) | The early searches of the simulator, and the bugs that they found. |
+| [simulator-searches](runs/simulator-searches.md) | The searches of the simulator, and the bugs that they found. |
 | [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |
 | [attacks](runs/attacks.md) | 22 attacks by someone who does not have the key. |
 | [versions-and-wheel](runs/versions-and-wheel.md) | What a real older build and a newer one tell each other, and the size of the wheel. |

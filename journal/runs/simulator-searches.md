@@ -1,6 +1,6 @@
-# Log: the early searches of the simulator
+# Log: the searches of the simulator
 
-[simulator.md](../simulator.md) describes the simulator. These searches used its first rules, which
+[simulator.md](../simulator.md) describes the simulator. The first searches used its first rules, which
 [were later made stricter](../strict-simulator.md).
 
 | Commit | Seeds | Result |
@@ -91,7 +91,7 @@ A search of "every range" takes 1,500 seeds from the offset, 1,000 from 3,000,00
 
 Eight of the ordinary failures were drains that never ended, where the simulated operator now stops. No run gave a wrong
 answer or a panic. One storm failed a put for good, and that is fixed. The rest were late answers, and errors that are not
-final. [The last section](#what-still-fails) says which causes remain.
+final. [The latest searches](#the-latest-searches) say which causes remain.
 
 Storm seed 3005052394 at a92818d seems to have been the oracle's mistake. The piece that it took to be damaged passed its
 verification, and that oracle counted damage by part.
@@ -155,14 +155,49 @@ Each was replayed at its commit. The tests are staged ones.
 
 These tests pass with no new fix. They were not run at those commits.
 
-## What still fails
+## The latest searches
+
+Each round of the later rows had 600 storms, 200 plain seeds, 200 with operational faults, and 50 or 100 from each other range but
+that of the hour-long silences. No run gave a wrong answer or a panic.
+
+| Code | Offset | Ordinary seeds | Failed | Storms | Failed |
+|---|---|---|---|---|---|
+| a090b6d7 | 30,000,000 | None | | 9,250 | 9 |
+| b3736675, with the two fixes of 05d29153 to the core | 31,000,000 | 4,700 | 0 | 4,200 | 8 |
+| 69d3cf4a | 32,000,000 | 1,500 | 0 | 1,200 | 0 |
+| fce0fede | 33,000,000 | 750 | 0 | 1,200 | 0 |
+| 2f53c228 | 34,000,000 | 5,850 | 0 | 4,800 | 8 |
+
+So the fixes did not measurably lower the rate, and the aim of no failure in 20,000 storms has not been met. These are all 25
+failures, by the last seven digits of their seeds, which all begin with 503.
+
+| Seeds | What happened | State |
+|---|---|---|
+| 0002622 | [A get met one fault after another.](../bugs/get-meets-one-fault-after-another.md) | Fixed |
+| 0003849, 0007673 | [A driver failed a read just after it had left a lossy node.](../bugs/driver-fails-a-read-just-after-leaving-a-lossy-node.md) | Fixed |
+| 0000402, 0003390, 0003861, 1000537, 4003188 | [An owner's news was held up under packet loss.](../bugs/news-of-a-result-is-held-up-under-packet-loss.md) In the last it was a driver's answer about an actor's name, while that driver moved twelve times. | Open, staged |
+| 1001458, 1003176, 1003311, 1005161, 4004350 | [A get that also waited for a task found a loss late.](../bugs/get-finds-a-loss-late-beside-a-slow-task.md) | Open, staged |
+| 0003594 | [A node tried its peers one by one for a second replica.](../bugs/node-tries-its-peers-one-by-one-for-a-second-replica.md) | Open, staged |
+| 4002356, 4003237, 4003248, 4007370 | An error that was not final came 1 to 8 s after a driver's move, with a silence dated from before that move. In 4003248 and 4007370 the new node was losing packets, and the oracle expects a driver to leave such a node at once. The other two were not traced further. | Open, no test |
+| 0009073, 4002229 | A rerun was given a ref that had been freed, or the handle of an actor that had ended. | Open, no test |
+| 0000481, 1005223 | The oracle took an interrupted task to be waiting for a child of its ended run. In truth no node could run it. | Oracle corrected |
+| 1001220, 4007361 | A task was blocked in a `get` on a node that its owner could not reach, and no other node could run it. The oracle demands an error, although the promises set no limit on such a wait. | Oracle unchanged |
+| 1000556 | A driver kept what it had sent to a vanished node for over an hour. Most of the nodes that it knew of were silent, so it rightly took itself to be the one that was cut off. No promise says when such objects are freed. | Oracle unchanged |
+
+In 0009073 the driver ran an exited worker's task again, although that worker had freed an object that the task's argument named.
+In 4002229 the actor's last handle had been in a freed result, which a later rerun needed.
+
+The oracle's correction is this. Once an interrupted run has ended, its task waits for the object that the error named, and no
+longer for the run's own child that had passed the error on.
+
+## What the searches before those left open
 
 | What you would see | Cause |
 |---|---|
 | An error that is not final, within a few seconds of a driver's move. Storms 5020054047 and 5020111265 showed it. | One fault had kept an object out of reach for nearly 20 s, and a second hit the driver's node. The oracle allows no time for the move, and the driver needs 2 to 6 s. |
 | A worker has no answer from its driver after 30 s, as in storms 5020062239 and 5020106289. | The driver's link loses packets. Its echoes still pass, or it dials again every few seconds, and so it counts as healthy while the answer waits. |
 | A remote driver on a lossy link has no answer after 30 s, as in storm 5020122023 at 372a8e01. | That run, and about ten other failures of the latest searches, have not been explained. |
-| A borrower is told of a loss after more than 30 s. | [The owner died](../bugs/owner-dies-before-telling-its-borrowers.md) while its task waited for a silent input. |
+| A borrower is told of a loss after more than 30 s. | [The owner died](../bugs/owner-dies-before-telling-its-borrowers.md) while its task waited for a silent input. That is now fixed. |
 | An error that is not final, 7 s after a fault has ended, in storm 5020095295. | A fetch stayed with a failing holder although another had recovered meanwhile. |
 | A task fails with `NoRoom` although a third node has room, in seed 3020078174. | That node had been back for only 0.2 s. The task's four attempts took 70 ms. |
 | A restarted node stays "catching up", as in seed 8020024031. | It waits for a vanished driver, or for an only copy on a vanished node. |
