@@ -13,7 +13,7 @@ The node still had the files open, so they passed the check that the drain asked
 
 ## The fix
 
-A node never closes a file that has been unlinked until its replica is freed, so what has passed a check stays readable.
+A node never closes a file that has been deleted or moved until its replica is freed, so what has passed a check stays readable.
 
 ## The cost
 
@@ -21,4 +21,4 @@ Each such deletion can take up to 256 more descriptors, and their blocks stay in
 
 ## The test
 
-`an_open_file_that_someone_else_has_deleted_stays_readable_however_many_others_are_opened` in `daemon/disk.rs`.
+`an_open_file_that_someone_else_has_deleted_or_moved_stays_readable_however_many_others_are_opened` in `daemon/disk.rs`.

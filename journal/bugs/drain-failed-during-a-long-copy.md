@@ -12,12 +12,14 @@ The command looked for progress only in the bytes that were left, and those fall
 
 ## The fix
 
-A copy that has been under way for 15 s counts as progress. A copy whose link stalls is given up before that.
+A copy that has been under way for 15 s counts as progress, unless its target has refused the latest one that it was sent.
+A copy whose link stalls is given up before that.
 
 ## The cost
 
-The command goes on waiting if a node keeps refusing a copy that takes over 15 s to send. A drain's report has one more field.
+A drain's report has one more field.
 
 ## The test
 
-`test_a_drain_waits_for_one_copy_that_takes_over_half_a_minute`.
+`test_a_drain_waits_for_one_copy_that_takes_over_half_a_minute` and
+`test_a_drain_fails_if_its_long_copy_is_refused_again_and_again`.

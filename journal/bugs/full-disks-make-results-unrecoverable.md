@@ -10,29 +10,32 @@ Found by the independent tester who ran the black-box check.
 
 ## The cause
 
-When a copy found no room on any disk, the objects that were kept only for reruns were freed, and their tasks were forgotten.
-That was deliberate, and was what was left of [an earlier bug](one-full-disk-makes-results-unrecoverable.md). But the promises
-allow an exhausted disk only a typed error, and not a later loss of what could have been computed again. A rerun that found no
-room also spent its retries, and its result was then lost for good.
+When a copy finds no room on any disk, the objects that are kept only for reruns are freed, and their tasks are forgotten.
+That is deliberate, and is what is left of [an earlier bug](one-full-disk-makes-results-unrecoverable.md). But the promises
+allow an exhausted disk only a typed error, and not a later loss of what could have been computed again.
 
 ## The fix
 
-What a rerun needs is data like any other. It stays for as long as a result needs it, and a full disk refuses the new object.
-A rerun that finds no room spends no retry, and is tried again until there is some. Its waiters have an error that is not final.
+A process that forgets a task for lack of room tells the holders. From then on each of the job's objects with one copy is given
+a *spare* copy as soon as some node has room, so the loss of one node costs nothing. The rule covers the whole job, because a
+forgotten task may be behind any later result. A spare copy asks for no room, and a node that needs room deletes its spare copies
+once their other holders have agreed to do without them (`node/replicator/spares.rs`).
 
-An earlier fix freed the arguments, and gave each result with one copy a *spare* copy. That still lost the results whose
-copies were all destroyed. Spare copies have been removed, now that no task is forgotten and every input is kept.
+**The rest is open.** A result is still lost for good if all of its copies are destroyed, or its only one before there is room.
+The alternative is to keep the lineage and refuse the new object. That was built (469bdfc5), and it made the script pass. It was
+undone, because lineage must never be the cause of an `OutOfDiskError`: a loop that keeps small results of large arguments then
+failed for good, and took other jobs with it, although all that its program still held would fit. The tests called
+`test_what_is_kept_only_for_reruns_gives_way_*` demand that such a loop works. No design can both free an argument and keep it, so
+the two requirements cannot both hold.
 
 ## The cost
 
-No design can both free an argument and keep it. So a loop that keeps stored results of large arguments, or a chain of such
-results, now gets `OutOfDiskError` once those arguments fill the disks, although all that its program still holds would fit.
-Other jobs on those disks are refused too. The error names the remedy, which is `max_retries=0`. The tests called
-`test_what_is_kept_only_for_reruns_gives_way_*` demanded the opposite, and have been replaced. The messages `KeepsLineage`
-and `DiskFull` are gone.
+Such a job's objects with `copies=1` are copied in the background for as long as it runs. The spare copies fill disks sooner, so
+other lineage can be forgotten sooner, and a commit can wait a second or two while they are given up. The protocol has the new
+messages `WantSpares`, `OfferSpares` and `SparesAnswered`, and two more fields in `RepairOrigin`.
 
 ## The test
 
-`test_a_result_is_computed_again_after_every_disk_has_been_full`, `test_a_rerun_that_finds_no_room_waits_for_some` and
-`test_arguments_that_fill_the_disks_refuse_new_work_until_their_results_are_dropped`. The simulator's oracle no longer excuses
-any loss because a disk was full.
+`test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full` and `test_spare_copies_give_way_to_new_results`.
+The simulator's oracle excuses only a task that holds something, and whose keeper was asked for room after it had run.
+The rest is shown by `tests/known_issues/loss/full_disks_make_results_unrecoverable.py`, which is expected to fail.

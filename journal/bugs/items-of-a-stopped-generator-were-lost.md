@@ -16,11 +16,12 @@ that had failed, although it had repeated every item.
 ## The fix
 
 A generator is kept however its first run ends. A rerun has done its work once it has repeated the last item that could be lost,
-whatever it does next. If the first run was cancelled, the rerun is cancelled at that point.
+whatever it does next. If the first run was cancelled, the rerun is interrupted at that point, and halted if it does not stop.
+A first fix only interrupted it, and an independent tester showed that a generator which had needed force then kept its GPU.
 
 ## The cost
 
-A cancelled generator can run again, up to the items that it had yielded.
+A cancelled generator can run again, up to the items that it had yielded. That rerun costs a worker process.
 
 ## The test
 

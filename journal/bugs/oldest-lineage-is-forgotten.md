@@ -17,7 +17,8 @@ those, `owner/tasks/lineage.rs` forgets the oldest tasks.
 Functions now count with the long arguments. Once those have 64 MiB, a new function of over 1 KiB is put, and its tasks carry
 only the ref. The worker reads the code when it loads the function.
 
-A task still takes about 500 bytes, with up to 1 KiB of arguments. No task is forgotten any more. Once a process keeps 2 GiB of
+A task still takes about 500 bytes, with up to 1 KiB of arguments. No task is forgotten to save memory any more, and a list of refs that tasks share counts once.
+Once a process keeps 2 GiB of
 them, its own and inherited ones together, it refuses the tasks that could add to them, with a `BackpressureError`. A driver that is
 full has the workers that leave it tasks do the same. Actors' calls and tasks with `max_retries=0` are still admitted.
 

@@ -25,5 +25,5 @@ has the new message `MakeRoom` and the new answer `NoRoomUnlessMade`.
 
 ## The test
 
-`test_one_node_that_cannot_spill_costs_no_lineage_while_others_have_room`. Full disks have since
-[ceased to cost any lineage](full-disks-make-results-unrecoverable.md).
+`test_one_node_that_cannot_spill_costs_no_lineage_while_others_have_room`, and
+`test_what_is_kept_only_for_reruns_gives_way_when_every_disk_is_full` for the other side.

@@ -22,6 +22,7 @@ if ON_RAY:
 
 from drills.repair import drain
 from drills.waiters import pinned
+from faultkit import Fleet
 from faultkit.processes import out_of_descriptors
 from support.fleets import connected_fleet
 
@@ -296,21 +297,24 @@ def test_an_endless_generator_of_a_worker_that_has_died_is_run_again_only_as_far
 
 
 @pytest.mark.parametrize("owner", ["the driver", "a worker that is gone"])
-@pytest.mark.parametrize("end", ["cancelled", "raising"])
+@pytest.mark.parametrize("end", ["cancelled", "forced", "raising"])
 def test_an_item_of_a_generator_that_did_not_return_is_computed_again_each_time_that_it_is_lost(end, owner):
     @treadle.remote(copies=1, retry_exceptions=True, max_retries=1, _generator_backpressure_num_objects=2)
     def items():
         yield noise(0)
         while end == "cancelled":
             yield 0
+        while end == "forced":
+            with contextlib.suppress(KeyboardInterrupt):
+                time.sleep(600)
         raise ValueError("expected")
 
     def first_item():
         stream = items.options(resources={"doomed": 1}).remote()
         item = next(stream)
         treadle.wait([item], fetch_local=False)
-        if end == "cancelled":
-            treadle.cancel(stream)
+        if end != "raising":
+            treadle.cancel(stream, force=end == "forced")
         with contextlib.suppress(treadle.exceptions.RayError):
             treadle.get(stream.completed())
         return os.getpid(), item
@@ -327,21 +331,6 @@ def test_an_item_of_a_generator_that_did_not_return_is_computed_again_each_time_
         for _ in range(2):
             doomed = fleet.restart(doomed, "none")
             assert get_eventually(check.remote(item))
-
-
-def test_a_result_is_computed_again_from_a_dropped_item_whose_generator_still_has_the_only_gpu():
-    @treadle.remote(num_gpus=1, _generator_backpressure_num_objects=2)
-    def items():
-        yield from map(noise, range(10))
-
-    with connected_fleet(1) as fleet:
-        fleet.start(gpus=1)
-        [doomed] = fleet.start()
-        stream = items.remote()
-        result = preferring(doomed).remote(next(stream))
-        treadle.wait([result], fetch_local=False)
-        time.sleep(1)  # The item would be freed in this time.
-        assert get_after_killing(fleet, doomed, result) == noise(noise(0))
 
 
 def test_a_result_with_a_ref_inside_is_computed_again_when_its_worker_is_gone():
@@ -413,6 +402,29 @@ def test_old_and_new_results_are_computed_again_when_their_closures_exceed_what_
         treadle.wait([oldest], fetch_local=False)
         assert get_after_killing(fleet, doomed, newest) == noise("newest")
         assert get_eventually([oldest, later[-1]]) == [noise("oldest"), noise(299)]
+
+
+def test_what_is_kept_only_for_reruns_gives_way_when_the_disk_is_full():
+    need(disk=True)
+    with Fleet(object_store_memory="16MiB") as fleet:
+        [node] = fleet.start(dir=fleet.add_disk(24 * MIB).path / "node")
+        with treadle.init(address=node.address):
+            shorten, results = treadle.remote(lambda data: data[: 50 * KIB]), []
+            for _ in range(25):
+                results.append(shorten.remote(os.urandom(4 * MIB)))
+                treadle.get(results[-1])
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_what_is_kept_only_for_reruns_gives_way_when_every_disk_is_full(copies):
+    need(disk=True)
+    with Fleet(object_store_memory="16MiB") as fleet:
+        nodes = [fleet.start(dir=fleet.add_disk(size * MIB).path / "node")[0] for size in (24, 48)]
+        with treadle.init(address=nodes[copies - 1].address):
+            shorten, results = treadle.remote(copies=copies)(lambda data: data[: 50 * KIB]), []
+            for _ in range(25):
+                results.append(shorten.remote(os.urandom(4 * MIB)))
+                treadle.get(results[-1])
 
 
 @contextlib.contextmanager

@@ -1,7 +1,8 @@
-"""When room is short, new work is refused, and the results that are saved can still be computed again."""
+"""Lineage is never the cause of a full disk, and a result outlasts its node when its lineage has had to go."""
 
 import contextlib
 import os
+import random
 
 import psutil
 import pytest
@@ -66,22 +67,61 @@ def stored_away_from_home(fleet, task, *arguments):
     raise AssertionError("Every result had a copy on the first node.")
 
 
-def test_a_result_is_computed_again_after_every_disk_has_been_full():
+def test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full():
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:
-        disks = [fleet.add_disk(100 * MIB) for _ in range(4)]
-        home, *doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
-        with treadle.init(home.address):
-            [argument], _ = treadle.wait([treadle.put(bytes(MIB))])
-            result = stored_away_from_home(fleet, shorten, argument)
-            del argument
+        disks = [fleet.add_disk(100 * MIB) for _ in range(3)]
+        *others, doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        with treadle.init(others[0].address):
+            result = preferring(doomed, shorten).remote(bytes(MIB))
+            treadle.wait([result], fetch_local=False)
             for disk in disks:
                 disk.fill()
             put_until_refused(2 * MIB)
             for disk in disks:
                 (disk.path / "filler").unlink()
-            fleet.kill(*doomed)
-            assert get_eventually(result) == bytes(200 * KIB)
+            # The argument and the puts have gone, and the other nodes have something smaller.
+            eventually(lambda: 0 < stored_bytes(fleet, others) < MIB)
+            fleet.kill(doomed)
+            assert treadle.get(result, timeout=60) == bytes(200 * KIB)
+
+
+def test_spare_copies_give_way_to_new_results():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        nodes = [fleet.start(dir=fleet.add_disk(32 * MIB).path / "node")[0] for _ in range(2)]
+        with treadle.init(nodes[0].address):
+            first = shorten.remote(bytes(MIB))
+            treadle.wait([first], fetch_local=False)
+            room = 2 * len(put_until_refused(2 * MIB))
+            eventually(lambda: stored_bytes(fleet, nodes) < MIB)
+            make = treadle.remote(copies=1)(lambda seed: random.Random(seed).randbytes(2 * MIB))
+            results = [make.remote(seed) for seed in range(room // 3)]
+            eventually(lambda: fleet.total("stored_parts") == 2 * (1 + len(results)))
+            for seed in range(len(results), room * 3 // 4):
+                results.append(make.remote(seed))
+                treadle.wait(results[-1:], fetch_local=False)
+            for seed, result in enumerate(results):
+                assert treadle.get(result) == random.Random(seed).randbytes(2 * MIB)
+
+
+def test_a_dead_disk_that_seems_full_costs_no_lineage():
+    need(disk=True, networked=True)
+    with Fleet(networked=True, object_store_memory="8MiB") as fleet:
+        _, bad = disks = [fleet.add_disk(200 * MIB) for _ in range(2)]
+        home, other = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        with treadle.init(home.address):
+            result = preferring(other, shorten).remote(treadle.put(bytes(MIB)), MIB)
+            treadle.wait([result], fetch_local=False)
+            others = [treadle.put(bytes(2 * MIB)) for _ in range(10)]
+            treadle.wait(others, num_returns=len(others))
+            eventually(lambda: other.metrics()["store_memory_bytes"] <= 7 * MIB)
+            bad.fill()
+            bad.fail_reads()
+            others += put_until_refused(2 * MIB)
+            fleet.kill(other)
+            bad.resume()
+            assert get_eventually(result) == bytes(MIB)
 
 
 def test_a_rerun_that_finds_no_room_waits_for_some(log):
@@ -101,26 +141,6 @@ def test_a_rerun_that_finds_no_room_waits_for_some(log):
             eventually(lambda: len(log.lines()) > 3)
             others.clear()
             assert get_eventually(result) == bytes(4 * MIB)
-
-
-def test_arguments_that_fill_the_disks_refuse_new_work_until_their_results_are_dropped():
-    need(disk=True)
-    with Fleet(object_store_memory="16MiB") as fleet:
-        nodes = [fleet.start(dir=fleet.add_disk(size * MIB).path / "node")[0] for size in (24, 48)]
-        with treadle.init(address=nodes[0].address):
-            results = []
-
-            def run_all(task):
-                for _ in range(25):
-                    results.append(task.remote(os.urandom(4 * MIB), 50 * KIB))
-                    treadle.get(results[-1])
-
-            with pytest.raises(OutOfDiskError, match="max_retries=0"):
-                run_all(shorten.options(copies=2))
-            assert {len(value) for value in treadle.get(results[:-1])} == {50 * KIB}
-            results.clear()
-            eventually(lambda: stored_bytes(fleet, nodes) == 0)
-            run_all(shorten.options(copies=2, max_retries=0))
 
 
 @pytest.mark.disruptive

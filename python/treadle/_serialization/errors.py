@@ -45,7 +45,7 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
     "no_copy": (
         ObjectLostError,
         "every copy was destroyed, and it cannot be computed again. That is so if no deterministic task with retries "
-        "made it, or if something that this task needs is gone too. Make it anew",
+        "made it, or if that task was forgotten because the disks were full. Make it anew",
     ),
     "rerun_too_slow": (
         exceptions.ObjectReconstructionFailedError,
@@ -273,8 +273,7 @@ def failure_error(failure: Failure) -> RayError:
         case "no_room":
             return exceptions.OutOfDiskError(
                 f"Node {failure.node_id} found no room for the copies of object {failure.object_id}: too many stores "
-                "and disks are full. Drop refs that are no longer needed, or give the nodes more space. A stored "
-                "result keeps the arguments of the tasks that made it, for reruns, unless they have max_retries=0."
+                "and disks are full. Drop refs that are no longer needed, or give the nodes more space."
             )
         case "stream_diverged":
             return exceptions.GeneratorDivergedError(

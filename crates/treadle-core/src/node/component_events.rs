@@ -91,6 +91,7 @@ impl Node {
             StoreEvent::FoundCorrupt { attempt_id, indices } => {
                 replicator.on_found_corrupt(ctx, store, attempt_id, indices)
             }
+            StoreEvent::RoomNeeded => replicator.offer_spares(ctx, cluster.peers()),
             StoreEvent::Changed(attempt_id) => {
                 reader.on_store_changed(attempt_id);
                 replicator.on_store_changed(ctx, store, attempt_id);

@@ -248,7 +248,7 @@ impl Drain {
             undelivered_results: owners_of_undelivered_results(ctx).count(),
             bytes_to_move: replicator.shortfall().to_move,
             last_copy_bytes: replicator.shortfall().last_copies,
-            longest_copy: replicator.pushes_in_flight(ctx.now()).map(|(_, it)| it.took).max().unwrap_or_default(),
+            longest_copy: replicator.longest_promising_push(ctx.now()),
         })
     }
 

@@ -221,6 +221,8 @@ impl Node {
             OwnerToNode::DeleteOrphans { reported_up_to, attempt_ids } => {
                 store.remove_orphans(PartId(reported_up_to), &attempt_ids)
             }
+            OwnerToNode::KeepsLineage => store.add_lineage_keeper(ctx, owner),
+            OwnerToNode::WantSpares(job) => replicator.want_spares(ctx, store, job),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),
             OwnerToNode::DependsOnAbsentNodes { id, answer } => replicator.on_owner_answered(ctx, owner, id, answer),
@@ -285,6 +287,13 @@ impl Node {
             NodeToNode::Speed(speed) => cluster.on_speed_answered(ctx, node, speed),
 
             NodeToNode::OfferPush { id, bytes } => self.invitations.on_offer(ctx, Offer::Push(node, id), bytes),
+            NodeToNode::MakeRoom(attempt_id) => store.on_no_room_anywhere(ctx, attempt_id),
+            NodeToNode::OfferSpares(attempt_ids) => {
+                replicator.on_spares_offered(ctx, cluster.peers(), store, node, attempt_ids)
+            }
+            NodeToNode::SparesAnswered { agreed, refused } => {
+                replicator.on_spares_answered(ctx, store, agreed, refused)
+            }
             NodeToNode::InvitePush(id) => replicator.on_push_invited(ctx, store, node, id),
             NodeToNode::WithdrawPush(id) => _ = self.invitations.close(Offer::Push(node, id)),
             NodeToNode::Push { id, attempt_id, job, indices, segment, origin } => {

@@ -181,6 +181,7 @@ impl Owner {
             DamagedPieces { attempt_id, pieces } => recovery.on_damaged_pieces(objects, node, attempt_id, pieces),
             Unreadable(reports) => recovery.on_unreadable(ctx, objects, node, reports),
             CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
+            DiskFull { is_urgent } => tasks.make_room_on_disk(ctx, objects, node, is_urgent),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
 

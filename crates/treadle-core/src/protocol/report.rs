@@ -124,6 +124,6 @@ pub struct DrainReport {
     pub bytes_to_move: u64,
     /// The part of `bytes_to_move` of which no healthy node that is staying has any replica.
     pub last_copy_bytes: u64,
-    /// How long the oldest copy to another node has been under way. A copy is given up if its link stalls.
+    /// How long the oldest copy has been under way to a node that has not refused one. A copy is given up if its link stalls.
     pub longest_copy: Duration,
 }

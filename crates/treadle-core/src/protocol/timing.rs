@@ -175,6 +175,9 @@ pub const RETRY_SPILL_AFTER: Duration = Duration::from_secs(1);
 pub const RETRY_COMPACTION_AFTER: Duration = Duration::from_secs(10);
 /// A piece that could not be read for this long is copied again from another holder. It is not deleted.
 pub const REPLACE_UNREADABLE_AFTER: Duration = GIVE_UP_AFTER;
+/// A replica that has found no room anywhere waits this long for the objects that are kept only for reruns to be freed.
+/// Their keepers are asked twice in this time.
+pub const OWNERS_MAKE_ROOM_WITHIN: Duration = RETRY_SPILL_AFTER.saturating_mul(2);
 /// How long a fetch stays with the last holder of a piece, if that holder answers probes while its link is failing.
 pub const LAST_HOLDER_WAIT: Duration = Duration::from_secs(7);
 /// How long a redirected fetch waits for a piece that is still on its way. Two holders can redirect their readers to each
@@ -260,7 +263,10 @@ pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
 /// How long a replica is offered to one full node after another, before their machines are taken to be full.
 pub const SEARCH_FOR_ROOM_FOR: Duration = Duration::from_secs(5);
 // A task whose four attempts all find no room has its error within the promised limit.
-const _: () = assert!(fit_within(&[SEARCH_FOR_ROOM_FOR.saturating_mul(4)], PROMISED_LIMIT));
+const _: () = assert!(fit_within(
+    &[SEARCH_FOR_ROOM_FOR.saturating_mul(4), OWNERS_MAKE_ROOM_WITHIN.saturating_mul(4)],
+    PROMISED_LIMIT
+));
 /// How long a draining co-holder may make no progress with a repair before it is no longer counted on.
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.

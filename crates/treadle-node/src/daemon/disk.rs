@@ -37,7 +37,7 @@ pub struct Disk {
 #[derive(Clone)]
 struct OpenFile {
     file: Arc<File>,
-    /// Someone else has deleted the file, so this descriptor is all that keeps its bytes.
+    /// Someone else has deleted or moved the file, so only this descriptor leads to its bytes.
     is_unlinked: bool,
 }
 
@@ -158,13 +158,20 @@ impl Disk {
     fn keep_open(&self, id: FileId, file: Arc<File>) {
         while let Some((evicted, open)) = self.next_to_evict() {
             // This may hang on a stalled disk, so the table is not locked meanwhile.
-            if open.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
+            if !self.is_at_its_path(evicted, &open.file) {
                 self.open_files().entry(evicted).and_modify(|open| open.is_unlinked = true);
             } else {
                 self.open_files().remove(&evicted);
             }
         }
         self.open_files().insert(id, OpenFile { file, is_unlinked: false });
+    }
+
+    fn is_at_its_path(&self, id: FileId, file: &File) -> bool {
+        match fs::metadata(self.path(id)) {
+            Ok(there) => file.metadata().ok().is_none_or(|open| (open.dev(), open.ino()) == (there.dev(), there.ino())),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
     }
 
     /// The choice is arbitrary. A shuffle reads its files in cycles, for which evicting the oldest is the worst policy.
@@ -273,7 +280,7 @@ mod tests {
     }
 
     #[test]
-    fn an_open_file_that_someone_else_has_deleted_stays_readable_however_many_others_are_opened() {
+    fn an_open_file_that_someone_else_has_deleted_or_moved_stays_readable_however_many_others_are_opened() {
         let folder = tempfile::tempdir().unwrap();
         let disk = Disk::wiped(folder.path()).unwrap();
         let read = |file| disk.run(IoJob::Pack(vec![Extent::Disk { file, range: 0..4 }]));
@@ -282,7 +289,8 @@ mod tests {
         files.iter().for_each(|&file| spill(&disk, file, "warp"));
         for &file in deleted {
             read(file);
-            fs::remove_file(disk.path(file)).unwrap();
+            let (path, elsewhere) = (disk.path(file), disk.path(file).with_extension("moved"));
+            if file.0 % 2 == 0 { fs::remove_file(path) } else { fs::rename(path, elsewhere) }.unwrap();
         }
         assert!(others.iter().chain(deleted).all(|&file| read(file) == [Ok("warp".into())]));
     }

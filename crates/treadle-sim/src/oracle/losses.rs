@@ -239,8 +239,8 @@ impl Oracle {
     }
 
     /// Whether the task, and every task in its lineage, may be run again and is known to give the same bytes. A put or
-    /// another process's object in that lineage must be kept, unless a fault has destroyed it. The driver must have
-    /// the lineage of whatever has an heir.
+    /// another process's object in that lineage must be kept, unless a fault has destroyed it or its task may have
+    /// been dropped to make room. The driver must have the lineage of whatever has an heir.
     fn can_surely_be_recomputed(&self, record: RecordId) -> bool {
         let is_kept = |object: ObjectId| {
             let is_foreign = object.record.owner != record.owner;
@@ -253,7 +253,12 @@ impl Oracle {
             let is_plain = template.kind == Kind::Function;
             let can_be_placed = !self.lost_its_node(task);
             let is_wanted = id.owner == record.owner && self.cancels_of(id).next().is_none();
-            task.is_pure && is_plain && can_be_placed && is_wanted && self.has_retry_left(id)
+            let is_held = |input: &ObjectId| {
+                input.record.owner != id.owner || self.puts.contains_key(input) || !self.is_settled(*input)
+            };
+            let is_dropped =
+                (task.has_refs || task.inputs.iter().any(is_held)) && self.may_have_been_dropped_for_room(id);
+            task.is_pure && !is_dropped && is_plain && can_be_placed && is_wanted && self.has_retry_left(id)
         };
         let is_inherited = || {
             self.driver_of(record.owner).is_some_and(|driver| self.is_alive(driver.into()))

@@ -86,6 +86,8 @@ pub struct Oracle {
     acknowledgements: Map<RecordId, Set<OwnerId>>,
     /// The workers in which a task was interrupted although no program had cancelled it.
     interrupted_unasked: Set<OwnerId>,
+    /// When each process was last told by a node that its disk is full.
+    asked_for_room_at: Map<OwnerId, Time>,
     borrowers: Map<RecordId, Set<OwnerId>>,
     errors_to_judge: Vec<ErrorSeen>,
     outages: Vec<(Period, Outage)>,

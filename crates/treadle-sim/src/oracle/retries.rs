@@ -96,6 +96,29 @@ impl Oracle {
         self.moments(period).any(|time| self.lacks_a_disk(endpoint, time, |it| matches!(it, Outage::DiskFull(_))))
     }
 
+    pub fn asked_for_room(&mut self, process: OwnerId) {
+        self.asked_for_room_at.insert(process, self.now);
+    }
+
+    /// Whether a keeper of the task has been asked for room since the task first ran, and the disks really lacked some.
+    pub(super) fn may_have_been_dropped_for_room(&self, id: RecordId) -> bool {
+        let first_run = self.tasks.get(&id).and_then(|task| task.runs.first());
+        let keepers = [id.owner].into_iter().chain(self.driver_of(id.owner));
+        let last_asked_at = keepers.filter_map(|keeper| self.asked_for_room_at.get(&keeper)).max();
+        first_run.zip(last_asked_at).is_some_and(|(run, &at)| at >= run.since) && self.may_have_lacked_room()
+    }
+
+    /// Whether a replica on some node may ever have found room on no other, because of a full disk.
+    fn may_have_lacked_room(&self) -> bool {
+        let is_full = |outage: &Outage| matches!(outage, Outage::DiskFull(_));
+        let nodes = || self.lives.keys().copied().filter(|it| matches!(it, Endpoint::Node(_)));
+        self.outages.iter().filter(|(_, outage)| is_full(outage)).any(|&(period, _)| {
+            let period = Period { until: period.until.min(self.now), ..period };
+            let lacks_room = |time| nodes().any(|it| self.was_alive(it, time) && self.lacks_a_disk(it, time, is_full));
+            self.moments(period).any(lacks_room)
+        })
+    }
+
     /// Whether some disk had such a fault, and the reachable nodes that had none could not have held two replicas: on two
     /// machines, if two were within reach.
     pub(super) fn lacks_a_disk(&self, endpoint: Endpoint, time: Time, is_fault: fn(&Outage) -> bool) -> bool {

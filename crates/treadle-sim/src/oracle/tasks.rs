@@ -26,6 +26,8 @@ pub(super) struct Task {
     pub runs: Vec<Run>,
     /// Whether every attempt gives the same bytes. This is known only once a worker has received the task.
     pub is_pure: bool,
+    /// Whether there are refs inside the task's arguments.
+    pub has_refs: bool,
     /// Whether the task's exception may be retried. This is known only once a worker has received the task.
     pub is_flaky: bool,
     pub starts: u32,
@@ -105,6 +107,7 @@ impl Oracle {
             attempts: Vec::new(),
             runs: Vec::new(),
             is_pure: false,
+            has_refs: false,
             is_flaky: false,
             starts: 0,
             raises: 0,
@@ -144,6 +147,7 @@ impl Oracle {
             let uses_no_refs = call.refs.is_empty() || call.steps == 0;
             task.is_pure = call.deterministic && uses_no_refs && call.end == CallEnd::Return;
         }
+        task.has_refs = !call.refs.is_empty();
         task.is_flaky = call.end == CallEnd::Flake;
         let inputs = task.inputs.clone();
         match task.template.kind {

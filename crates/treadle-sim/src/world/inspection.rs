@@ -7,7 +7,7 @@ use treadle_core::node::Extent;
 use treadle_core::protocol::frame::{Frame, Packet};
 use treadle_core::protocol::ids::{AttemptId, Endpoint, RecordId};
 use treadle_core::protocol::message::{Inheritance, OwnerToOwner};
-use treadle_core::protocol::message::{Message, OwnerToNode};
+use treadle_core::protocol::message::{Message, NodeToOwner, OwnerToNode};
 use treadle_core::protocol::outcome::Outcome;
 use treadle_core::protocol::piece;
 
@@ -68,4 +68,10 @@ impl World {
             }
         }
     }
+}
+
+/// Whether a node says in this frame that its disk is full.
+pub(super) fn asks_for_room(frame: &Frame) -> bool {
+    let Frame::Packet(Packet { messages: Some(messages), .. }) = frame else { return false };
+    messages.iter().any(|message| matches!(message, Message::NodeToOwner(NodeToOwner::DiskFull { .. })))
 }

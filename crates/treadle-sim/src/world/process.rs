@@ -16,6 +16,7 @@ use treadle_core::protocol::task::Job;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, LINK_SAMPLE_PERIOD};
 
+use super::inspection::asks_for_room;
 use super::links::Wire;
 use super::topology::Drops;
 use super::{CHECK_INVARIANTS_EVERY, SimEvent, Site, World};
@@ -134,6 +135,9 @@ impl World {
         let batch = Self::draw_batch(&mut self.rng, inbox.len());
         for frame in inbox.drain(..batch) {
             self.trace.note(now, format_args!("{id:?} <- {frame:?}"));
+            if asks_for_room(&frame) {
+                self.oracle.asked_for_room(id);
+            }
             owner.handle(local, frame);
         }
         let steps_before = self.oracle.stats.steps;

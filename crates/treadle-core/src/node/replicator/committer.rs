@@ -3,7 +3,7 @@
 //! The result is stored whole on this node, and is cut into stripes that are pushed to other nodes. The commit ends
 //! when the store has decided on the first replica and every stripe has been placed. If this node has no room, each
 //! stripe goes to one more node instead. If that fails too, and this node's disk is only stalled, the commit waits for
-//! the disk.
+//! the disk. If the disk is full, the store is asked to make room at the cost of lineage, and is tried once more.
 
 use std::collections::VecDeque;
 
@@ -61,6 +61,7 @@ struct Commit {
     lacks_first_replica: bool,
     /// A second replica could not be placed because the nodes were full, so the commit will fail.
     lacks_room_for_second_replica: bool,
+    has_asked_for_room: bool,
     second_copy: bool,
     is_already_saved: bool,
 }
@@ -110,6 +111,7 @@ impl Committer {
             is_first_replica_pushed: false,
             lacks_first_replica: false,
             lacks_room_for_second_replica: false,
+            has_asked_for_room: false,
             second_copy,
             is_already_saved,
         };
@@ -193,8 +195,8 @@ impl Committer {
         {
             let locations = &commit.locations;
             let second = |stripe| locations.holders(stripe).into_iter().find(|&node| node != locations.home);
-            commit.lacks_first_replica =
-                !locations.row.is_empty() && (0..locations.stripes()).any(|stripe| second(stripe).is_none());
+            commit.lacks_first_replica = commit.has_asked_for_room
+                || (!locations.row.is_empty() && (0..locations.stripes()).any(|stripe| second(stripe).is_none()));
             if !commit.lacks_first_replica {
                 (commit.answers_awaited, commit.is_first_replica_pushed) = (locations.stripes(), true);
                 for stripe in 0..locations.stripes() {
@@ -206,7 +208,9 @@ impl Committer {
                 return;
             }
         }
-        if commit.lacks_first_replica && commit.admission == Some(Admission::Stalled) && !commit.is_already_saved {
+        let may_get_room =
+            commit.admission == Some(Admission::Stalled) || (store.may_make_room() && !commit.has_asked_for_room);
+        if commit.lacks_first_replica && may_get_room && !commit.is_already_saved {
             self.stalled.insert(attempt_id);
         } else {
             self.end(attempt_id);
@@ -262,6 +266,10 @@ impl Committer {
                 continue;
             }
             let commit = self.commit_mut(attempt_id);
+            if commit.admission == Some(Admission::Full) {
+                commit.has_asked_for_room = true;
+                store.on_no_room_anywhere(ctx, attempt_id);
+            }
             (commit.answers_awaited, commit.admission) = (1, None);
             (commit.is_first_replica_pushed, commit.lacks_first_replica) = (false, false);
             let (locations, home) = (&mut commit.locations, ctx.me());

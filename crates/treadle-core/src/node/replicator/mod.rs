@@ -9,7 +9,8 @@
 //! - The owner and the other holders of a stripe end up with the right list of holders, because each node reports only
 //!   on its own replicas, over ordered channels.
 //!
-//! It removes no replica. It leaves holding the bytes to the store, and reporting a result to the executor.
+//! It removes no replica but a spare one. It leaves holding the bytes to the store, and reporting a result to the
+//! executor.
 //!
 //! - `committer` makes the first two replicas of a result.
 //! - `targets` chooses the nodes that get replicas. A new placement rule belongs there.
@@ -17,6 +18,7 @@
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
 //! - `gaps` knows which pieces each holder cannot serve, so that a replica with gaps is kept but not counted.
+//! - `spares` gives up the replicas that a job was given in place of its forgotten lineage, when their room is needed.
 //! - `scrub_planner` decides which replicas to verify, in the background or because a co-holder has asked, and
 //!   `scrubber` carries that plan out. `co_holder_verification` keeps track of what this node has asked its co-holders
 //!   to verify.
@@ -36,11 +38,13 @@ mod repairer;
 mod replica_table;
 mod scrub_planner;
 mod scrubber;
+mod spares;
 mod targets;
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use self::catch_up::{CatchUp, Question};
 use self::co_holder_verification::CoHolderVerification;
@@ -56,6 +60,7 @@ use self::repair_waiters::RepairWaiters;
 use self::repairer::Repairer;
 use self::replica_table::{ReplicaSet, ReplicaTable};
 use self::scrubber::Scrubber;
+use self::spares::Spares;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::event::{IoResult, JobRecordCopies};
@@ -76,6 +81,7 @@ pub(crate) struct Replicator {
     committer: Committer,
     repairer: Repairer,
     scrubber: Scrubber,
+    spares: Spares,
     co_holder_verification: CoHolderVerification,
     catch_up: CatchUp,
     job_records: JobRecords,
@@ -145,6 +151,7 @@ impl Replicator {
         admission: Admission,
     ) {
         let stripe = self.receiver.answer(ctx, peers, store, &mut self.table, push, admission);
+        self.review_spare(store, &stripe);
         self.gaps.review(ctx, store, &mut self.table, &stripe);
     }
 
@@ -158,6 +165,11 @@ impl Replicator {
         replica: Replica,
         origin: PushOrigin,
     ) {
+        if matches!(&origin, PushOrigin::Repair(repair) if repair.wants_spare)
+            && let Some(job) = store.job_of(replica.stripe.attempt_id)
+        {
+            self.want_spares(ctx, store, job);
+        }
         let gaps = if let PushOrigin::Repair(repair) = &origin { repair.gaps.clone() } else { Vec::new() };
         let Some(Replica { stripe, segment }) = self.receiver.accept(ctx, peers, store, push, replica, origin) else {
             return;
@@ -205,6 +217,10 @@ impl Replicator {
         self.handle_ended_pushes(ctx, peers, store);
     }
 
+    pub fn longest_promising_push(&self, now: Time) -> Duration {
+        self.pusher.longest_promising_push(now)
+    }
+
     pub fn pushes_in_flight(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
         self.pusher.in_flight(now)
     }
@@ -231,6 +247,7 @@ impl Replicator {
 
     fn track(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, stripe: StripeId, set: ReplicaSet) {
         self.table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set);
+        self.review_spare(store, &stripe);
         self.gaps.review(ctx, store, &mut self.table, &stripe);
         peers.publish_that_replicas_exist(ctx);
     }
@@ -342,6 +359,51 @@ impl Replicator {
     }
 }
 
+/// These methods keep spare replicas for the jobs that have forgotten some of their lineage.
+impl Replicator {
+    pub fn want_spares(&mut self, ctx: &mut Context, store: &mut Store, job: JobId) {
+        if store.want_spares(ctx, job) {
+            let groups = self.table.groups().filter(|(set, _)| !set.second_copy());
+            let stripes = Vec::from_iter(groups.flat_map(|(_, group)| group.stripes.iter().cloned()));
+            stripes.iter().for_each(|stripe| self.review_spare(store, stripe));
+        }
+    }
+
+    fn review_spare(&mut self, store: &Store, stripe: &StripeId) {
+        if store.wants_spare(stripe.attempt_id) {
+            self.table.want_spare(stripe);
+        }
+    }
+
+    /// Handles [`StoreEvent::RoomNeeded`](crate::node::store::StoreEvent::RoomNeeded).
+    pub fn offer_spares(&mut self, ctx: &mut Context, peers: &Peers) {
+        self.spares.offer_all(ctx, peers, &self.table);
+    }
+
+    pub fn on_spares_offered(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        store: &Store,
+        from: NodeId,
+        attempt_ids: Vec<AttemptId>,
+    ) {
+        for stripe in self.spares.on_offer(ctx, peers, (store, &self.table), from, attempt_ids) {
+            self.on_replica_lost(ctx, store, from, &stripe);
+        }
+    }
+
+    pub fn on_spares_answered(
+        &mut self,
+        ctx: &mut Context,
+        store: &mut Store,
+        agreed: Vec<AttemptId>,
+        refused: Vec<AttemptId>,
+    ) {
+        self.spares.on_answer(ctx, store, &self.table, (agreed, refused));
+    }
+}
+
 /// These methods find damaged replicas, by having this node and the other holders verify theirs.
 impl Replicator {
     pub fn on_verify_replicas(&mut self, store: &Store, co_holder: NodeId) {
@@ -385,6 +447,7 @@ impl Replicator {
     /// which finds every stripe that is short of a replica, whatever the cause.
     pub fn on_node_died(&mut self, node: NodeId) {
         self.co_holder_verification.on_node_died(node);
+        self.spares.on_node_died(node);
         self.pusher.targets().forget_refusals_by(node);
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use super::repair_planner::Goal;
 use super::replica_table::ReplicaSet;
@@ -87,6 +88,8 @@ struct Push {
     /// The nodes that have had no room for the replica, or have received it damaged, and when the first said so.
     refused_by: Vec<NodeId>,
     first_refused_at: Option<Time>,
+    /// The refusers that could make room at the cost of lineage. It is `None` once they have been asked to.
+    could_make_room: Option<Vec<NodeId>>,
     /// The nodes whose disks were stalled, each with when to try it again.
     stalled: Vec<(NodeId, Time)>,
     /// The push has been withdrawn from a slow node. That is done only once.
@@ -131,6 +134,12 @@ impl Pusher {
 
     pub fn in_flight(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
         self.outgoing.values().filter_map(move |outgoing| Some((outgoing.to?, outgoing.transfer(now))))
+    }
+
+    /// Returns for how long the oldest push has been in flight to a node that has not refused its latest replica.
+    pub fn longest_promising_push(&self, now: Time) -> Duration {
+        let promising = self.in_flight(now).filter(|&(node, _)| !self.targets.has_refused(node));
+        promising.map(|(_, transfer)| transfer.took).max().unwrap_or_default()
     }
 
     pub fn push_second_replica(
@@ -216,6 +225,7 @@ impl Pusher {
         match self.next_step(ctx, peers, store, &push) {
             NextStep::SendTo(node) => self.send(ctx, peers, store, push, Some(node)),
             NextStep::Wait => self.send(ctx, peers, store, push, None),
+            NextStep::GiveUp if push.ask_for_room(ctx, peers, store) => self.try_next_target(ctx, peers, store, push),
             NextStep::GiveUp => self.end(push, None),
         }
     }
@@ -318,9 +328,12 @@ impl Pusher {
                 self.targets.forget_refusals_by(node);
                 return self.end(push, Some(node));
             }
-            PushResult::NoRoom | PushResult::Damaged => {
+            PushResult::NoRoom | PushResult::NoRoomUnlessMade | PushResult::Damaged => {
                 self.targets.note_refusal(ctx.now(), node);
                 push.except.extend((result != PushResult::Damaged).then_some(node));
+                if let Some(nodes) = &mut push.could_make_room {
+                    nodes.extend((result == PushResult::NoRoomUnlessMade).then_some(node));
+                }
                 push.refused_by.push(node);
                 push.first_refused_at.get_or_insert(ctx.now());
             }
@@ -392,10 +405,44 @@ enum NextStep {
     GiveUp,
 }
 
+fn is_spare(reason: PushReason) -> bool {
+    matches!(reason, PushReason::Repair(Goal::SpareReplica))
+}
+
 impl Push {
     fn new(replica: Replica, reason: PushReason, origin: PushOrigin, except: Holders) -> Self {
         let (lacking, refused_by, first_refused_at, stalled) = Default::default();
-        Self { replica, reason, origin, except, lacking, refused_by, first_refused_at, stalled, is_hedged: false }
+        let (could_make_room, is_hedged) = (Some(Vec::new()), false);
+        Self {
+            replica,
+            reason,
+            origin,
+            except,
+            lacking,
+            refused_by,
+            first_refused_at,
+            could_make_room,
+            stalled,
+            is_hedged,
+        }
+    }
+
+    /// No node is left to try. Asks the full nodes that can to make room, and returns whether any is worth trying again.
+    fn ask_for_room(&mut self, ctx: &mut Context, peers: &Peers, store: &Store) -> bool {
+        let attempt_id = self.replica.stripe.attempt_id;
+        if self.could_make_room.as_ref().is_none_or(Vec::is_empty) || is_spare(self.reason) {
+            return false;
+        }
+        // A repair does not wait for a suspect node, which may have room when the repair is next tried.
+        let is_any_suspect =
+            || peers.within_reach(ctx).any(|node| !self.except.contains(&node) && !peers.is_healthy(ctx, node));
+        let is_needed = self.is_required() || (matches!(self.reason, PushReason::Repair(_)) && !is_any_suspect());
+        let nodes = self.could_make_room.take().filter(|_| is_needed && !store.is_abandoned(ctx, attempt_id));
+        let nodes = nodes.unwrap_or_default();
+        nodes.iter().for_each(|&node| ctx.send_to_node(node, NodeToNode::MakeRoom(attempt_id)));
+        self.except.retain(|node| !nodes.contains(node));
+        self.refused_by.retain(|node| !nodes.contains(node));
+        !nodes.is_empty()
     }
 
     fn send_bytes(&self, ctx: &mut Context, store: &Store, to: NodeId, id: RequestId) {
@@ -417,7 +464,14 @@ impl Push {
         let was_intact = replica.segment.is_intact(replica.stripe.attempt_id.record);
         let mut gaps = store.parts().gaps_in(&replica.stripe);
         gaps.retain(|&index| replica.segment.contents.find(index).is_none());
-        let origin = RepairOrigin { holders, second_copy: set.second_copy(), was_intact, gaps };
+        let origin = RepairOrigin {
+            holders,
+            second_copy: set.second_copy(),
+            wants_spare: set.wants_spare(),
+            is_spare: is_spare(reason),
+            was_intact,
+            gaps,
+        };
         let push =
             Self::new(replica, reason, PushOrigin::Repair(origin.into()), set.whole().chain([ctx.me()]).collect());
         Self { lacking: set.lacking().into(), ..push }

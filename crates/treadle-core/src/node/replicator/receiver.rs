@@ -41,7 +41,12 @@ impl Receiver {
         // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
         let is_on_failing_disk =
             store.disk_unreadable_for(ctx) >= DISK_UNUSABLE_AFTER && store.parts().is_on_disk(&replica.stripe);
-        if is_damaged || is_on_failing_disk || peers.is_leaving() || store.is_abandoned(ctx, replica.stripe.attempt_id)
+        let is_in_the_way = origin.is_spare() && store.is_making_room(ctx);
+        if is_damaged
+            || is_on_failing_disk
+            || is_in_the_way
+            || peers.is_leaving()
+            || store.is_abandoned(ctx, replica.stripe.attempt_id)
         {
             let push_result = if is_damaged { PushResult::Damaged } else { PushResult::Declined };
             ctx.send_to_node(from, NodeToNode::Pushed { id, push_result });
@@ -68,6 +73,7 @@ impl Receiver {
             // counted on.
             Admission::Admitted if peers.is_leaving() => PushResult::Declined,
             Admission::Admitted => PushResult::Stored,
+            Admission::Full if store.may_make_room() => PushResult::NoRoomUnlessMade,
             Admission::Full => PushResult::NoRoom,
             Admission::Stalled => PushResult::Stalled,
         };
@@ -79,7 +85,8 @@ impl Receiver {
             let known = table.get(&stripe).map_or(&[][..], |(_, set)| set.co_holders());
             let set =
                 ReplicaSet::new(holders.iter().chain(known).copied().filter(|&node| node != ctx.me()), second_copy);
-            table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set);
+            let is_spare = table.get(&stripe).map_or(origin.is_spare(), |(_, set)| set.is_spare());
+            table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set.spare_if(is_spare));
             peers.publish_that_replicas_exist(ctx);
             if matches!(origin, PushOrigin::Repair(_)) {
                 let (attempt_id, replaces) = (stripe.attempt_id, Some(from).filter(|from| !holders.contains(from)));

@@ -65,6 +65,8 @@ impl ClusterView {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Goal {
     AnotherReplica,
+    /// The stripe has the one replica that it asked for, and gets another only where there is room already.
+    SpareReplica,
     /// The stripe has enough replicas, but those that are staying are all on this one machine.
     AnotherMachine {
         than: u32,
@@ -206,6 +208,8 @@ impl RepairPlanner {
             Need::CopyByCoHolder
         } else if is_confined(&is_staying) {
             Need::Copy(Goal::AnotherMachine { than: view.me.machine() })
+        } else if set.wants_spare() && view.co_holders_where(set, is_reachable).next().is_none() {
+            Need::Copy(Goal::SpareReplica)
         } else {
             Need::Nothing
         }

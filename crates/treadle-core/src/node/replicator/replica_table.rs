@@ -27,6 +27,10 @@ pub(super) struct ReplicaSet {
     /// sorted too.
     lacking: Holders,
     second_copy: bool,
+    /// The stripe was made with one replica, and should have another while there is room for it.
+    wants_spare: bool,
+    /// This node's replica came to it as a spare one.
+    is_spare: bool,
 }
 
 impl ReplicaSet {
@@ -34,7 +38,7 @@ impl ReplicaSet {
         let mut co_holders: Holders = co_holders.into_iter().collect();
         co_holders.sort_unstable();
         co_holders.dedup();
-        Self { co_holders, lacking: Holders::new(), second_copy }
+        Self { co_holders, lacking: Holders::new(), second_copy, wants_spare: false, is_spare: false }
     }
 
     pub fn co_holders(&self) -> &[NodeId] {
@@ -52,6 +56,18 @@ impl ReplicaSet {
 
     pub fn second_copy(&self) -> bool {
         self.second_copy
+    }
+
+    pub fn wants_spare(&self) -> bool {
+        self.wants_spare
+    }
+
+    pub fn is_spare(&self) -> bool {
+        self.is_spare
+    }
+
+    pub fn spare_if(self, is_spare: bool) -> Self {
+        Self { is_spare, ..self }
     }
 
     pub fn copies_wanted(&self) -> usize {
@@ -121,7 +137,20 @@ impl ReplicaTable {
         if let Some((bytes, set)) = self.remove(id) {
             let kept = set.co_holders.iter().copied().filter(|&node| keep(node));
             let updated = ReplicaSet::new(kept.chain(added), set.second_copy);
-            self.insert(id.clone(), bytes, updated);
+            self.insert(
+                id.clone(),
+                bytes,
+                ReplicaSet { wants_spare: set.wants_spare, is_spare: set.is_spare, ..updated },
+            );
+        }
+    }
+
+    /// Notes that a stripe should have a spare replica, unless it should have two replicas anyway.
+    pub fn want_spare(&mut self, id: &StripeId) {
+        if self.get(id).is_some_and(|(_, set)| !set.second_copy && !set.wants_spare)
+            && let Some((bytes, set)) = self.remove(id)
+        {
+            self.insert(id.clone(), bytes, ReplicaSet { wants_spare: true, ..set });
         }
     }
 

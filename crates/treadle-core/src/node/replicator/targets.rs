@@ -54,6 +54,10 @@ impl TargetSelector {
         self.refused_at.insert(node, now);
     }
 
+    pub fn has_refused(&self, node: NodeId) -> bool {
+        self.refused_at.contains_key(&node)
+    }
+
     pub fn forget_refusals_by(&mut self, node: NodeId) {
         self.refused_at.remove(&node);
     }

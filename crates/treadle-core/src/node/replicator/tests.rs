@@ -150,6 +150,8 @@ fn a_repair_that_was_damaged_on_its_way_is_not_kept() {
         data[40] ^= u8::from(is_damaged);
         let replica = Replica { stripe: stripe(), segment: Segment::single(data.into()) };
         let origin = RepairOrigin {
+            wants_spare: false,
+            is_spare: false,
             holders: [node(1)].into_iter().collect(),
             second_copy: true,
             was_intact: true,
@@ -194,4 +196,52 @@ fn only_a_value_that_is_not_saved_yet_waits_for_a_stalled_disk() {
         );
         assert_eq!(fixture.outcome(), outcome);
     }
+}
+
+/// Returns a node that has one replica of a job that wants spares, and that knows of another on `node(1)`.
+fn with_a_spare_replica() -> Fixture {
+    let mut fixture = Fixture::with_other_nodes(2);
+    let Fixture { ctx, cluster, store, replicator } = &mut fixture;
+    let (holders, gaps) = ([node(1)].into_iter().collect(), Vec::new());
+    let origin =
+        RepairOrigin { holders, second_copy: false, wants_spare: true, is_spare: true, was_intact: true, gaps };
+    let (replica, id) = (Replica { stripe: stripe(), segment: output(0, 1) }, RequestId(1));
+    replicator.on_push(ctx, cluster.peers_mut(), store, (node(1), id), replica, PushOrigin::Repair(origin.into()));
+    replicator.on_admission_decided(ctx, cluster.peers_mut(), store, ReplyTo::Push(node(1), id), Admission::Admitted);
+    sent_to_nodes(ctx);
+    fixture
+}
+
+fn agrees_to_offer(Fixture { ctx, cluster, store, replicator }: &mut Fixture, from: NodeId) -> bool {
+    replicator.on_spares_offered(ctx, cluster.peers(), store, from, vec![attempt(0)]);
+    let agrees = |(_, message)| matches!(message, NodeToNode::SparesAnswered { agreed, .. } if !agreed.is_empty());
+    sent_to_nodes(ctx).into_iter().any(agrees)
+}
+
+#[test]
+fn a_spare_replica_is_deleted_only_once_the_other_holder_has_agreed() {
+    let Fixture { mut ctx, cluster, mut store, mut replicator } = with_a_spare_replica();
+    for is_agreed in [false, true] {
+        replicator.offer_spares(&mut ctx, cluster.peers());
+        assert!(matches!(sent_to_nodes(&mut ctx)[..], [(_, NodeToNode::OfferSpares(_))]));
+        assert_eq!(store.parts().count(), 1);
+        let (agreed, refused) = [attempt(0)].into_iter().partition(|_| is_agreed);
+        replicator.on_spares_answered(&mut ctx, &mut store, agreed, refused);
+        assert_eq!(store.parts().count(), usize::from(!is_agreed));
+    }
+}
+
+#[test]
+fn a_holder_that_may_not_keep_its_own_replica_does_not_agree_to_do_without_another() {
+    let mut staying = with_a_spare_replica();
+    assert!(agrees_to_offer(&mut staying, node(1)));
+    assert_eq!(staying.replicator.co_holders().count(), 0);
+
+    let mut leaving = with_a_spare_replica();
+    leaving.cluster.publish_own_status(&leaving.ctx, MemberStatus::Draining);
+    assert!(!agrees_to_offer(&mut leaving, node(1)));
+
+    let mut offering = with_a_spare_replica();
+    offering.replicator.offer_spares(&mut offering.ctx, offering.cluster.peers());
+    assert!(!agrees_to_offer(&mut offering, node(2)));
 }

@@ -25,6 +25,8 @@ pub(super) struct DiskMonitor {
     /// When a write last made progress, or was started while no other write was running.
     write_progress_at: Time,
     next_write_at: Time,
+    /// When the latest write ended, if it found no space.
+    found_full_at: Option<Time>,
 }
 
 impl DiskMonitor {
@@ -56,8 +58,9 @@ impl DiskMonitor {
             if error.is_some() { self.are_reads_failing = true } else { self.note_readable(now) }
         } else if self.writes.remove(&id) {
             self.write_progress_at = now;
+            self.found_full_at = (error == Some(IoError::Full)).then_some(now);
             if error.is_some() {
-                self.next_write_at = now + RETRY_SPILL_AFTER;
+                self.postpone_writes(now);
             }
         }
     }
@@ -95,6 +98,10 @@ impl DiskMonitor {
         now - tried_at.max(self.read_progress_at) >= DISK_PROBE_EVERY
     }
 
+    pub fn has_been_read_since(&self, time: Time) -> bool {
+        self.read_progress_at >= time && !self.are_reads_failing
+    }
+
     pub fn note_probe(&mut self, now: Time) {
         self.probed_at = now;
     }
@@ -102,6 +109,15 @@ impl DiskMonitor {
     /// Returns false for a moment after a write has failed, so that a full disk is not tried in a loop.
     pub fn may_write(&self, now: Time) -> bool {
         now >= self.next_write_at
+    }
+
+    pub fn postpone_writes(&mut self, now: Time) {
+        self.next_write_at = now + RETRY_SPILL_AFTER;
+    }
+
+    /// Returns when the latest write ended, if it found no space.
+    pub fn found_full_at(&self) -> Option<Time> {
+        self.found_full_at
     }
 
     /// Returns whether it is futile to wait for spills to make room in memory.

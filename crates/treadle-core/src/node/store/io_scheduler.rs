@@ -165,6 +165,10 @@ impl<P> IoScheduler<P> {
         stalled.into_iter().filter_map(fail).collect()
     }
 
+    pub fn postpone_writes(&mut self, now: Time) {
+        self.disk.postpone_writes(now);
+    }
+
     /// A disk that holds nothing cannot be probed, and so counts as readable.
     pub fn note_nothing_on_disk(&mut self, now: Time) {
         self.disk.note_readable(now);

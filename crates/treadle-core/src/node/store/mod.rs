@@ -82,6 +82,8 @@ pub(crate) enum StoreEvent {
     FoundCorrupt { attempt_id: AttemptId, indices: Range<u32> },
     /// A part of this attempt's output has been removed, spilled or compacted, or the flaws of its pieces have changed.
     Changed(AttemptId),
+    /// The disk is full, and a replica that has found no room on any node is waiting for some.
+    RoomNeeded,
 }
 
 /// Says which component waits for a load. The store only hands this value back with the results.
@@ -177,6 +179,48 @@ impl Store {
         self.io.disk().are_writes_stalled(ctx.now())
     }
 
+    pub fn add_lineage_keeper(&mut self, ctx: &mut Context, process: OwnerId) {
+        ctx.request_death_notice(process);
+        self.spill_manager.set_keeps_lineage(process, !ctx.is_dead(process));
+    }
+
+    /// Notes that a job wants spare replicas, and returns whether that is news.
+    pub fn want_spares(&mut self, ctx: &mut Context, job: JobId) -> bool {
+        ctx.request_death_notice(job.driver);
+        !ctx.is_dead(job.driver) && self.spill_manager.set_has_spares(job, true)
+    }
+
+    pub fn wants_spare(&self, attempt_id: AttemptId) -> bool {
+        self.job_of(attempt_id).is_some_and(|job| self.spill_manager.has_spares(job))
+    }
+
+    /// Deletes a replica that another holder has agreed to do without, and tells the responsible process.
+    pub fn remove_spare(&mut self, ctx: &mut Context, StripeId { attempt_id, indices }: StripeId) {
+        self.parts.remove(attempt_id);
+        ctx.send_to_owner(self.responsible_for(ctx, attempt_id), NodeToOwner::ReplicaLost { attempt_id, indices });
+    }
+
+    /// Returns whether the room that this node finds now is meant for a replica that has nowhere else to go.
+    pub fn is_making_room(&self, ctx: &Context) -> bool {
+        self.spill_manager.is_making_room(ctx.now())
+    }
+
+    /// Returns whether [`Self::on_no_room_anywhere`] may let the store admit a part that it has just refused.
+    pub fn may_make_room(&self) -> bool {
+        self.spill_manager.may_make_room(self.io.disk())
+    }
+
+    /// A replica of this attempt's output has been refused wherever it could go, and is about to be offered again.
+    pub fn on_no_room_anywhere(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        if self.parts.spilled_bytes() == 0 {
+            self.io.note_nothing_on_disk(ctx.now());
+        } else if !self.io.purposes().any(|it| matches!(it, IoPurpose::DiskProbe(..))) {
+            self.probe_disk(ctx);
+        }
+        self.spill_manager.note_need(ctx.now(), attempt_id);
+        self.is_dirty = true;
+    }
+
     pub fn needs_to_make_room(&self) -> bool {
         self.is_dirty
     }
@@ -186,6 +230,11 @@ impl Store {
         self.is_dirty = false;
         if spill_manager::is_nearly_full(ctx, self.parts.memory_bytes()) {
             self.reporter.request_garbage_collection(ctx, &self.parts, &self.worker_jobs);
+        }
+        if self.spill_manager.ask_for_room(ctx, self.io.disk()) {
+            // The next write shows whether the keepers have freed enough, so it waits until they have had time to.
+            self.io.postpone_writes(ctx.now());
+            self.events.push_back(StoreEvent::RoomNeeded);
         }
         while let Some((job, spill)) = self.spill_manager.next_spill(ctx, peers, &self.parts, self.io.disk()) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Spill(spill));
@@ -295,6 +344,7 @@ impl Store {
     /// soon, and the driver deletes those that it has not inherited.
     pub fn on_process_died(&mut self, ctx: &Context, creator: OwnerId) {
         self.seekers_of_undelivered_replicas.remove(&creator);
+        self.spill_manager.set_keeps_lineage(creator, false);
         if self.worker_jobs.job_of(creator).is_some_and(|job| !ctx.is_dead(job.driver)) {
             self.parts.reset_ages_of(ctx.now(), creator);
         } else {
@@ -304,6 +354,7 @@ impl Store {
 
     /// Deletes the replicas of every worker of a job that has ended, including workers that are only silent.
     pub fn end_job(&mut self, job: JobId) {
+        self.spill_manager.set_has_spares(job, false);
         self.worker_jobs.remove_job(job).into_iter().for_each(|worker| self.parts.remove_owner(worker));
     }
 
@@ -434,6 +485,7 @@ impl Store {
                 self.is_dirty = true;
             }
             IoPurpose::DiskProbe(attempt_id, part) => {
+                self.is_dirty = true;
                 if only_result().is_err() {
                     self.doubt_part(ctx, attempt_id, part);
                 }

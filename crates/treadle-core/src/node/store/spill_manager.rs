@@ -4,7 +4,8 @@
 //! A new part is already in memory when the store hears of it. If the part overfills the store, it is not admitted
 //! until spilling has made room, which slows whoever produced it. If the disk cannot help, the part is refused.
 //!
-//! What is kept only for reruns is data like any other, and never makes way for a new part.
+//! A full disk alone costs no lineage, because other disks may have room. Only when a replica has found no room anywhere
+//! are the processes that keep objects for reruns asked to free some, and that replica is not refused until they have.
 //!
 //! While the machine is short of memory, parts are spilled however little the store holds.
 //!
@@ -21,9 +22,12 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::event::{Caching, Effect, Extent, FileId, IoJob};
 use crate::node::incident::Incident;
-use crate::protocol::ids::{AttemptId, NodeId};
-use crate::protocol::message::RequestId;
+use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
+use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::segment::Contents;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
+use crate::{Map, Set};
 
 /// This is few enough that the disk stays free for reads.
 const EARLY_SPILLS_AT_ONCE: usize = 3;
@@ -39,6 +43,13 @@ pub(super) struct SpillManager {
     spilled_up_to: SpillRank,
     /// The parts that have been neither admitted nor refused, oldest first.
     awaiting_room: VecDeque<(AttemptId, PartId, ReplyTo)>,
+    /// The processes that keep objects only for reruns, and free those when they are told that the disk is full.
+    lineage_keepers: Set<OwnerId>,
+    /// The jobs whose outputs with one replica may have spare replicas, which are given up when room is needed.
+    jobs_with_spares: Set<JobId>,
+    /// The attempts whose replicas have found no room on any node, each with when this node was told so.
+    in_need: Map<AttemptId, Time>,
+    next_full_disk_report_at: Time,
 }
 
 /// Says who waits to hear whether a new part is admitted.
@@ -78,6 +89,55 @@ impl SpillManager {
         self.awaiting_room.push_back((attempt_id, part, reply_to));
     }
 
+    pub fn set_keeps_lineage(&mut self, process: OwnerId, keeps_lineage: bool) {
+        _ = if keeps_lineage { self.lineage_keepers.insert(process) } else { self.lineage_keepers.remove(&process) };
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_has_spares(&mut self, job: JobId, has_spares: bool) -> bool {
+        if has_spares { self.jobs_with_spares.insert(job) } else { self.jobs_with_spares.remove(&job) }
+    }
+
+    pub fn has_spares(&self, job: JobId) -> bool {
+        self.jobs_with_spares.contains(&job)
+    }
+
+    pub fn is_making_room(&self, now: Time) -> bool {
+        self.in_need_since(now).is_some()
+    }
+
+    /// Returns whether the disk is full, and may have room once spare replicas, and the objects that are kept only for
+    /// reruns, are freed.
+    pub fn may_make_room(&self, disk: &DiskMonitor) -> bool {
+        disk.found_full_at().is_some() && !(self.lineage_keepers.is_empty() && self.jobs_with_spares.is_empty())
+    }
+
+    pub fn note_need(&mut self, now: Time, attempt_id: AttemptId) {
+        self.in_need.entry(attempt_id).or_insert(now);
+    }
+
+    /// Returns when the oldest replica that still waits for room began to.
+    pub fn in_need_since(&self, now: Time) -> Option<Time> {
+        self.in_need.values().copied().filter(|&since| now - since < OWNERS_MAKE_ROOM_WITHIN).min()
+    }
+
+    /// Asks the keepers of lineage for room, if a replica needs it. Returns whether they were asked. A dead disk may seem
+    /// full too, and its results then need their lineage, so the disk must have been read since the need arose.
+    pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor) -> bool {
+        let now = ctx.now();
+        self.in_need.retain(|_, since| now - *since < 2 * OWNERS_MAKE_ROOM_WITHIN);
+        let is_due = self.may_make_room(disk) && !disk.may_write(now) && now >= self.next_full_disk_report_at;
+        let since = self.in_need_since(now).filter(|&since| is_due && disk.has_been_read_since(since));
+        let Some(since) = since else { return false };
+        self.next_full_disk_report_at = now + RETRY_SPILL_AFTER;
+        for &keeper in &self.lineage_keepers {
+            if ctx.transport.has_credit(keeper.into()) {
+                ctx.send_to_owner(keeper, NodeToOwner::DiskFull { is_urgent: now - since >= RETRY_SPILL_AFTER });
+            }
+        }
+        true
+    }
+
     pub fn has_parts_awaiting_room(&self) -> bool {
         !self.awaiting_room.is_empty()
     }
@@ -96,12 +156,19 @@ impl SpillManager {
     ) -> Option<(ReplyTo, Admission)> {
         if parts.memory_bytes() <= ctx.member().store_bytes {
             let (attempt_id, part, reply_to) = self.awaiting_room.pop_front()?;
+            self.in_need.remove(&attempt_id);
             return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));
         }
         if !disk.is_unwritable(ctx.now()) {
             return None;
         }
-        let (attempt_id, part, reply_to) = self.awaiting_room.pop_back()?;
+        let found_full_at = disk.found_full_at().filter(|_| self.may_make_room(disk));
+        let may_get_room = |attempt_id| {
+            let times = self.in_need.get(attempt_id).zip(found_full_at);
+            times.is_some_and(|(&since, found_full_at)| found_full_at < since + OWNERS_MAKE_ROOM_WITHIN)
+        };
+        let position = self.awaiting_room.iter().rposition(|(attempt_id, ..)| !may_get_room(attempt_id))?;
+        let (attempt_id, part, reply_to) = self.awaiting_room.remove(position)?;
         parts.remove_part(attempt_id, part);
         Some((reply_to, if disk.are_writes_stalled(ctx.now()) { Admission::Stalled } else { Admission::Full }))
     }

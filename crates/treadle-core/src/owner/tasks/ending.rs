@@ -142,10 +142,10 @@ impl Tasks {
         id: RecordId,
         is_repeatable: bool,
     ) {
-        // The rerun of a generator that was cancelled is cancelled in its turn.
+        // The rerun of a generator that was cancelled is interrupted in its turn, and halted if it does not stop.
         if self.table[id].was_cancelled_generator() {
             for attempt in self.in_flight.of(id.serial) {
-                let (attempt_id, children) = (attempt.attempt_id(id), ChildPolicy::Cancelled);
+                let (attempt_id, children) = (attempt.attempt_id(id), ChildPolicy::Orphaned);
                 ctx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id, force: false, children });
             }
         }

@@ -151,6 +151,7 @@ impl Tasks {
                 LineageEntry::Forgotten(id) => self.give_up_on_inherited(ctx, objects, id),
             }
         }
+        self.announce_lineage(ctx, objects);
     }
 
     /// The driver has become the owner of a dead worker's record.
@@ -301,7 +302,7 @@ impl Tasks {
         // A generator that was stopped by its owner's death may have no end, and nobody is there to read the rest.
         let has_passed_all = self.inherited.records_of(replaced.task()).next_back().is_none_or(|last| last <= replaced);
         if has_passed_all && !self.inherited.has_ended(replaced.task()) && !self.table[id].is_cancelled {
-            _ = self.cancel(ctx, objects, placement, id, false, ChildPolicy::Cancelled);
+            _ = self.cancel(ctx, objects, placement, id, false, ChildPolicy::Orphaned);
         }
     }
 

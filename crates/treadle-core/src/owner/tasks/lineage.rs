@@ -2,20 +2,20 @@
 //!
 //! A task in the lineage keeps everything that it needs and that cannot be computed again: puts, other processes' objects
 //! and the refs inside its arguments. It also keeps any input that has refs inside, so a rerun is never given a ref whose
-//! object has been freed. Nothing is forgotten for lack of room. A full disk refuses new objects, and a full lineage
-//! refuses new tasks.
+//! object has been freed. A lineage that has filled its share of memory refuses new tasks. But it must never be the cause of
+//! a full disk, so the oldest tasks are forgotten when a replica finds no room anywhere. A task that is forgotten may be
+//! behind any later result, so from then on the job's results with one replica get spare replicas.
 //!
 //! A task keeps no actor alive, because a program counts on an actor's end to free resources. So its refs to whatever may
 //! have an actor's handle inside are weak (see [`Span::weak`]). A rerun may therefore be given a handle to a dead actor.
 
 use super::Tasks;
 use super::state::lineage::Needs;
-use super::state::table::Task;
-use crate::Set;
-use crate::owner::objects::{Objects, Record};
+use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::session::Context;
-use crate::protocol::ids::{OwnerId, RecordId, Span};
-use crate::protocol::message::OwnerToOwner;
+use crate::protocol::ids::{JobId, NodeId, OwnerId, RecordId, Span};
+use crate::protocol::message::{OwnerToNode, OwnerToOwner};
+use crate::{Map, Set};
 
 /// Once the finished tasks take this much of a process's memory, it refuses the tasks that could add to them.
 const MOST_LINEAGE_BYTES: usize = 2 << 30;
@@ -68,10 +68,6 @@ impl Tasks {
             // A small value stays for as long as any task names it, but its own task does not. So a chain of small results
             // keeps only what its last task needs. A worker keeps a ref to what it is likely to hand over.
             let can_be_had = if record.is_in_memory() { ctx.is_driver() || !is_stored } else { record.has_task() };
-            // A generator that waits for its reader lends only its CPUs, so a second run of it might never start.
-            let is_in_the_way = |it: &Task| it.is_unfinished() && it.template.resources.named().next().is_some();
-            let can_be_had =
-                can_be_had && !(span.record.item > 0 && self.get(span.record.task()).is_some_and(is_in_the_way));
             if span.record.owner == ctx.id() && can_be_had && !record.has_refs_inside() {
                 continue;
             }
@@ -92,6 +88,9 @@ impl Tasks {
             if span.record.owner != ctx.id() {
                 objects.watch_holders_of(span.record);
             }
+        }
+        if needs.holds_any() {
+            self.announce_lineage(ctx, objects);
         }
         self.lineage.insert(id.serial, needs);
     }
@@ -132,11 +131,11 @@ impl Tasks {
 
     pub fn on_drivers_lineage_changed(&mut self, ctx: &mut Context, is_full: bool) {
         self.lineage.is_full_in_driver = is_full;
-        self.tick_lineage(ctx);
+        self.admit_tasks_if_room(ctx);
     }
 
     /// Lets those who were refused go on, if results have been dropped since.
-    pub fn tick_lineage(&mut self, ctx: &mut Context) {
+    pub(super) fn admit_tasks_if_room(&mut self, ctx: &mut Context) {
         if !self.is_lineage_full() {
             for worker in self.lineage.stopped_workers.drain() {
                 ctx.send_to_owner(worker, OwnerToOwner::LineageIsFull(false));
@@ -157,5 +156,95 @@ impl Tasks {
         if holds_nested_refs {
             objects.stop_keeping_alive(ctx, self.table[id].nested_refs());
         }
+    }
+}
+
+/// These methods make room when the disks are full.
+impl Tasks {
+    /// What the lineage keeps alive may have been copied to further nodes since the last task finished.
+    pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &Objects) {
+        self.admit_tasks_if_room(ctx);
+        if self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
+            self.announce_lineage(ctx, objects);
+        }
+        if self.lineage.is_incomplete() {
+            self.ask_for_spares(ctx, objects);
+        }
+    }
+
+    /// Some result may no longer be computed again, although its task is deterministic.
+    fn on_lineage_cut(&mut self, ctx: &mut Context, objects: &Objects) {
+        self.lineage.mark_incomplete();
+        self.ask_for_spares(ctx, objects);
+    }
+
+    fn ask_for_spares(&mut self, ctx: &mut Context, objects: &Objects) {
+        let job = JobId { driver: ctx.driver_id() };
+        for node in objects.holders().filter(|&node| self.lineage.mark_asked_for_spares(node)) {
+            ctx.send_to_node(node, OwnerToNode::WantSpares(job));
+        }
+    }
+
+    /// Has each node that may store what the lineage keeps alive say so when its disk is full.
+    pub(super) fn announce_lineage(&mut self, ctx: &mut Context, objects: &Objects) {
+        for node in objects.holders().filter(|&node| self.lineage.mark_announced_to(node)) {
+            ctx.send_to_node(node, OwnerToNode::KeepsLineage);
+        }
+    }
+
+    /// A node's disk is full. Of the tasks that may keep something alive on it, forgets the older half, or all of them
+    /// if `is_urgent`. A task stays if a result that has no readable replica needs it.
+    pub fn make_room_on_disk(&mut self, ctx: &mut Context, objects: &mut Objects, node: NodeId, is_urgent: bool) {
+        let mut known = Map::default();
+        let mut may_be_on_node = |span: &Span| {
+            *known.entry(span.record).or_insert_with(|| {
+                objects.get(span.record).is_some_and(|record| match record.state() {
+                    _ if record.has_refs_inside() => true,
+                    RecordState::Stored(locations) if objects.owns(span.record) => {
+                        locations.all_holders().contains(&node)
+                    }
+                    RecordState::Value(_) | RecordState::Pieces(_) | RecordState::Failed(_) => {
+                        !objects.owns(span.record)
+                    }
+                    // A borrower knows neither what is inside an object, nor where its replicas have moved.
+                    _ => true,
+                })
+            })
+        };
+        let mut own = Vec::from_iter(self.lineage.holding().map(|serial| ctx.own_record(serial)).filter(|&id| {
+            let needs = self.lineage.get(id.serial).expect("a task that holds something is in the lineage");
+            let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
+            needs.held.iter().chain(&needs.weak).chain(nested).any(&mut may_be_on_node)
+        }));
+        let mut inherited = Vec::from_iter(self.inherited.keeping(may_be_on_node));
+        inherited.sort_unstable_by_key(|id| id.serial);
+        let needed = self.tasks_behind_unavailable_records(objects);
+        for tasks in [&mut own, &mut inherited] {
+            tasks.retain(|id| !needed.contains(id));
+            tasks.truncate(tasks.len().div_ceil(if is_urgent { 1 } else { 2 }));
+        }
+        if !own.is_empty() || !inherited.is_empty() {
+            self.on_lineage_cut(ctx, objects);
+        }
+        own.into_iter().for_each(|id| self.forget(ctx, objects, id));
+        inherited.into_iter().for_each(|id| self.give_up_on_inherited(ctx, objects, id));
+    }
+
+    fn tasks_behind_unavailable_records(&self, objects: &Objects) -> Set<RecordId> {
+        let is_readable = |id: &RecordId| {
+            !objects.unavailable().contains(*id)
+                && objects.get(*id).is_some_and(|it| !it.is_freed() && !it.has_trimmed_any())
+        };
+        let mut to_visit =
+            Vec::from_iter(objects.iter().map(|(id, _)| id).filter(|&id| objects.unavailable().contains(id)));
+        let mut found = Set::default();
+        while let Some(id) = to_visit.pop() {
+            if found.insert(id.task()) {
+                let own = self.get(id.task()).into_iter().flat_map(|task| self.inputs(task));
+                let inherited = self.inherited.get(id).into_iter().flat_map(|(task, _)| task.inputs.iter().copied());
+                to_visit.extend(own.chain(inherited).map(|input| input.record).filter(|it| !is_readable(it)));
+            }
+        }
+        found
     }
 }

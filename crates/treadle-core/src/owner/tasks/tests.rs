@@ -293,7 +293,7 @@ fn a_full_lineage_refuses_only_the_tasks_that_could_add_to_it_and_forgets_none()
     };
     assert!(is_worker_stopped(ctx));
     tasks.inherit_lineage(ctx, objects, vec![LineageEntry::Forgotten(inherited(0))]);
-    tasks.tick_lineage(ctx);
+    tasks.tick_lineage(ctx, objects);
     assert!(!is_worker_stopped(ctx) && is_admitted(tasks, ctx, 1));
 }
 
@@ -327,4 +327,20 @@ fn a_miss_does_not_add_to_one_that_came_before_an_attempt_that_had_its_inputs() 
         tasks.check_one_parked_task(ctx, objects, placement);
     }
     driver.only_attempt();
+}
+
+#[test]
+fn finished_tasks_that_share_the_refs_inside_their_arguments_count_them_once() {
+    let mut driver = Submitter::new();
+    let put = driver.objects.put(&mut driver.ctx, Bytes::from("value"), Vec::new(), true);
+    let nested = vec![put.span(); 10_000];
+    for _ in 0..3 {
+        driver.submit(Submission {
+            nested: nested.clone(),
+            ..sample_submission(sample_template(Kind::Function, 1), Vec::new())
+        });
+        let attempt = driver.only_attempt();
+        driver.report(attempt, stored_result(stored_on(0, [2, 3]), 0));
+    }
+    assert_eq!(driver.tasks.table.totals().lineage_bytes / size_of_val(&nested[..]), 1);
 }

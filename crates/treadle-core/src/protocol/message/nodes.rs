@@ -53,6 +53,14 @@ pub enum NodeToNode {
     InvitePush(RequestId),
     /// Says that an invited push has gone to another node meanwhile.
     WithdrawPush(RequestId),
+    /// To each node that has answered `NoRoomUnlessMade`, once no other node is left to try: asks it to have the objects
+    /// that are kept only for reruns freed. A replica of this attempt's output may be pushed to it again.
+    MakeRoom(AttemptId),
+    /// From a node that needs room, to another holder: offers to delete the sender's replicas of these outputs, which were
+    /// made with one replica. Answered by `SparesAnswered`.
+    OfferSpares(Vec<AttemptId>),
+    /// Answers `OfferSpares`. The sender keeps its own replicas of the outputs that it has `agreed` to.
+    SparesAnswered { agreed: Vec<AttemptId>, refused: Vec<AttemptId> },
     /// Answers `Push`, and says whether the replica was stored.
     Pushed { id: RequestId, push_result: PushResult },
     /// From a node that has just stored a replica of a stripe, to the other nodes that are thought to hold that stripe.
@@ -107,6 +115,12 @@ pub enum PushOrigin {
     Repair(Box<RepairOrigin>),
 }
 
+impl PushOrigin {
+    pub fn is_spare(&self) -> bool {
+        matches!(self, Self::Repair(repair) if repair.is_spare)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepairOrigin {
     /// The nodes that have a replica. If the sender is not among them, the new replica takes the place of the sender's
@@ -114,6 +128,10 @@ pub struct RepairOrigin {
     pub holders: Holders,
     /// Whether the stripe should have two replicas, and not just one.
     pub second_copy: bool,
+    /// Whether the stripe's job wants spare replicas. See `OwnerToNode::WantSpares`.
+    pub wants_spare: bool,
+    /// Whether this is such a replica, which nothing depends on.
+    pub is_spare: bool,
     /// Whether every piece passed its checksum at the sender.
     pub was_intact: bool,
     /// The pieces that are left out because the sender's are damaged or unreadable.
@@ -128,6 +146,8 @@ pub const RESERVE_FROM_BYTES: u64 = 16 << 20;
 pub enum PushResult {
     Stored,
     NoRoom,
+    /// The receiver's disk is full, and may hold objects that are kept only for reruns. See [`NodeToNode::MakeRoom`].
+    NoRoomUnlessMade,
     /// The receiver has no room while its disk is stalled, so it is worth asking again later.
     Stalled,
     /// The receiver is leaving, or the record's owner is dead.

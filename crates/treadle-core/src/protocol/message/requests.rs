@@ -72,6 +72,12 @@ pub enum OwnerToNode {
     /// From an owner to a holder, in answer to `ReplicaReport`: deletes the replicas of these attempts, except those
     /// that were stored after `reported_up_to`.
     DeleteOrphans { reported_up_to: u64, attempt_ids: Vec<AttemptId> },
+    /// From a process to a holder: says that the process keeps objects only for reruns, and can free those if the
+    /// holder's disk fills up. Answered by `DiskFull`, whenever that happens.
+    KeepsLineage,
+    /// From a process whose lineage has become incomplete, to a holder: asks it to give each of the job's outputs
+    /// that has one replica a spare replica, whenever there is room, until the job ends.
+    WantSpares(JobId),
     /// From an owner to a node that may have an unreported replica. Answered at once by `ReportsFlushed`, which the
     /// channel delivers after any earlier `ReplicaReport`.
     FlushReports(RequestId),

@@ -72,7 +72,7 @@ pub enum ChildPolicy {
     /// No user asked for this cancellation, so no user may observe it. The attempt is dropped if it has not started, and
     /// otherwise runs to its end. The same is then done to those of its children that nobody has a ref to.
     Unwanted,
-    /// The attempt's owner has died, so nobody is left who could cancel it. It is interrupted, and halted if it does not
+    /// Nobody is left who could cancel the attempt, as when its owner has died. It is interrupted, and halted if it does not
     /// stop. Its worker then exits, which orphans those of its children that no other process needs.
     Orphaned,
     Cancelled,

@@ -159,6 +159,12 @@ impl InheritedTasks {
         held.filter(|span| !span.is_weak() && is_such(**span)).map(|span| mem::replace(span, span.weak())).collect()
     }
 
+    /// The tasks that keep such an object alive, and are not being run.
+    pub fn keeping(&self, mut is_such: impl FnMut(&Span) -> bool) -> impl Iterator<Item = RecordId> {
+        let idle = self.all.values().filter(|it| !it.is_running).filter_map(|it| it.task.as_ref());
+        idle.filter(move |task| task.held.iter().any(&mut is_such)).map(|task| task.id)
+    }
+
     /// Whether the task's first run is known to have ended.
     pub fn has_ended(&self, task: RecordId) -> bool {
         self.all.get(&task).is_some_and(|it| it.has_ended)

@@ -3,14 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Set;
-use crate::protocol::ids::{OwnerId, Span};
+use crate::protocol::ids::{NodeId, OwnerId, Span};
 
 #[derive(Debug, Default)]
 pub struct Lineage {
     by_serial: BTreeMap<u64, Needs>,
-    /// The tasks that have a ref that is not weak.
+    /// The tasks that keep some object alive.
     holding: BTreeSet<u64>,
     bytes: usize,
+    announced_to: Set<NodeId>,
+    /// Some task has been forgotten for lack of room on the disks.
+    is_incomplete: bool,
+    asked_for_spares: Set<NodeId>,
     /// In the driver, the workers that have been told that its lineage is full.
     pub stopped_workers: Set<OwnerId>,
     /// In a worker, whether it has been told so.
@@ -30,7 +34,7 @@ pub struct Needs {
 
 impl Needs {
     pub fn holds_any(&self) -> bool {
-        self.holds_nested_refs || !self.held.is_empty()
+        self.holds_nested_refs || !self.held.is_empty() || !self.weak.is_empty()
     }
 
     fn bytes(&self) -> usize {
@@ -49,6 +53,24 @@ impl Lineage {
 
     pub fn holding(&self) -> impl ExactSizeIterator<Item = u64> {
         self.holding.iter().copied()
+    }
+
+    /// Returns whether the node had yet to be told that this process keeps objects for reruns.
+    pub fn mark_announced_to(&mut self, node: NodeId) -> bool {
+        self.announced_to.insert(node)
+    }
+
+    pub fn is_incomplete(&self) -> bool {
+        self.is_incomplete
+    }
+
+    pub fn mark_incomplete(&mut self) {
+        self.is_incomplete = true;
+    }
+
+    /// Returns whether the node had yet to be asked for spare replicas.
+    pub fn mark_asked_for_spares(&mut self, node: NodeId) -> bool {
+        self.asked_for_spares.insert(node)
     }
 
     pub fn insert(&mut self, serial: u64, needs: Needs) {

@@ -191,7 +191,9 @@ impl Task {
                 Some((_, InputIndices::Each(indices))) => size_of_val(&indices[..]),
                 _ => 0,
             };
-            size_of::<Dependencies>() + size_of_val(&dependencies.nested[..]) + indices
+            // Finished tasks count the refs inside their arguments together, if they share them.
+            let nested = if self.is_unfinished() { size_of_val(&dependencies.nested[..]) } else { 0 };
+            size_of::<Dependencies>() + nested + indices
         });
         TASK_BYTES + self.arguments.len() + size_of_val(&self.inline_inputs[..]) + dependencies
     }
@@ -232,19 +234,36 @@ impl Totals {
     }
 }
 
-/// How many unfinished tasks, and how many finished ones, keep each function alive.
+/// How many tasks share each thing that counts only once in a total.
 #[derive(Debug, Default)]
-struct FunctionUsers(Map<(FunctionId, bool), usize>);
+struct Sharers {
+    /// The unfinished tasks and the finished ones are counted apart.
+    functions: Map<(FunctionId, bool), usize>,
+    /// The finished tasks that have each list of nested refs, by the list's address.
+    nested_refs: Map<usize, usize>,
+}
 
-impl FunctionUsers {
+impl Sharers {
     /// Adds a task or subtracts it. A function's code counts once in a total, however many of its tasks do.
     fn apply(&mut self, totals: &mut Totals, task: &Task, operation: impl Fn(&mut usize, usize)) {
+        let nested = task.nested_refs();
+        if !task.is_unfinished() && !nested.is_empty() {
+            let users = self.nested_refs.entry(nested.as_ptr().addr()).or_default();
+            let was_unused = *users == 0;
+            operation(users, 1);
+            if was_unused || *users == 0 {
+                operation(&mut totals.lineage_bytes, size_of_val(nested));
+            }
+            if *users == 0 {
+                self.nested_refs.remove(&nested.as_ptr().addr());
+            }
+        }
         let Target::Function(function) = &task.target else { return };
         if task.has_constructed {
             return;
         }
         let key = (function.id, task.is_unfinished());
-        let users = self.0.entry(key).or_default();
+        let users = self.functions.entry(key).or_default();
         let was_unused = *users == 0;
         operation(users, 1);
         if was_unused || *users == 0 {
@@ -255,7 +274,7 @@ impl FunctionUsers {
             }
         }
         if *users == 0 {
-            self.0.remove(&key);
+            self.functions.remove(&key);
         }
     }
 }
@@ -265,14 +284,14 @@ pub struct TaskTable {
     me: OwnerId,
     by_serial: SerialMap<u64, Box<Task>>,
     totals: Totals,
-    function_users: FunctionUsers,
+    sharers: Sharers,
     latest_dependencies: Weak<Dependencies>,
 }
 
 impl TaskTable {
     pub fn new(me: OwnerId) -> Self {
-        let (by_serial, totals, function_users, latest_dependencies) = Default::default();
-        Self { me, by_serial, totals, function_users, latest_dependencies }
+        let (by_serial, totals, sharers, latest_dependencies) = Default::default();
+        Self { me, by_serial, totals, sharers, latest_dependencies }
     }
 
     pub fn totals(&self) -> &Totals {
@@ -298,14 +317,14 @@ impl TaskTable {
 
     pub fn insert(&mut self, id: RecordId, task: Task) {
         self.totals.apply(&task, usize::add_assign);
-        self.function_users.apply(&mut self.totals, &task, usize::add_assign);
+        self.sharers.apply(&mut self.totals, &task, usize::add_assign);
         self.by_serial.insert(id.serial, Box::new(task));
     }
 
     pub fn remove(&mut self, id: RecordId) -> Option<Box<Task>> {
         let task = (id.owner == self.me && id.item == 0).then(|| self.by_serial.remove(&id.serial)).flatten()?;
         self.totals.apply(&task, usize::sub_assign);
-        self.function_users.apply(&mut self.totals, &task, usize::sub_assign);
+        self.sharers.apply(&mut self.totals, &task, usize::sub_assign);
         if self.by_serial.len() < self.by_serial.capacity() / 8 && self.by_serial.capacity() > 2 * LEAST_CAPACITY {
             self.by_serial.shrink_to((2 * self.by_serial.len()).max(LEAST_CAPACITY));
         }
@@ -315,10 +334,10 @@ impl TaskTable {
     fn update<T>(&mut self, id: RecordId, change: impl FnOnce(&mut Task) -> T) -> T {
         let task = self.by_serial.get_mut(&id.serial).expect("the caller has seen the task");
         self.totals.apply(task, usize::sub_assign);
-        self.function_users.apply(&mut self.totals, task, usize::sub_assign);
+        self.sharers.apply(&mut self.totals, task, usize::sub_assign);
         let result = change(task);
         self.totals.apply(task, usize::add_assign);
-        self.function_users.apply(&mut self.totals, task, usize::add_assign);
+        self.sharers.apply(&mut self.totals, task, usize::add_assign);
         result
     }
 
@@ -359,10 +378,10 @@ impl TaskTable {
     }
 
     pub fn check_invariants(&self, objects: &Objects) {
-        let (mut totals, mut function_users) = (Totals::default(), FunctionUsers::default());
+        let (mut totals, mut sharers) = (Totals::default(), Sharers::default());
         for (id, task) in self.iter() {
             totals.apply(task, usize::add_assign);
-            function_users.apply(&mut totals, task, usize::add_assign);
+            sharers.apply(&mut totals, task, usize::add_assign);
             assert!(objects.get(id).is_some_and(Record::has_task), "a task's record does not know of it: {id:?}");
             assert!(task.is_unfinished() || !objects[id].is_pending(), "a finished task has no outcome: {id:?}");
             assert!(task.inline_inputs.is_empty() || task.dependencies.is_none(), "a task has two lists of inputs");
