@@ -146,6 +146,20 @@ def classes_made_by_the_task():
     return Box(1), collections.namedtuple("Point", "x y")(1, 2), enum.Enum("Colour", "RED GREEN").RED
 
 
+def remote_definitions():
+    @treadle.remote
+    def factorial(number):
+        return number * treadle.get(factorial.remote(number - 1)) if number else 1
+
+    @treadle.remote
+    class Counter:
+        def count(self):
+            return 1
+
+    assert treadle.get(factorial.remote(1)) == 1
+    return factorial, factorial.options(num_cpus=0), Counter
+
+
 def script_class():
     class Record:
         pass
@@ -197,6 +211,7 @@ def makers(row_class):
         "instances that are alike": lambda _: tokens(),
         "a script's class": rows,
         "classes made by the task": lambda _: classes_made_by_the_task(),
+        "remote functions and classes": lambda _: remote_definitions(),
         "a few equal strings": lambda is_first: equal_strings(4, is_first),
         "many equal strings": lambda is_first: equal_strings(1000, is_first),
         "values under a mask": lambda _: quantiles(),
@@ -257,6 +272,12 @@ def test_a_result_with_shipped_code_inside_is_computed_again_in_another_nodes_fo
         fleet.kill(node)
         for file, (counts, row, _) in zip(modules.values(), treadle.get(refs, timeout=2 * PROMISE_S), strict=True):
             assert (counts["new"], row.doubled(), row.doubled.__code__.co_filename) == (5, [2], file)
+
+
+@pytest.mark.usefixtures("job")
+def test_the_remote_functions_and_classes_of_a_result_can_be_called():
+    factorial, variant, counter = treadle.get(treadle.remote(remote_definitions).remote())
+    assert treadle.get([factorial.remote(3), variant.remote(4), counter.remote().count.remote()]) == [6, 24, 1]
 
 
 @pytest.mark.usefixtures("job")

@@ -36,6 +36,8 @@ _CLOUDPICKLE_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle.Pickler.di
 
 # The registered serializers, as reducers. The extension looks here before it encodes an array or a table by itself.
 serializers: dict[type, Callable[[Any], Any]] = {}
+# Reducers for the types of which a result must leave something out, because it differs from run to run.
+result_reducers: dict[type, Callable[[Any], Any]] = {}
 
 
 def register_serializer(cls: type[T], *, serializer: Callable[[T], S], deserializer: Callable[[S], T]) -> None:
@@ -231,6 +233,8 @@ class _ResultPickler(_Pickler):
             return loads, (_ResultPickler(self.result_name, out_of_band=False).parts_at_any_depth(obj.value)[0],)
         if _is_definition(kind):
             return self._reduce_definition(obj)
+        if reducer := result_reducers.get(kind):
+            return reducer(obj)
         reduced = super().reducer_override(obj)
         if reduced is NotImplemented and kind in copyreg.dispatch_table:
             reduced = copyreg.dispatch_table[kind](obj)

@@ -12,7 +12,7 @@ from treadle import _native
 from treadle._objects.generator import ObjectRefGenerator
 from treadle._options import Options, labels
 from treadle._runtime_env import preloading, task_environment
-from treadle._serialization.pickling import DefinitionPickler, dumps
+from treadle._serialization.pickling import DefinitionPickler, dumps, result_reducers
 from treadle._session import lifecycle
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
 
@@ -76,6 +76,10 @@ class Definition:
 
     def _end_session(self) -> None:
         self.id, self._pickled, self._ancestor_id, self._inherited_keywords = os.urandom(16), None, None, {}
+
+
+# A definition's id is random, so the reader of a result draws a new one. The target may refer to its definition.
+result_reducers[Definition] = lambda definition: (Definition, (None,), {"target": definition.target})
 
 
 class UnreadLimits(NamedTuple):

@@ -1,0 +1,25 @@
+# A result with a remote function inside was not computed again
+
+## How it showed
+
+A deterministic task returned a function that it had given to `treadle.remote`. When the only copy was destroyed, the result was
+lost for good. The same held for an actor class.
+
+Found by an independent tester of the core.
+
+## The cause
+
+Each remote definition has an id that is drawn at random, and the id was in the result. So the rerun had other bytes.
+
+## The fix
+
+A result leaves the id out, and its reader draws a new one. [A class that has been sent before](class-that-was-sent-is-not-recomputed.md)
+still has an id of another kind.
+
+## The cost
+
+Each copy that is read from a result is a new function to the workers, which load it again.
+
+## The test
+
+`test_a_lost_result_is_computed_again_whatever_the_workers_addresses_and_history`, with "remote functions and classes".
