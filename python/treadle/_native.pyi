@@ -73,11 +73,12 @@ class Hooks(Protocol):
     def lost_error(self, refs: list[ObjectRef[Any]], failure: Failure, /) -> BaseException:
         """Returns the exception that `wait` raises when these refs are lost. `failure` is that of the first ref."""
 
-    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None, bool] | None:
+    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None, bool, bool] | None:
         """Encodes the error that a task raised.
 
         Returns the `Failure.payload`, whether to retry the task, the `Failure.interruption` that caused the error, if
-        one did, and whether the attempt was refused as a duplicate. Returns `None` to end the actor for good.
+        one did, whether the attempt was refused as a duplicate, and whether it lacked memory, disk space or packages.
+        Returns `None` to end the actor for good.
 
         This is also called when the arguments cannot be decoded, when the results cannot be encoded, and when there are
         too few or too many results. It is not called for the interruption of a cancelled task. If this hook raises, the

@@ -20,7 +20,7 @@ from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.wind_down import wind_down
-from treadle.exceptions import DuplicateAttemptError
+from treadle.exceptions import DuplicateAttemptError, ObjectStoreFullError, OutOfMemoryError, RuntimeEnvSetupError
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -28,6 +28,7 @@ if TYPE_CHECKING:
 _LONGEST_LABEL = 100
 _SETUP_NAME = "runtime_env"
 _FAULTS_OF_A_MACHINE = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+_LACKS = (MemoryError, OutOfMemoryError, ObjectStoreFullError, RuntimeEnvSetupError)
 # Arrow and the BLAS libraries size their thread pools by the first of these. Polars reads only its own.
 _THREAD_COUNTS = ("OMP_NUM_THREADS", "POLARS_MAX_THREADS")
 
@@ -145,7 +146,7 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
     return ActorHost(cls) if details.concurrency == (1,) else ThreadedHost(cls, details.concurrency)
 
 
-def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None, bool] | None:
+def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None, bool, bool] | None:
     """Implements `Hooks.encode_error`."""
     if _ends_actor(task, error):
         current.actor_is_exiting = True
@@ -154,7 +155,12 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
         _crash(error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
     is_duplicate = task.kind == "function" and type(error) is DuplicateAttemptError
-    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate
+    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate, _is_a_lack(error)
+
+
+def _is_a_lack(error: BaseException) -> bool:
+    """Whether the error is due to the state of the machines, so that a later run may well not meet it."""
+    return isinstance(error, _LACKS) or (isinstance(error, OSError) and error.errno in _FAULTS_OF_A_MACHINE)
 
 
 def _ends_actor(task: Task, error: BaseException) -> bool:

@@ -191,6 +191,11 @@ pub enum Ending {
         retryable: bool,
         by: Interruption,
     },
+    /// The task raised `error` for lack of memory, disk space or packages.
+    Hindered {
+        error: Blob,
+        retryable: bool,
+    },
     /// The task raised `error` because only another of its attempts may go on.
     Duplicate {
         error: Blob,

@@ -109,7 +109,10 @@ impl JobTable {
         took: Duration,
     ) {
         let Some(record) = self.0.get_mut(&task.job) else { return };
-        let has_failed = matches!(result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. });
+        let has_failed = matches!(
+            result,
+            AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. } | AttemptResult::Hindered { .. }
+        );
         record.history.add(history_capacity(ctx), &task.batch.template.name, worker, has_failed, ended_at, took);
     }
 
@@ -134,7 +137,9 @@ impl JobTable {
     /// Counts and logs an attempt if it has failed. An attempt that was killed because its job had ended did not fail.
     pub fn count_if_failed(&self, ctx: &mut Context, task: &Task, result: &AttemptResult) {
         let cause = match result {
-            AttemptResult::Failed { failure: Failure::Raised(_), .. } => "raised an exception".to_owned(),
+            AttemptResult::Failed { failure: Failure::Raised(_), .. } | AttemptResult::Hindered { .. } => {
+                "raised an exception".to_owned()
+            }
             AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, .. }
             | AttemptResult::NodeUnfit { failure: Failure::WorkerCrashed { reason }, .. } => {
                 // People who may not read a job's output can see incidents, so the worker's last words are left out.

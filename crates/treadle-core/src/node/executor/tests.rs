@@ -405,7 +405,7 @@ fn every_end_of_an_installation_ends_its_waiting_tasks() {
     let cases: [(Ending, Check); 4] = [
         (
             |executor, ctx, id| executor.on_packages_installed(ctx, id, Err("no such package".into())),
-            |result| matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false }),
+            |result| matches!(result, AttemptResult::Hindered { retryable: false, .. }),
         ),
         (|executor, ctx, id| executor.on_worker_exited(ctx, id, "signal 9"), is_crash),
         (|executor, ctx, id| executor.on_worker_health(ctx, id, Health::GivenUp), is_crash),

@@ -60,7 +60,9 @@ impl Executor {
                     self.enqueue(ctx, attempt_id);
                     self.backpressure.time_wait_of(ctx.now(), attempt_id);
                 }
-                Err(error) => self.end_task(ctx, attempt_id, AttemptResult::failed(Failure::Raised(error.clone()))),
+                Err(error) => {
+                    self.end_task(ctx, attempt_id, AttemptResult::Hindered { error: error.clone(), retryable: false })
+                }
             }
         }
     }
@@ -103,6 +105,7 @@ impl Executor {
                 AttemptResult::Failed { .. }
                 | AttemptResult::NodeUnfit { .. }
                 | AttemptResult::Interrupted { .. }
+                | AttemptResult::Hindered { .. }
                 | AttemptResult::Duplicate(_)
                 | AttemptResult::InputMissingOutOfOrder(_),
                 Kind::Method,

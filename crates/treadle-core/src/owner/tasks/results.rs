@@ -36,7 +36,12 @@ impl Tasks {
         if id.item > 0 {
             return self.on_item(ctx, objects, placement, attempt_id, result);
         }
-        let result = self.refuse_if_unreplicated(ctx, objects, attempt_id, result);
+        let result = match self.refuse_if_unreplicated(ctx, objects, attempt_id, result) {
+            AttemptResult::Hindered { error, retryable } if !self.is_wanted_rerun(objects, id) => {
+                AttemptResult::Failed { failure: Failure::Raised(error), retryable }
+            }
+            result => result,
+        };
         let after = matches!(result, AttemptResult::InputMissing(_)).then_some(id.serial);
         let dropped = calls_kept.as_deref().map(|kept| DroppedCalls { after, kept });
         let yielded = self.in_flight.get(attempt_id).map(|attempt| attempt.yielded).unwrap_or_default();
@@ -51,7 +56,9 @@ impl Tasks {
         // The task's code has run, so its inputs were within reach, and a later miss begins a new outage.
         if matches!(
             result,
-            AttemptResult::Failed { failure: Failure::Raised(_), .. } | AttemptResult::Interrupted { .. }
+            AttemptResult::Failed { failure: Failure::Raised(_), .. }
+                | AttemptResult::Interrupted { .. }
+                | AttemptResult::Hindered { .. }
         ) {
             self.partitions.end_outage_of_task(id.serial);
         }
@@ -136,6 +143,10 @@ impl Tasks {
                     self.retry_or_fail(ctx, objects, placement, id, Failure::Raised(error), retryable);
                 }
             }
+            (AttemptResult::Hindered { .. }, _) => {
+                self.prefer_other_nodes(ctx, placement, id, node);
+                self.put_off_rerun(ctx, objects, placement, id);
+            }
             (AttemptResult::Duplicate(_), _) if self.in_flight.has_any(id.serial) => {}
             (AttemptResult::Duplicate(error), _) => {
                 self.retry_or_fail(ctx, objects, placement, id, Failure::Raised(error), false)
@@ -153,6 +164,9 @@ impl Tasks {
                     || placement.has_other_node(&task.template, node);
                 if may_move && task.spillbacks < MOST_HAND_BACKS {
                     self.act_on_result(ctx, objects, placement, node, attempt_id, AttemptResult::NoWorker);
+                } else if self.is_wanted_rerun(objects, id) {
+                    self.prefer_other_nodes(ctx, placement, id, node);
+                    self.put_off_rerun(ctx, objects, placement, id);
                 } else {
                     self.retry_or_fail(ctx, objects, placement, id, failure, retryable);
                 }

@@ -59,16 +59,14 @@ impl Tasks {
         failure: Failure,
         is_retryable: bool,
     ) {
+        if matches!(failure, Failure::NoRoom { .. } | Failure::OutOfMemory { .. }) && self.is_wanted_rerun(objects, id)
+        {
+            return self.put_off_rerun(ctx, objects, placement, id);
+        }
+        let has_other_attempt = self.has_other_attempt(id);
         let task = &mut self.table[id];
-        let has_other_attempt = self.in_flight.has_any(id.serial) || task.state() != TaskState::Placed;
-        // A rerun that failed for good would lose a saved object, so it waits until some disk has room.
-        let is_rerun = task.template.replaces.is_some() || !objects[id].is_pending();
-        let awaits_room = matches!(failure, Failure::NoRoom { .. })
-            && is_rerun
-            && task.template.kind == Kind::Function
-            && !task.is_cancelled;
-        if is_retryable && (awaits_room || task.take_retry() || (has_other_attempt && !task.is_cancelled)) {
-            if (awaits_room || matches!(failure, Failure::Raised(_))) && !has_other_attempt {
+        if is_retryable && (task.take_retry() || (has_other_attempt && !task.is_cancelled)) {
+            if matches!(failure, Failure::Raised(_)) && !has_other_attempt {
                 self.parked.back_off(ctx.now(), id.serial);
             }
             self.try_again(ctx, objects, placement, id);
@@ -77,6 +75,34 @@ impl Tasks {
         } else {
             self.fail(ctx, objects, placement, id, Arc::new(failure));
         }
+    }
+
+    fn has_other_attempt(&self, id: RecordId) -> bool {
+        self.in_flight.has_any(id.serial) || self.table[id].state() != TaskState::Placed
+    }
+
+    /// Whether the task is running only in order to make a saved object again, and has not been cancelled.
+    pub fn is_wanted_rerun(&self, objects: &Objects, id: RecordId) -> bool {
+        self.table.get(id).is_some_and(|Task { template, is_cancelled, .. }| {
+            template.kind == Kind::Function
+                && !is_cancelled
+                && (template.replaces.is_some() || !objects[id].is_pending())
+        })
+    }
+
+    /// A rerun has lacked something that it had the first time. If it failed for good, a saved object would be lost, so it
+    /// spends no retry and is tried again for as long as its result is wanted.
+    pub(super) fn put_off_rerun(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        if !self.has_other_attempt(id) {
+            self.parked.back_off_further(ctx.now(), id.serial);
+        }
+        self.try_again(ctx, objects, placement, id);
     }
 
     /// Queues a task again without spending a retry, unless it is queued already or has an attempt that is no straggler.

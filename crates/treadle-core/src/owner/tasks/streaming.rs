@@ -141,7 +141,8 @@ impl Tasks {
         let has_returned = matches!(result, AttemptResult::Succeeded(_));
         // A rerun has done its work once it has repeated the items, even if it then fails in a way that could be retried.
         let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false })
-            || matches!(result, AttemptResult::Failed { .. }) && self.has_repeated_all(objects, id, yielded.count);
+            || matches!(result, AttemptResult::Failed { .. } | AttemptResult::Hindered { .. })
+                && self.has_repeated_all(objects, id, yielded.count);
         let has_failed = matches!(
             result,
             AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. } | AttemptResult::Duplicate(_)

@@ -380,6 +380,7 @@ impl Worker {
             Ending::Raised { error, retryable } | Ending::Blocked { error, retryable, .. } => {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }
             }
+            Ending::Hindered { error, retryable } => AttemptResult::Hindered { error, retryable },
             Ending::Duplicate { error } => AttemptResult::Duplicate(error),
             Ending::NodeUnfit { error } => {
                 AttemptResult::NodeUnfit { failure: Failure::Raised(error), retryable: false }

@@ -126,6 +126,7 @@ impl AttemptReport {
             }
             AttemptResult::Failed { failure: Failure::Raised(error), .. }
             | AttemptResult::Interrupted { error, .. }
+            | AttemptResult::Hindered { error, .. }
             | AttemptResult::Duplicate(error) => error.len(),
             _ => 0,
         }
@@ -146,6 +147,12 @@ pub enum AttemptResult {
         error: Blob,
         retryable: bool,
         by: Box<Interruption>,
+    },
+    /// The task, or the setting up of its environment, raised `error` for lack of memory, disk space or packages. That says
+    /// nothing of whether the task is deterministic, so a rerun waits. For a first run this counts as `Failed`.
+    Hindered {
+        error: Blob,
+        retryable: bool,
     },
     /// No replica of an input could be read. That may be the fault of the node, so it is not an outcome. If the task is
     /// an actor call, none of its caller's later calls has run, and all of those calls have been dropped.

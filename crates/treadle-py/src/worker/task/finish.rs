@@ -26,9 +26,9 @@ use crate::worker::output::drain_output;
 use crate::worker::priority;
 use crate::{clock, hooks, threads};
 
-/// The pickled exception, whether the task should be retried, the non-final loss that caused it, if one did, and whether
-/// the attempt was refused as a duplicate.
-type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>, bool);
+/// The pickled exception, whether the task should be retried, the non-final loss that caused it, if one did, whether
+/// the attempt was refused as a duplicate, and whether it lacked memory, disk space or packages.
+type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>, bool, bool);
 type Values = SmallVec<[Encoded; 1]>;
 
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
@@ -76,11 +76,14 @@ pub fn with_error(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
         Ending::Cancelled
     } else {
         match hooks::call(py, "encode_error", (task, error.into_value(py)))?.extract::<Option<EncodedError>>()? {
-            Some((error, _, _, true)) => Ending::Duplicate { error: error.into() },
-            Some((error, retryable, interruption, _)) => match interruption.and_then(|it| wire::from_bytes(&it).ok()) {
-                Some(by) => Ending::Blocked { error: error.into(), retryable, by },
-                None => Ending::Raised { error: error.into(), retryable },
-            },
+            Some((error, _, _, true, _)) => Ending::Duplicate { error: error.into() },
+            Some((error, retryable, interruption, _, is_hindered)) => {
+                match interruption.and_then(|it| wire::from_bytes(&it).ok()) {
+                    Some(by) => Ending::Blocked { error: error.into(), retryable, by },
+                    None if is_hindered => Ending::Hindered { error: error.into(), retryable },
+                    None => Ending::Raised { error: error.into(), retryable },
+                }
+            }
             None => Ending::ActorExited,
         }
     };

@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::table::{Task, TaskTable};
 use crate::owner::session::Context;
@@ -36,6 +37,14 @@ struct Entry {
     interruptions: u32,
     last_occurrence: Option<u64>,
     parking: Option<Parking>,
+}
+
+impl Entry {
+    fn next_longer_pause(&mut self) -> Duration {
+        let pause = RETRY_PAUSE.saturating_mul(2_u32.saturating_pow(self.interruptions));
+        self.interruptions = self.interruptions.saturating_add(1);
+        pause.min(LONGEST_RETRY_PAUSE)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -77,8 +86,7 @@ impl ParkedTasks {
         let entry = self.all.entry(serial).or_insert(new);
         let mut pause = RETRY_PAUSE;
         if let Some(interruption) = interruption {
-            pause = pause.saturating_mul(2_u32.saturating_pow(entry.interruptions)).min(LONGEST_RETRY_PAUSE);
-            entry.interruptions = entry.interruptions.saturating_add(1);
+            pause = entry.next_longer_pause();
             entry.last_occurrence = Some(interruption.occurrence);
         }
         let source = interruption.map(|it| (it.object, it.cause));
@@ -110,6 +118,16 @@ impl ParkedTasks {
             self.park(now, serial, None, None);
             let parking = self.all.get_mut(&serial).and_then(|entry| entry.parking.as_mut());
             parking.expect("the task has just been parked").has_run = true;
+        }
+    }
+
+    /// Does what `back_off` does, with a pause that doubles each time, for a task whose attempts are not limited in number.
+    pub fn back_off_further(&mut self, now: Time, serial: u64) {
+        if self.get(serial).is_none() {
+            self.back_off(now, serial);
+            let entry = self.all.get_mut(&serial).expect("the task has just been parked");
+            let not_before = now + entry.next_longer_pause();
+            entry.parking.iter_mut().for_each(|parking| parking.not_before = not_before);
         }
     }
 
@@ -151,8 +169,6 @@ impl ParkedTasks {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
-
     use crate::owner::samples::sample_record;
 
     fn interruption(occurrence: u64) -> Interruption {

@@ -1,0 +1,101 @@
+"""A rerun that lacks memory, disk space or packages waits for them, and its result is not lost."""
+
+import errno
+import shutil
+import time
+
+import pytest
+
+import treadle
+from support import KIB, MIB, ON_RAY, eventually
+from support.signals import Gate
+from support.wheels import slow_project
+from treadle.exceptions import ObjectLostError, OutOfDiskError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from support.fleets import connected_fleet
+
+VALUE = bytes(300 * KIB)
+
+
+def saved_only_on(node, function, **options):
+    there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
+    ref = treadle.remote(copies=1, max_retries=1, scheduling_strategy=there, **options)(function).remote()
+    treadle.wait([ref], fetch_local=False)
+    return ref
+
+
+def get_eventually(ref):
+    def get():
+        try:
+            return treadle.get(ref)
+        except ObjectLostError as error:
+            assert not error.is_final
+
+    return eventually(get, within_s=60)
+
+
+def outgrow_the_node():
+    _kept = b"x" * (500 * MIB)
+    time.sleep(60)
+
+
+def raising(error):
+    def hindrance():
+        raise error
+
+    return hindrance
+
+
+@pytest.mark.parametrize(
+    "hindrance",
+    [outgrow_the_node, raising(MemoryError()), raising(OutOfDiskError("full")), raising(OSError(errno.ENOSPC, "full"))],
+    ids=["killed", "MemoryError", "OutOfDiskError", "ENOSPC"],
+)
+def test_a_rerun_that_runs_out_of_memory_or_disk_is_tried_again(log, hindrance):
+    def make():
+        if log.add() in (2, 3):
+            hindrance()
+        return VALUE
+
+    with connected_fleet(2, memory="400MiB") as fleet:
+        ref = saved_only_on(fleet.members[1], make)
+        fleet.kill(fleet.members[1])
+        assert get_eventually(ref) == VALUE
+
+
+@pytest.fixture
+def cache(home):
+    """Clears the machine's cache of environments, which outlives the nodes."""
+    yield
+    eventually(lambda: shutil.rmtree(home / "environments", ignore_errors=True) or not (home / "environments").exists())
+
+
+@pytest.mark.usefixtures("cache")
+def test_a_rerun_whose_packages_cannot_be_installed_waits_until_they_can(tmp_path, log):
+    (gate := Gate(tmp_path / "build")).open()
+    project = slow_project(tmp_path / "project", "weft", gate)
+    [made] = (tmp_path / "project/made").iterdir()
+    with connected_fleet(2) as fleet:
+        ref = saved_only_on(fleet.members[1], lambda: VALUE, runtime_env={"pip": [project]})
+        builds = len(gate.arrivals())
+        made.rename(made.with_suffix(".away"))
+        fleet.kill(fleet.members[1])
+        eventually(lambda: len(gate.arrivals()) > builds + 1)
+        made.with_suffix(".away").rename(made)
+        assert get_eventually(ref) == VALUE
+
+
+def test_a_rerun_waits_while_the_only_node_cannot_start_workers():
+    with connected_fleet(2) as fleet:
+        home, doomed = fleet.members
+        ref = saved_only_on(doomed, lambda: VALUE)
+        started = fleet.total("workers_started_total", [home])
+        home.folder.rename(home.folder.with_suffix(".away"))
+        fleet.kill(doomed)
+        eventually(lambda: fleet.total("workers_started_total", [home]) > started + 2)
+        home.folder.with_suffix(".away").rename(home.folder)
+        assert get_eventually(ref) == VALUE
