@@ -16,6 +16,8 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
+from drills.repair import drain
+from drills.waiters import pinned
 from support.fleets import connected_fleet
 
 VALUE = bytes(300 * KIB)
@@ -98,4 +100,22 @@ def test_a_rerun_waits_while_the_only_node_cannot_start_workers():
         fleet.kill(doomed)
         eventually(lambda: fleet.total("workers_started_total", [home]) > started + 2)
         home.folder.with_suffix(".away").rename(home.folder)
+        assert get_eventually(ref) == VALUE
+
+
+def test_a_drain_does_not_wait_for_a_workers_rerun(log):
+    def make():
+        if log.add() == 2:
+            time.sleep(600)
+        return VALUE
+
+    with connected_fleet(2) as fleet:
+        leaving, [doomed] = fleet.members[1], fleet.start(resources="rare=1")
+        task = treadle.remote(copies=1, resources={"rare": 1})(make)
+        delegate = treadle.remote(lambda: treadle.wait([task.remote()], fetch_local=False)[0])
+        [ref] = treadle.get(pinned(delegate, leaving).remote())
+        fleet.kill(doomed)
+        fleet.start(resources="rare=1")
+        log.wait_for(2)
+        assert drain(leaving, "--timeout=1").returncode == 0
         assert get_eventually(ref) == VALUE

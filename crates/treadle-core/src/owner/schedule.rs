@@ -474,7 +474,10 @@ impl Owner {
         let processes = actors.processes();
         let reachable = tasks.reachable_records(objects, &processes, &children);
         wanted.retain(|&id| !actors.is_alive(id) || (policy == RetirePolicy::OutOfTime && reachable.contains(&id)));
-        let needed = tasks.with_dependencies(objects, &processes, accepted.chain(wanted).collect());
+        // A rerun may wait for ever, and the driver will start its own once it has inherited the result.
+        let is_rerun = |id: RecordId| tasks.is_wanted_rerun(objects, id.task());
+        let roots = accepted.chain(wanted).filter(|&id| !is_rerun(id)).collect();
+        let needed = tasks.with_dependencies(objects, &processes, roots);
         let unfinished = tasks.unfinished().map(|(id, task)| (id, task.template.kind, task.is_cancelled));
         let (awaited, unneeded): (Vec<_>, Vec<_>) = unfinished.partition(|(id, ..)| needed.contains(id));
         for (id, kind, is_cancelled) in unneeded {
