@@ -10,7 +10,7 @@ import pytest
 from support import MIB, ON_RAY, eventually
 from support.command import ask, attempt, past_job, run, submit
 from support.needs import need
-from support.processes import driver
+from support.processes import driver, paused
 
 pytestmark = pytest.mark.treadle_only("Treadle's own job history")
 
@@ -165,3 +165,47 @@ def test_a_bad_disk_stops_no_job_and_catches_up_afterwards(fault):
         (disk.path / "filler").unlink(missing_ok=True)
         eventually(lambda: has_saved(node, "x the result") and committed_history(history_folder(node)) == expected)
         assert history_at(fleet.restart(node)) == expected
+
+
+@pytest.mark.parametrize("count", [1, 6])
+def test_a_job_that_was_stopped_while_paused_stays_stopped_after_the_whole_cluster_has_restarted(count):
+    program = """
+        import time
+        treadle.init({address!r})
+        say("up")
+        input()
+        give_up = time.monotonic() + {seconds}
+        try:
+            while time.monotonic() < give_up:
+                treadle.get(treadle.remote(time.sleep).remote(0.1))
+            say("still running")
+        except Exception as error:
+            say(type(error).__name__)
+    """
+
+    def restart_all(nodes):
+        fleet.kill(*nodes)
+        first = fleet.restart(nodes[0], seeds=None)
+        await_membership(nodes := [first, *(fleet.restart(node, seeds=first.address) for node in nodes[1:])])
+        return nodes
+
+    def saved_outcomes(nodes):
+        folders = (history_folder(node) for node in nodes if history_folder(node).exists())
+        return (committed_history(folder).get("runaway") for folder in folders)
+
+    with Fleet() as fleet:
+        nodes = fleet.start(count)
+        environment = fleet.remote_environment() | {"TREADLE_JOB_NAME": "runaway"}
+        with driver(program.format(address=nodes[0].address, seconds=20), environment) as runaway:
+            runaway.hear()
+            eventually(lambda: any(saved_outcomes(nodes)))
+            with paused(runaway.process):
+                # The driver's link has gone by the time of the stop, so no word of that waits in its socket.
+                nodes = restart_all(nodes)
+                eventually(lambda: history_at(nodes[0]))
+                run("stop", "runaway", "--address", nodes[0].address)
+                eventually(lambda: "stopped" in saved_outcomes(nodes))
+                nodes = restart_all(nodes)
+            runaway.resume()
+            assert runaway.hear() == "JobStoppedError"
+        eventually(lambda: history_at(nodes[0]) == {"runaway": "stopped"})

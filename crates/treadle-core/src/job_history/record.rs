@@ -77,6 +77,12 @@ pub struct Version {
     revision: u64,
 }
 
+impl Version {
+    pub fn is_final(self) -> bool {
+        self.is_final
+    }
+}
+
 impl JobRecord {
     /// Returns the record of a job that `node` has just heard of.
     pub fn new(id: JobId, origin: JobOrigin, node: NodeId) -> Self {

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, UnixListener};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::node::Event;
-use treadle_core::protocol::ids::OwnerId;
+use treadle_core::protocol::ids::{JobId, OwnerId};
 use treadle_net::{AuthenticatedCaller, Error, Hello, Welcome, now};
 
 use super::connection_limiter::ConnectionLimiter;
@@ -110,7 +110,10 @@ impl Acceptor {
         let welcome = Welcome { member: us.clone(), owner: owner_identity.map(|(owner, _)| owner) };
         let link = Box::new(caller.welcome(&welcome).await?);
         match (hello, owner_identity) {
-            (_, Some((owner, moves))) => inbox.send(Input::OwnerLinked { owner, moves, pid, link }).await,
+            (_, Some((owner, moves))) => {
+                jobs::stop_if_revived(&self.context, JobId { driver: owner }).await;
+                inbox.send(Input::OwnerLinked { owner, moves, pid, link }).await;
+            }
             (Hello::Node { member, connection, to }, _) if to.is_none_or(|to| to == us.id) && member.id != us.id => {
                 inbox.send(Input::PeerLinked { member: Arc::new(member), connection, called_at, link }).await;
             }

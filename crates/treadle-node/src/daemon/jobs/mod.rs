@@ -227,6 +227,15 @@ impl Jobs {
     }
 }
 
+/// Stops a job again that shows signs of life although its record here says that it was stopped. Gossip does not outlast
+/// a restart of the whole cluster, so only the history can tell that to a driver that was paused meanwhile.
+pub(super) async fn stop_if_revived(context: &Context, job: JobId) {
+    let was_stopped = context.jobs.recorder.borrow().table().get(job).is_some_and(|it| it.state == JobState::Stopped);
+    if was_stopped {
+        context.inbox.send(Event::StopJob(job)).await;
+    }
+}
+
 pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobReply {
     let jobs = &context.jobs;
     match request {
@@ -244,6 +253,9 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
             JobReply::Records { records, is_complete: !has_unread_disk }
         }
         JobRequest::Offer(offered) => {
+            for &(job, _) in offered.iter().filter(|(_, version)| !version.is_final()) {
+                stop_if_revived(context, job).await;
+            }
             let lacks = |&(job, version): &(JobId, Version)| jobs.recorder.borrow().table().lacks(job, version);
             let wanted: Vec<JobId> = offered.into_iter().filter(lacks).map(|(job, _)| job).collect();
             // The sender takes a refused offer as proof that this node has the records. They may have only just arrived
@@ -325,6 +337,11 @@ async fn checkpoint_active_jobs(context: Arc<Context>) -> Option<()> {
         let job_stats = context.inbox.node_status().await?.job_stats;
         let silent: Vec<_> = job_stats.iter().filter(|stats| stats.driver_is_silent).map(|stats| stats.job).collect();
         context.jobs.update(|recorder| recorder.checkpoint(now_ms(), &silent));
+        // The word that a job was stopped may have come from a slow disk or another node after its driver attached.
+        let active: Vec<JobId> = recorder.borrow().active().map(|record| record.id).collect();
+        for job in active {
+            stop_if_revived(&context, job).await;
+        }
     }
 }
 
