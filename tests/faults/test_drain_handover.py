@@ -397,3 +397,29 @@ def test_a_halted_worker_keeps_a_borrowed_object_that_only_a_lent_result_needs(p
             gate.open()
         fleet.kill(holder)
         assert treadle.get(keeper.call.remote(read), timeout=60) == VALUES[2]
+
+
+def test_a_drain_ends_a_frozen_worker_that_owns_nothing_and_waits_for_one_that_may(gate):
+    def lend(keeper):
+        treadle.get(keeper.add.remote([treadle.put(VALUES[2])]))
+        gate.hold()
+
+    with connected_fleet(1) as fleet, ThreadPoolExecutor() as threads:
+        keeper = Keeper.options(num_cpus=0).remote()
+        treadle.get(keeper.pid.remote())
+        [leaving] = fleet.start(cpus=2, resources="leaving=2")
+        there = run.options(resources={"leaving": 1})
+        _lending = there.remote(lend, keeper)
+        gate.wait_for(1)
+        idle = treadle.get(there.remote(os.getpid))
+        for worker in leaving.workers():
+            leaving.freeze_worker(worker.pid)
+        draining = threads.submit(drain, leaving, "--timeout=0")
+        try:
+            eventually(lambda: is_gone(idle), 45)
+            assert len(leaving.workers()) == 1
+        finally:
+            leaving.thaw()
+        assert draining.result().returncode == 0
+        [[lent]] = treadle.get(keeper.all.remote())
+        assert treadle.get(lent) == VALUES[2]
