@@ -26,3 +26,20 @@ came 2.2 s into a job of 2.7 s, and 3.5 s into one of 5.1 s.
 
 Each file in `journal/bugs` gives the other costs of its fix. The protocol's version became 11, so these nodes refuse
 older ones.
+
+## From d5756aa3 to 79dbc4ae
+
+These two ran in turn in the same way, three times each. One run was the main job on 1 node, and on 32 nodes twice with
+returns, once with puts and once with tables, followed by `bench/micro.py`. Every answer was right. The jobs' own times
+were not kept.
+
+| | d5756aa3 | 79dbc4ae |
+|---|---|---|
+| Seconds for the whole run | 45.2 (43.8 to 49.0) | 43.2 (42.7 to 44.1) |
+| Tasks from one driver, in thousands a second | 264 (242 to 280) | 272 (259 to 275) |
+| Round trips of a task, in thousands a second | 6.0 (5.7 to 6.1) | 6.0 (5.4 to 6.9) |
+| Putting and reading a large value, in MiB/s | 3,320 (3,100 to 3,550) | 3,340 (3,310 to 3,550) |
+| Cold starts a second | 3.94 (3.93 to 4.02) | **3.69** (3.57 to 3.91) |
+
+No other rate of `bench/micro.py` fell below its earlier range. These runs pickle few instances or sets, so they do not
+show what repeatable pickles cost. The protocol's version became 12.
