@@ -16,8 +16,10 @@ pytestmark = pytest.mark.treadle_only("Treadle's own job history")
 
 if not ON_RAY:
     import treadle
+    from drills.waiters import pinned
     from faultkit import Fleet
     from faultkit.fleet import await_membership
+    from support.fleets import connected_fleet
 
 WITHIN_S = 45
 
@@ -209,3 +211,19 @@ def test_a_job_that_was_stopped_while_paused_stays_stopped_after_the_whole_clust
             runaway.resume()
             assert runaway.hear() == "JobStoppedError"
         eventually(lambda: history_at(nodes[0]) == {"runaway": "stopped"})
+
+
+def test_a_node_that_a_driver_has_left_does_not_log_its_job_as_lost(monkeypatch):
+    monkeypatch.setenv("TREADLE_JOB_NAME", "nightly")
+    with connected_fleet(2) as fleet:
+        first, second = fleet.members
+        treadle.get(pinned(treadle.remote(lambda: 1), first).remote())
+        eventually(lambda: "nightly" in run("jobs", "--all", f"--address={second.address}"))
+        first.freeze()
+        treadle.get(pinned(treadle.remote(lambda: 1), second).remote())
+        first.thaw()
+        treadle.get(pinned(treadle.remote(lambda: 1), first).remote())
+        treadle.shutdown()
+        eventually(lambda: not first.workers())
+        log = eventually(lambda: "job succeeded" in (log := run("logs", "--job=nightly")) and log)
+        assert "job lost" not in log

@@ -69,6 +69,8 @@ struct ActiveJob {
     has_exited: bool,
     /// The driver has shut down, and the report with its exit status is still to come.
     awaits_exit_status: bool,
+    /// The driver's count of moves when it last left this node.
+    moves_elsewhere: u32,
 }
 
 impl Recorder {
@@ -199,6 +201,12 @@ impl Recorder {
         });
     }
 
+    /// Leaves it to the driver's new node to log what becomes of the job. This node still writes its own version of the
+    /// record, in case the new node dies before it has published one.
+    pub fn on_driver_moved_on(&mut self, job: JobId, moves: u32) {
+        self.active.entry(job).and_modify(|active| active.moves_elsewhere = moves);
+    }
+
     /// Notes that the driver's process is gone. The driver's last report may still follow.
     pub fn on_driver_exited(&mut self, job: JobId) {
         self.active.entry(job).and_modify(|active| active.has_exited = true);
@@ -267,13 +275,15 @@ impl Recorder {
         self.provisional.extend(self.table.get(record.id).is_none().then_some(record.id));
         let started_at = self.table.get(record.id).map_or_else(|| self.clock.stamp(), |known| known.started_at);
         let record = JobRecord { started_at, ..record };
-        self.active
-            .insert(record.id, ActiveJob { record, has_news: false, has_exited: false, awaits_exit_status: false });
+        self.active.insert(
+            record.id,
+            ActiveJob { record, has_news: false, has_exited: false, awaits_exit_status: false, moves_elsewhere: 0 },
+        );
     }
 
     /// Makes a new version of an active record, and publishes it unless it can wait for the next checkpoint.
     fn change(&mut self, now_ms: u64, job: JobId, state: JobState, edit: impl FnOnce(&mut JobRecord)) {
-        let Some(ActiveJob { record, has_news, .. }) = self.active.get_mut(&job) else { return };
+        let Some(ActiveJob { record, has_news, moves_elsewhere, .. }) = self.active.get_mut(&job) else { return };
         let (earlier_state, earlier_moves) = (mem::replace(&mut record.state, state), record.moves);
         edit(record);
         record.revision += 1;
@@ -284,7 +294,8 @@ impl Recorder {
         if !*has_news {
             let published = Arc::new(record.clone());
             self.table.merge(published.clone());
-            self.milestones.extend((state != earlier_state).then_some(Milestone::StateChanged(published)));
+            let is_worth_logging = state != earlier_state && record.moves >= *moves_elsewhere;
+            self.milestones.extend(is_worth_logging.then_some(Milestone::StateChanged(published)));
         }
         if state.is_final() {
             self.active.remove(&job);

@@ -145,6 +145,8 @@ pub struct JobRecordCopies {
 pub enum JobEvent {
     /// The job's driver has sent this node a report.
     Reported(Box<DriverReport>),
+    /// The driver has left this node for another, and has now moved this many times.
+    DriverMovedOn { moves: u32 },
     /// The job has ended. A job that was stopped is reported on every node, and any job on the nodes that served it.
     Ended { was_stopped: bool },
 }

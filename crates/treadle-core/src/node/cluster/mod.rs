@@ -319,6 +319,7 @@ impl Cluster {
         if self.peers.processes.remove_if_moved(driver, state.moves) {
             self.peers.detector.driver_moved(driver);
             self.events.push_back(ClusterEvent::DriverMovedAway(driver));
+            ctx.emit(Effect::Job { job: JobId { driver }, event: JobEvent::DriverMovedOn { moves: state.moves } });
         }
         if node != ctx.me() {
             self.gossip.forget(driver.into());

@@ -171,6 +171,7 @@ impl Jobs {
     pub fn on_event(&self, job: JobId, event: JobEvent) {
         match event {
             JobEvent::Reported(report) => self.update(|recorder| recorder.on_driver_report(now_ms(), job, *report)),
+            JobEvent::DriverMovedOn { moves } => self.update(|recorder| recorder.on_driver_moved_on(job, moves)),
             JobEvent::Ended { was_stopped } => {
                 if was_stopped {
                     let listed_id = self.recorder.borrow().active().find(|it| it.id == job).map(JobRecord::listed_id);
