@@ -10,7 +10,8 @@ import treadle
 from support import MIB, eventually
 from support.processes import is_gone
 from support.signals import Gate
-from support.tasks import Keeper, echo, stays_pending
+from support.tasks import Keeper, after, echo, stays_pending
+from treadle.exceptions import ObjectLostError
 
 pytestmark = pytest.mark.treadle_only("Ray starts no second attempt beside a frozen one")
 
@@ -130,3 +131,43 @@ def test_its_running_children_are_not_interrupted_either(log, gate, tmp_path):
     treadle.get(echo.remote(1), timeout=30)
     gate.open()
     assert log.wait_for(2) == ["began", "wrote 1"]
+
+
+def test_the_tasks_that_it_submits_as_it_ends_still_run(log, gate):
+    @treadle.remote
+    def borrow():
+        if not gate.arrivals():
+            gate.hold()
+            treadle.remote(lambda: log.add("given back")).remote()
+
+    treadle.init(num_cpus=1, object_store_memory=100 * MIB)
+    ref = borrow.remote()
+    [first] = gate.wait_for()
+    os.kill(first, signal.SIGSTOP)
+    treadle.get(ref, timeout=30)
+    os.kill(first, signal.SIGCONT)
+    eventually(lambda: treadle.available_resources().get("CPU", 0) == 0)
+    gate.open()
+    assert log.wait_for(1) == ["given back"]
+
+
+def test_what_an_attempt_submits_as_a_transient_loss_ends_it_still_runs(log, gate):
+    @treadle.remote
+    def read(box, lock):
+        try:
+            treadle.get(box[0])
+        finally:
+            lock.call.remote(lambda _: log.add("call"))
+            treadle.remote(lambda: log.add("task")).remote()
+
+    treadle.init(num_cpus=2, object_store_memory=100 * MIB)
+    source, lock = Keeper.remote(), Keeper.remote()
+    box, owner = treadle.get(source.call.remote(lambda _: ([after.remote(gate, "value")], os.getpid())))
+    gate.wait_for()
+    os.kill(owner, signal.SIGSTOP)
+    try:
+        with pytest.raises(ObjectLostError):
+            treadle.get(read.remote(box, lock), timeout=30)
+        eventually(lambda: {*log.lines()} == {"call", "task"})
+    finally:
+        os.kill(owner, signal.SIGCONT)

@@ -365,8 +365,7 @@ impl Owner {
         if worker.running_function().is_some() {
             worker.announce_dependents(ctx, tasks.unfinished_count() > 0);
         }
-        let children = worker.finish(ctx, objects, inheritance, task, ending, (now, took));
-        self.cancel_children(children);
+        worker.finish(ctx, objects, inheritance, task, ending, (now, took));
         self.route_component_events();
     }
 

@@ -8,7 +8,7 @@ use super::tasks::{TaskEvent, actor_died};
 use super::worker::ChildrenToCancel;
 use crate::protocol::ids::{OperationId, RecordId};
 use crate::protocol::message::ChildPolicy;
-use crate::protocol::task::{Kind, Returns};
+use crate::protocol::task::Kind;
 
 impl Owner {
     /// Routes events until none is left. Call it after each call of a component that can raise one.
@@ -141,16 +141,6 @@ impl Owner {
                 for id in children {
                     let force = tasks.get(id).is_none_or(|task| task.template.kind == Kind::Function);
                     _ = tasks.cancel(ctx, objects, placement, id, force, ChildPolicy::Cancelled);
-                }
-            }
-            ChildrenToCancel::Unreferenced(children) => {
-                for id in children.into_iter().rev() {
-                    let template = tasks.get(id).map(|task| &task.template);
-                    if template.is_some_and(|it| it.kind == Kind::Function && it.returns != Returns::Stream)
-                        && !objects[id].has_refs()
-                    {
-                        _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Unwanted);
-                    }
                 }
             }
         }

@@ -80,8 +80,6 @@ struct RunningTask {
     depth: u16,
     /// The tasks that this task has submitted. The list includes every one that is still pending.
     children: Vec<RecordId>,
-    /// Whether the task's owner has no more use for this attempt.
-    is_abandoned: bool,
     /// Whether the task has been cancelled together with its children, which includes those that it has yet to submit.
     cancels_children: bool,
     may_be_retried: bool,
@@ -115,9 +113,6 @@ pub enum ChildrenToCancel {
     All(Vec<RecordId>),
     /// As `All`, but the functions among them are cancelled by force.
     AllByForce(Vec<RecordId>),
-    /// Cancel the functions that nobody has a ref to, unless they are streams. A call may finish what an earlier call began,
-    /// so it still runs. The latest must go first, because cancelling a task releases its inputs.
-    Unreferenced(Vec<RecordId>),
 }
 
 /// These methods handle what the node sends to a worker: tasks, cancellations, leases and requests to exit.
@@ -203,7 +198,6 @@ impl Worker {
             report(ctx, attempt_id, AttemptResult::failed(Failure::Cancelled { task }));
         } else if let Some(running) = self.running.get_mut(&task).filter(|it| it.attempt == attempt_id.attempt) {
             let is_unasked = matches!(children, ChildPolicy::Unwanted | ChildPolicy::Orphaned);
-            running.is_abandoned |= is_unasked;
             // An interrupt could leave a file half written, or an actor's state half changed.
             if children == ChildPolicy::Unwanted || (is_unasked && running.kind != Kind::Function) {
                 return ChildrenToCancel::None;
@@ -285,7 +279,6 @@ impl Worker {
             started_at: now,
             depth,
             children: Vec::new(),
-            is_abandoned: false,
             cancels_children: false,
             may_be_retried: template.retries > 0,
             may_be_passed: template.may_be_passed,
@@ -349,7 +342,8 @@ impl Worker {
         report(ctx, attempt_id, result);
     }
 
-    /// Reports how a task ended. `at` is on the machine's clock.
+    /// Reports how a task ended. `at` is on the machine's clock. The task's children go on even if another attempt follows,
+    /// because one of them may finish what this attempt began.
     pub fn finish(
         &mut self,
         ctx: &mut Context,
@@ -358,10 +352,10 @@ impl Worker {
         task: RecordId,
         ending: Ending,
         (at, took): (Time, Duration),
-    ) -> ChildrenToCancel {
+    ) {
         // A thread may get this far just after a halt. The node has ended the task already.
         if self.retirement.has_program_stopped() {
-            return ChildrenToCancel::None;
+            return;
         }
         let running = self.running.remove(&task).expect("only a running task finishes");
         self.interrupted.remove(&task);
@@ -389,9 +383,7 @@ impl Worker {
             Ending::ActorExited => AttemptResult::ActorGone { may_have_run: true },
             Ending::Unreadable => self.give_up_on_inputs(task, &running, took),
         };
-        // If another attempt follows, it submits its own children. A call that runs to its end counts, wanted or not.
         let was_interrupted = matches!(result, AttemptResult::Interrupted { .. });
-        let is_superseded = (running.is_abandoned && running.kind != Kind::Method) || was_interrupted;
         let could_be_overtaken =
             was_interrupted || (is_unreadable && !matches!(result, AttemptResult::InputMissing(_)));
         let calls_kept = (could_be_overtaken && running.kind == Kind::Method && !running.may_be_passed)
@@ -409,7 +401,6 @@ impl Worker {
         if self.is_tainted {
             self.children_of_orphan.extend(&running.children);
         }
-        if is_superseded { ChildrenToCancel::Unreferenced(running.children) } else { ChildrenToCancel::None }
     }
 
     /// The task was not run, because an input failed its checksum and no better replica was found. If the task is a call,

@@ -70,7 +70,7 @@ pub struct TaskSpec {
 pub enum ChildPolicy {
     Spared,
     /// No user asked for this cancellation, so no user may observe it. The attempt is dropped if it has not started, and
-    /// otherwise runs to its end. The same is then done to those of its children that nobody has a ref to.
+    /// otherwise runs to its end. Its children are left alone.
     Unwanted,
     /// Nobody is left who could cancel the attempt, as when its owner has died. It is interrupted, and halted if it does not
     /// stop. Its worker then exits, which orphans those of its children that no other process needs.
