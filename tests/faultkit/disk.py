@@ -128,10 +128,13 @@ class _ReadGate:
         while not self._closing:
             if select.select([self._group], [], [], 0.1)[0] and self.is_open.wait():
                 time.sleep(self.delay_s)
-                with contextlib.suppress(BlockingIOError):
-                    events = _EVENT.iter_unpack(os.read(self._group, _EVENT.size * 64))
-                    self._unanswered += [file for *_, file, _pid in events]
+                self._answer_those_waiting()
             self._unanswered = [file for file in self._unanswered if not self._answer_unless_hanging(file)]
+
+    def _answer_those_waiting(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            events = _EVENT.iter_unpack(os.read(self._group, _EVENT.size * 64))
+            self._unanswered += [file for *_, file, _pid in events if not self._answer_unless_hanging(file)]
 
     def _answer_unless_hanging(self, file: int) -> bool:
         """Answers a pending read. A reader that is killed withdraws its request, which may happen at any point."""
