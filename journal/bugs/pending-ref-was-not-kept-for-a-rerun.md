@@ -17,9 +17,8 @@ The lineage keeps a [weak ref](input-with-an-actors-handle-is-not-kept.md) to it
 
 ## The cost
 
-If an actor smuggles a result's ref into an object that the result's own task was given, the two keep each other until their job
-ends. **That is open,** and `tests/known_issues/promise/result_inside_its_own_argument_lingers.py` shows it. Counts cannot free such
-a cycle, and breaking it would bring the loss back.
+If an actor smuggles a result's ref into an object that the result's own task was given, the two keep each other. That is
+[a bug of its own](result-inside-its-own-argument-lingered.md).
 
 ## The test
 

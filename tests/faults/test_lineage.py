@@ -165,6 +165,46 @@ def test_a_result_is_computed_again_although_a_ref_among_its_arguments_was_pendi
         assert get_after_killing(fleet, fleet.members[2], result) == noise(7)
 
 
+def result_inside_its_own_argument(shape, task):
+    """Returns the result and the argument, which an actor has put it into."""
+    keeper = Keeper.remote()
+    argument = treadle.remote(num_cpus=0)(lambda it: eventually(lambda: treadle.get(it.all.remote()))).remote(keeper)
+    result = task.remote(argument if shape == "an input" else [argument])
+    if shape == "a chain":
+        result = task.remote(result)
+    if shape != "an input":
+        treadle.wait([result], fetch_local=False)
+    keeper.add.remote([treadle.put([result]) if shape == "a put" else result])
+    treadle.wait([result, argument], num_returns=2, fetch_local=False)
+    treadle.get(keeper.clear.remote())
+    return result, argument
+
+
+@pytest.mark.parametrize("shape", ["a list", "an input", "a chain", "a put"])
+def test_a_result_inside_its_own_argument_is_freed(shape):
+    with connected_fleet(1) as fleet:
+        refs = result_inside_its_own_argument(shape, treadle.remote(lambda _: noise(7)))
+        eventually(lambda: fleet.total("stored_parts"))
+        del refs
+        eventually(lambda: fleet.total("stored_parts") == 0)
+
+
+@pytest.mark.parametrize("kept", ["the result", "the argument", "a later result"])
+def test_a_result_inside_its_own_argument_is_computed_again_while_anything_leads_to_it(kept):
+    with connected_fleet(3) as fleet:
+        task = preferring(fleet.members[2], treadle.remote(copies=1, num_cpus=0)(lambda _: noise(7)))
+        refs = result_inside_its_own_argument("a list", task)
+        ref = refs[kept == "the argument"]
+        if kept == "a later result":
+            ref = task.remote(ref)
+            treadle.wait([ref], fetch_local=False)
+        del refs
+        time.sleep(2)  # The task would be forgotten in this time.
+        if kept == "the argument":
+            [[ref]] = treadle.get(ref)
+        assert get_after_killing(fleet, fleet.members[2], ref) == noise(7)
+
+
 def test_a_small_result_that_a_worker_passed_on_in_a_list_is_kept_for_a_rerun(gate):
     with connected_fleet(3) as fleet:
         there = preferring(fleet.members[2])

@@ -1,5 +1,6 @@
-"""A task is given a ref to a pending object, and an actor then passes that task's result into the object. Once the program
-has dropped both, the result must be freed within a minute. With `--control` the actor passes on something else.
+"""A task is given a ref to a pending object, and an actor then passes that task's result into the object, inside a `put`
+of the actor's own. Once the program has dropped both, the result must be freed within a minute. With `--control` the actor
+passes on something else.
 """
 
 import sys
@@ -15,9 +16,10 @@ with connected_fleet(1) as fleet:
     pending = treadle.remote(num_cpus=0)(lambda it: eventually(lambda: treadle.get(it.all.remote()))).remote(keeper)
     result = treadle.remote(lambda _: bytes(300 * KIB)).remote([pending])
     treadle.wait([result], fetch_local=False)
-    keeper.add.remote([None if "--control" in sys.argv else result])
+    passed_on = [None if "--control" in sys.argv else result]
+    keeper.call.remote(lambda items, inside=passed_on: items.append(treadle.put(inside)))
     treadle.wait([pending])
-    del keeper, pending, result
+    del keeper, pending, result, passed_on
     deadline = time.monotonic() + 60
     while (left := fleet.total("stored_parts")) and time.monotonic() < deadline:
         time.sleep(1)

@@ -87,6 +87,8 @@ pub struct Objects {
     borrowed: BorrowedRefs,
     known_ready: KnownReady,
     actor_questions: Vec<ActorQuestion>,
+    /// The owned results that have a ref inside which may lead back to them, in the order of their turns.
+    cycle_candidates: VecDeque<RecordId>,
     borrowers: Borrowers,
     in_transit: InTransitPins,
     /// The objects whose refs were pickled by hand. Each has one ref for as long as this process lives.
@@ -115,6 +117,7 @@ impl Objects {
             borrowed: Default::default(),
             known_ready: Default::default(),
             actor_questions: Vec::new(),
+            cycle_candidates: VecDeque::new(),
             borrowers: Default::default(),
             in_transit: Default::default(),
             escaped: Default::default(),

@@ -91,11 +91,16 @@ impl Objects {
 
     /// Keeps objects that the caller has refs to alive, until [`Self::stop_keeping_alive`] is given the same list.
     pub fn keep_alive(&mut self, ctx: &Context, spans: &[Span]) {
-        if spans.len() < PIN_LISTS_FROM { self.add_refs(ctx, spans) } else { self.table.pin_list(spans) }
+        if Self::pins_list(spans) { self.table.pin_list(spans) } else { self.add_refs(ctx, spans) }
     }
 
     pub fn stop_keeping_alive(&mut self, ctx: &Context, spans: &[Span]) {
-        if spans.len() < PIN_LISTS_FROM { self.release_all(ctx, spans) } else { self.table.unpin_list(spans) }
+        if Self::pins_list(spans) { self.table.unpin_list(spans) } else { self.release_all(ctx, spans) }
+    }
+
+    /// Whether [`Self::keep_alive`] pins the records of this list, and so adds nothing to their counts.
+    pub fn pins_list(spans: &[Span]) -> bool {
+        spans.len() >= PIN_LISTS_FROM
     }
 
     /// Keeps alive every object of the record that has a ref now.
@@ -151,6 +156,29 @@ impl Objects {
                 }
             }
         }
+    }
+
+    /// Notes a result if these refs inside it may close a cycle. Any other ref is to something older than what has it, so
+    /// each cycle has a result with a ref to something newer. A value may have joined a run of puts at any time.
+    pub(super) fn note_cycle_candidate(&mut self, ctx: &Context, id: RecordId, inside: &[Span]) {
+        let may_be_newer = |it: RecordId| {
+            it.serial > id.serial || (it.is_run_of_puts() && self.get(it).is_some_and(Record::has_refs_inside))
+        };
+        let may_close_one = |span: &Span| span.record.owner == ctx.id() && may_be_newer(span.record);
+        if id.owner == ctx.id() && self.cycle_candidates.back() != Some(&id) && inside.iter().any(may_close_one) {
+            self.cycle_candidates.push_back(id);
+        }
+    }
+
+    pub fn cycle_candidate_count(&self) -> usize {
+        self.cycle_candidates.len()
+    }
+
+    /// Returns the candidate whose turn it is, and queues it again. One that has been freed is dropped instead.
+    pub fn next_cycle_candidate(&mut self) -> Option<RecordId> {
+        let id = self.cycle_candidates.pop_front().filter(|&id| self.get(id).is_some_and(Record::has_refs_inside))?;
+        self.cycle_candidates.push_back(id);
+        Some(id)
     }
 
     pub fn has_gc_candidates(&self) -> bool {

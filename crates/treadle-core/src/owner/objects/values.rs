@@ -265,6 +265,7 @@ impl Objects {
             self.add_refs(ctx, &part);
             register_with_result_worker(ctx, &mut self.table, worker, &part);
             part.iter().for_each(|span| self.request_standby_record(ctx, span.record));
+            self.note_cycle_candidate(ctx, id, &part);
             self.table[id].add_nested_refs(index, part);
         }
         self.borrowed.send_once_registered(worker, OwnerToOwner::UnpinResultRefs(attempt_id));

@@ -162,7 +162,8 @@ impl Tasks {
 /// These methods make room when the disks are full.
 impl Tasks {
     /// What the lineage keeps alive may have been copied to further nodes since the last task finished.
-    pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &Objects) {
+    pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.break_cycles(ctx, objects);
         self.admit_tasks_if_room(ctx);
         if self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
             self.announce_lineage(ctx, objects);

@@ -24,11 +24,13 @@
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
 //! - `lineage`: what a finished task keeps alive, and when the lineage has no room for more tasks.
+//! - `cycles`: forgetting the finished tasks whose results are kept only by what those tasks keep.
 //! - `inherited_tasks`: how the driver takes over a worker's lineage, and runs those tasks again.
 //! - `needed`: which tasks other processes need of a worker that is exiting.
 
 mod advancing;
 mod calls;
+mod cycles;
 mod delays;
 mod ending;
 mod inherited_tasks;

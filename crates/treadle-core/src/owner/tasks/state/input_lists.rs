@@ -120,6 +120,10 @@ impl InputLists {
         &self.all[&id].records
     }
 
+    pub fn count_of(&self, id: InputListId) -> usize {
+        self.all[&id].refs
+    }
+
     pub fn inputs_of<'a>(&'a self, task: &'a Task) -> Inputs<'a> {
         match task.dependencies().and_then(|dependencies| dependencies.inputs.as_ref()) {
             Some((id, indices)) => Inputs::Listed(self.records(*id), indices),

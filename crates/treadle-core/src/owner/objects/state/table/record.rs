@@ -196,6 +196,11 @@ impl Record {
         !self.refs.is_empty()
     }
 
+    /// The refs to all of the record's objects, weak or not, and its lineage refs.
+    pub fn total_count(&self) -> usize {
+        self.refs.runs().map(|(run, count)| run.len() * count as usize).sum::<usize>() + self.lineage_refs as usize
+    }
+
     pub fn is_pinned(&self) -> bool {
         self.pins > 0
     }
