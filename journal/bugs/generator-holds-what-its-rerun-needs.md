@@ -15,7 +15,9 @@ The item needed a second run of the generator, and the first run lends only its 
 
 **Still open.** Keeping the items of such a generator for reruns was built (39026ca5) and undone. It did not help when the item
 itself was lost, and it filled the disks of an ordinary pipeline that met no fault. Lending the GPU would leave two runs on it once
-the reader goes on, and stopping the first run would fail the stream of a generator that is not deterministic.
+the reader goes on, and stopping the first run would fail the stream of a generator that is not deterministic. A rerun beside
+the first run could also find the GPU's memory full and fail, which would make the loss final. As it is, the waiters get an error that
+is not final within 30 s, and the value once the stream has been read to its end.
 
 ## The cost
 
@@ -24,3 +26,4 @@ None.
 ## The test
 
 `tests/known_issues/hang/generator_holds_what_its_rerun_needs.py`, which is expected to fail.
+`test_those_who_wait_for_a_rerun_that_needs_its_generators_gpu_are_told_in_time_and_get_the_value_later` shows what does hold.

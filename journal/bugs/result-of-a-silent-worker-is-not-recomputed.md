@@ -18,7 +18,7 @@ Once the creator has been given up on, the driver runs a replacement without own
 and those who ask it. No standby record names them, so a creator that comes back simply has them deleted as orphans, and a
 reader that then misses them asks that creator.
 
-**The rest is open.** The driver does this only for a record that it has a ref to, that has no refs inside and is no item, and
+**The rest is open.** The driver does this only for a record that it has a ref to, that has no refs inside, and
 whose task's inputs it keeps. To make a freed input again it would have to own that input. If it only borrowed it, a creator
 that came back would call it freed, the replacement would fail, and the driver would forget a task that it may need later.
 
@@ -29,6 +29,7 @@ or is known to be dead.
 
 ## The test
 
-`test_a_returned_result_is_computed_again_while_its_creators_machine_is_silent`, and `staged_faults/reruns.rs` for a creator
+`test_a_returned_result_is_computed_again_while_its_creators_machine_is_silent`,
+`test_returned_items_are_computed_again_while_their_creators_machine_is_silent`, and `staged_faults/reruns.rs` for a creator
 that comes back. The rest is shown by
 `tests/known_issues/hang/result_of_a_silent_worker_is_not_recomputed.py`, which is expected to fail.

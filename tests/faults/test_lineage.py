@@ -258,6 +258,23 @@ def test_a_returned_result_is_computed_again_while_its_creators_machine_is_silen
         assert get_eventually(build.remote([result])) == noise(noise(7))
 
 
+@pytest.mark.parametrize("count", [3, None])
+def test_returned_items_are_computed_again_while_their_creators_machine_is_silent(count):
+    @treadle.remote(copies=1, num_cpus=0, _generator_backpressure_num_objects=2)
+    def items():
+        yield from map(noise, itertools.islice(itertools.count(), count))
+
+    with connected_fleet(3, networked=True) as fleet:
+        doomed = fleet.members[2]
+        there, parent = preferring(doomed, items), pinned(Keeper, doomed).remote()
+        treadle.get(parent.call.remote(lambda kept: kept.append(there.remote())))
+        refs = treadle.get(parent.call.remote(lambda kept: list(itertools.islice(kept[0], 3))[1:]))
+        treadle.wait(refs, num_returns=2, fetch_local=False)
+        fleet.power_off(doomed.host)
+        assert get_eventually(refs) == [noise(1), noise(2)]
+        assert get_eventually(build.remote(refs)) == noise(noise(1))
+
+
 def test_a_result_is_computed_again_if_its_owner_dies_as_soon_as_it_has_returned_the_ref():
     with connected_fleet(4) as fleet:
         for node in fleet.members[1:]:
@@ -371,6 +388,29 @@ def test_an_item_of_a_generator_that_did_not_return_is_computed_again_each_time_
         for _ in range(2):
             doomed = fleet.restart(doomed, "none")
             assert get_eventually(check.remote(item))
+
+
+def test_those_who_wait_for_a_rerun_that_needs_its_generators_gpu_are_told_in_time_and_get_the_value_later():
+    @treadle.remote(num_gpus=1, _generator_backpressure_num_objects=2)
+    def items():
+        yield from map(noise, range(10))
+
+    with connected_fleet(1) as fleet:
+        fleet.start(gpus=1)
+        [doomed] = fleet.start()
+        stream = items.remote()
+        result = preferring(doomed).remote(next(stream))
+        treadle.wait([result], fetch_local=False)
+        time.sleep(1)  # The item would be freed in this time.
+        deadline = time.monotonic() + 30
+        fleet.kill(doomed)
+        for ref in [result, build.remote(result)]:
+            try:
+                treadle.get(ref, timeout=max(0.1, deadline - time.monotonic()))
+            except ObjectLostError as error:
+                assert not error.is_final
+        assert len(list(stream)) == 9
+        assert get_eventually(result) == noise(noise(0))
 
 
 def test_a_result_with_a_ref_inside_is_computed_again_when_its_worker_is_gone():

@@ -4,7 +4,7 @@ use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Assignment, Ending, Status};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{ObjectId, OwnerId, RecordId};
-use treadle_core::protocol::task::{Returns, Template};
+use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT, LOSS_DEADLINE};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
@@ -187,6 +187,53 @@ fn what_the_driver_has_made_in_place_of_a_silent_creator_gives_way_when_that_cre
     cluster.owner(driver).release(parent.span(0..1));
     cluster.run_for(seconds(3));
     assert_eq!(cluster.replicas(child), []);
+}
+
+#[test]
+fn a_generator_that_was_run_in_place_of_a_silent_creator_is_kept_for_the_items_that_the_creator_returns_later() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let (kind, resources) = (Kind::Actor, Default::default());
+    let actor =
+        cluster.submit(driver, Template { kind, resources, retries: 0, ..cluster.template(1, Returns::Fixed(1)) });
+    let creator = cluster.start_attempt(actor);
+    cluster.finish(creator, actor, Ending::Returned(output(actor, 1, SMALL, &[])));
+    let child = cluster.submit(creator, Template { second_copy: false, ..cluster.template(1, Returns::Stream) });
+    let worker = cluster.start_attempt(child);
+    let return_next_item = |cluster: &mut Cluster, item| {
+        let parent = cluster.call(driver, actor);
+        cluster.start_attempt(parent);
+        cluster.owner(worker).yield_item(child, output(RecordId { item, ..child }, 1, LARGE, &[]));
+        cluster.run_for(seconds(1));
+        let object = cluster.owner(creator).next_item(child);
+        cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[object])));
+        cluster.run_for(seconds(1));
+        cluster.owner(creator).release(object.span());
+        (parent, object)
+    };
+    let yield_again = |cluster: &mut Cluster, count| {
+        let (worker, Assignment { task, .. }) = cluster.start_next_attempt();
+        for item in 1..=count {
+            cluster.owner(worker).yield_item(task, output(RecordId { item, ..child }, 1, LARGE, &[]));
+        }
+        cluster.finish(worker, task, Ending::Returned(output(child, 1, SMALL, &[])));
+        cluster.run_for(seconds(1));
+    };
+    let (parent, first) = return_next_item(&mut cluster, 1);
+
+    cluster.cut_off(1);
+    yield_again(&mut cluster, 2);
+    read(&mut cluster, driver, first);
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    cluster.owner(driver).release(parent.span(0..1));
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.replicas(first), []);
+
+    let (_, second) = return_next_item(&mut cluster, 2);
+    destroy(&mut cluster, 1);
+    yield_again(&mut cluster, 2);
+    read(&mut cluster, driver, second);
 }
 
 fn is_packet_between(frame: &Frame, sender: OwnerId, receiver: OwnerId) -> bool {

@@ -199,6 +199,11 @@ fn needs_rerun(objects: &Objects, id: RecordId) -> bool {
     objects.owns(id) && (objects.unavailable().contains(id) || objects[id].lacks_wanted_pieces())
 }
 
+/// Whether a replacement has yet to make this record, or this item of a silent creator.
+fn is_awaited(ctx: &Context, objects: &Objects, id: RecordId) -> bool {
+    needs_rerun(objects, id) || (id.item > 0 && objects.is_unavailable_with_silent_creator(ctx, id))
+}
+
 /// These methods run in the driver, and run replacements.
 impl Tasks {
     /// Whether a replacement is making this record again.
@@ -211,7 +216,8 @@ impl Tasks {
     pub fn can_stand_in(&self, objects: &Objects, id: RecordId) -> bool {
         let is_plain = objects.standby().get(id).is_some_and(|saved| saved.nested.is_empty());
         self.inherited.get(id).filter(|_| is_plain).is_some_and(|(task, _)| {
-            !task.template.returns.yields_items() && task.held.len() == task.inputs.len() + task.nested.len()
+            let is_item_or_only_result = id.item > 0 || !task.template.returns.yields_items();
+            is_item_or_only_result && task.held.len() == task.inputs.len() + task.nested.len()
         })
     }
 
@@ -293,7 +299,7 @@ impl Tasks {
         match result {
             AttemptResult::Succeeded(output) => _ = self.take_replacement_output(ctx, objects, item, output),
             // The node could not store the item, so nothing is known of this run's bytes.
-            AttemptResult::Failed { failure, retryable } if needs_rerun(objects, replaced) => {
+            AttemptResult::Failed { failure, retryable } if is_awaited(ctx, objects, replaced) => {
                 self.abandon(ctx, objects, placement, item.task());
                 return self.retry_or_fail(ctx, objects, placement, id, failure, retryable);
             }
@@ -318,7 +324,11 @@ impl Tasks {
         let id = attempt_id.record;
         let (template, mut is_same) = (self.table[id].template.clone(), false);
         let replaced = template.stored_as(attempt_id).record;
+        // A creator that is only silent may yet leave the driver further items, so their task stays however it has ended.
+        let may_go_on = template.returns.yields_items() && !objects.owns(replaced) && !ctx.is_dead(replaced.owner);
         match result {
+            AttemptResult::Succeeded(output) if may_go_on => objects.discard_output(ctx, replaced, attempt_id, output),
+            _ if may_go_on => {}
             AttemptResult::Succeeded(output) => {
                 is_same = self.take_replacement_output(ctx, objects, attempt_id, output)
             }
@@ -344,7 +354,7 @@ impl Tasks {
         if !is_repeatable {
             self.give_up_on_inherited(ctx, objects, task);
         }
-        for record in self.inherited.records_of(task).filter(|&it| needs_rerun(objects, it)).collect::<Vec<_>>() {
+        for record in self.inherited.records_of(task).filter(|&it| is_awaited(ctx, objects, it)).collect::<Vec<_>>() {
             objects.examine_soon(record);
         }
     }
