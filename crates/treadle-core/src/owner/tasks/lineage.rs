@@ -21,15 +21,18 @@ use crate::{Map, Set};
 const MOST_LINEAGE_BYTES: usize = 2 << 30;
 /// Once the lineage has this many bytes of long arguments and functions, those of new tasks go to the store.
 const STORE_ARGUMENTS_FROM_BYTES: usize = 64 << 20;
+/// A search for actors follows only this many refs inside objects, or a chain of results would take quadratic time.
+const MOST_REFS_FOLLOWED: usize = 64;
 
-/// Whether keeping these objects alive keeps no actor alive. What is inside another process's object cannot be seen from
-/// here, and is taken to be harmless until its owner says otherwise.
+/// Whether keeping these objects alive is known to keep no actor alive. What is inside another process's object cannot be
+/// seen from here, and is taken to be harmless until its owner says otherwise.
 fn is_harmless(objects: &Objects, spans: &[Span]) -> bool {
     let (mut inside, mut seen) = (Vec::new(), Set::default());
     let mut is_harmless = |id: RecordId, is_argument: bool, inside: &mut Vec<RecordId>| {
         let Some(record) = objects.get(id).filter(|record| !record.keeps_an_actor()) else { return false };
         if record.has_refs_inside() && seen.insert(id) {
-            inside.extend(record.nested_refs().iter().flat_map(|(_, spans)| spans).map(|span| span.record));
+            let nested = record.nested_refs().iter().flat_map(|(_, spans)| spans);
+            inside.extend(nested.map(|span| span.record).take(MOST_REFS_FOLLOWED + 1));
         }
         if objects.owns(id) {
             return !record.is_living_actor() && !record.is_pending();
@@ -40,12 +43,13 @@ fn is_harmless(objects: &Objects, spans: &[Span]) -> bool {
     if !spans.iter().all(|span| is_harmless(span.record, true, &mut inside)) {
         return false;
     }
-    while let Some(id) = inside.pop() {
+    for _ in 0..MOST_REFS_FOLLOWED {
+        let Some(id) = inside.pop() else { break };
         if !is_harmless(id, false, &mut inside) {
             return false;
         }
     }
-    true
+    inside.is_empty()
 }
 
 /// Returns the refs with which the lineage keeps these objects.

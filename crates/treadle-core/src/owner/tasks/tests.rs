@@ -3,8 +3,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::lineage::as_held;
 use super::{Permit, TaskEvent, Tasks};
-use crate::owner::objects::{DeclaredLoss, Objects, Watcher};
+use crate::owner::objects::{DeclaredLoss, Objects, RecordState, Watcher};
 use crate::owner::placement::Placement;
 use crate::owner::samples::{
     inline_result, other_worker, sample_node, sample_record, sample_submission, sample_template, stored_on,
@@ -13,7 +14,7 @@ use crate::owner::samples::{
 use crate::owner::session::Context;
 use crate::owner::types::{Status, Submission, Target};
 use crate::protocol::failure::{Failure, Loss, lost};
-use crate::protocol::ids::{Attempt, AttemptId, FunctionId, NodeId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, FunctionId, NodeId, RecordId, Span};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{
     ActorState, AttemptReport, AttemptResult, ChildPolicy, LineageEntry, OwnerToNode, OwnerToOwner, ReadMiss, SavedTask,
@@ -343,4 +344,18 @@ fn finished_tasks_that_share_the_refs_inside_their_arguments_count_them_once() {
         driver.report(attempt, stored_result(stored_on(0, [2, 3]), 0));
     }
     assert_eq!(driver.tasks.table.totals().lineage_bytes / size_of_val(&nested[..]), 1);
+}
+
+#[test]
+fn the_search_for_actors_does_not_follow_a_long_chain_of_refs_to_its_end() {
+    let Submitter { mut ctx, mut objects, .. } = Submitter::new();
+    let mut chain: Vec<Span> = Vec::new();
+    for serial in ctx.reserve_serials(1000) {
+        let id = ctx.own_record(serial);
+        objects.create(id, 1);
+        objects.move_refs_into(id, Vec::from_iter(chain.last().copied()));
+        objects.resolve(&mut ctx, id, RecordState::Value(Bytes::new()));
+        chain.push(id.span(0..1));
+    }
+    assert_eq!([10, 999].map(|length| as_held(&objects, chain[length]).is_weak()), [false, true]);
 }
