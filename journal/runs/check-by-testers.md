@@ -24,12 +24,12 @@ names, refs and handles that are passed on, `max_retries=0`, `wait`, and recursi
 
 | | Promise | What happened | Since then |
 |---|---|---|---|
-| A | D38, D39 | A drain of a machine of three nodes, with a timeout of 5 s, had not ended after 60 s: three workers on two nodes had "futures that other processes still need". Every living driver was making progress, and every recorded task of those nodes' workers had finished. The remote driver had been paused for 20 s until 7 s before, and moved off that machine at the drain's timeout. Every disk had been full until 37 s before. The third node left with two results unacknowledged. | Not explained, and not reproduced. |
-| B | B17 | A driver had non-final errors 1.7 s after 6 s of lost large packets, which began 3.7 s after all nodes had been paused for 9.9 s. They came 21 s after the first fault began, so most likely the 20 s deadline ran on through both. Two spells of packet loss 3 s apart gave the like, once. The same two faults as in the check did not. | Open. |
-| C | B15, B20 | One of two machines had a dead disk for 48 s. Three deterministic results were lost for good, since the lineage was given up to make room on that disk. 437 violations are `OutOfDiskError` for objects that needed a copy on that machine, and 7 are non-final errors for results on it. The 2 of `ready_means_saved` are a task that had failed with that error, which is a saved result. The check's clause for exhaustion does not count a dead disk as full. | [The lineage is kept](../bugs/full-disks-make-results-unrecoverable.md). |
-| D | B13, B19 | A node that was out of descriptors closed a worker's link, which ended that worker, and two saved objects were lost for good. | Open. |
+| A | D38, D39 | A drain of a machine of three nodes, with a timeout of 5 s, had not ended after 60 s: three workers on two nodes had "futures that other processes still need". Every living driver was making progress, and every recorded task of those nodes' workers had finished. The remote driver had been paused for 20 s until 7 s before, and moved off that machine at the drain's timeout. Every disk had been full until 37 s before. The third node left with two results unacknowledged. | **Not explained**, and not reproduced. [A worker's rerun](../bugs/drain-waited-for-a-workers-rerun.md) could hold a drain up in this way, which is fixed, but the history shows no such rerun. |
+| B | B17 | A driver had non-final errors 1.7 s after 6 s of lost large packets, which began 3.7 s after all nodes had been paused for 9.9 s. They came 21 s after the first fault began, so most likely the 20 s deadline ran on through both. Two spells of packet loss 3 s apart gave the like, once. The same two faults as in the check did not. | **Not explained.** Eleven more directed pairs of faults gave no error. The time fits `owner/session/blackouts.rs`, which dates a silence from before a pause if the node says that it began within 1 s of that pause's end. Why the node would have said so is not known. |
+| C | B15, B20 | One of two machines had a dead disk for 48 s. Three deterministic results were lost for good, since the lineage was given up to make room on that disk. 437 violations are `OutOfDiskError` for objects that needed a copy on that machine, and 7 are non-final errors for results on it. The 2 of `ready_means_saved` are a task that had failed with that error, which is a saved result. The check's clause for exhaustion does not count a dead disk as full. | [The loss is fixed](../bugs/dead-disk-cost-the-lineage-of-its-results.md). |
+| D | B13, B19 | A node that was out of descriptors closed a worker's link, which ended that worker, and two saved objects were lost for good. | [Fixed](../bugs/node-out-of-descriptors-ended-its-workers.md). |
 | E | None | The audit does not know `GeneratorDivergedError`: 4 such errors, each over 15 s into a fault or after a kill, and 2 streams of 7 items where 8 were due. One of those ended in that error. The other's last ref came 16 s after the one before and was never read, so that it was the same error is an inference. | |
-| F | D5, B17 | The forwarded driver had errors for 6.6 s after its node's partition had healed. | Open. |
+| F | D5, B17 | The forwarded driver had errors for 6.6 s after its node's partition had healed. | [Fixed](../bugs/a-driver-behind-a-tunnel-recovered-late.md). |
 | G | D3, D31 | A task of 0.3 s got `TaskTimeoutError` at 3 s while its worker was paused. | [Fixed](../bugs/paused-worker-timed-out.md). |
 
 ## Directed cases
@@ -40,11 +40,21 @@ names, refs and handles that are passed on, `max_retries=0`, `wait`, and recursi
 | D3, D26 | A short pause ended a named actor that a task had made. | [Fixed](../bugs/short-pause-ended-a-named-actor.md). |
 | B15, D28 | A cancelled generator's items were not computed again, and those of one that had raised only once. | [Fixed](../bugs/items-of-a-stopped-generator-were-lost.md). |
 | B15 | A task that had been given a pending ref was not run again. | [Fixed](../bugs/pending-ref-was-not-kept-for-a-rerun.md). |
-| B15 | A rerun that found no room was a final loss. | [Fixed](../bugs/full-disks-make-results-unrecoverable.md). |
-| B15 | A generator held the only GPU, which its own rerun needed. | [Partly fixed](../bugs/generator-holds-what-its-rerun-needs.md). |
+| B15 | A rerun that found no room was a final loss. | [Fixed](../bugs/rerun-without-room-was-a-final-loss.md). |
+| B15 | A generator held the only GPU, which its own rerun needed. | [Open](../bugs/generator-holds-what-its-rerun-needs.md). |
 | B16, D9 | A pause elsewhere ended an actor that reads in its constructor. | [Open](../bugs/pause-fails-an-actor-that-reads.md). |
 
 B7, D11, D12 for tasks with retries, D30 for lost inputs, and `why` on a held-up task held in one directed run.
+
+## Leads
+
+The tester had seen these only once, or found them by reading. Each was later reproduced, and has been fixed.
+
+- [A rerun that lacked memory, a worker or its packages](../bugs/hindered-rerun-lost-its-result.md) lost its result.
+- [A result with a remote function inside](../bugs/result-with-a-remote-function-was-not-recomputed.md) was not computed again.
+- [A parked attempt](../bugs/ended-attempt-dropped-its-last-tasks.md) dropped what it submitted in a `finally` clause.
+- [A long chain of nested refs](../bugs/chain-of-nested-refs-stalled-its-owner.md) took quadratic time.
+- In seed 1901, [two drivers that exited cleanly](../bugs/old-node-logged-a-moved-job-as-lost.md) were logged as lost.
 
 ## Rows that were not checked
 
