@@ -12,7 +12,8 @@ import pytest
 
 import treadle
 from faultkit import Fleet, out_of_descriptors
-from support import MIB
+from support import MIB, eventually
+from support.fleets import connected_fleet
 from support.needs import cannot_run, need
 from treadle.exceptions import RuntimeEnvSetupError, WorkerCrashedError
 
@@ -144,3 +145,29 @@ assert treadle.get(chain.remote(140), timeout=100) == 140
 @pytest.mark.disruptive
 def test_a_zygote_does_not_spend_its_last_descriptors_on_its_workers_pipes():
     subprocess.run([sys.executable, "-c", NEST_DEEPLY], timeout=150, check=True)
+
+
+def test_large_values_stay_right_after_a_node_has_fallen_behind_a_worker(tmp_path):
+    @treadle.remote
+    class Maker:
+        def await_file(self, name):
+            (tmp_path / f"awaiting {name}").touch()
+            eventually((tmp_path / name).exists)
+
+        def make(self, byte, size):
+            return bytes([byte]) * size
+
+    with connected_fleet(1) as fleet:
+        [node], maker = fleet.members, Maker.remote()
+        calls = [maker.await_file.remote("go"), *(maker.make.remote(0, 30_000) for _ in range(6))]
+        calls += [maker.make.remote(1, 2 << 20), maker.await_file.remote("end")]
+        eventually((tmp_path / "awaiting go").exists)
+        time.sleep(0.5)  # The other calls must have reached the worker, or else the test would show nothing.
+        node.freeze(workers=False)
+        (tmp_path / "go").touch()
+        time.sleep(1)
+        node.thaw()
+        (tmp_path / "end").touch()
+        treadle.get(calls)
+        for byte in range(2, 6):
+            assert treadle.get(maker.make.remote(byte, 2 << 20)) == bytes([byte]) * (2 << 20)

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, RecvMsg, ReturnFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recv, recvmsg, sendmsg,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
 use serde::de::DeserializeOwned;
 
@@ -48,16 +48,22 @@ fn send(socket: BorrowedFd<'_>, slices: &[IoSlice<'_>], files: &[BorrowedFd<'_>]
 }
 
 /// Takes bytes that have been peeked at off the socket, by reading them again into the same places. Their descriptors are closed,
-/// since peeking has duplicated them.
-fn consume(socket: BorrowedFd<'_>, slices: &mut [IoSliceMut<'_>], mut count: usize) -> io::Result<()> {
+/// since peeking has duplicated them. Returns whether they had any.
+fn consume(socket: BorrowedFd<'_>, slices: &mut [IoSliceMut<'_>], mut count: usize) -> io::Result<bool> {
+    let mut had_files = false;
     for slice in slices {
         let len = slice.len().min(count);
-        if len > 0 && retry_on_intr(|| recv(socket, &mut slice[..len], RecvFlags::DONTWAIT))?.0 < len {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        if len > 0 {
+            let (mut place, mut no_room) = ([IoSliceMut::new(&mut slice[..len])], RecvAncillaryBuffer::default());
+            let read = retry_on_intr(|| recvmsg(socket, &mut place, &mut no_room, RecvFlags::DONTWAIT))?;
+            if read.bytes < len {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            had_files |= read.flags.contains(ReturnFlags::CTRUNC);
         }
         count -= len;
     }
-    Ok(())
+    Ok(had_files)
 }
 
 impl FrameReader {
@@ -109,7 +115,10 @@ impl FrameReader {
                 if returned.contains(ReturnFlags::CTRUNC) {
                     return Err(Error::NoDescriptors);
                 }
-                consume(socket, &mut slices, count)?;
+                // A peek that fills its buffer also gives the descriptors of a later message, which will come again.
+                if !consume(socket, &mut slices, count)? {
+                    control.drain().for_each(drop);
+                }
             }
             // A read stops at a message with descriptors, so in that case even a short read does not show that the
             // socket is empty.
