@@ -245,6 +245,32 @@ def test_a_short_pause_does_not_fail_a_task_that_creates_a_named_actor(gate, log
         assert treadle.get(keeper.all.remote(), timeout=60) == ["state"]
 
 
+def test_a_short_pause_does_not_fail_a_task_that_is_about_to_create_a_named_actor(tmp_path, gate, log):
+    paused = Gate(tmp_path / "paused")
+
+    @treadle.remote
+    def set_up():
+        if not paused.arrivals():
+            paused.hold()
+        try:
+            keeper = Keeper.options(name="keeper", num_cpus=0).remote("state")
+        finally:
+            log.add()
+        gate.hold()
+        return keeper
+
+    with connected_fleet(2) as fleet:
+        made = set_up.options(**near(fleet.members[1])).remote()
+        fleet.members[1].freeze_worker(*paused.wait_for())
+        gate.wait_for()
+        fleet.members[1].thaw()
+        paused.open()
+        log.wait_for(2)
+        treadle.wait([made], timeout=1)
+        gate.open()
+        assert treadle.get(treadle.get(made, timeout=60).all.remote(), timeout=60) == ["state"]
+
+
 def test_the_calls_of_an_attempt_that_has_lost_still_run(tmp_path, log):
     paused, busy = Gate(tmp_path / "paused"), Gate(tmp_path / "busy")
 

@@ -93,7 +93,7 @@ impl Tasks {
     ) {
         let id = attempt_id.record;
         let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false });
-        if has_raised && self.may_straggler_succeed(ctx, id) {
+        if has_raised && self.may_other_attempt_succeed(ctx, id) {
             return;
         }
         let task = &mut self.table[id];

@@ -138,17 +138,17 @@ impl Tasks {
         }
     }
 
-    /// Whether to ignore an exception, and wait for a straggler that may only be paused. An attempt can fail just because the
-    /// straggler has taken a name or a lock. The task is retried as usual if the straggler is given up on.
-    pub(super) fn may_straggler_succeed(&self, ctx: &Context, id: RecordId) -> bool {
-        let is_only_paused = |attempt: &AttemptInFlight| {
-            attempt.is_straggler && ctx.cluster().status(attempt.node) != Some(MemberStatus::Degraded)
+    /// Whether to ignore an exception, and wait for the task's other attempts. An attempt can fail just because another
+    /// has taken a name or a lock. The task is retried as usual if those attempts are given up on.
+    pub(super) fn may_other_attempt_succeed(&self, ctx: &Context, id: RecordId) -> bool {
+        let is_worth_waiting_for = |attempt: &AttemptInFlight| {
+            !attempt.is_straggler || ctx.cluster().status(attempt.node) != Some(MemberStatus::Degraded)
         };
         let (task, others) = (&self.table[id], self.in_flight.of(id.serial));
         task.may_retry()
             && !task.template.returns.yields_items()
             && !others.is_empty()
-            && others.iter().all(is_only_paused)
+            && others.iter().all(is_worth_waiting_for)
     }
 
     /// A node behind a one-way partition can still report a result, although nobody can read that result from it.
