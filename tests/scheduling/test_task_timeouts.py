@@ -1,5 +1,6 @@
 """A task's timeout kills its worker, so that worker must own nothing that an earlier task made."""
 
+import os
 import threading
 import time
 
@@ -129,6 +130,17 @@ def test_a_short_pause_of_its_worker_does_not_time_a_task_out(gate):
     time.sleep(4)
     worker.resume()
     assert treadle.get(ref, timeout=60) == "done"
+
+
+def test_a_task_that_is_sent_to_a_worker_that_has_just_been_paused_does_not_time_out():
+    timed = treadle.remote(timeout=1, max_retries=0)(lambda: os.getpid())
+    worker = psutil.Process(treadle.get(timed.options(timeout=60).remote()))
+    worker.suspend()
+    time.sleep(0.2)  # The node usually hears of the stop in this time, and does not yet suspect the worker.
+    ref = timed.remote()
+    time.sleep(2)
+    worker.resume()
+    assert treadle.get(ref, timeout=60)
 
 
 @pytest.mark.disruptive

@@ -36,7 +36,7 @@ impl Node {
             Event::MidFrame(owner) => cluster.on_partial_frame(ctx, owner),
             Event::Detached(owner) => cluster.on_detached(owner),
             Event::WorkerStopped(worker) => {
-                executor.on_worker_stopped(worker);
+                executor.on_worker_stopped(ctx, worker);
                 cluster.on_worker_stopped(ctx, worker)
             }
             Event::Exited { owner, reason } => self.on_exited(owner, &reason),

@@ -111,7 +111,7 @@ impl Executor {
                 task.function.as_ref().expect("an owner defines a function before it runs it"),
             );
             if let Some(timeout) = task.batch.template.timeout {
-                self.workers.set_deadline(worker, Some(ctx.now() + timeout));
+                self.workers.start_timeout(ctx.now(), worker, timeout);
             }
             if task.batch.template.kind == Kind::Actor {
                 self.host_actor(ctx, assigned[0], worker);

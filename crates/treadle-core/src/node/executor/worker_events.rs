@@ -319,8 +319,8 @@ impl Executor {
     }
 
     /// A signal has stopped the worker, which is known before its silence is.
-    pub fn on_worker_stopped(&mut self, id: OwnerId) {
-        self.workers.allow_for_pause(id);
+    pub fn on_worker_stopped(&mut self, ctx: &Context, id: OwnerId) {
+        self.workers.note_paused(ctx.now(), id);
     }
 
     /// The tasks that the worker has not been sent return to the queue. It may have started the others, so those stay

@@ -96,6 +96,8 @@ pub(super) struct Worker {
     deadline: Option<Time>,
     /// The timeout of the worker's task has been put off because of a pause.
     has_extra_time: bool,
+    /// When a signal last stopped the worker, unless it has since recovered from being suspect.
+    stopped_at: Option<Time>,
     /// The functions that the worker has been sent, and their total size.
     functions: Set<FunctionId>,
     function_bytes: usize,
@@ -148,6 +150,7 @@ impl Worker {
             gpus: None,
             deadline: None,
             has_extra_time: false,
+            stopped_at: None,
             functions: Set::default(),
             function_bytes: 0,
             calls: Map::default(),
@@ -410,6 +413,7 @@ impl WorkerPool {
         }
         let worker = self.workers.get_mut(&id).expect("the caller knows that the worker has not exited");
         worker.is_frozen = is_frozen;
+        worker.stopped_at.take_if(|_| !is_frozen);
         self.idle.remove(worker.job, id);
         if worker.is_available() {
             worker.idle_since = now;
@@ -550,6 +554,19 @@ impl WorkerPool {
             self.deadlines.remove(&(old, id));
         }
         self.deadlines.extend(deadline.map(|at| (at, id)));
+    }
+
+    /// A worker that was stopped a moment ago may still be paused, although it is not yet suspect.
+    pub fn start_timeout(&mut self, now: Time, id: OwnerId, timeout: Duration) {
+        self.set_deadline(id, Some(now + timeout));
+        if self.known(id).stopped_at.is_some_and(|at| now < at + HARMLESS_PAUSE) {
+            self.allow_for_pause(id);
+        }
+    }
+
+    pub fn note_paused(&mut self, now: Time, id: OwnerId) {
+        self.workers.entry(id).and_modify(|worker| worker.stopped_at = Some(now));
+        self.allow_for_pause(id);
     }
 
     /// A short pause must cause no error, so it puts off the timeout of the worker's task. That happens only once for a task.
