@@ -396,6 +396,23 @@ def test_a_forced_cancellation_stops_native_calls_and_subprocesses_in_a_worker_t
 
 
 @pytest.mark.treadle_only("Ray loses what a killed worker owns")
+def test_a_forced_cancellation_stops_a_daemon_of_a_worker_that_stays(cluster, gate, log):
+    @treadle.remote
+    def work():
+        starter = ["sh", "-c", "sleep 600 >/dev/null & echo $!"]
+        log.add(int(subprocess.check_output(starter, start_new_session=True)))
+        time.sleep(600)
+
+    keeper, pids = fill_the_node_with_needed_workers(cluster, "task", gate)
+    ref = work.remote()
+    daemon = int(log.wait_for(1)[0])
+    treadle.cancel(ref, force=True)
+    eventually(lambda: is_gone(daemon))
+    gate.open()
+    assert treadle.get(keeper.call.remote(read_all_that_was_left), timeout=60) == [1] * len(pids)
+
+
+@pytest.mark.treadle_only("Ray loses what a killed worker owns")
 @pytest.mark.parametrize("kind", ["task", "actor"])
 def test_a_forced_cancellation_spares_what_an_earlier_tasks_thread_has_started_meanwhile(cluster, tmp_path: Path, kind):
     gate, started = Gate(tmp_path / "gate"), Gate(tmp_path / "started")

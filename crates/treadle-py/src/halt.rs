@@ -4,11 +4,12 @@
 //! it, so its thread is parked in a signal handler. That is done only while it is outside the libraries that the extension's
 //! threads use, since it may have one of their locks there.
 
+use std::collections::BTreeSet;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::Duration;
-use std::{fs, mem, ptr, thread};
+use std::{fs, mem, process, ptr, thread};
 
 use pyo3::prelude::*;
 use treadle_core::protocol::timing::SUSPECT_AFTER;
@@ -16,13 +17,15 @@ use treadle_core::protocol::timing::SUSPECT_AFTER;
 use crate::threads;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// This is the highest bit that is set in a mark.
+const MARKED_BIT: u32 = 62;
 const SYSTEM_LIBRARIES: [&str; 8] = ["libc.", "libc-", "libm.", "libm-", "ld-", "libgcc_s", "libpthread", "[vdso]"];
 
 /// The addresses at which no thread is parked.
 static SHARED_CODE: OnceLock<Vec<Range<usize>>> = OnceLock::new();
 
-/// The other members of this worker's process group, which its tasks have started, are told to end. Those processes and the
-/// native calls are stopped by force a moment later.
+/// The other members of this worker's process group, which its tasks have started, are told to end. All its descendants and
+/// its native calls are stopped by force a moment later.
 pub fn halt() {
     let spawn = |run: fn()| _ = thread::Builder::new().name("treadle-halt".to_owned()).spawn(run);
     spawn(|| _ = Python::try_attach::<_, ()>(keep_the_gil));
@@ -44,6 +47,7 @@ fn stop_by_force() {
     threads::block_signals();
     thread::sleep(SUSPECT_AFTER);
     kill_rest_of_process_group();
+    kill_marked_descendants();
     let Some(code) = find_shared_code() else { return };
     SHARED_CODE.get_or_init(|| code);
     // SAFETY: the action is plain data, and its handler does only what a signal handler may.
@@ -72,6 +76,31 @@ fn kill_rest_of_process_group() {
             libc::setpgid(0, 0);
         }
     }
+}
+
+/// Reaches those that have left the group, by the mark that `python/treadle/_worker/descendants.py` describes.
+fn kill_marked_descendants() {
+    let worker = process::id() as libc::pid_t;
+    let Some(mark) = mark_of(worker) else { return };
+    let mut seen = BTreeSet::from([worker]);
+    // A process may start another just before it is killed.
+    loop {
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let marked: Vec<_> = pids.filter(|&pid| mark_of(pid) == Some(mark) && seen.insert(pid)).collect();
+        if marked.is_empty() {
+            return;
+        }
+        // SAFETY: this only sends a signal.
+        marked.into_iter().for_each(|pid| _ = unsafe { libc::kill(pid, libc::SIGKILL) });
+    }
+}
+
+fn mark_of(pid: libc::pid_t) -> Option<u64> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: the call changes nothing, and writes only to `limit`.
+    let is_read = unsafe { libc::prlimit(pid, libc::RLIMIT_LOCKS, ptr::null(), &mut limit) } == 0;
+    (is_read && limit.rlim_cur >> MARKED_BIT == 1).then_some(limit.rlim_cur)
 }
 
 /// Finds the system's libraries, the allocator and the extension itself.
