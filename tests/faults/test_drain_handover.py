@@ -102,6 +102,28 @@ def test_sigterm_to_a_nodes_process_group_drains_it_and_kills_no_worker(gate):
         assert published(keeper) == VALUES
 
 
+def test_sigterm_spares_a_zygote_that_is_starting(gate, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, sys, time\n"
+        "if 'treadle._worker.zygote' in sys.orig_argv:\n"
+        f"    with open({str(gate.path)!r}, 'a') as arrivals:\n"
+        "        print(os.getpid(), file=arrivals)\n"
+        f"    while not os.path.exists({str(gate.path.with_suffix('.open'))!r}):\n"
+        "        time.sleep(0.01)\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with connected_fleet(2) as fleet:
+        leaving = fleet.members[1]
+        pinned(Keeper, leaving).remote().pid.remote()
+        starting = eventually(lambda: [pid for pid in gate.arrivals() if os.getpgid(pid) == leaving.pid])
+        try:
+            # The node itself is left out, so that it has no reason to end the zygote.
+            os.kill(starting[0], signal.SIGTERM)
+        finally:
+            gate.open()
+        assert treadle.get(pinned(run, leaving).remote(os.getppid), timeout=60) and not is_gone(starting[0])
+
+
 def test_a_drain_waits_for_a_task_whose_ref_was_returned(gate):
     with connected_fleet(2) as fleet:
         staying, leaving = fleet.members

@@ -140,6 +140,8 @@ class Zygote:
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.signal(signal.SIGINT, signal.default_int_handler)
+            # Ignoring the signal discards one that came while this process was still in the node's group.
+            signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, signal.SIG_IGN) or signal.SIG_DFL)
             signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
             if self._preloaded is not None and not self._preloaded.is_current():
                 arguments = [*sys.orig_argv, *map(str, [number, *pipes.inheritable()])]

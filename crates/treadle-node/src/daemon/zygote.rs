@@ -101,6 +101,17 @@ impl Zygote {
     }
 }
 
+/// A signal to the node's process group reaches a zygote too, and must not end it while Python starts or imports.
+fn block_sigterm() {
+    // SAFETY: the set is plain data, and these calls may be made between fork and exec.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGTERM);
+        libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+    }
+}
+
 struct Supervisor {
     config: Config,
     node: NodeId,
@@ -151,6 +162,7 @@ impl Supervisor {
         command.env(HASH_SEED_VARIABLE, hash_seed().to_string());
         let hand_over = move || {
             mark.apply();
+            block_sigterm();
             // SAFETY: both calls may be made between fork and exec. The second call clears close-on-exec in case the
             // pipe was descriptor 3 already.
             let failed =
