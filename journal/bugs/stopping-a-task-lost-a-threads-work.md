@@ -19,8 +19,9 @@ that left it.
 
 ## The cost
 
-A worker with other threads lists them after each task. What a task submits through a thread pool that an earlier task
-has started is not cancelled with it, and is not ranked as more deeply nested.
+A worker with other threads lists them after each task. What a task submits through a thread that an earlier task
+has started is not cancelled with it, and is not ranked as more deeply nested,
+[unless the thread is a pool's](cancel-missed-a-thread-pools-children.md).
 
 ## The test
 

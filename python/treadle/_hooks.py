@@ -13,6 +13,7 @@ from treadle._serialization.tables import polars_frame_maker, polars_survives_ar
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.process import encode_error
+from treadle._worker.thread_pools import follow_thread_pools
 
 if TYPE_CHECKING:
     import asyncio
@@ -26,6 +27,7 @@ __all__ = [
     "ensure_connected",
     "ensure_job",
     "failure_error",
+    "follow_thread_pools",
     "lost_error",
     "pickle_parts",
     "polars_frame_maker",

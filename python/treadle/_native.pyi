@@ -89,6 +89,9 @@ class Hooks(Protocol):
     def coroutine_task(self) -> Task | None:
         """Returns the task of the running coroutine. Only a worker calls this, on a thread outside `Task.run`."""
 
+    def follow_thread_pools(self) -> None:
+        """Makes thread pools pass a `Submitter` on with their work. This is called when a function leaves a thread."""
+
     def ref_future(self, ref: ObjectRef[_T], /) -> concurrent.futures.Future[_T]:
         """Implements `ObjectRef.future`."""
 
@@ -519,6 +522,14 @@ def set_concurrency(limits: Sequence[int]) -> None:
 
 def current_task() -> Task | None:
     """Returns the task that this thread is running, or else its coroutine's task, or else the main thread's task."""
+
+@final
+class Submitter:
+    """The task on whose behalf this thread submits. What any thread submits inside `with` is a child of that task."""
+
+    def __new__(cls) -> Submitter: ...
+    def __enter__(self) -> None: ...
+    def __exit__(self, kind: object, error: object, traceback: object, /) -> None: ...
 
 # ---- What tasks print
 

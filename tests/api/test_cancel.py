@@ -11,6 +11,8 @@ import os
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import pytest
 
@@ -195,6 +197,34 @@ def test_children_are_cancelled_only_if_recursive(gate, recursive):
     else:
         gate.open()
         assert treadle.get(child) == "finished"
+
+
+@pytest.mark.parametrize("kind", ["executor", "pool"])
+def test_what_a_thread_pool_submits_is_a_child_of_the_task_that_gave_it_the_work(gate, log, kind):
+    @treadle.remote(resources={"a": 0.01})
+    def parent(keeper):
+        def submit():
+            treadle.get(keeper.add.remote([after.options(num_cpus=0).remote(gate, "finished")]))
+
+        # This runs the task again until it meets a pool that an earlier run has left.
+        pools = vars(sys).setdefault("pools", {})
+        if gate.path not in pools:
+            pools[gate.path] = ThreadPoolExecutor(1).submit if kind == "executor" else ThreadPool(1).apply_async
+            return pools[gate.path](int) and None
+        pool = pools.pop(gate.path).__self__
+        pool.submit(submit) if kind == "executor" else pool.apply(submit)
+        log.add()
+        gate.hold()
+
+    keeper = Keeper.remote()
+    ref = parent.remote(keeper)
+    while not log.lines():
+        if treadle.wait([ref], timeout=0.1)[0]:
+            treadle.get(ref)
+            ref = parent.remote(keeper)
+    [[child]] = eventually(lambda: treadle.get(keeper.all.remote()))
+    treadle.cancel(ref, recursive=True)
+    assert_cancelled(child)
 
 
 def test_a_borrower_may_cancel(gate):

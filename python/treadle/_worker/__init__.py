@@ -12,5 +12,6 @@ for each task, and on which thread.
 | `generators` | Wraps generator functions for `num_returns="dynamic"` and for backpressure. |
 | `wind_down` | Ends a worker's program as Python would: its threads, its `atexit` functions and its open files. |
 | `zeroed_arrays` | Keeps what earlier tasks left in memory out of new NumPy arrays. |
+| `thread_pools` | Which task a thread pool's work belongs to. |
 | `output_pipes` | The pipes that capture a worker's standard output and standard error. |
 """

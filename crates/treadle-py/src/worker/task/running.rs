@@ -1,6 +1,6 @@
 //! Tracks which task each thread is running, and raises the interruption in a task that has been cancelled.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -15,6 +15,8 @@ use crate::{hooks, interpreter, session, threads};
 
 thread_local! {
     static RUNNING: RefCell<Option<Py<Task>>> = const { RefCell::new(None) };
+    /// The task that has given a thread pool the work that this thread is doing.
+    static WORKS_FOR: Cell<Option<RecordId>> = const { Cell::new(None) };
 }
 
 /// The main thread's task, which also counts as the task of any thread that it starts. This is locked only while the
@@ -24,17 +26,40 @@ static ON_MAIN_THREAD: Mutex<Option<Py<Task>>> = Mutex::new(None);
 /// The threads that have outlived a function, each with that function's task. This too is locked only with the GIL.
 static LEFTOVER_THREADS: Mutex<BTreeMap<i32, RecordId>> = Mutex::new(BTreeMap::new());
 
-pub fn note_leftover_threads(_: Python<'_>, task: RecordId) {
+pub fn note_leftover_threads(py: Python<'_>, task: RecordId) {
+    _ = hooks::call(py, "follow_thread_pools", ());
     let mut leftover = lock(&LEFTOVER_THREADS);
     *leftover = threads::ids().map(|id| (id, *leftover.get(&id).unwrap_or(&task))).collect();
 }
 
-/// The task on whose behalf this thread submits. What a leftover thread submits is not cancelled with a later task.
+/// The task on whose behalf this thread submits. What a leftover thread submits is not cancelled with a later task,
+/// unless that task has given it the work through a thread pool.
 pub fn submitting_task(py: Python<'_>) -> PyResult<Option<RecordId>> {
     let left_by = || lock(&LEFTOVER_THREADS).get(&rustix::thread::gettid().as_raw_nonzero().get()).copied();
-    match RUNNING.with_borrow(Option::is_none).then(left_by).flatten() {
+    match RUNNING.with_borrow(Option::is_none).then(|| WORKS_FOR.get().or_else(left_by)).flatten() {
         Some(task) => Ok(Some(task)),
         None => Ok(current_task(py)?.map(|task| task.get().record())),
+    }
+}
+
+/// The task on whose behalf a thread submitted when it made this object.
+#[derive(Debug)]
+#[pyclass(frozen, module = "treadle._native")]
+pub struct Submitter(Option<RecordId>);
+
+#[pymethods]
+impl Submitter {
+    #[new]
+    fn new(py: Python<'_>) -> PyResult<Self> {
+        submitting_task(py).map(Self)
+    }
+
+    fn __enter__(&self) {
+        WORKS_FOR.set(self.0);
+    }
+
+    fn __exit__(&self, _kind: Bound<'_, PyAny>, _error: Bound<'_, PyAny>, _traceback: Bound<'_, PyAny>) {
+        WORKS_FOR.set(None);
     }
 }
 

@@ -1,0 +1,30 @@
+# A recursive cancellation missed the children that a kept thread pool had submitted
+
+## How it showed
+
+A task submitted its child through a pool that an earlier task of its worker had started. The child ran on after the task
+was cancelled.
+
+Found by an independent tester of the fixes.
+
+## The cause
+
+[What a leftover thread submits](stopping-a-task-lost-a-threads-work.md) belonged to the task that had left the thread,
+whoever had given it the work.
+
+## The fix
+
+Once a function has left a thread, `ThreadPoolExecutor` and `ThreadPool` note which task gives them each piece of work. What
+that work submits is a child of that task.
+
+This stays open for a thread that takes its work from a queue of the program's own, since nothing shows whose work it does.
+Counting its tasks as children of the running task was tried, and lost an earlier task's work, which is worse.
+
+## The cost
+
+In such a worker, the methods that give those two pools work are wrapped.
+
+## The test
+
+`test_what_a_thread_pool_submits_is_a_child_of_the_task_that_gave_it_the_work`. The known issue
+`cancel_misses_children_of_a_kept_thread` shows what is left.
