@@ -87,6 +87,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
         def create(*args: Any, **kwargs: Any) -> ActorHandle[Any]:
             actor, existing = template.create_actor(args, kwargs, key, interface)
             if existing is not None and not options.get("get_if_exists"):
+                del actor  # The error's traceback would keep the actor alive.
                 raise ActorAlreadyExistsError(
                     f"The actor name '{name}' is already taken. Choose another, or pass get_if_exists=True."
                 )

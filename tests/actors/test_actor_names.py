@@ -1,5 +1,10 @@
 """Finding actors by name."""
 
+import os
+import signal
+import threading
+import time
+
 import pytest
 
 import treadle
@@ -55,6 +60,35 @@ def test_a_name_is_free_straight_after_kill():
 def test_a_name_does_not_keep_its_actor_alive():
     treadle.get(Keeper.options(name="fleeting").remote().pid.remote())
     eventually(lambda: is_unknown("fleeting"))
+
+
+def test_the_error_for_a_duplicate_name_does_not_keep_the_first_actor_alive():
+    first = Keeper.options(name="refused").remote()
+    with pytest.raises(ActorAlreadyExistsError) as kept:
+        Keeper.options(name="refused").remote()
+    del first
+    eventually(lambda: is_unknown("refused"))
+    assert kept.traceback
+
+
+@pytest.mark.treadle_only("the names are kept apart from the actors' owners")
+def test_get_if_exists_does_not_give_an_actor_whose_end_the_driver_has_yet_to_hear_of():
+    def is_replaced(name):
+        shared = Keeper.options(name=name, get_if_exists=True)
+        first = treadle.get(creator.call.remote(lambda _: shared.remote("first")))
+        owner, process = treadle.get([creator.pid.remote(), first.pid.remote()])
+        os.kill(owner, signal.SIGSTOP)
+        os.kill(process, signal.SIGKILL)
+        resume = threading.Timer(0.7, os.kill, (owner, signal.SIGCONT))
+        resume.start()
+        time.sleep(0.4)
+        found = shared.remote()
+        resume.join()
+        return found != first and treadle.get(found.all.remote(), timeout=60) == []
+
+    # On a crowded machine the owner itself may hear of the end too late.
+    creator = on("b", Keeper).remote()
+    assert any(is_replaced(f"ending{number}") for number in range(8))
 
 
 def test_racing_get_if_exists_runs_one_constructor(gate, log):

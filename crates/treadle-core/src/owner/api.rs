@@ -301,6 +301,17 @@ impl Owner {
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         Step::Pending(operation)
     }
+
+    /// Asks whether an actor that was found by its name still lives, now that this process has acquired its handle. The
+    /// answer is an `ActorLives`. The question has no deadline.
+    pub fn ask_if_actor_lives(&mut self, actor: RecordId) -> Step {
+        Actors::ask_if_alive(&mut self.ctx, &mut self.objects, actor)
+    }
+
+    /// Frees the name of an actor that has ended, ahead of this process's next request for a name.
+    pub fn release_name(&mut self, actor: RecordId) {
+        Actors::release_name(&mut self.ctx, actor);
+    }
 }
 
 /// A worker's main loop uses these calls to take tasks, and to report how they ended.

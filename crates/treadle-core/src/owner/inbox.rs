@@ -306,6 +306,8 @@ impl Owner {
             ActorNameResolved { operation, existing } => {
                 actors.on_name_resolved(ctx, objects, placement, tasks, operation, existing)
             }
+            AskIfActorLives(operation, actor) => ctx.send_to_owner(from, ActorLives(operation, actors.is_alive(actor))),
+            ActorLives(operation, does_live) => ctx.answer(operation, Answer::ActorLives(does_live)),
             RemoveActorName(actor) => actors.remove_name(actor),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
             ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),

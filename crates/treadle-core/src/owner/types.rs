@@ -148,6 +148,8 @@ pub enum Answer {
     History(HistoryPage),
     /// Whether an actor of this job is winding down on the node that was asked.
     WindingDown(bool),
+    /// Whether an actor lives, or may live for all that this process can tell.
+    ActorLives(bool),
 }
 
 /// A task for this worker to run.

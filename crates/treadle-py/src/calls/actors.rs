@@ -26,15 +26,19 @@ pub(super) fn create<'py>(
     name: Option<String>,
     description: &[u8],
 ) -> PyResult<(ObjectRef, Option<Bound<'py, PyBytes>>)> {
-    let actor = session.with(|owner| owner.reserve_actor())?;
-    let named = name.is_some();
-    if let Some(name) = name {
+    // Each further round follows the end of another actor that had the name.
+    let actor = loop {
+        let actor = session.with(|owner| owner.reserve_actor())?;
+        let Some(name) = name.clone() else { break actor };
         let claim = NamedActor { actor, description: description.to_vec().into() };
-        if let Some((holder, description)) = resolve(py, session, name, Some(claim))? {
-            return Ok((holder, Some(description)));
+        let Some((holder, description)) = resolve(py, session, name, Some(claim))? else { break actor };
+        let found = holder.object().record;
+        match ask_with_timeout(py, session, |owner| owner.ask_if_actor_lives(found))? {
+            Some(Answer::ActorLives(false)) => session.with(|owner| owner.release_name(found))?,
+            _ => return Ok((holder, Some(description))),
         }
-    }
-    session.with(|owner| owner.create_actor(actor, constructor, named))?;
+    };
+    session.with(|owner| owner.create_actor(actor, constructor, name.is_some()))?;
     session.flush_soon();
     Ok((ObjectRef::adopt(session, actor.object(0)), None))
 }

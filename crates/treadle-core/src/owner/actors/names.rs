@@ -8,7 +8,7 @@ use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::tasks::{Tasks, actor_died};
-use crate::owner::types::Answer;
+use crate::owner::types::{Answer, Step};
 use crate::protocol::failure::{Loss, lost};
 use crate::protocol::ids::{OperationId, RecordId};
 use crate::protocol::member::Health;
@@ -86,6 +86,25 @@ impl Actors {
         self.name_requests.unanswered.insert(operation, claimant);
         ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ResolveActorName { operation, name, claim });
         operation
+    }
+
+    /// A name outlasts its actor until the driver hears of the end. The question follows the registration of this process's
+    /// handle, so an actor that is said to live cannot then end for want of handles.
+    pub fn ask_if_alive(ctx: &mut Context, objects: &mut Objects, actor: RecordId) -> Step {
+        if ctx.health(actor.owner) != Health::Healthy {
+            return Step::Done(Answer::ActorLives(!ctx.is_dead(actor.owner)));
+        }
+        objects.start_registering_new_refs();
+        while objects.has_borrows_to_register() {
+            objects.register_borrows(ctx);
+        }
+        let operation = ctx.open_operation();
+        ctx.send_to_owner(actor.owner, OwnerToOwner::AskIfActorLives(operation, actor));
+        Step::Pending(operation)
+    }
+
+    pub fn release_name(ctx: &mut Context, actor: RecordId) {
+        ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::RemoveActorName(actor));
     }
 
     pub fn list_names(&mut self, ctx: &mut Context) -> OperationId {

@@ -92,7 +92,12 @@ pub enum OwnerToOwner {
     ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor> },
     /// From the driver, in answer to `ResolveActorName`: gives the actor that already had the name, if there is one.
     ActorNameResolved { operation: OperationId, existing: Option<NamedActor> },
-    /// From an actor's owner to the job's driver: releases the name of an actor that has ended.
+    /// From a process that has found an actor by its name to the actor's owner, after the `AddBorrows` of its handle.
+    /// Answered by `ActorLives`.
+    AskIfActorLives(OperationId, RecordId),
+    /// Answers `AskIfActorLives`.
+    ActorLives(OperationId, bool),
+    /// From an actor's owner, or a process that it has told, to the job's driver: releases the name of an actor that has ended.
     RemoveActorName(RecordId),
     /// From any process to the job's driver: asks for the names of the job's actors. Answered by `ActorNames`.
     ListActorNames(OperationId),
