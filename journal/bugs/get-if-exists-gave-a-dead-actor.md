@@ -19,7 +19,9 @@ lives. If it does not, the creation frees the name and claims it again.
 ## The cost
 
 Such a creation takes one more round trip, with two new messages. If the owner is suspect, or does not answer in 3 s, the
-handle is given unconfirmed, as before.
+handle is given unconfirmed, as before, and its actor may be about to end. The known issue
+`get_if_exists_during_a_pause_gives_a_dying_actor` shows that. Waiting for such an owner was not tried. It would hold up every
+such creation for the whole pause, including that of a speculative attempt whose first attempt is the owner.
 
 ## The test
 
