@@ -24,4 +24,4 @@ Such arguments are counted ref by ref, and not as a pinned list.
 ## The test
 
 `the_search_for_actors_does_not_follow_a_long_chain_of_refs_to_its_end`.
-`test_a_result_is_computed_again_from_a_long_chain_of_refs_that_was_dropped` shows that the weak refs are enough.
+`test_a_result_is_computed_again_from_a_dropped_put_with_many_refs_inside` shows that the weak refs are enough.

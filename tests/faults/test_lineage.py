@@ -623,22 +623,20 @@ def test_a_lossy_node_does_not_declare_lost_what_others_can_read():
 
 
 @pytest.mark.parametrize("by_a_worker", [False, True])
-def test_a_result_is_computed_again_from_a_long_chain_of_refs_that_was_dropped(by_a_worker):
+def test_a_result_is_computed_again_from_a_dropped_put_with_many_refs_inside(by_a_worker):
     @treadle.remote(copies=1, num_cpus=0)
-    def unwind(box):
-        while isinstance(box, list):
-            box = treadle.get(box[0])
-        return noise(box)
+    def add_up(box):
+        return noise(sum(treadle.get(treadle.get(box[0]))))
 
     def submit(task):
-        box = 7
-        for _ in range(100):
-            box = [treadle.put(box)]
-        return treadle.wait([task.remote(box)], fetch_local=False)[0]
+        same = treadle.remote(lambda number: number)
+        refs = [same.remote(number) for number in range(100)]
+        treadle.wait(refs, num_returns=len(refs))
+        return treadle.wait([task.remote([treadle.put(refs)])], fetch_local=False)[0]
 
     with connected_fleet(2) as fleet:
         home, doomed = fleet.members
-        task = preferring(doomed, unwind)
+        task = preferring(doomed, add_up)
         in_a_worker = pinned(treadle.remote(max_calls=1)(submit), home)
         [ref] = treadle.get(in_a_worker.remote(task)) if by_a_worker else submit(task)
-        assert get_after_killing(fleet, doomed, ref) == noise(7)
+        assert get_after_killing(fleet, doomed, ref) == noise(sum(range(100)))
