@@ -1,9 +1,12 @@
 """`util.multiprocessing.Pool` has the methods of the standard library's pool, on actors."""
 
+import concurrent.futures
+import contextlib
 import itertools
 import multiprocessing.util
 import os
 import queue
+import signal
 import subprocess
 import sys
 import threading
@@ -266,3 +269,27 @@ def test_join_waits_for_what_the_processes_do_as_they_exit(job, tmp_path, ending
         pool._closer.join()
         treadle.shutdown()
     assert sorted(path.name.partition("-")[0] for path in tmp_path.iterdir()) == ["handler"] * 2 + ["thread"] * 2
+
+
+@pytest.mark.treadle_only("Ray's pool runs no exit handlers")
+@pytest.mark.parametrize("child", ["of an executor", "endless"])
+def test_join_returns_although_a_process_has_a_child(job, tmp_path, child):
+    def start():
+        multiprocessing.util.Finalize(None, (tmp_path / "handled").touch, exitpriority=1)
+        if child == "endless":
+            sys.modules["treadle._worker.wind_down"]._WAIT_FOR_THREADS_SECONDS = 0.5
+            (process := multiprocessing.Process(target=time.sleep, args=[600])).start()
+            return process.pid
+        sys.helpers = concurrent.futures.ProcessPoolExecutor(1)
+        return sys.helpers.submit(os.getpid).result()
+
+    pool = Pool(1)
+    pid = pool.apply(start)
+    pool.close()
+    (joiner := threading.Thread(target=pool.join, daemon=True)).start()
+    joiner.join(15)
+    has_returned = not joiner.is_alive()
+    if child == "endless" or not has_returned:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    assert has_returned and (tmp_path / "handled").exists()

@@ -44,22 +44,30 @@ def _other_threads() -> list[threading.Thread]:
     return [thread for thread in threading.enumerate() if not thread.daemon and thread is not threading.main_thread()]
 
 
-def join_threads() -> None:
-    # These are the functions with which the standard library's pools finish their work. A pool that a daemon thread
-    # has started has only daemon threads.
-    pool_exits = list(getattr(threading, "_threading_atexits", ()))
-    if not pool_exits and not _other_threads():
-        return
+def _pool_exits() -> list[Callable[[], object]]:
+    """Returns the functions with which the standard library's pools finish their work."""
+    return list(getattr(threading, "_threading_atexits", ()))
 
+
+def finish_pools() -> None:
+    for finish in reversed(_pool_exits()):
+        finish()
+
+
+def join_threads() -> None:
     def join() -> None:
-        for finish in reversed(pool_exits):
-            finish()
+        finish_pools()  # A pool that a daemon thread has started has only daemon threads.
         while threads := _other_threads():
             threads[0].join()
 
-    joiner = threading.Thread(target=join, name="treadle-wind-down", daemon=True)
-    joiner.start()
-    joiner.join(_WAIT_FOR_THREADS_SECONDS)
+    if _pool_exits() or _other_threads():
+        run_for_limited_time(join)
+
+
+def run_for_limited_time(step: Callable[[], object]) -> None:
+    thread = threading.Thread(target=step, name="treadle-wind-down", daemon=True)
+    thread.start()
+    thread.join(_WAIT_FOR_THREADS_SECONDS)
 
 
 def _writable_files() -> list[Any]:

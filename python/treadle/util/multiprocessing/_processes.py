@@ -27,7 +27,7 @@ from treadle._objects.callbacks import when_ready
 from treadle._objects.resumable import is_transient
 from treadle._runtime_env.drift import Drift
 from treadle._session import lifecycle
-from treadle._worker.wind_down import join_threads
+from treadle._worker.wind_down import finish_pools, join_threads, run_for_limited_time
 from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError
 from treadle.util.multiprocessing._globals import keep_globals_between_calls
 
@@ -81,7 +81,14 @@ class PoolActor:
 
     def finish(self) -> None:
         """Does what a standard pool's process does as it exits. This is a call, so that `join` can wait for it."""
-        multiprocessing.util._exit_function()  # type: ignore[attr-defined]
+        util: Any = multiprocessing.util
+        if all(child.daemon for child in multiprocessing.active_children()):
+            util._exit_function()
+        else:
+            # An executor must stop its processes before the handlers close its queues. Another child may never end.
+            run_for_limited_time(finish_pools)
+            util._run_finalizers(0)
+            run_for_limited_time(util._exit_function)
         join_threads()
 
 

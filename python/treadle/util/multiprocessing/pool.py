@@ -334,8 +334,8 @@ class Pool:
     def join(self) -> None:
         """Waits until the work that was submitted has ended. Call `close` or `terminate` first.
 
-        After `close`, it also waits for each process's `multiprocessing.util.Finalize` handlers, and up to 20 s for its
-        threads. After an `ObjectLostError` that is not final, call it again.
+        After `close`, it also waits for each process's `multiprocessing.util.Finalize` handlers, and up to 20 s each
+        for its executors, children and threads. After an `ObjectLostError` that is not final, call it again.
         """
         if self._is_open:
             raise ValueError("Pool is still running")
