@@ -1,5 +1,9 @@
 """A write to a copy of a `numpy.memmap` raises, however the copy was sent."""
 
+import datetime
+import sys
+import types
+
 import numpy as np
 import pytest
 
@@ -51,3 +55,15 @@ def test_a_memmap_that_a_task_has_opened_is_read_only_for_its_reader(tmp_path):
 def test_a_private_memmap_stays_writable(tmp_path):
     for table in (sevens(tmp_path / "private", "c"), sevens(tmp_path / "shared").copy()):
         assert in_a_task(lambda table=table: table.__iadd__(1).tolist()) == [8] * 4
+
+
+def test_a_pools_copy_of_a_memmap_that_cannot_write_to_its_file_is_writable(tmp_path):
+    with Pool(1) as pool:
+        assert pool.apply(lambda table: table.__iadd__(1).tolist(), [sevens(tmp_path / "file", "r")]) == [8] * 4
+
+
+def test_a_value_can_be_sent_while_numpy_is_being_imported(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setitem(sys.modules, "numpy", types.ModuleType("numpy"))
+        ref = treadle.put(day := datetime.date(2000, 1, 1))
+    assert treadle.get(ref) == day

@@ -1,7 +1,7 @@
 """Makes a view of a `numpy.memmap` arrive read-only.
 
 Its reader has only a copy, since another machine may lack the file. A write that was meant for the file must therefore
-raise, and not vanish.
+raise, and not vanish. No write can be meant for a file that was opened with mode "r" or "c".
 """
 
 from __future__ import annotations
@@ -12,7 +12,8 @@ from typing import Any
 
 def reduce(value: Any) -> Any:
     """Returns how to pickle an array or a frame that is a view of a file, and `None` for any other value."""
-    if (numpy := sys.modules.get("numpy")) is None:
+    numpy: Any = sys.modules.get("numpy")
+    if not hasattr(numpy, "ndarray"):  # Another thread may be in the middle of importing it.
         return None
     if issubclass(kind := type(value), numpy.ndarray):
         if not _is_view_of_a_file(value):
@@ -37,7 +38,7 @@ def _is_view_of_a_file(array: Any) -> bool:
     # The base of a view from `as_strided` is not an array, but has the array as its own base.
     while array is not None and not isinstance(array, numpy.memmap):
         array = getattr(array, "base", None)
-    return array is not None and array.mode not in ("c", None)
+    return array is not None and array.mode not in ("r", "c", None)
 
 
 def _columns_of(frame: Any, block: Any) -> Any:
