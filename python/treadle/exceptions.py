@@ -108,9 +108,9 @@ def _as_exceptions(group: BaseExceptionGroup[Any]) -> list[Exception]:
     ]
 
 
-def _slots_of(kind: type[BaseException]) -> list[str]:
-    members = (member for base in kind.__mro__[:-2] for member in vars(base).items())
-    return [name for name, member in members if isinstance(member, MemberDescriptorType) and not name.startswith("__")]
+def _slots_of(kind: type[BaseException]) -> dict[str, MemberDescriptorType]:
+    members = (member for base in reversed(kind.__mro__[:-2]) for member in vars(base).items())
+    return {name: it for name, it in members if isinstance(it, MemberDescriptorType) and not name.startswith("__")}
 
 
 # ---- A task's outcome

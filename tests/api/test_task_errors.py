@@ -374,3 +374,38 @@ def test_an_exception_keeps_its_args_and_slots_however_it_travels():
         assert (error.args, str(error), error.table) == (make().args, str(make()), "sales")
         assert error.itself is error and not hasattr(error, "unset")
     assert isinstance(raising.remote(lambda: NotFoundError(5, threading.Lock())).future().exception(), RayTaskError)
+
+
+class NoSettingError(AttributeError):
+    def __init__(self, obj):
+        super().__init__(obj)
+        self.obj = obj
+
+    def __str__(self):
+        return f"{self.obj} lacks it"
+
+
+class NoTableError(OSError):
+    def __init__(self, table):
+        super().__init__(table)
+
+    @property
+    def filename(self):
+        return f"{self.args[0]}.csv"
+
+
+class DelegatingError(Exception):
+    __slots__ = ("inner",)
+
+    def __init__(self, inner):
+        super().__init__(inner)
+        self.inner = inner
+
+    def __getattr__(self, name):
+        return getattr(self.inner, name)
+
+
+@pytest.mark.parametrize("kind", [NoSettingError, NoTableError, DelegatingError])
+def test_an_exception_that_pickle_can_carry_arrives_unchanged(kind):
+    arrived = treadle.get(treadle.put([error := kind(["sales"])]))[0]
+    assert (type(arrived), arrived.args, str(arrived)) == (kind, error.args, str(error))

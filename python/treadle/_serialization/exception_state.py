@@ -7,7 +7,7 @@ other arguments than those that it passes on. It also leaves out the exception's
 from __future__ import annotations
 
 import copyreg
-from types import FunctionType
+from types import FunctionType, MemberDescriptorType
 from typing import Any
 
 from treadle.exceptions import _ARGS, _slots_of
@@ -17,6 +17,7 @@ State = tuple[tuple[Any, ...], dict[str, Any], dict[str, Any]]
 
 _HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 _CONSTRUCTORS = ("__new__", "__init__")
+_UNSET = object()
 
 
 def is_needed_for(kind: type) -> bool:
@@ -39,11 +40,23 @@ def reduce(error: BaseException) -> tuple[Any, ...]:
 
 
 def state_of(error: BaseException) -> State:
-    names = _slots_of(type(error))
-    if isinstance(error, AttributeError):
-        names.remove("obj")  # This is the object that lacked the attribute, which is often a whole actor.
-    slots = {name: value for name in names if (value := getattr(error, name, names)) is not names}
-    return _ARGS.__get__(error), dict(vars(error)), slots
+    args, members = _ARGS.__get__(error), _slots_of(type(error))
+    slots = {name: value for name, member in members.items() if (value := _read(member, error)) is not _UNSET}
+    if members.get("obj") is vars(AttributeError)["obj"]:
+        # Python puts the object that lacked the attribute here, which is often a whole actor. A constructor is likelier
+        # to have put one of its arguments, or a name.
+        is_name = type(slots["obj"]) is str and is_needed_for(type(error))
+        if not is_name and not any(slots["obj"] is argument for argument in args):
+            del slots["obj"]
+    return args, dict(vars(error)), slots
+
+
+def _read(slot: MemberDescriptorType, error: BaseException) -> Any:
+    """Reads the slot itself, and so runs no property or `__getattr__` of the class."""
+    try:
+        return slot.__get__(error)
+    except AttributeError:
+        return _UNSET
 
 
 def rebuild(kind: type[BaseException], state: State) -> BaseException:
@@ -67,7 +80,8 @@ def _set_state(error: BaseException, state: State) -> None:
     args, fields, slots = state
     _ARGS.__set__(error, args)
     vars(error).update(fields)
+    members = _slots_of(type(error))
     for name, value in slots.items():
         is_set_already = isinstance(error, BaseExceptionGroup) and name in ("message", "exceptions")
-        if not is_set_already and value is not getattr(error, name, ...):
-            object.__setattr__(error, name, value)
+        if not is_set_already and value is not _read(members[name], error):
+            members[name].__set__(error, value)

@@ -1,0 +1,26 @@
+# Some exceptions that plain pickle carries arrived broken
+
+## How it showed
+
+A subclass of `AttributeError` lost its `obj`, and so its message was wrong. A subclass of `OSError` with a property
+called `filename` could not be unpickled.
+
+Found by an independent tester of the fixes.
+
+## The cause
+
+Once exceptions were rebuilt from their state, no constructor restored `obj`. Slots were read and set by name, which ran
+the class's properties and `__getattr__`.
+
+## The fix
+
+Slots are read and set through their descriptors. `obj` is sent if it is one of the `args`, or if it is a string and the
+class has its own constructor.
+
+## The cost
+
+Any other `obj` is still left out, since it is often a whole actor.
+
+## The test
+
+`test_an_exception_that_pickle_can_carry_arrives_unchanged` in `tests/api/test_task_errors.py`.
