@@ -340,6 +340,13 @@ def test_looking_for_a_key_that_is_not_equal_to_its_copy_is_refused(enabled):
             assert query.compute().to_numpy().sum() == 20
 
 
+def test_a_nan_can_be_looked_for_in_a_column_of_floats_beside_one_of_objects(enabled):
+    with dask.config.set({"dataframe.convert-string": False}):
+        frame, nan = frame_of_keys(["text", 1], 2).assign(price=np.nan)[["key", "price"]], np.float64("nan")
+        assert frame.isin({"price": [nan]}).compute().price.all()
+        assert (frame.replace({"price": {nan: 1.0}}).compute().price == 1).all()
+
+
 @pytest.mark.parametrize("kind", ["importable functions", "NumPy's functions"])
 def test_rows_are_matched_by_importable_functions_and_may_carry_any_object(enabled, kind):
     with dask.config.set({"dataframe.convert-string": False}):

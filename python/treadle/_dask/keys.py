@@ -166,21 +166,23 @@ def _call_merge(function: Any, left: Any, /, *arguments: Any, **keywords: Any) -
 def _call_lookup(function: Any, /, *arguments: Any, **keywords: Any) -> Any:
     """Checks the keys that `isin`, `map` or `replace` looks for. Of the NaNs, only Python's own matches a copy."""
     if len(arguments) > 1 and _has_objects(rows := arguments[0]):
-        sought = _sought_by(_name_of(function), arguments[1], is_by_column=hasattr(type(rows), "columns"))
+        sought = _sought_by(_name_of(function), arguments[1], frame=rows if hasattr(type(rows), "columns") else None)
         check([key for key in _flattened(sought) if type(key) not in (float, complex)])
     return function(*arguments, **keywords)
 
 
-def _sought_by(method: str, argument: Any, *, is_by_column: bool) -> Iterator[Any]:
+def _sought_by(method: str, argument: Any, *, frame: Any) -> Iterator[Any]:
     if method == "method.isin" and hasattr(type(argument), "iloc"):
         yield from argument.to_numpy().ravel() if _has_objects(argument) else ()
     elif hasattr(type(argument), "iloc"):
         yield from argument.index if _has_objects(argument.index) else ()
     elif isinstance(argument, Mapping):
         yield from argument
-        for of_column in argument.values() if is_by_column else ():
+        for label, of_column in argument.items() if frame is not None else ():
+            if label in frame.columns and not _has_objects(frame[label]):
+                continue
             if method == "method.isin" or isinstance(of_column, Mapping | list):
-                yield from _sought_by(method, of_column, is_by_column=False)
+                yield from _sought_by(method, of_column, frame=None)
     elif method != "method.map" and (_has_objects(argument) or not hasattr(argument, "dtype")):
         if isinstance(argument, Collection) and not isinstance(argument, str | bytes):
             yield from argument
