@@ -13,7 +13,7 @@ Nothing waited for them before the job was ended.
 ## The fix
 
 A driver waits for every executor's futures when its main thread ends, and again after its other threads have. It does
-not wait after Ctrl-C.
+not wait after Ctrl-C or another uncaught exception.
 
 ## The cost
 

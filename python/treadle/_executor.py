@@ -20,6 +20,7 @@ from treadle._options import TaskOptions
 from treadle._remote import remote
 from treadle._serialization.pickling import Copied
 from treadle._session.cluster_info import cluster_resources
+from treadle._session.job_ending import uncaught_exception
 from treadle.exceptions import ObjectLostError, RayError
 
 P = ParamSpec("P")
@@ -101,8 +102,12 @@ def _is_driver() -> bool:
 
 
 def _finish_before_exit() -> None:
-    """A job's end would drop its calls. Those of a worker go on, because it stays for as long as they need it."""
-    if _is_driver() and not isinstance(getattr(sys, "last_value", None), KeyboardInterrupt):
+    """A job's end would drop its calls. Those of a worker go on, because it stays for as long as they need it.
+
+    A program that has failed does not wait, since it may have failed because a call can never run.
+    """
+    has_failed = uncaught_exception() is not None or isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
+    if _is_driver() and not has_failed:
         try:
             for future in (unfinished := [*_unfinished.copy()]):
                 future.settle_on_this_thread()
@@ -136,7 +141,8 @@ class Executor(concurrent.futures.Executor):
 
     Arguments and results are copies, as with a process pool. A ref that is given as an argument is replaced by its
     value, which is read in place, so use `put` for data that many calls share. Cancelling a future interrupts its task,
-    even if the task has started. The program does not exit until its calls have ended, unless it ends its job first.
+    even if the task has started. The program does not exit until its calls have ended, unless it ends its job first
+    or dies of an uncaught exception.
 
     A future ends with an `ObjectLostError` even if that is not final. Its call then goes on, and the error's
     `object_refs` has the ref with which to ask again.

@@ -108,6 +108,19 @@ def test_a_program_does_not_exit_before_its_calls_and_their_callbacks_have_ended
     assert lines[0] == "main None" and sorted(lines[1:]) == ["atexit", "thread None"]
 
 
+FAILING = """
+import treadle
+
+treadle.init("local", num_cpus=1)
+treadle.Executor(resources={"absent": 1}).submit(int).result(0.1)
+"""
+
+
+def test_a_program_that_has_failed_does_not_wait_for_a_call_that_can_never_run():
+    ended = subprocess.run([sys.executable, "-c", FAILING], capture_output=True, text=True, timeout=30, check=False)
+    assert ended.returncode == 1 and "TimeoutError" in ended.stderr
+
+
 def test_asyncio_can_use_it():
     async def main():
         return await asyncio.get_running_loop().run_in_executor(treadle.Executor(), os.getpid)

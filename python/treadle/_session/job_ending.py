@@ -18,7 +18,7 @@ def describe(is_exiting: bool) -> tuple[str | None, int | None]:
     `is_exiting` says that the interpreter has finished the program. Otherwise the program has called `shutdown`, and it
     has failed if it did so because of an exception, as in a `finally` clause or at the end of `with init():`.
     """
-    error = _uncaught_exception() if is_exiting else sys.exception()
+    error = uncaught_exception() if is_exiting else sys.exception()
     if error is None or isinstance(error, GeneratorExit):
         return None, None
     if isinstance(error, SystemExit):
@@ -53,7 +53,7 @@ def call_before_immediate_exit(report: Callable[[int], None]) -> None:
     os._exit, _is_exit_wrapped = _exit, True
 
 
-def _uncaught_exception() -> BaseException | None:
+def uncaught_exception() -> BaseException | None:
     """Returns the exception that ended the program.
 
     Interactive shells and test runners also leave exceptions in `sys.last_value`, and then carry on.
