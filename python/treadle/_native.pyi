@@ -475,6 +475,9 @@ class Task:
         Drop the arguments first, so that the refs among them need not be registered with their owners.
         """
 
+    def refuse(self, error: BaseException) -> None:
+        """Lets the attempt run on, but has it fail with `error` in place of its next item, its result or its error."""
+
     def fail_on_this_node(self, error: bytes) -> None:
         """Ends a task that this machine could not prepare for. The error counts only if no other node can run it."""
 

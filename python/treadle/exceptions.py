@@ -147,7 +147,7 @@ class GeneratorDivergedError(RayError):
 class DuplicateAttemptError(RayError):
     """The task was run again, and asked a `Queue` that another of its attempts had already read.
 
-    Let it escape from the task. It is the task's outcome only if that other attempt can no longer give one.
+    The attempt fails with it even if it is caught. It is the task's outcome only if the other attempt can give none.
     """
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import threading
 import time
 
 import pytest
@@ -165,3 +166,59 @@ def test_no_item_is_taken_while_an_attempt_that_found_none_may_still_win(fleet, 
     (tmp_path / "0").touch()
     node.thaw()
     assert treadle.get(polling, timeout=30) + drained(queue) == [1]
+
+
+@pytest.mark.parametrize("way", ["timeout", "async"])
+def test_a_reader_that_was_only_waiting_is_retried(fleet, tmp_path, way):
+    @treadle.remote(max_retries=1)
+    def first_item(queue):
+        if (crashed := tmp_path / "crashed").exists():
+            queue.put("item")
+        else:
+            crashed.touch()
+            threading.Timer(1, os._exit, [1]).start()
+        return queue.get(timeout=600) if way == "timeout" else asyncio.run(queue.get_async())
+
+    queue = Queue()
+    queue.size()
+    assert treadle.get(first_item.remote(queue), timeout=30) == "item"
+
+
+@pytest.mark.parametrize("way", ["timeout", "cancellation"])
+def test_an_attempt_that_has_given_up_waiting_keeps_others_from_taking(fleet, tmp_path, way):
+    @treadle.remote(max_retries=1)
+    def first_item(queue):
+        if (crashed := tmp_path / "crashed").exists():
+            queue.put("item")
+            return queue.get()
+        crashed.touch()
+        with contextlib.suppress(Empty, TimeoutError):
+            queue.get(timeout=0.2) if way == "timeout" else asyncio.run(asyncio.wait_for(queue.get_async(), 0.2))
+        os._exit(1)
+
+    queue = Queue()
+    with pytest.raises(treadle.exceptions.DuplicateAttemptError):
+        treadle.get(first_item.remote(queue), timeout=30)
+    assert drained(queue) == ["item"]
+
+
+@pytest.mark.parametrize("ending", ["return", "yield", "raise"])
+def test_a_refused_attempt_gives_no_result_although_only_its_thread_saw_the_error(fleet, tmp_path, ending):
+    def collect(queue):
+        if not (crashed := tmp_path / "crashed").exists():
+            crashed.touch()
+            queue.get()
+            os._exit(1)
+        items = []
+        (reader := threading.Thread(target=lambda: items.append(queue.get()))).start()
+        reader.join()
+        return items[0] if ending == "raise" else items
+
+    def stream(queue):
+        yield collect(queue)
+
+    queue = Queue()
+    queue.put_nowait_batch([0, 1])
+    result = treadle.remote(max_retries=1)(stream if ending == "yield" else collect).remote(queue)
+    with pytest.raises(treadle.exceptions.DuplicateAttemptError):
+        treadle.get(next(result) if ending == "yield" else result, timeout=30)

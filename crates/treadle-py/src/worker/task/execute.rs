@@ -196,6 +196,10 @@ impl Task {
         finish::with_value(slf, value)
     }
 
+    fn refuse(&self, error: Py<PyAny>) {
+        lock(&self.refusal).get_or_insert(error);
+    }
+
     fn fail_on_this_node(&self, py: Python<'_>, error: Vec<u8>) -> PyResult<()> {
         finish::end(py, self, Ending::NodeUnfit { error: error.into() })
     }

@@ -39,6 +39,8 @@ pub struct Task {
     input_ids: IdHash,
     /// When the task's own work began. Loading its function does not count, since later tasks will not pay for that.
     started: Mutex<Option<Time>>,
+    /// The error with which this attempt ends, whatever its function goes on to do.
+    refusal: Mutex<Option<Py<PyAny>>>,
     ended: AtomicBool,
 }
 
@@ -58,6 +60,7 @@ impl Task {
             undecoded: Mutex::new(Some((arguments, inputs))),
             input_ids,
             started: Mutex::new(None),
+            refusal: Mutex::new(None),
             ended: AtomicBool::new(false),
         }
     }
