@@ -14,12 +14,13 @@ the class's properties and `__getattr__`.
 
 ## The fix
 
-Slots are read and set through their descriptors. `obj` is sent if it is one of the `args`, or if it is a string and the
-class has its own constructor.
+Slots are read and set through their descriptors. `obj` is sent if it is one of the `args`, or if the class has its own
+`__init__` and either that sets `obj` or `obj` is a string.
 
 ## The cost
 
-Any other `obj` is still left out, since it is often a whole actor.
+Such an `obj` must be picklable, like any other attribute. Any other `obj` is still left out, since it is often a whole
+actor.
 
 ## The test
 

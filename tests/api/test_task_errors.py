@@ -385,6 +385,12 @@ class NoSettingError(AttributeError):
         return f"{self.obj} lacks it"
 
 
+class NoSettingsError(NoSettingError):
+    def __init__(self, names):
+        super().__init__(names)
+        self.obj = tuple(names)
+
+
 class NoTableError(OSError):
     def __init__(self, table):
         super().__init__(table)
@@ -405,7 +411,7 @@ class DelegatingError(Exception):
         return getattr(self.inner, name)
 
 
-@pytest.mark.parametrize("kind", [NoSettingError, NoTableError, DelegatingError])
+@pytest.mark.parametrize("kind", [NoSettingError, NoSettingsError, NoTableError, DelegatingError])
 def test_an_exception_that_pickle_can_carry_arrives_unchanged(kind):
     arrived = treadle.get(treadle.put([error := kind(["sales"])]))[0]
     assert (type(arrived), arrived.args, str(arrived)) == (kind, error.args, str(error))

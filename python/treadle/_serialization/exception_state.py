@@ -42,13 +42,16 @@ def reduce(error: BaseException) -> tuple[Any, ...]:
 def state_of(error: BaseException) -> State:
     args, members = _ARGS.__get__(error), _slots_of(type(error))
     slots = {name: value for name, member in members.items() if (value := _read(member, error)) is not _UNSET}
-    if members.get("obj") is vars(AttributeError)["obj"]:
-        # Python puts the object that lacked the attribute here, which is often a whole actor. A constructor is likelier
-        # to have put one of its arguments, or a name.
-        is_name = type(slots["obj"]) is str and is_needed_for(type(error))
-        if not is_name and not any(slots["obj"] is argument for argument in args):
-            del slots["obj"]
+    if members.get("obj") is vars(AttributeError)["obj"] and not _is_from_constructor(slots["obj"], error):
+        del slots["obj"]  # Python puts the object that lacked the attribute here, which is often a whole actor.
     return args, dict(vars(error)), slots
+
+
+def _is_from_constructor(obj: object, error: BaseException) -> bool:
+    """Whether an `AttributeError`'s `obj` is one of its `args`, a name, or something that its own `__init__` sets."""
+    inits = [init for base in type(error).__mro__ if isinstance(init := vars(base).get("__init__"), FunctionType)]
+    is_an_argument = any(obj is argument for argument in _ARGS.__get__(error))
+    return is_an_argument or any(type(obj) is str or "obj" in init.__code__.co_names for init in inits)
 
 
 def _read(slot: MemberDescriptorType, error: BaseException) -> Any:
