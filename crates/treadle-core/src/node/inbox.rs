@@ -263,10 +263,8 @@ impl Node {
                 ctx.send_to_owner(owner, NodeToOwner::Explained(operation, executor.explain(ctx, attempt_id).into()));
             }
             OwnerToNode::AskIfWindingDown { operation, job } => {
-                ctx.send_to_owner(
-                    job.driver,
-                    NodeToOwner::WindingDown(operation, executor.has_actor_winding_down(job)),
-                );
+                let may_have_any = executor.may_have_actor_winding_down(ctx, job);
+                ctx.send_to_owner(job.driver, NodeToOwner::WindingDown(operation, may_have_any));
             }
             OwnerToNode::AskHistory { operation, job, before } => {
                 ctx.send_to_owner(owner, NodeToOwner::History(operation, executor.history(ctx, job, before)));

@@ -424,7 +424,8 @@ impl Owner {
         if self.actors.wind_down().has_message_due(&self.ctx) {
             self.objects.start_sending_releases();
             if self.first_nonempty_worklist().is_none() && !self.objects.has_borrows_to_register() {
-                self.actors.wind_down_mut().send(&mut self.ctx, &mut self.objects);
+                let Self { ctx, objects, placement, tasks, actors, .. } = self;
+                actors.send_wind_down_messages(ctx, objects, placement, tasks);
             }
         }
     }
@@ -433,12 +434,11 @@ impl Owner {
         let Some(policy) = self.worker.retire_policy() else { return };
         let are_any_awaited = match policy {
             RetirePolicy::WhenIdle if self.worker.children_of_halted_tasks().next().is_none() => {
-                let are_any_unfinished = self.tasks.unfinished_count() > self.actors.living_count();
-                if !are_any_unfinished && self.worker.has_program_stopped() {
-                    let Self { ctx, objects, placement, tasks, actors, .. } = self;
-                    actors.end_with_their_creator(ctx, objects, placement, tasks);
-                }
-                are_any_unfinished
+                let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
+                let living = Vec::from_iter(actors.living());
+                tasks.unfinished_count() > living.len()
+                    || (worker.has_program_stopped()
+                        && actors.end_with_their_creator(ctx, objects, placement, tasks, &living))
             }
             RetirePolicy::WhenIdle | RetirePolicy::OutOfTime | RetirePolicy::Replaced => {
                 self.end_unneeded_tasks(policy)
@@ -480,8 +480,10 @@ impl Owner {
         let needed = tasks.with_dependencies(objects, &processes, roots);
         let unfinished = tasks.unfinished().map(|(id, task)| (id, task.template.kind, task.is_cancelled));
         let (awaited, unneeded): (Vec<_>, Vec<_>) = unfinished.partition(|(id, ..)| needed.contains(id));
+        let mut ending = Vec::new();
         for (id, kind, is_cancelled) in unneeded {
             match kind {
+                Kind::Actor if policy == RetirePolicy::WhenIdle => ending.push(id),
                 Kind::Actor => actors.on_last_handle_dropped(ctx, objects, placement, tasks, id),
                 Kind::Function if !is_cancelled => {
                     _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Unwanted);
@@ -496,7 +498,9 @@ impl Owner {
         {
             objects.abandon_borrows_except(&kept);
         }
-        !awaited.is_empty()
+        let are_any_ending =
+            policy == RetirePolicy::WhenIdle && actors.end_with_their_creator(ctx, objects, placement, tasks, &ending);
+        !awaited.is_empty() || are_any_ending
     }
 
     /// Asks this process's node about the health of every node and process that some component depends on.
@@ -511,6 +515,8 @@ impl Owner {
         watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
         watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));
+        watching.extend(actors.ended_processes(ctx).filter(|_| worker.is_retiring_at_once()).map(Endpoint::Owner));
+        watching.extend(actors.wind_down().watched_processes().map(Endpoint::Owner));
         session.send_watch_request(ctx, watching, objects.borrowers().iter());
     }
 }

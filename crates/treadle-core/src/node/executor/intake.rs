@@ -68,6 +68,7 @@ impl Executor {
         if !self.jobs.remove(job) {
             return false;
         }
+        self.ended_actors.end_job(job);
         self.scheduler.remove_job(job);
         self.installations.remove_job(job);
         self.workers.end_job(ctx, job);
@@ -212,6 +213,7 @@ impl Executor {
         ctx.send_to_owner(worker, NodeToOwner::Halt);
         self.workers.retire(ctx, worker, policy);
         self.retire_actor(ctx, worker, None);
+        self.ended_actors.stop_awaiting(worker);
     }
 
     pub fn crash_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt) {
@@ -226,6 +228,7 @@ impl Executor {
             ctx.send_to_owner(actor.owner, NodeToOwner::ActorEnded { actor, epoch, reason, may_restart: false });
         }
         self.workers.retire(ctx, worker, RetirePolicy::WhenIdle);
+        self.ended_actors.on_ended(ctx.now(), worker);
         if is_frozen {
             self.on_worker_health(ctx, worker, Health::GivenUp);
         }

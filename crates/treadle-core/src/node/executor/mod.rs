@@ -17,6 +17,7 @@
 //! - `worker_pool` starts, tracks and stops workers, and `idle_workers` decides how many idle ones to keep.
 //! - `installations` holds the tasks that wait for the packages of their `runtime_env`.
 //! - `actor_host` orders the calls to each actor, and renews the actors' leases.
+//! - `ended_actors` knows which actors a job's end must wait for.
 //! - `result_reporter` and `result_batcher` send results to owners, and `backpressure` tells owners when to stop
 //!   sending.
 //! - `memory_monitor` chooses which worker must end when memory runs out.
@@ -29,6 +30,7 @@ mod actor_host;
 mod backpressure;
 mod clients;
 mod dispatch;
+mod ended_actors;
 mod history;
 mod idle_workers;
 mod installations;
@@ -50,6 +52,7 @@ use std::sync::Arc;
 use self::actor_host::ActorHost;
 use self::backpressure::Backpressure;
 use self::clients::Client;
+use self::ended_actors::EndedActors;
 use self::installations::Installations;
 use self::jobs::JobTable;
 use self::memory_monitor::MemoryMonitor;
@@ -86,6 +89,7 @@ pub(crate) struct Executor {
     installations: Installations,
     memory: MemoryMonitor,
     actors: ActorHost,
+    ended_actors: EndedActors,
     results: ResultReporter,
     result_batcher: ResultBatcher,
     backpressure: Backpressure,
@@ -129,6 +133,7 @@ impl Executor {
             installations: Installations::default(),
             memory: MemoryMonitor::default(),
             actors: ActorHost::default(),
+            ended_actors: EndedActors::default(),
             results: ResultReporter::default(),
             result_batcher: ResultBatcher::default(),
             backpressure: Backpressure::default(),
@@ -466,9 +471,10 @@ impl Executor {
         self.jobs.history(job).map(|history| history.page(ctx.real_now(), before)).unwrap_or_default()
     }
 
-    /// Whether an actor of the job has ended, and its program has yet to stop.
-    pub fn has_actor_winding_down(&self, job: JobId) -> bool {
-        self.workers.iter().any(|(_, it)| it.job == job && it.actor.is_some() && it.is_retiring && !it.has_stopped)
+    /// Whether the job's end must wait, because an actor here may be winding down.
+    pub fn may_have_actor_winding_down(&mut self, ctx: &Context, job: JobId) -> bool {
+        let workers = self.workers.iter().filter(|(_, it)| it.job == job && it.actor.is_some()).map(|(id, _)| id);
+        self.jobs.definition(job).is_some() && self.ended_actors.answer(ctx.now(), job, workers.collect())
     }
 
     /// Says what an attempt is waiting for.

@@ -298,6 +298,7 @@ impl Executor {
             // The callers of an actor that has ended were promised answers, which a frozen worker cannot give.
             if health == Health::GivenUp && !self.actors.is_hosted_by(actor, id) {
                 self.results.on_worker_exited(ctx, id, &AttemptResult::ActorGone { may_have_run: true });
+                self.ended_actors.stop_awaiting(id);
                 return self.on_program_stopped(ctx, id);
             }
             return self.actors.set_frozen(ctx, actor, id, health == Health::GivenUp);
@@ -516,6 +517,7 @@ impl Executor {
     /// workers.
     pub fn on_worker_exited(&mut self, ctx: &mut Context, id: OwnerId, reason: &str) {
         let Some(mut worker) = self.workers.remove(id) else { return };
+        self.ended_actors.stop_awaiting(id);
         self.scheduler.release_slot(id);
         worker
             .sent

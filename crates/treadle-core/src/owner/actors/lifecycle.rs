@@ -182,20 +182,6 @@ impl Actors {
         self.end(ctx, objects, placement, tasks, id, actor_died(id, "every handle to it was dropped"));
     }
 
-    /// Asks every living actor to exit, because this process is about to. Its death would halt them.
-    pub fn end_with_their_creator(
-        &mut self,
-        ctx: &mut Context,
-        objects: &mut Objects,
-        placement: &mut Placement,
-        tasks: &mut Tasks,
-    ) {
-        for id in self.all.iter().filter(|(_, actor)| actor.is_alive()).map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.stop_instance(ctx, id, false);
-            self.end(ctx, objects, placement, tasks, id, actor_died(id, "its owner, the actor that created it, ended"));
-        }
-    }
-
     /// Ends an actor for good, unless it is dead already. Its calls fail with `failure`.
     pub fn end(
         &mut self,
@@ -212,11 +198,15 @@ impl Actors {
         self.halt_instance(ctx, id);
         self.publish(ctx, id, ActorState::Dead(failure.clone()));
         objects.set_living_actor(id, false);
-        if self.all[&id].is_named {
-            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::RemoveActorName(id));
-        }
+        self.give_up_name(ctx, id);
         tasks.end_constructor(ctx, objects, placement, id, failure);
         objects.mark_for_gc(id);
+    }
+
+    pub(super) fn give_up_name(&mut self, ctx: &mut Context, id: RecordId) {
+        if self.all.get_mut(&id).is_some_and(|actor| std::mem::take(&mut actor.is_named)) {
+            Self::release_name(ctx, id);
+        }
     }
 
     /// An instance on a silent node may still be alive, and may own objects that others need.
@@ -226,12 +216,19 @@ impl Actors {
         }
     }
 
-    fn stop_instance(&mut self, ctx: &mut Context, id: RecordId, force: bool) {
+    pub(super) fn stop_instance(&mut self, ctx: &mut Context, id: RecordId, force: bool) {
         if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.instance.take()) {
             ctx.send_to_node(node, OwnerToNode::StopActor { actor: id, epoch, force });
             if !force {
-                self.wind_down.add_host(ctx, node, ctx.id());
+                self.note_orderly_end(ctx, id, node);
             }
+        }
+    }
+
+    fn note_orderly_end(&mut self, ctx: &Context, id: RecordId, node: NodeId) {
+        self.wind_down.add_host(ctx, node, ctx.id());
+        if let Some(process) = self.all[&id].process.filter(|_| !ctx.is_driver()) {
+            self.ended_processes.add(ctx, process);
         }
     }
 }
@@ -261,7 +258,7 @@ impl Actors {
         } else if end.may_restart {
             self.restart_or_end(ctx, objects, placement, tasks, id, &end.reason);
         } else {
-            self.all[&id].instance.into_iter().for_each(|(node, _)| self.wind_down.add_host(ctx, node, ctx.id()));
+            self.all[&id].instance.into_iter().for_each(|(node, _)| self.note_orderly_end(ctx, id, node));
             self.end(ctx, objects, placement, tasks, id, actor_died(id, &end.reason));
         }
     }

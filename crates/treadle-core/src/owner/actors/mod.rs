@@ -13,8 +13,10 @@
 //! **Where a new rule goes.** A rule about when an actor is restarted or ended goes in `lifecycle`. `leases` decides when a
 //! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `loans` finds the
 //! actors that should lend their resources. `names` is the driver's registry of names, together with every process's
-//! requests to it. `wind_down` lets a driver wait for the actors that have yet to finish their files.
+//! requests to it. `end_order` ends an actor's own actors in turn, and `wind_down` lets a driver wait for the actors that have
+//! yet to finish their files.
 
+mod end_order;
 mod isolation;
 mod leases;
 mod lifecycle;
@@ -24,6 +26,7 @@ mod names;
 mod tests;
 mod wind_down;
 
+use self::end_order::EndedProcesses;
 use self::isolation::Isolation;
 use self::leases::Leases;
 use self::names::{NameRegistry, NameRequests};
@@ -45,6 +48,7 @@ pub struct Actors {
     isolation: Isolation,
     registry: NameRegistry,
     name_requests: NameRequests,
+    ended_processes: EndedProcesses,
     wind_down: WindDownQuestions,
 }
 
@@ -90,8 +94,8 @@ impl Actors {
         !self.all.is_empty() && self.all.get(&id).is_some_and(Actor::is_alive)
     }
 
-    pub fn living_count(&self) -> usize {
-        self.all.values().filter(|actor| actor.is_alive()).count()
+    pub fn living(&self) -> impl Iterator<Item = RecordId> {
+        self.all.iter().filter(|(_, actor)| actor.is_alive()).map(|(&id, _)| id)
     }
 
     pub fn set_process(&mut self, id: RecordId, worker: OwnerId) {

@@ -2,14 +2,17 @@
 //!
 //! The driver asks each node that may have such an actor. The question takes the way that the actor's end takes, so that it
 //! cannot overtake that end. It goes to the actor's creator, which has the holders of its handles send their releases, stops
-//! the actors that have no handle left, and only then passes the question on to the node.
+//! the actors whose handles no living process has, and only then
+//! passes the question on to the node.
 
-use super::{Actor, Actors};
+use super::Actors;
 use crate::Set;
 use crate::owner::objects::Objects;
+use crate::owner::placement::Placement;
 use crate::owner::session::Context;
+use crate::owner::tasks::Tasks;
 use crate::owner::types::{Answer, Step};
-use crate::protocol::ids::{NodeId, OperationId, OwnerId};
+use crate::protocol::ids::{NodeId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{OwnerToNode, OwnerToOwner};
 
@@ -19,8 +22,10 @@ pub struct WindDownQuestions {
     hosts: Set<(NodeId, OwnerId)>,
     /// The driver asks one question at a time. This one waits for the releases and the stops that go before it.
     unsent: Option<Question>,
-    /// The question that was last sent to a creator, which may die before it has passed that on.
+    /// The question that was last sent to a creator, which may die or fall silent before it has passed that on.
     sent: Option<Question>,
+    /// The driver has begun to ask.
+    is_job_ending: bool,
     /// The holders of handles whose releases the unsent question waits for.
     awaited: Set<OwnerId>,
     /// The creators that wait for this process's releases.
@@ -48,7 +53,12 @@ impl WindDownQuestions {
 
     pub fn forget_the_dead(&mut self, ctx: &Context) {
         self.hosts.retain(|&(node, creator)| !ctx.is_dead(node) && !ctx.is_dead(creator));
-        self.unsent = self.unsent.or(self.sent.take_if(|question| ctx.is_dead(question.creator)));
+    }
+
+    /// The processes that a question may wait for. The creators are watched all at once, so that their silences do not add up.
+    pub fn watched_processes(&self) -> impl Iterator<Item = OwnerId> {
+        let creators = self.is_job_ending.then_some(&self.hosts).into_iter().flatten().map(|&(_, creator)| creator);
+        creators.chain(self.awaited.iter().copied())
     }
 
     pub fn on_asked_for_releases(&mut self, creator: OwnerId) {
@@ -60,28 +70,45 @@ impl WindDownQuestions {
     }
 
     pub fn has_message_due(&self, ctx: &Context) -> bool {
-        !self.askers.is_empty() || self.is_question_due(ctx)
+        !self.askers.is_empty() || self.due_question(ctx).is_some()
     }
 
-    fn is_question_due(&self, ctx: &Context) -> bool {
-        self.unsent.is_some() && self.awaited.iter().all(|&holder| ctx.health(holder) != Health::Healthy)
-    }
-
-    /// Call this once the process has queued its releases, and has stopped the actors that have no handle left.
-    pub fn send(&mut self, ctx: &mut Context, objects: &mut Objects) {
-        self.askers.drain().for_each(|creator| objects.send_once_registered(creator, OwnerToOwner::ReleasesSent));
-        let is_due = self.is_question_due(ctx);
-        let Some(question @ Question { operation, node, creator }) = self.unsent.take_if(|_| is_due) else { return };
-        self.sent = (creator != ctx.id() && ctx.health(creator) == Health::Healthy).then_some(question);
-        if self.sent.is_some() {
-            ctx.send_to_owner(creator, OwnerToOwner::AskIfWindingDown { operation, node });
-        } else {
-            ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job: ctx.job_id() });
+    fn due_question(&self, ctx: &Context) -> Option<Question> {
+        let is_out_of_reach = |process: OwnerId| ctx.health(process) != Health::Healthy;
+        match self.unsent {
+            Some(question) => self.awaited.iter().copied().all(is_out_of_reach).then_some(question),
+            None => self.sent.filter(|question| is_out_of_reach(question.creator)),
         }
     }
 }
 
 impl Actors {
+    /// Call this once the process has queued its releases, and has stopped the actors that have no handle left.
+    pub fn send_wind_down_messages(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+    ) {
+        self.wind_down.askers.drain().for_each(|it| objects.send_once_registered(it, OwnerToOwner::ReleasesSent));
+        let Some(question @ Question { operation, node, creator }) = self.wind_down.due_question(ctx) else { return };
+        self.wind_down.unsent = None;
+        self.wind_down.sent = (creator != ctx.id() && ctx.health(creator) == Health::Healthy).then_some(question);
+        if self.wind_down.sent.is_some() {
+            return ctx.send_to_owner(creator, OwnerToOwner::AskIfWindingDown { operation, node });
+        }
+        // The job will have ended before the grace period of a dead holder has.
+        for id in objects.actors_without_live_handles(ctx, self.running_on(node)) {
+            self.on_last_handle_dropped(ctx, objects, placement, tasks, id);
+        }
+        ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job: ctx.job_id() });
+    }
+
+    fn running_on(&self, node: NodeId) -> impl Iterator<Item = RecordId> {
+        self.all.iter().filter(move |(_, it)| it.instance.is_some_and(|(host, _)| host == node)).map(|(&id, _)| id)
+    }
+
     /// Lists the nodes that the driver must ask, each with the process to ask it through.
     pub fn hosts_of_ending_actors(&self, objects: &Objects) -> Set<(NodeId, OwnerId)> {
         let lent = self.all.iter().filter(|(id, _)| objects.other_holders_of(**id).next().is_some());
@@ -102,6 +129,7 @@ impl Actors {
             return Step::Done(Answer::WindingDown(false));
         }
         let operation = ctx.open_operation();
+        self.wind_down.is_job_ending = true;
         self.queue_question(ctx, objects, operation, node, creator);
         Step::Pending(operation)
     }
@@ -114,9 +142,8 @@ impl Actors {
         node: NodeId,
         creator: OwnerId,
     ) {
-        let is_there = |actor: &Actor| creator == ctx.id() && actor.instance.is_some_and(|(host, _)| host == node);
-        let actors = self.all.iter().filter(|(_, actor)| is_there(actor));
-        let holders = actors.flat_map(|(&id, _)| objects.other_holders_of(id));
+        let actors = self.running_on(node).filter(|_| creator == ctx.id());
+        let holders = actors.flat_map(|id| objects.other_holders_of(id));
         self.wind_down.awaited = holders.filter(|&holder| ctx.health(holder) == Health::Healthy).collect();
         self.wind_down.awaited.iter().for_each(|&holder| ctx.send_to_owner(holder, OwnerToOwner::SendReleases));
         self.wind_down.unsent = Some(Question { operation, node, creator });

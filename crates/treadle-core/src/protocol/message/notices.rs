@@ -159,7 +159,7 @@ pub enum RetirePolicy {
     /// driver is silent, or until the grace period of a dead process has ended.
     BeforeItsNodeLeaves,
     /// The worker's actor has ended in good order. The worker starts no more calls, and exits when the tasks and the
-    /// calls that it submitted have ended. The actors that it created end with it.
+    /// calls that it submitted have ended. The actors that it created end first, each after those that may call it.
     WhenIdle,
     /// The node's drain has run out of time, or the worker's task has lost its owner. The worker ends those of its actors,
     /// and of its stopped tasks' children, that no other process needs. It exits when the rest have ended.

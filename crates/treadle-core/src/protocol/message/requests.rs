@@ -98,7 +98,7 @@ pub enum OwnerToNode {
     Explain(OperationId, AttemptId),
     /// To any node: asks for a page of the job's attempts that have finished there. Answered by `History`.
     AskHistory { operation: OperationId, job: JobId, before: u64 },
-    /// To any node: asks whether an actor of the job is winding down there. The job's driver is sent `WindingDown`.
+    /// To any node: asks whether an actor of the job may be winding down there. The job's driver is sent `WindingDown`.
     AskIfWindingDown { operation: OperationId, job: JobId },
 
     // A process sends the remaining messages only to its own node.

@@ -1,0 +1,109 @@
+//! The order in which an actor's own actors end with it. Their deaths would otherwise race with their last calls to each other.
+//!
+//! An actor ends once nobody is left who may call it on their own way out. Actors that have each other's handles end
+//! together. The creator's process stays until theirs have exited, so its exit tells its own creator that its whole family
+//! has ended.
+
+use std::collections::VecDeque;
+
+use super::Actors;
+use crate::owner::objects::Objects;
+use crate::owner::placement::Placement;
+use crate::owner::session::Context;
+use crate::owner::tasks::{Tasks, actor_died};
+use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+use crate::protocol::timing::ENDED_ACTOR_AWAITED_FOR;
+use crate::{Map, Set};
+
+/// The processes of this worker's actors that have lately ended in good order, each with the time of that end.
+#[derive(Debug, Default)]
+pub(super) struct EndedProcesses(VecDeque<(OwnerId, Time)>);
+
+impl EndedProcesses {
+    pub fn add(&mut self, ctx: &Context, process: OwnerId) {
+        while self.0.pop_front_if(|(_, at)| ctx.now() - *at >= ENDED_ACTOR_AWAITED_FOR).is_some() {}
+        self.0.push_back((process, ctx.now()));
+    }
+
+    fn recent(&self, ctx: &Context) -> impl Iterator<Item = OwnerId> {
+        self.0.iter().filter(|(_, at)| ctx.now() - *at < ENDED_ACTOR_AWAITED_FOR).map(|&(process, _)| process)
+    }
+}
+
+impl Actors {
+    /// The processes whose exit [`Self::end_with_their_creator`] may wait for.
+    pub fn ended_processes(&self, ctx: &Context) -> impl Iterator<Item = OwnerId> {
+        self.ended_processes.recent(ctx)
+    }
+
+    /// Ends those of these actors whose turn has come. Returns whether this process must stay, and call this again.
+    pub fn end_with_their_creator(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+        actors: &[RecordId],
+    ) -> bool {
+        // The creator's successor may want these names, and must not find an actor that only waits for its turn.
+        actors.iter().for_each(|&id| self.give_up_name(ctx, id));
+        let (uncalled, called): (Vec<_>, Vec<_>) =
+            actors.iter().partition(|&&id| self.possible_last_callers(ctx, objects, id).next().is_none());
+        // A caller that is not one of these actors may be working for one that has ended, so those are waited for first.
+        let must_wait = !uncalled.is_empty() || self.is_any_winding_down(ctx);
+        let due = if must_wait { uncalled } else { first_to_end(&self.last_calls_among(ctx, objects, &called)) };
+        for id in due {
+            self.stop_instance(ctx, id, false);
+            self.end(ctx, objects, placement, tasks, id, actor_died(id, "its owner, the actor that created it, ended"));
+        }
+        actors.iter().any(|&id| self.is_alive(id)) || self.is_any_winding_down(ctx)
+    }
+
+    fn is_any_winding_down(&self, ctx: &Context) -> bool {
+        self.ended_processes(ctx).any(|process| ctx.health(process) < Health::GivenUp)
+    }
+
+    /// The other workers that have an actor's handle, and that can still use it.
+    fn possible_last_callers(&self, ctx: &Context, objects: &Objects, id: RecordId) -> impl Iterator<Item = OwnerId> {
+        let is_another_worker = move |holder: &OwnerId| !holder.is_driver() && Some(*holder) != self.all[&id].process;
+        objects.other_holders_of(id).filter(is_another_worker).filter(|&holder| ctx.health(holder) < Health::GivenUp)
+    }
+
+    /// Lists, for each of these actors, those among them that have its handle.
+    fn last_calls_among(&self, ctx: &Context, objects: &Objects, actors: &[RecordId]) -> Graph {
+        let by_process: Map<_, _> = actors.iter().filter_map(|&id| Some((self.all[&id].process?, id))).collect();
+        let callers = |id| self.possible_last_callers(ctx, objects, id).filter_map(|it| by_process.get(&it).copied());
+        actors.iter().map(|&id| (id, callers(id).collect())).collect()
+    }
+}
+
+type Graph = Map<RecordId, Vec<RecordId>>;
+
+/// Returns the actors that have no callers outside their own cycle, which are the graph's source components.
+fn first_to_end(callers: &Graph) -> Vec<RecordId> {
+    let mut callees = Graph::default();
+    for (&id, callers) in callers {
+        callers.iter().for_each(|&caller| callees.entry(caller).or_default().push(id));
+    }
+    // No root can be reached from an earlier one. So those that a search in reverse leaves can be reached from no other.
+    let (roots, _) = search(&callees, callers.keys().copied());
+    let (sources, _) = search(&callees, roots.into_iter().rev());
+    search(callers, sources.into_iter()).1.into_iter().collect()
+}
+
+/// Searches from each start in turn. Returns the starts that no earlier search had reached, and all that was reached.
+fn search(graph: &Graph, starts: impl Iterator<Item = RecordId>) -> (Vec<RecordId>, Set<RecordId>) {
+    let (mut roots, mut reached) = (Vec::new(), Set::default());
+    for start in starts {
+        roots.extend((!reached.contains(&start)).then_some(start));
+        let mut to_visit = vec![start];
+        while let Some(id) = to_visit.pop() {
+            if reached.insert(id) {
+                to_visit.extend(graph.get(&id).into_iter().flatten());
+            }
+        }
+    }
+    (roots, reached)
+}

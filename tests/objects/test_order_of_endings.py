@@ -1,0 +1,156 @@
+"""An actor ends only after those that may call it on their way out, and a job's end waits for just those endings."""
+
+import atexit
+import os
+import sys
+import time
+
+import pytest
+
+import treadle
+from support import ON_RAY, eventually
+from support.processes import is_gone
+from support.tasks import Keeper
+
+if ON_RAY:
+    pytest.skip("treadle_only: Ray kills an actor with its creator or its job", allow_module_level=True)
+
+from drills.waiters import pinned
+from support.fleets import connected_fleet
+
+# Half of the 25 s for which `shutdown` waits when it believes that an actor is winding down.
+PROMPTLY = 12
+
+
+@treadle.remote(num_cpus=0, scheduling_strategy="SPREAD")
+class Stage:
+    """Keeps what it is given until it ends. It then passes that on without waiting, or leaves it in an open file."""
+
+    def connect(self, *, target=None, path=None, items=(), peer=None):
+        self.target, self.path, self.items, self.peer = target, path, list(items), peer
+        return os.getpid()
+
+    def delegate(self, target, items):
+        sys.helper = Stage.remote()
+        treadle.get(sys.helper.connect.remote(target=target, items=items))
+        return self.connect()
+
+    def add(self, items):
+        time.sleep(0.3)
+        self.items += items
+
+    def __ray_shutdown__(self):
+        time.sleep(0.3)
+        if self.target:
+            self.target.add.remote(self.items)
+        elif self.path:
+            sys.output = self.path.open("w")
+            sys.output.write("".join(self.items))
+
+
+@pytest.mark.parametrize("shape", ["a chain", "a cycle", "a grandchild", "a handle outside"])
+def test_the_actors_of_an_actor_end_after_those_that_may_call_them(job, tmp_path, shape):
+    def employ(_):
+        sys.stages = writer, first, second = [Stage.remote() for _ in range(3)]
+        calls = [writer.connect.remote(path=tmp_path / "output")]
+        if shape == "a cycle":
+            calls += [first.connect.remote(target=writer, items="data", peer=second), second.connect.remote(peer=first)]
+        elif shape == "a grandchild":
+            calls += [first.delegate.remote(writer, "data")]
+        else:
+            calls += [first.connect.remote(target=second, items="ta"), second.connect.remote(target=writer, items="da")]
+        return [os.getpid(), *treadle.get(calls)], sys.stages if shape == "a handle outside" else None
+
+    pids, _handles = treadle.get(Keeper.remote().call.remote(employ))
+    eventually(lambda: all(map(is_gone, pids)))
+    assert (tmp_path / "output").read_text() == "data"
+
+
+def test_an_actor_that_waits_for_its_turn_to_end_has_given_up_its_name(job, gate):
+    def linger(items):
+        sys.kept = items
+        atexit.register(gate.hold)
+
+    def employ(_):
+        sys.writer = Keeper.options(name="writer").remote()
+        treadle.get(Keeper.remote(sys.writer).call.remote(linger))
+        return treadle.get(sys.writer.pid.remote())
+
+    writer = treadle.get(Keeper.remote().call.remote(employ))
+    gate.wait_for()
+    eventually(lambda: not treadle.util.list_named_actors())
+    assert not is_gone(writer)
+    gate.open()
+    eventually(lambda: is_gone(writer))
+
+
+@pytest.mark.parametrize("creator", ["the driver", "the caller", "a coordinator"])
+def test_a_jobs_end_waits_for_the_last_call_of_an_actor_that_has_ended(tmp_path, creator):
+    def start(_=None):
+        writer, producer = Stage.remote(), Stage.remote()
+        treadle.get(
+            [writer.connect.remote(path=tmp_path / "output"), producer.connect.remote(target=writer, items="data")]
+        )
+
+    def start_writer_late(_):
+        def flush():
+            writer = Stage.remote()
+            writer.connect.remote(path=tmp_path / "output")
+            writer.add.remote("data")
+
+        atexit.register(flush)
+
+    with connected_fleet(2):
+        if creator == "the driver":
+            start()
+        else:
+            treadle.get(Keeper.remote().call.remote(start_writer_late if creator == "the caller" else start))
+        treadle.shutdown()
+        assert (tmp_path / "output").read_text() == "data"
+
+
+def test_a_jobs_end_waits_for_an_actor_whose_last_handle_was_in_a_killed_one(tmp_path):
+    with connected_fleet(2):
+        writer, holder = Stage.remote(), Stage.remote()
+        treadle.get([writer.connect.remote(path=tmp_path / "output", items="data"), holder.connect.remote(peer=writer)])
+        treadle.kill(holder)
+        del writer
+        treadle.shutdown()
+        assert (tmp_path / "output").read_text() == "data"
+
+
+def time_shutdown():
+    began = time.monotonic()
+    treadle.shutdown()
+    return time.monotonic() - began
+
+
+def test_a_jobs_end_does_not_wait_for_actors_that_are_made_after_it_began(tmp_path):
+    @treadle.remote(num_cpus=0)
+    def churn():
+        while True:
+            treadle.get(Stage.remote().connect.remote(path=tmp_path / "output"))
+
+    with connected_fleet(1):
+        _running = churn.remote()
+        eventually((tmp_path / "output").exists)
+        assert time_shutdown() < PROMPTLY
+
+
+def test_a_jobs_end_does_not_wait_in_turn_for_each_former_creator_on_a_lost_machine(gate):
+    with connected_fleet(3, networked=True) as fleet:
+        _, creators, host = fleet.members
+        helper = pinned(Keeper, host)
+
+        @treadle.remote(num_cpus=0)
+        def use_helper():
+            pid = treadle.get(helper.remote().pid.remote())
+            gate.hold()
+            return pid
+
+        tasks = [pinned(use_helper, creators).remote() for _ in range(8)]
+        gate.wait_for(8)
+        gate.open()
+        treadle.get(tasks)
+        fleet.power_off(creators.host)
+        assert time_shutdown() < PROMPTLY
