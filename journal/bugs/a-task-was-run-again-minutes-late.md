@@ -2,28 +2,44 @@
 
 ## How it showed
 
-In the check at 34fc6939, a remote driver submitted a task of 1.2 s, with `num_cpus=0` and `SPREAD`, during packet loss. It started
-3 s after the loss had ended, and its worker recorded nothing more. Its two siblings ended as usual. It was run again 175 s later,
-as the driver's machine woke from a suspension. Its waiter had no error meanwhile.
+In the check at 34fc6939, a remote driver's task of 1.2 s started just after packet loss had ended, and its worker recorded nothing
+more. It was run again 175 s later, as the driver's machine woke from a suspension. Its waiter had no error meanwhile.
 
-In the same run, tasks that need two CPUs waited 44 s while thousands of smaller ones ran, and an actor's call ran 33 s after a node
-had been frozen. One call failed with `OutOfDiskError` during that freeze, although no disk had been filled on purpose.
+In the same run, tasks that need two CPUs waited 44 s, an actor's call was answered after 33 s, and a task failed with
+`OutOfDiskError` although no disk had been filled on purpose.
 
 Found by the black-box check.
 
 ## The cause
 
-It is not known, nor whether the first worker died or hung. No read was involved.
+After the loss, a backlog of tasks with `num_cpus=0` started at once, and the node killed two of them for lack of memory. A killed task
+waited for every task without which it would have had an eighth more memory. These victims were small, so that meant nearly every
+task on the node, and one of those was the check's task that never ends. While a victim waits, its node starts no other task of
+its job. The history shows no task of that job on that node for those 175 s, while other jobs' tasks ran there. The rule is older
+than the fixes that came just before the run.
+
+The 44 s and the 33 s were waits for a slot. The call's input was an ordinary task, which started after 33 s. Both fell within the
+175 s, and both began while a second node was frozen, so the job had as few as two of the four nodes. The history does not say where a
+task was queued, so it is only likely that they were queued on the node that held their job back.
+
+The `OutOfDiskError` was true. Three nodes shared a disk of 2 GiB, and the only other machine had been frozen for 26 s when their logs
+began to show "No space left on device". At that commit a full disk did not make lineage give way, which 76ee1be1 restored.
 
 ## The fix
 
-**Still open.** The run already had the fix for [starvation in the owner's queue](later-tasks-starved-an-earlier-one.md). Nothing else
-has been tried.
+After its first kill, a task waits only until its remaining competitors use under an eighth of the limit, and under half of what they
+all used (`node/executor/scheduler/solo_retries.rs`). If it is then killed again, it waits for them all, and does not fail.
+
+**Still open** is the wait for a competitor that is large and runs for long, or for any competitor after a second kill, a kill by the
+kernel or a failed allocation. The node does not tell the owner of a kill, so the task stays there although another node has room. Letting the
+owner recall it would lose the count of its kills, and it could be killed on one busy node after another. No fix has been built.
 
 ## The cost
 
-None yet.
+A task that needs over seven eighths of the limit may be killed once more than before.
 
 ## The test
 
-There is none. The run was `python -m check run --seed 1837 --seconds 300 --nodes 2 --only lose-large freeze-node suspend`.
+`test_a_small_task_that_never_ends_does_not_hold_up_the_retry_of_one_of_a_crowd` in `tests/scheduling/test_out_of_memory.py`, and
+`a_task_does_not_wait_for_the_last_of_its_competitors_if_that_uses_little` in the executor's tests. What is open is shown by
+`tests/known_issues/hang/killed_task_waits_although_another_node_has_room.py`.

@@ -454,3 +454,16 @@ def test_cancelling_a_short_task_by_force_spares_the_children_of_those_before_it
     assert treadle.wait(refs[-1:], timeout=30)[0]
     gate.open()
     assert treadle.get(child, timeout=40) == 1
+
+
+@enforced
+def test_a_small_task_that_never_ends_does_not_hold_up_the_retry_of_one_of_a_crowd(tmp_path: Path):
+    treadle.init(num_cpus=1, _memory=1000 * MIB)
+    never, crowd_may_end = Gate(tmp_path / "never"), Gate(tmp_path / "crowd")
+    endless = hold.options(num_cpus=0).remote(50 * MIB, never)
+    eventually(lambda: metrics.total("treadle_worker_memory_bytes") > 50 * MIB)
+    crowd = [hold.options(num_cpus=0).remote(200 * MIB, crowd_may_end) for _ in range(5)]
+    eventually(lambda: kills() > 0)
+    crowd_may_end.open()
+    assert treadle.get(crowd, timeout=30) == [200 * MIB] * 5
+    assert not treadle.wait([endless], timeout=0)[0]

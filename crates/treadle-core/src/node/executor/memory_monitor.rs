@@ -54,8 +54,8 @@ pub(super) struct MemoryKill {
     pub bytes: u64,
     /// What all of the node's workers together were allowed to use. It is `None` if the kernel killed the worker.
     pub limit: Option<u64>,
-    /// The other running tasks without which the victim would have had noticeably more memory.
-    pub competitors: Vec<AttemptId>,
+    /// The other running tasks without which the victim would have had noticeably more memory, and what each used.
+    pub competitors: Vec<(AttemptId, u64)>,
     /// The task had competitors, or its worker may have been holding memory that earlier tasks had leaked.
     pub may_fit_alone: bool,
 }
@@ -74,6 +74,16 @@ struct Candidate<'w> {
 }
 
 impl MemoryKill {
+    /// Returns the amount of memory under which the remaining competitors are unlikely to get the task killed again.
+    pub fn negligible_competition(&self) -> u64 {
+        let competition: u64 = self.competitors.iter().map(|&(_, bytes)| bytes).sum();
+        self.limit.map_or(0, |limit| (limit / NEGLIGIBLE_RATIO).min(competition / 2))
+    }
+
+    pub fn is_within_limit(&self) -> bool {
+        self.limit.is_some_and(|limit| self.bytes < limit)
+    }
+
     /// Says what happened and what to do, in a sentence whose subject is `who`.
     pub fn describe(&self, who: &str, node_address: &str) -> String {
         let when = match self.limit {
@@ -177,11 +187,17 @@ impl MemoryMonitor {
     /// Describes the death of a worker that the kernel killed before the monitor had chosen a victim. `worker` has
     /// already left the pool.
     pub fn kill_by_kernel(&self, id: OwnerId, worker: &Worker, workers: &WorkerPool, tasks: &TaskTable) -> MemoryKill {
-        let (competitors, bytes) = (running_tasks(workers, tasks), self.used_by(id));
+        let (competitors, bytes) = (self.running_tasks(workers, tasks), self.used_by(id));
         let task = task_to_blame(worker, tasks);
         // The kernel's victim need not be the cause, so its task is always tried alone at least once.
         let may_fit_alone = !competitors.is_empty() || task.is_some_and(|it| !tasks[it].must_run_alone);
         MemoryKill { task, bytes, limit: None, competitors, may_fit_alone }
+    }
+
+    /// Lists the tasks that can be expected to end and free their memory, and what each uses.
+    pub fn running_tasks(&self, workers: &WorkerPool, tasks: &TaskTable) -> Vec<(AttemptId, u64)> {
+        let active = workers.iter().filter(|(_, it)| it.is_active());
+        active.filter_map(|(id, it)| Some((task_to_blame(it, tasks)?, self.used_by(id)))).collect()
     }
 
     pub fn is_victim(&self, worker: OwnerId) -> bool {
@@ -204,11 +220,6 @@ impl MemoryMonitor {
 /// Returns the task that a worker is running or is receiving the inputs of, unless the worker is an actor.
 fn task_to_blame(worker: &Worker, tasks: &TaskTable) -> Option<AttemptId> {
     worker.actor.is_none().then(|| tasks.in_order_sent(&worker.sent).first().or(worker.unsent.first()).copied())?
-}
-
-/// Lists the tasks that can be expected to end and free their memory.
-pub(super) fn running_tasks(workers: &WorkerPool, tasks: &TaskTable) -> Vec<AttemptId> {
-    workers.iter().filter(|(_, it)| it.is_active()).filter_map(|(_, it)| task_to_blame(it, tasks)).collect()
 }
 
 /// Jobs have equal shares of the memory that nobody has reserved, so the job that uses most of that memory is the job
@@ -235,7 +246,7 @@ fn kill_of(victim: &Candidate, candidates: &[Candidate], limit: u64) -> MemoryKi
         let mut remaining: u64 = others.iter().map(|&(bytes, _)| bytes).sum();
         for (bytes, task) in others {
             if remaining >= victim.bytes / NEGLIGIBLE_RATIO {
-                competitors.push(task);
+                competitors.push((task, bytes));
                 remaining -= bytes;
             }
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::memory_monitor::{MemoryKill, running_tasks};
+use super::memory_monitor::MemoryKill;
 use super::result_batcher::ResultBatcher;
 use super::result_reporter::Storage;
 use super::tasks::{Inputs, TaskState};
@@ -444,9 +444,9 @@ impl Executor {
             // The inputs were only being fetched ahead.
             (None, None) => return,
             (Some(worker), None) => {
-                let mut competitors = running_tasks(&self.workers, &self.tasks);
-                competitors.retain(|&other| other != attempt_id);
-                if !competitors.is_empty() && self.retry_alone(ctx, worker, attempt_id, competitors) {
+                let mut competitors = self.memory.running_tasks(&self.workers, &self.tasks);
+                competitors.retain(|&(other, _)| other != attempt_id);
+                if !competitors.is_empty() && self.retry_alone(ctx, worker, attempt_id, &competitors, 0) {
                     return;
                 }
             }
@@ -505,9 +505,8 @@ impl Executor {
         failure: &Failure,
         memory_kill: Option<&MemoryKill>,
     ) {
-        let kill = memory_kill.filter(|kill| kill.may_fit_alone);
-        if !kill.is_some_and(|kill| self.retry_alone(ctx, worker, task, kill.competitors.clone())) {
-            let retryable = self.tasks[task].has_yielded && kill.is_some();
+        if !memory_kill.is_some_and(|kill| self.retry_if_it_may_fit(ctx, worker, task, kill)) {
+            let retryable = self.tasks[task].has_yielded && memory_kill.is_some_and(|kill| self.may_fit(task, kill));
             let result = AttemptResult::Failed { failure: failure.clone(), retryable };
             self.end_task_with(ctx, AttemptReport { borrower: Some(worker), ..AttemptReport::new(task, result) });
         }
@@ -546,8 +545,7 @@ impl Executor {
         }
         for &attempt_id in &worker.unsent {
             if let Some((_, failure)) = worker.killed_to_stop.as_ref().filter(|(stopped, _)| *stopped == attempt_id) {
-                let kill = memory_kill.as_ref().filter(|kill| kill.may_fit_alone);
-                if !kill.is_some_and(|kill| self.retry_alone(ctx, id, attempt_id, kill.competitors.clone())) {
+                if !memory_kill.as_ref().is_some_and(|kill| self.retry_if_it_may_fit(ctx, id, attempt_id, kill)) {
                     self.end_task(ctx, attempt_id, AttemptResult::failed(failure.clone()));
                 }
                 continue;
@@ -605,6 +603,16 @@ impl Executor {
         }
     }
 
+    fn may_fit(&self, task: AttemptId, kill: &MemoryKill) -> bool {
+        kill.may_fit_alone
+            || (kill.is_within_limit() && self.scheduler.has_retried_early(&self.tasks, &self.workers, task))
+    }
+
+    fn retry_if_it_may_fit(&mut self, ctx: &mut Context, worker: OwnerId, task: AttemptId, kill: &MemoryKill) -> bool {
+        self.may_fit(task, kill)
+            && self.retry_alone(ctx, worker, task, &kill.competitors, kill.negligible_competition())
+    }
+
     /// Queues a task again that was killed for lack of memory, and returns whether it could. The task's owner is not
     /// told, so the task loses no retry. Once the owner has been sent a stream's item, only the owner can retry
     /// that stream.
@@ -613,12 +621,13 @@ impl Executor {
         ctx: &mut Context,
         worker: OwnerId,
         attempt_id: AttemptId,
-        competitors: Vec<AttemptId>,
+        competitors: &[(AttemptId, u64)],
+        negligible: u64,
     ) -> bool {
         let task = &self.tasks[attempt_id];
         let template = &task.batch.template;
         let may_run_again = task.may_be_rerun_here() && !task.is_cancelled;
-        if !may_run_again || !self.scheduler.retry_alone(&self.tasks, attempt_id, competitors) {
+        if !may_run_again || !self.scheduler.retry_alone(&self.tasks, attempt_id, competitors, negligible) {
             return false;
         }
         ctx.record_incident(Incident::task_failed(

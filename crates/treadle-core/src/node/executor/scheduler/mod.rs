@@ -108,10 +108,21 @@ impl Scheduler {
         self.jobs.get_mut(&task.job).map(|job| job.insert(attempt_id, task)).is_some()
     }
 
-    /// Arranges that a task will next run only after `competitors` have ended. Returns false if that has been tried too
-    /// often, and the task must fail.
-    pub fn retry_alone(&mut self, tasks: &TaskTable, attempt_id: AttemptId, competitors: Vec<AttemptId>) -> bool {
-        self.solo_retries.add(tasks, attempt_id, competitors)
+    /// Arranges that a task will next run only after `competitors` have ended, except at first for some that together use less
+    /// than `negligible`. Returns false if that has been tried too often, and the task must fail.
+    pub fn retry_alone(
+        &mut self,
+        tasks: &TaskTable,
+        attempt_id: AttemptId,
+        competitors: &[(AttemptId, u64)],
+        negligible: u64,
+    ) -> bool {
+        self.solo_retries.add(tasks, attempt_id, competitors, negligible)
+    }
+
+    /// Returns whether a task that is being retried for lack of memory has run beside a competitor that it did not wait for.
+    pub fn has_retried_early(&self, tasks: &TaskTable, workers: &WorkerPool, attempt_id: AttemptId) -> bool {
+        self.solo_retries.has_started_early(tasks, workers, attempt_id)
     }
 
     /// A task that is retried for lack of memory gets a new process, in which no other task can have leaked any.

@@ -4,6 +4,8 @@
 //! jobs are held back too only if their tasks get the same task killed a second time. A blocked or frozen task is never
 //! waited for and holds nothing back, because it may need other tasks to run first.
 //!
+//! A competitor may run for hours. So after its first kill, a task waits only until its remaining competitors are negligible.
+//!
 //! Actors are not competitors, since they do not end, and calls to actors are never held back.
 
 use crate::Map;
@@ -20,21 +22,39 @@ pub(super) struct SoloRetries(Map<AttemptId, SoloRetry>);
 #[derive(Debug, Default)]
 struct SoloRetry {
     retries: u32,
-    /// The tasks that must end before this task starts.
-    competitors: Vec<AttemptId>,
+    /// The tasks that this task waits for, and the memory that each used.
+    competitors: Map<AttemptId, u64>,
+    /// The task may start beside competitors that together used less than this.
+    negligible: u64,
     /// The jobs whose other tasks may not start. This includes the task's own job.
     held_jobs: Vec<JobId>,
 }
 
+impl SoloRetry {
+    /// Returns the memory that the competitors used which are still running, or `None` if none is.
+    fn competition(&self, tasks: &TaskTable, workers: &WorkerPool) -> Option<u64> {
+        let running = self.competitors.iter().filter(|&(&it, _)| is_running(tasks, workers, it));
+        running.map(|(_, &bytes)| bytes).reduce(|sum, bytes| sum + bytes)
+    }
+}
+
 impl SoloRetries {
     /// Makes a task wait for its competitors. Returns false if the task has been retried too often.
-    pub fn add(&mut self, tasks: &TaskTable, attempt_id: AttemptId, competitors: Vec<AttemptId>) -> bool {
+    pub fn add(
+        &mut self,
+        tasks: &TaskTable,
+        attempt_id: AttemptId,
+        competitors: &[(AttemptId, u64)],
+        negligible: u64,
+    ) -> bool {
         let retry = self.0.entry(attempt_id).or_default();
-        let held = competitors.iter().filter(|_| retry.retries > 0).chain([&attempt_id]);
+        let held = competitors.iter().map(|(it, _)| it).filter(|_| retry.retries > 0).chain([&attempt_id]);
         retry.held_jobs.extend(held.filter_map(|&it| Some(tasks.get(it)?.job)));
         retry.held_jobs.sort_unstable();
         retry.held_jobs.dedup();
-        (retry.retries, retry.competitors) = (retry.retries + 1, competitors);
+        retry.competitors.extend(competitors.iter().copied());
+        retry.negligible = if retry.retries == 0 { negligible } else { 0 };
+        retry.retries += 1;
         retry.retries <= MOST_RETRIES
     }
 
@@ -44,21 +64,27 @@ impl SoloRetries {
     }
 
     fn is_awaited(&self, attempt_id: AttemptId) -> bool {
-        self.0.values().any(|retry| retry.competitors.contains(&attempt_id))
+        self.0.values().any(|retry| retry.competitors.contains_key(&attempt_id))
     }
 
     pub fn contains(&self, attempt_id: AttemptId) -> bool {
         self.0.contains_key(&attempt_id)
     }
 
+    /// Returns whether a task was started before all of its competitors had ended, and some of them still run.
+    pub fn has_started_early(&self, tasks: &TaskTable, workers: &WorkerPool, attempt_id: AttemptId) -> bool {
+        let retry = self.0.get(&attempt_id).filter(|retry| retry.negligible > 0);
+        retry.is_some_and(|retry| retry.competition(tasks, workers).is_some())
+    }
+
     /// Returns whether a queued task must stay queued, for its own sake or for the sake of another task.
     pub fn holds_back(&self, tasks: &TaskTable, workers: &WorkerPool, queued: AttemptId, job: JobId) -> bool {
-        let is_running = |attempt_id: &AttemptId| {
-            tasks.get(*attempt_id).and_then(Task::worker).and_then(|it| workers.get(it)).is_some_and(Worker::is_active)
-        };
         self.0.iter().filter(|(_, retry)| retry.held_jobs.contains(&job)).any(|(attempt_id, retry)| {
-            let is_waiting = || tasks[*attempt_id].worker().is_none() && retry.competitors.iter().any(is_running);
-            (*attempt_id != queued && is_running(attempt_id)) || is_waiting()
+            let is_waiting = || {
+                tasks[*attempt_id].worker().is_none()
+                    && retry.competition(tasks, workers).is_some_and(|bytes| bytes >= retry.negligible)
+            };
+            (*attempt_id != queued && is_running(tasks, workers, *attempt_id)) || is_waiting()
         })
     }
 
@@ -68,4 +94,8 @@ impl SoloRetries {
             assert!(holds_its_job, "a solo retry has ended, or does not hold back its own job: {attempt_id:?}");
         }
     }
+}
+
+fn is_running(tasks: &TaskTable, workers: &WorkerPool, attempt_id: AttemptId) -> bool {
+    tasks.get(attempt_id).and_then(Task::worker).and_then(|it| workers.get(it)).is_some_and(Worker::is_active)
 }

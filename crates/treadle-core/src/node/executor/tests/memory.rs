@@ -91,6 +91,20 @@ fn a_task_that_may_fit_alone_waits_for_its_competitors_and_holds_back_only_its_o
 }
 
 #[test]
+fn a_task_does_not_wait_for_the_last_of_its_competitors_if_that_uses_little() {
+    let mut fixture = Fixture::with_tasks(3);
+    assert_eq!(fixture.measure(&[(0, 500), (1, 450), (2, 100)]), [0]);
+    assert_eq!(fixture.poll(), []);
+    fixture.report(1, succeeded(1));
+    assert_eq!(fixture.poll(), [0]);
+    // That little was too much after all, so the task now waits for it and does not fail.
+    assert_eq!(fixture.measure(&[(0, 910), (2, 100)]), [0]);
+    assert_eq!((fixture.poll(), fixture.out_of_memory()), (vec![], vec![]));
+    fixture.report(2, succeeded(1));
+    assert_eq!(fixture.poll(), [0]);
+}
+
+#[test]
 fn an_owner_cannot_recall_a_task_that_waits_to_run_alone() {
     let mut fixture = Fixture::with_tasks(2);
     assert_eq!(fixture.measure(&[(0, 600), (1, 500)]), [0]);
