@@ -21,7 +21,7 @@ since another thread can take them, and they do not help if the limit is lowered
 ## The cost
 
 Each read of a local link costs the node a second system call, and a second copy of the bytes that came through the socket itself.
-A worker whose own code has used up its descriptors still ends when it is sent a large value.
+A worker whose own code has used up its descriptors needed [another fix](worker-out-of-descriptors-died.md).
 
 ## The test
 

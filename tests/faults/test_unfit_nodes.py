@@ -1,7 +1,10 @@
 """A node that cannot prepare a worker costs a job only time, and a node survives a task that uses up its threads."""
 
+import contextlib
 import os
+import resource
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -52,6 +55,56 @@ def test_an_actor_lives_on_although_its_node_can_open_no_file_when_it_returns_la
                 made = [maker.make.remote(size) for size in sizes]
                 time.sleep(4)
             assert treadle.get(made, timeout=60) == [bytes([nth]) * size for nth, size in enumerate(sizes, 2)]
+
+
+@treadle.remote
+class Hoarder:
+    def use_up_descriptors(self):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+        with contextlib.suppress(OSError):
+            while True:
+                os.dup(0)
+
+    def pid(self):
+        return os.getpid()
+
+    def last(self, value):
+        return value[-1]
+
+    def join(self, *values):
+        self.use_up_descriptors()
+        return b"".join(values)
+
+
+def test_an_actor_that_has_used_up_its_descriptors_takes_and_returns_large_values():
+    with Fleet() as fleet:
+        [node] = fleet.start()
+        with treadle.init(address=node.address):
+            hoarder = Hoarder.remote()
+            treadle.get(hoarder.use_up_descriptors.remote())
+            for count in (1, 70):
+                values = [bytes([nth]) * (MIB + nth) for nth in range(count)]
+                joined = hoarder.join.remote(*map(treadle.put, values))
+                assert treadle.get(joined, timeout=60) == b"".join(values)
+
+
+@pytest.mark.parametrize("has_descriptors", [True, False])
+def test_an_actor_that_has_fallen_behind_its_node_gets_the_right_large_values_after_small_ones(has_descriptors):
+    with Fleet() as fleet:
+        [node] = fleet.start()
+        with treadle.init(address=node.address):
+            hoarder, values = Hoarder.remote(), [bytes([nth]) * 2 * MIB for nth in range(3)]
+            pid, large = treadle.get(hoarder.pid.remote()), [treadle.put(value) for value in values]
+            if not has_descriptors:
+                treadle.get(hoarder.use_up_descriptors.remote())
+            os.kill(pid, signal.SIGSTOP)
+            small = [hoarder.last.remote(bytes([nth]) * 30_000) for nth in range(6)]
+            time.sleep(0.3)
+            first = hoarder.last.remote(large[0])
+            time.sleep(0.5)
+            os.kill(pid, signal.SIGCONT)
+            assert treadle.get([*small, first], timeout=60) == [*range(6), 0]
+            assert [treadle.get(hoarder.last.remote(ref), timeout=60) for ref in large] == [0, 1, 2]
 
 
 def test_tasks_leave_a_node_that_cannot_start_workers_and_spend_no_retry(fleet):

@@ -18,7 +18,7 @@ use treadle_core::protocol::link_quality::DriverLinkSample;
 
 use crate::discovery::{AUTO, DiscoveryError, Home, Target};
 use crate::error::{Error, Result};
-use crate::framing::{FrameReader, FrameWriter, Received};
+use crate::framing::{FrameReader, FrameWriter, Received, WithoutDescriptors};
 use crate::handshake::{Hello, Welcome};
 use crate::key::ClusterKey;
 use crate::memory::SharedArena;
@@ -92,6 +92,7 @@ pub fn connect_tls(address: &str, key: &ClusterKey, hello: Hello, timeout: Durat
     connection.sender.samples = Some(samples);
     // A large value goes into a memory file, from which it can be decoded without a second copy.
     connection.receiver.reader = FrameReader::for_a_store();
+    connection.receiver.without_descriptors = WithoutDescriptors::Fail;
     Ok(connection)
 }
 
@@ -111,7 +112,9 @@ impl Connection {
         stream.set_nonblocking(true)?;
         let socket = Arc::new(stream);
         let sender = Sender { socket: socket.clone(), writer, samples: None };
-        Ok(Self { welcome, sender, receiver: Receiver { socket, reader: FrameReader::default() }, is_remote: false })
+        let receiver =
+            Receiver { socket, reader: FrameReader::default(), without_descriptors: WithoutDescriptors::MapAside };
+        Ok(Self { welcome, sender, receiver, is_remote: false })
     }
 
     /// Sends one frame and waits for the reply. Use it only on a link on which the node sends nothing but replies.
@@ -193,6 +196,7 @@ impl Sender {
 pub struct Receiver {
     socket: Arc<UnixStream>,
     reader: FrameReader,
+    without_descriptors: WithoutDescriptors,
 }
 
 impl Receiver {
@@ -204,7 +208,7 @@ impl Receiver {
     /// Reads once without blocking, appends the frames that the read completes, and returns whether the socket was
     /// emptied. The end of the link is reported as [`Error::Closed`].
     pub fn receive<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<Received> {
-        self.reader.receive_on(self.socket.as_fd(), frames)
+        self.reader.receive_on(self.socket.as_fd(), frames, self.without_descriptors)
     }
 
     pub fn is_mid_frame(&self) -> bool {

@@ -46,6 +46,17 @@ pub enum Received {
     Everything,
 }
 
+/// What a read does when descriptors come, and this process has no room for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WithoutDescriptors {
+    /// It fails with [`Error::NoDescriptors`], which ends the stream. This is the cheapest, for a link that carries none.
+    Fail,
+    /// It fails with [`Error::NoDescriptors`], and leaves the stream as it was.
+    LeaveUnread,
+    /// It maps their files without keeping the descriptors. This is for a process whose shortage may never end.
+    MapAside,
+}
+
 /// Lends a buffer to read into. The buffer belongs to the thread, so an idle link holds none.
 pub(crate) fn with_scratch<R>(read: impl FnOnce(&mut [u8]) -> R) -> R {
     thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; SCRATCH_BYTES]));

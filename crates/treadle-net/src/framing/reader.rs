@@ -34,13 +34,37 @@ pub struct FrameReader {
     head: Vec<u8>,
     attachments: Vec<Bytes>,
     attachments_due: usize,
-    files: VecDeque<OwnedFd>,
+    files: VecDeque<ReceivedFile>,
     dedup_cache: DedupCache,
     caches_next: bool,
     /// For each lane, the reader of its fragments. This is empty until a fragment comes.
     lanes: Vec<FrameReader>,
     /// Whether this is the reader of one lane, in which no fragment can lie.
     is_lane: bool,
+}
+
+/// A memory file whose descriptor has come over the link.
+#[derive(Debug)]
+pub(super) enum ReceivedFile {
+    Open(OwnedFd),
+    /// The whole file, in a process that had no room for its descriptor.
+    Mapped(Bytes),
+}
+
+impl ReceivedFile {
+    fn into_descriptor(self) -> Result<OwnedFd> {
+        if let Self::Open(file) = self { Ok(file) } else { Err(Error::NoDescriptors) }
+    }
+
+    fn into_view(self, offset: u64, len: usize) -> Result<Bytes> {
+        match self {
+            Self::Open(file) => Ok(memory::map(file, offset, len)?),
+            Self::Mapped(whole) => {
+                let part = whole.get(offset as usize..).and_then(|rest| rest.get(..len));
+                part.map(|part| whole.slice_ref(part)).ok_or(Error::BadFrame("a shared file is too short"))
+            }
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -162,20 +186,22 @@ impl FrameReader {
         Ok(())
     }
 
-    pub(super) fn add_file(&mut self, file: OwnedFd) -> Result<()> {
+    pub(super) fn add_file(&mut self, file: ReceivedFile) -> Result<()> {
         self.files.push_back(file);
         // One read can hold the headers for one batch of descriptors, and also bring the next batch.
         (self.files.len() <= 2 * MOST_DESCRIPTORS).then_some(()).ok_or(Error::BadFrame("too many descriptors"))
     }
 
-    fn next_file(&mut self) -> Result<OwnedFd> {
+    fn next_file(&mut self) -> Result<ReceivedFile> {
         self.files.pop_front().ok_or(Error::BadFrame("a descriptor did not arrive"))
     }
 
     /// Handles a complete prefix, head or attachment header.
     fn step<T: DeserializeOwned>(&mut self, bytes: &[u8], frames: &mut Vec<T>) -> Result<()> {
         match mem::take(&mut self.expecting) {
-            Expecting::Prefix if bytes == ARENA_MARKER => self.arena = Some(PeerArena::open(&self.next_file()?)?),
+            Expecting::Prefix if bytes == ARENA_MARKER => {
+                self.arena = Some(PeerArena::open(&self.next_file()?.into_descriptor()?)?)
+            }
             Expecting::Prefix if bytes.starts_with(&FRAGMENT_MARKER) => return self.begin_fragment(bytes),
             Expecting::Prefix => return self.begin_frame(bytes),
             Expecting::Head(_) if self.attachments_due == 0 => frames.push(wire::decode(bytes, Vec::new())?),
@@ -216,7 +242,7 @@ impl FrameReader {
             Kind::Shareable if self.stores => Buffer::shared(header.len)?,
             Kind::Shareable | Kind::Private => Buffer::private(header.len)?,
             Kind::Descriptor { offset } => {
-                let view = memory::map(self.next_file()?, offset, header.len)?;
+                let view = self.next_file()?.into_view(offset, header.len)?;
                 return self.attached(view, frames);
             }
             Kind::Block { offset } => {
@@ -260,7 +286,7 @@ mod tests {
     use treadle_core::protocol::frame::Lane;
     use treadle_core::protocol::wire::Blob;
 
-    use super::super::{FrameWriter, Received};
+    use super::super::{FrameWriter, Received, WithoutDescriptors};
     use super::*;
 
     #[test]
@@ -306,7 +332,7 @@ mod tests {
         writer.send_on(near.as_fd()).unwrap();
 
         let (mut reader, mut frames) = (FrameReader::for_a_store().with_deferred_copies(true), Vec::<Blob>::new());
-        while reader.receive_on(far.as_fd(), &mut frames).unwrap() != Received::Nothing {}
+        while reader.receive_on(far.as_fd(), &mut frames, WithoutDescriptors::Fail).unwrap() != Received::Nothing {}
         for completed in [1, 2] {
             assert_eq!(frames, sent[..completed]);
             let block = reader.take_block_to_copy().unwrap();

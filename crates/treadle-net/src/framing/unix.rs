@@ -2,18 +2,21 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::{panic, thread};
 
+use nix::sys::signal::SigSet;
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, RecvMsg, ReturnFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recvmsg, sendmsg,
 };
 use serde::de::DeserializeOwned;
 
-use super::{ARENA_MARKER, FrameReader, FrameWriter, MOST_DESCRIPTORS, Received, with_scratch};
+use super::reader::ReceivedFile;
+use super::{ARENA_MARKER, FrameReader, FrameWriter, MOST_DESCRIPTORS, Received, WithoutDescriptors, with_scratch};
 use crate::error::{Error, Result};
-use crate::memory::SharedArena;
+use crate::memory::{self, SharedArena};
 
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS));
 
@@ -66,69 +69,100 @@ fn consume(socket: BorrowedFd<'_>, slices: &mut [IoSliceMut<'_>], mut count: usi
     Ok(had_files)
 }
 
+/// Reads or peeks once. Returns the number of bytes and the files that came with them, or `None` if nothing is waiting.
+fn receive(
+    socket: BorrowedFd<'_>,
+    slices: &mut [IoSliceMut<'_>],
+    flags: RecvFlags,
+    keep: fn(OwnedFd) -> io::Result<ReceivedFile>,
+) -> Result<Option<(usize, Vec<ReceivedFile>)>> {
+    let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = flags | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+    let received = match retry_on_intr(|| recvmsg(socket, slices, &mut control, flags)) {
+        Err(Errno::AGAIN) => return Ok(None),
+        result => result?,
+    };
+    if received.bytes == 0 {
+        return Err(Error::Closed);
+    }
+    if received.flags.contains(ReturnFlags::CTRUNC) {
+        return Err(Error::NoDescriptors);
+    }
+    let mut files = Vec::new();
+    for message in control.drain() {
+        if let RecvAncillaryMessage::ScmRights(descriptors) = message {
+            files.extend(descriptors);
+        }
+    }
+    Ok(Some((received.bytes, files.into_iter().map(keep).collect::<io::Result<_>>()?)))
+}
+
+/// Peeks on a thread that has a table of descriptors of its own, and maps the files there. Mappings belong to the whole
+/// process, so they outlive that thread.
+fn peek_aside(socket: BorrowedFd<'_>, slices: &mut [IoSliceMut<'_>]) -> Result<Option<(usize, Vec<ReceivedFile>)>> {
+    let peek = || {
+        // SAFETY: this thread is new, and goes on to use only the socket and the descriptors that it receives.
+        unsafe { leave_descriptor_table(socket) }?;
+        receive(socket, slices, RecvFlags::PEEK, |file| memory::map_whole(&file).map(ReceivedFile::Mapped))
+    };
+    thread::scope(|scope| {
+        let thread = thread::Builder::new().name("treadle-peek".into()).spawn_scoped(scope, peek)?;
+        thread.join().unwrap_or_else(|panic| panic::resume_unwind(panic))
+    })
+}
+
+/// Gives this thread a table of descriptors in which only `kept` is open. Other threads are not affected.
+///
+/// # Safety
+///
+/// The thread must never again use or drop any other descriptor that was open before the call.
+unsafe fn leave_descriptor_table(kept: BorrowedFd<'_>) -> Result<()> {
+    // A signal handler on this thread would use the wrong table.
+    SigSet::all().thread_block().map_err(io::Error::from)?;
+    let close = |first: u32, last: u32| {
+        // SAFETY: the flag makes the kernel copy the table first, and the caller has no use for what is closed in the copy.
+        let result = unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) };
+        if result == 0 { Ok(()) } else { Err(Error::NoDescriptors) }
+    };
+    let kept = kept.as_raw_fd() as u32;
+    close(kept + 1, u32::MAX)?;
+    kept.checked_sub(1).map_or(Ok(()), |last| close(0, last))
+}
+
 impl FrameReader {
     /// Reads from the socket once, and appends the frames that the read completes.
     pub(crate) fn receive_on<T: DeserializeOwned>(
         &mut self,
         socket: BorrowedFd<'_>,
         frames: &mut Vec<T>,
-    ) -> Result<Received> {
-        self.read(socket, frames, RecvFlags::empty())
-    }
-
-    /// Works like [`Self::receive_on`], but if this process can take no more descriptors just now, it fails with
-    /// [`Error::NoDescriptors`] and leaves the stream as it was. A plain read would lose those descriptors, so this one
-    /// peeks first.
-    pub(crate) fn receive_without_loss_on<T: DeserializeOwned>(
-        &mut self,
-        socket: BorrowedFd<'_>,
-        frames: &mut Vec<T>,
-    ) -> Result<Received> {
-        self.read(socket, frames, RecvFlags::PEEK)
-    }
-
-    fn read<T: DeserializeOwned>(
-        &mut self,
-        socket: BorrowedFd<'_>,
-        frames: &mut Vec<T>,
-        flags: RecvFlags,
+        without_descriptors: WithoutDescriptors,
     ) -> Result<Received> {
         with_scratch(|scratch| {
-            let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
-            let mut control = RecvAncillaryBuffer::new(&mut space);
             let destination = self.destination();
             let direct = destination.len();
             // An attachment is likely to be followed by another, which should be read into its own buffer and not into
             // the scratch space.
             let spare = if direct == 0 { scratch.len() / 4 } else { 4096 };
             let mut slices = [IoSliceMut::new(destination), IoSliceMut::new(&mut scratch[..spare])];
-            let flags = flags | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
-            let RecvMsg { bytes: count, flags: returned, .. } =
-                match retry_on_intr(|| recvmsg(socket, &mut slices, &mut control, flags)) {
-                    Err(Errno::AGAIN) => return Ok(Received::Nothing),
-                    result => result?,
-                };
-            if count == 0 {
-                return Err(Error::Closed);
-            }
-            if flags.contains(RecvFlags::PEEK) {
-                if returned.contains(ReturnFlags::CTRUNC) {
-                    return Err(Error::NoDescriptors);
+            // A plain read loses the descriptors that the process has no room for, and a peek does not.
+            let peeks = without_descriptors != WithoutDescriptors::Fail;
+            let flags = if peeks { RecvFlags::PEEK } else { RecvFlags::empty() };
+            let received = match receive(socket, &mut slices, flags, |file| Ok(ReceivedFile::Open(file))) {
+                Err(Error::NoDescriptors) if without_descriptors == WithoutDescriptors::MapAside => {
+                    peek_aside(socket, &mut slices)
                 }
-                // A peek that fills its buffer also gives the descriptors of a later message, which will come again.
-                if !consume(socket, &mut slices, count)? {
-                    control.drain().for_each(drop);
-                }
+                received => received,
+            };
+            let Some((count, mut files)) = received? else { return Ok(Received::Nothing) };
+            // A peek that fills its buffer also gives the descriptors of a later message, which will come again.
+            if peeks && !consume(socket, &mut slices, count)? {
+                files.clear();
             }
             // A read stops at a message with descriptors, so in that case even a short read does not show that the
             // socket is empty.
-            let mut drained = count < direct + spare;
-            for message in control.drain() {
-                if let RecvAncillaryMessage::ScmRights(mut files) = message {
-                    files.try_for_each(|file| self.add_file(file))?;
-                    drained = false;
-                }
-            }
+            let drained = count < direct + spare && files.is_empty();
+            files.into_iter().try_for_each(|file| self.add_file(file))?;
             self.filled(count.min(direct), frames)?;
             self.feed(&scratch[..count.saturating_sub(direct)], frames)?;
             Ok(if drained { Received::Everything } else { Received::Part })

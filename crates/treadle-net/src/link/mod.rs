@@ -27,7 +27,7 @@ pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;
 use crate::error::{Error, Result};
-use crate::framing::{FRAGMENT_BYTES, FrameReader, FrameWriter, Received};
+use crate::framing::{FRAGMENT_BYTES, FrameReader, FrameWriter, Received, WithoutDescriptors};
 use crate::memory::Buffer;
 use crate::socket;
 
@@ -143,7 +143,7 @@ impl Link {
             let received = match &mut self.socket_kind {
                 LinkSocket::Unix(socket) => {
                     ready!(socket.poll_read_ready(cx))?;
-                    let read = || self.reader.receive_without_loss_on(socket.as_fd(), frames);
+                    let read = || self.reader.receive_on(socket.as_fd(), frames, WithoutDescriptors::LeaveUnread);
                     match read_once(|attempt| socket.try_io(Interest::READABLE, attempt), read) {
                         Err(Error::NoDescriptors) => {
                             self.pause = Some(Box::pin(sleep(PAUSE_WITHOUT_DESCRIPTORS)));

@@ -26,7 +26,7 @@ pub use arena::SharedArena;
 pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
 pub use pool::{has_freed_pages, keep_freed_pages_for};
-pub(crate) use shared::{FileLocation, locate, map};
+pub(crate) use shared::{FileLocation, locate, map, map_whole};
 pub use shared::{private_view, raise_descriptor_limit};
 
 /// Below this size, rounding up to whole pages would waste too much memory.

@@ -79,6 +79,13 @@ pub(crate) fn map(file: OwnedFd, offset: u64, len: usize) -> io::Result<Bytes> {
     if fewer_than_eighths(7) { Ok(view) } else { Buffer::copy_of(&view) }
 }
 
+/// Returns a read-only view of all of another process's file. The view keeps no descriptor, so it is passed on by copying.
+pub(crate) fn map_whole(file: &OwnedFd) -> io::Result<Bytes> {
+    check_length(file, 1)?;
+    let mapping = Mapping::read_only(file.as_fd(), 0, fs::fstat(file)?.st_size as usize)?;
+    Ok(View::publish(Arc::new(mapping), None))
+}
+
 /// Returns the same bytes in memory that is writable and that nothing else reads. Use this for any bytes that the
 /// user's code can keep, since that code may ignore that they are read-only, or fork.
 ///
