@@ -79,3 +79,19 @@ fn a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to
     }
     assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
 }
+
+/// The reader's node never hears of the move, so it takes two short faults of different nodes for one long silence.
+#[test]
+#[should_panic(expected = "a needless error")]
+fn a_short_fault_of_the_node_that_a_driver_has_just_moved_to_is_not_added_to_that_of_the_node_which_it_left() {
+    let mut cluster = Cluster::start(3);
+    let ((_, reader), object) = (cluster.start_task(cluster.driver, 2), cluster.put(cluster.driver, SMALL));
+    cluster.cut_off(0);
+    let get = cluster.start_get(reader, object);
+    cluster.run_for(seconds(10));
+    cluster.move_driver(1);
+    cluster.cut_off(1);
+    cluster.run_for(seconds(6));
+    cluster.heal();
+    assert!(matches!(cluster.answer(get), Answer::Pieces(..)), "a needless error");
+}
