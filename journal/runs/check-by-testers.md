@@ -56,6 +56,21 @@ The tester had seen these only once, or found them by reading. Each was later re
 - [A long chain of nested refs](../bugs/chain-of-nested-refs-stalled-its-owner.md) took quadratic time.
 - In seed 1901, [two drivers that exited cleanly](../bugs/old-node-logged-a-moved-job-as-lost.md) were logged as lost.
 
+## Later runs
+
+Another tester ran the check on two machines at d4beeb46, with seed 2001, for 480 s and 21 faults. It reported **595 violations**.
+None was a wrong answer or a lasting loss of saved data. The check's rules were not changed for them.
+
+| Count | What happened |
+|---|---|
+| 543 | `OutOfDiskError` because one of the two machines had a dead disk for 48 s, so that nothing could get a second copy there. 42 came later, from reading those results or their dependents. The promises allow this error for an exhausted disk, and do not mention a dead one. |
+| 2 | A task that had failed with that error was ready, which `ready_means_saved` refuses. |
+| 30 | Requests waited through a disk stall of 38 s on the other machine, and then succeeded, up to 6.2 s after their 30 s. |
+| 20 | Errors that were not final, for results with one copy on the dead disk. In the one case that was traced, the rerun began only after 20 s. |
+
+At the same commit, the main job was right in both forms on four machines of eight nodes, of which one lost power when the
+stores were fullest.
+
 ## Rows that were not checked
 
 B9, B21, B22, B24 to B26, D18, D20, D35, D36, D41, D43 to D57, D60, D62, D64, `timeline` in D65, D66, D67, D69, D70, D74
