@@ -294,13 +294,16 @@ impl Node {
             }
             NodeToNode::InvitePush(id) => replicator.on_push_invited(ctx, store, node, id),
             NodeToNode::WithdrawPush(id) => _ = self.invitations.close(Offer::Push(node, id)),
-            NodeToNode::Push { id, attempt_id, job, indices, segment, origin } => {
+            NodeToNode::Push { id, attempt_id, job, indices, segment, origin, needs_room } => {
                 if !self.invitations.admits(ctx, Offer::Push(node, id), segment.contents.bytes()) {
                     return;
                 }
                 // Nothing would ever delete a replica that arrived after the end of its job.
                 if job.is_some_and(|job| ctx.is_dead(job.driver)) {
                     return ctx.send_to_node(node, NodeToNode::Pushed { id, push_result: PushResult::Declined });
+                }
+                if needs_room {
+                    store.on_no_room_anywhere(ctx, attempt_id);
                 }
                 let replica = Replica { stripe: StripeId { attempt_id, indices }, segment };
                 store.note_job_of(ctx, attempt_id, job);

@@ -90,6 +90,7 @@ struct Push {
     first_refused_at: Option<Time>,
     /// The refusers that could make room at the cost of lineage. It is `None` once they have been asked to.
     could_make_room: Option<Vec<NodeId>>,
+    asked_for_room: Vec<NodeId>,
     /// The nodes whose disks were stalled, each with when to try it again.
     stalled: Vec<(NodeId, Time)>,
     /// The push has been withdrawn from a slow node. That is done only once.
@@ -422,6 +423,7 @@ impl Push {
             refused_by,
             first_refused_at,
             could_make_room,
+            asked_for_room: Vec::new(),
             stalled,
             is_hedged,
         }
@@ -442,14 +444,16 @@ impl Push {
         nodes.iter().for_each(|&node| ctx.send_to_node(node, NodeToNode::MakeRoom(attempt_id)));
         self.except.retain(|node| !nodes.contains(node));
         self.refused_by.retain(|node| !nodes.contains(node));
-        !nodes.is_empty()
+        self.asked_for_room = nodes;
+        !self.asked_for_room.is_empty()
     }
 
     fn send_bytes(&self, ctx: &mut Context, store: &Store, to: NodeId, id: RequestId) {
         let StripeId { attempt_id, indices } = self.replica.stripe.clone();
         let (segment, origin, job) = (self.replica.segment.clone(), self.origin.clone(), store.job_of(attempt_id));
         ctx.counters.bytes_pushed += segment.contents.bytes();
-        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, indices, segment, origin });
+        let needs_room = self.asked_for_room.contains(&to);
+        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, indices, segment, origin, needs_room });
     }
 
     /// Describes a push whose receiver joins existing `holders`, and announces itself to them and to the owner.

@@ -98,6 +98,19 @@ fn a_full_target_is_passed_over_and_the_commit_fails_if_all_targets_are_full() {
 }
 
 #[test]
+fn a_push_that_follows_a_request_for_room_repeats_it() {
+    let mut fixture = Fixture::with_other_nodes(1);
+    fixture.commit(1, true);
+    for (expected, answer) in [(false, PushResult::NoRoomUnlessMade), (true, PushResult::Stored)] {
+        let sent = sent_to_nodes(&mut fixture.ctx);
+        let Some(&(_, NodeToNode::Push { id, needs_room, .. })) = sent.last() else { panic!("{sent:?}") };
+        assert_eq!(needs_room, expected);
+        fixture.answer(id, answer);
+    }
+    assert_eq!(fixture.outcome(), held_by([node(0), node(1)]));
+}
+
+#[test]
 fn a_result_for_which_this_node_has_no_room_goes_to_two_other_nodes() {
     let mut fixture = Fixture::with_other_nodes(2);
     fixture.commit(1, false);

@@ -43,6 +43,8 @@ pub enum NodeToNode {
         /// The job of the process that created the record. It is `None` if that job has ended.
         job: Option<JobId>,
         indices: Range<u32>,
+        /// The receiver has been sent `MakeRoom` for this replica. The push may overtake that message, and so repeats it.
+        needs_room: bool,
         segment: Segment,
         origin: PushOrigin,
     },
