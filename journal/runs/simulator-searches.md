@@ -186,6 +186,7 @@ failures, by the last seven digits of their seeds, which all begin with 503.
 | 1000556 | A driver kept what it had sent to a vanished node for over an hour. Most of the nodes that it knew of were silent, so it rightly took itself to be the one that was cut off. No promise says when such objects are freed. | Oracle unchanged |
 
 In 0009073 the driver ran an exited worker's task again, although that worker had freed an object that the task's argument named.
+The worker exited as soon as the driver had acknowledged its handover, although the driver's request to borrow that object came in the same packet.
 In 4002229 the actor's last handle had been in a freed result, which a later rerun needed.
 
 The oracle's correction is this. Once an interrupted run has ended, its task waits for the object that the error named, and no
