@@ -13,12 +13,12 @@ Each remote definition has an id that is drawn at random, and the id was in the 
 
 ## The fix
 
-A result leaves the id out, and its reader draws a new one. [A class that has been sent before](class-that-was-sent-is-not-recomputed.md)
+In a result the id is made from the result's name. [A class that has been sent before](class-that-was-sent-is-not-recomputed.md)
 still has an id of another kind.
 
 ## The cost
 
-Each copy that is read from a result is a new function to the workers, which load it again.
+None. At first each reader drew a new id, which [had workers load the function for every task](returned-function-was-loaded-for-every-task.md).
 
 ## The test
 

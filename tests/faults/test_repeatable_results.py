@@ -281,6 +281,18 @@ def test_the_remote_functions_and_classes_of_a_result_can_be_called():
 
 
 @pytest.mark.usefixtures("job")
+def test_each_remote_function_of_a_result_is_loaded_once_in_a_worker_however_often_it_is_read():
+    def make_counter():
+        calls = []
+        return treadle.remote(lambda: calls.append(None) or (os.getpid(), len(calls)))
+
+    ref = treadle.remote(lambda: [make_counter(), make_counter()]).remote()
+    for index in range(2):
+        answers = [treadle.get(treadle.get(ref)[index].remote()) for _ in range(30)]
+        assert sorted(pid for pid, calls in answers if calls == 1) == sorted({pid for pid, _ in answers})
+
+
+@pytest.mark.usefixtures("job")
 def test_the_sets_of_a_result_keep_their_members_their_sharing_and_their_cycles():
     @treadle.remote
     def make():

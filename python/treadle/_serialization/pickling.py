@@ -36,8 +36,9 @@ _CLOUDPICKLE_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle.Pickler.di
 
 # The registered serializers, as reducers. The extension looks here before it encodes an array or a table by itself.
 serializers: dict[type, Callable[[Any], Any]] = {}
-# Reducers for the types of which a result must leave something out, because it differs from run to run.
-result_reducers: dict[type, Callable[[Any], Any]] = {}
+# Reducers for the types of which a result must leave something out, because it differs from run to run. Each is also
+# given a name that is unique to the object and is the same in every run, or None while the object's place is not known.
+result_reducers: dict[type, Callable[[Any, str | None], Any]] = {}
 
 
 def register_serializer(cls: type[T], *, serializer: Callable[[T], S], deserializer: Callable[[S], T]) -> None:
@@ -154,7 +155,7 @@ class _ResultPickler(_Pickler):
 
     def __init__(self, result_name: str = "", out_of_band: bool = True) -> None:
         self.result_name, self._out_of_band = result_name, out_of_band
-        self._definitions = 0
+        self._definitions = self._named = 0
         self._strings: dict[str, str] = {}
         self._sets: dict[int, _OrderedSet] = {}
         self._orderer: Any = None
@@ -180,7 +181,7 @@ class _ResultPickler(_Pickler):
 
     def _forget(self) -> None:
         super()._forget()
-        self._definitions = 0
+        self._definitions = self._named = 0
         self._strings.clear()
         self._sets.clear()
         self._reductions = {}
@@ -212,6 +213,9 @@ class _ResultPickler(_Pickler):
         kind: Any = type(obj)
         if kind is _OrderedSet:
             return obj.reduce()
+        if reducer := result_reducers.get(kind):
+            self._named += 1
+            return reducer(obj, f"{self.result_name}.{self._named}")
         # A cycle may lead back to an object before its arguments are complete. It then needs new ones.
         reduced = self._reduce(obj) if id(obj) in self._begun else self._reduction_of(obj)
         self._begun.add(id(obj))
@@ -234,7 +238,7 @@ class _ResultPickler(_Pickler):
         if _is_definition(kind):
             return self._reduce_definition(obj)
         if reducer := result_reducers.get(kind):
-            return reducer(obj)
+            return reducer(obj, None)
         reduced = super().reducer_override(obj)
         if reduced is NotImplemented and kind in copyreg.dispatch_table:
             reduced = copyreg.dispatch_table[kind](obj)

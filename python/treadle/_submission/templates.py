@@ -78,8 +78,17 @@ class Definition:
         self.id, self._pickled, self._ancestor_id, self._inherited_keywords = os.urandom(16), None, None, {}
 
 
-# A definition's id is random, so the reader of a result draws a new one. The target may refer to its definition.
-result_reducers[Definition] = lambda definition: (Definition, (None,), {"target": definition.target})
+def _reduce_in_result(definition: Definition, name: str | None) -> tuple[Any, ...]:
+    """Replaces the random id with one that every run gives and every reader shares."""
+    state = {"target": definition.target}  # This is no argument, because the target may refer to its definition.
+    if name is not None:
+        import hashlib
+
+        state["id"] = hashlib.blake2b(name.encode(), digest_size=16).digest()
+    return Definition, (None,), state
+
+
+result_reducers[Definition] = _reduce_in_result
 
 
 class UnreadLimits(NamedTuple):
