@@ -119,3 +119,28 @@ def test_a_drain_does_not_wait_for_a_workers_rerun(log):
         log.wait_for(2)
         assert drain(leaving, "--timeout=1").returncode == 0
         assert get_eventually(ref) == VALUE
+
+
+def test_an_inherited_rerun_is_not_tried_again_after_its_ref_is_dropped(tmp_path, log):
+    gate = Gate(tmp_path / "rerun")
+
+    def make():
+        if log.add() == 1:
+            return VALUE
+        gate.hold()
+        raise MemoryError
+
+    with connected_fleet(3) as fleet:
+        _, leaving, doomed = fleet.members
+        there = NodeAffinitySchedulingStrategy(doomed.node_id, soft=True)
+        task = treadle.remote(copies=1, scheduling_strategy=there)(make)
+        delegate = treadle.remote(lambda: treadle.wait([task.remote()], fetch_local=False)[0])
+        refs = treadle.get(pinned(delegate, leaving).remote())
+        assert drain(leaving).returncode == 0
+        fleet.kill(doomed)
+        log.wait_for(2)
+        refs.clear()
+        treadle.get(treadle.remote(num_cpus=0)(lambda: None).remote())
+        gate.open()
+        time.sleep(5)  # A further attempt would come after one second.
+        assert log.add() == 3

@@ -78,7 +78,7 @@ impl Tasks {
         // The items that a generator has yielded stay saved, however it ends.
         let Task { template, is_cancelled, .. } = &self.table[id];
         let is_repeatable = match template.replaces {
-            // A replacement is cancelled only when it has yielded every item that is wanted.
+            // A replacement is cancelled only when nothing more is wanted of it.
             Some(_) => *is_cancelled,
             None => objects[id].is_pending() && self.has_repeatable_items(id),
         };

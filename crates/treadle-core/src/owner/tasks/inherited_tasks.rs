@@ -211,6 +211,12 @@ impl Tasks {
         self.inherited.is_running(id.task())
     }
 
+    /// Whether this task is a replacement, and all that it could make would be discarded.
+    pub(super) fn is_needless_replacement(&self, ctx: &Context, objects: &Objects, id: RecordId) -> bool {
+        let is_wanted = |it| needs_rerun(objects, it) || objects.is_unavailable_with_silent_creator(ctx, it);
+        self.table[id].template.replaces.is_some_and(|it| !self.inherited.records_of(it.record).any(is_wanted))
+    }
+
     /// Whether the driver can make this record again although its creator, which is silent, still owns it. The driver can
     /// neither make that creator's freed objects again, nor count the refs inside its records.
     pub fn can_stand_in(&self, objects: &Objects, id: RecordId) -> bool {

@@ -100,6 +100,10 @@ impl Tasks {
         id: RecordId,
     ) {
         if !self.has_other_attempt(id) {
+            if self.is_needless_replacement(ctx, objects, id) {
+                self.table[id].is_cancelled = true;
+                return self.fail_as_cancelled(ctx, objects, placement, id);
+            }
             self.parked.back_off_further(ctx.now(), id.serial);
         }
         self.try_again(ctx, objects, placement, id);
