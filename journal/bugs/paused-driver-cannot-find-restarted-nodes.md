@@ -13,15 +13,14 @@ A driver dialled only the nodes that it had heard of, and the address that it wa
 
 ## The fix
 
-When none of those answers, and none still runs on its machine, a local driver tries the nodes in the state folder that have its key
-and are newer than itself (`treadle-py/src/session/failover.rs`).
-A driver on a machine with no node has only its given address, which must therefore
-lead to some node, as it must for a new job.
+None. A local driver was made to try the nodes on its machine that have its key and are newer than itself. That was undone,
+because [it led drivers into other clusters](driver-moves-to-another-cluster.md). A fix needs proof that a node belongs to the
+driver's cluster, and the handshake carries none.
 
 ## The cost
 
-A cluster that is started afresh on that machine with the same key is taken for the old one, as it already was at the same ports.
+None.
 
 ## The test
 
-`test_a_local_driver_finds_the_nodes_that_replaced_all_of_its_own_while_it_was_paused` in `tests/faults/test_driver_failover.py`.
+`tests/known_issues/promise/paused_driver_cannot_find_new_nodes.py`, which is expected to fail.

@@ -9,12 +9,13 @@ import pytest
 import treadle
 from support import MIB, ON_RAY, eventually
 from support.needs import need
-from support.processes import driver, paused
+from support.processes import driver
 
 if ON_RAY:
     pytest.skip("treadle_only: Ray's driver does not outlive its node", allow_module_level=True)
 
 from faultkit import Fleet, Forwarder
+from faultkit.fleet import Member
 from treadle import _daemon
 
 MOVES_WITHIN_S = 6
@@ -171,34 +172,25 @@ def test_a_silent_drivers_objects_are_the_first_to_spill():
             treadle.shutdown()
 
 
-def test_a_local_driver_finds_the_nodes_that_replaced_all_of_its_own_while_it_was_paused():
-    program = """
-        import contextlib, time
+def test_a_driver_does_not_move_to_another_cluster_on_its_machine_that_has_the_same_key(monkeypatch):
+    def is_readable():
+        with contextlib.suppress(treadle.exceptions.ObjectLostError):
+            return treadle.get(ref, timeout=40) == b"s" * 2 * MIB
 
-        treadle.init(address={address!r})
-        ref = treadle.put(b"saved" * 200_000)
-        treadle.wait([ref])
-        say("saved")
-        input()
-        for _ in range(2):
-            with contextlib.suppress(treadle.exceptions.ObjectLostError):
-                say(treadle.get(ref, timeout=30) == b"saved" * 200_000)
-                break
-            time.sleep(5)
-    """
-    with Fleet() as fleet:
-        old = fleet.start(2)
-        with driver(program.format(address=old[0].address)) as sleeper:
-            sleeper.hear()
-            with paused(sleeper.process):
-                # The new nodes cannot have the ports of the old, which are still running.
-                fleet.start(2)
-                for node in old:
-                    node.drain()
-                # The driver may yet read news of the new nodes from its old link, so those are replaced too.
-                second = fleet.answering()
-                fleet.start(2)
-                for node in second:
-                    node.drain()
-            sleeper.resume()
-            assert sleeper.hear() == "True"
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        monkeypatch.setenv("TREADLE_HOME", str(fleet.folder / "far"))
+        far = fleet.start(2)
+        monkeypatch.setenv("TREADLE_HOME", str(fleet.folder / "near"))
+        own = fleet.start_on(fleet.outside)
+        with treadle.init(address=own.address):
+            treadle.wait([ref := treadle.put(b"s" * 2 * MIB)])
+            fleet.members.append(
+                Member(fleet.outside, {"cpus": 1, "object_store_memory": "64MiB", "key_file": fleet.key_file})
+            )
+            fleet.cut_off(*far)
+            fleet.kill(own)
+            time.sleep(4)
+            fleet.heal()
+            fleet.restart(own, seeds=far[0].address)
+            eventually(is_readable, 25)

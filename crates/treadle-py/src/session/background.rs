@@ -61,11 +61,7 @@ fn move_to_first_that_answers(session: &Session, failover: &Failover, candidates
         return;
     }
     let mut worth_trying = candidates.iter().take_while(|_| session.is_connected());
-    let connection = worth_trying.find_map(|node| failover.connect_to(node)).or_else(|| {
-        let known = session.state.lock().owner.known_members().map(|member| member.id.to_string()).collect();
-        let began_beside_its_node = session.arena.is_some();
-        (began_beside_its_node && session.is_connected()).then(|| failover.connect_to_new_local_node(&known))?
-    });
+    let connection = worth_trying.find_map(|node| failover.connect_to(node));
     let Some(Connection { welcome, sender, receiver, is_remote }) = connection.filter(|_| session.is_connected())
     else {
         return;

@@ -1,23 +1,20 @@
 //! Dials another node for a driver whose own node has failed.
 //!
-//! The owner decides when the driver moves, and lists the nodes to try. This module makes the connection, finds the nodes on this
-//! machine that the owner has not heard of, and ensures that one round of dialling runs at a time.
+//! The owner decides when the driver moves, and lists the nodes to try. This module only makes the connection, and
+//! ensures that one round of dialling runs at a time.
 
 use std::mem;
 use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
 
 use treadle_core::Set;
 use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::member::{Isolation, Member};
 use treadle_core::protocol::timing::FAILOVER_DIAL_LIMIT;
-use treadle_net::discovery::{Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 
 use crate::sync::lock;
 
 const MOST_OTHER_ADDRESSES: usize = 5;
-const MOST_NEW_LOCAL_NODES: usize = 2;
 
 #[derive(Debug)]
 pub struct Failover {
@@ -27,7 +24,6 @@ pub struct Failover {
     given_address: Option<String>,
     /// The node that the driver connected to first.
     first_node: NodeId,
-    created: SystemTime,
     progress: Mutex<Progress>,
 }
 
@@ -47,7 +43,7 @@ struct Progress {
 
 impl Failover {
     pub fn new(driver: OwnerId, key: ClusterKey, given_address: Option<String>, first_node: NodeId) -> Self {
-        Self { driver, key, given_address, first_node, created: SystemTime::now(), progress: Mutex::default() }
+        Self { driver, key, given_address, first_node, progress: Mutex::default() }
     }
 
     /// Records the owner's request to move to one of these nodes, and says whether it was accepted. A request that
@@ -78,18 +74,6 @@ impl Failover {
         through_given
             .inspect(|connection| lock(&self.progress).at_given_address = Some(connection.welcome.member.id))
             .or_else(|| self.dial(&node.address()).ok())
-    }
-
-    /// Tries the nodes that have replaced all those on this machine that the driver knows, as may happen while it is paused.
-    /// A node that is older than the driver and unknown to it belongs to another cluster, even if it has the same key.
-    pub fn connect_to_new_local_node(&self, known: &Set<String>) -> Option<Connection> {
-        let local = Home::open().and_then(|home| home.live()).ok()?;
-        if local.iter().any(|entry| known.contains(&entry.node_id)) {
-            return None;
-        }
-        let is_new =
-            |entry: &&Entry| !entry.embedded && entry.started > self.created && self.key.is_in(&entry.key_file);
-        local.iter().filter(is_new).take(MOST_NEW_LOCAL_NODES).find_map(|entry| self.dial(&entry.address).ok())
     }
 
     pub fn key(&self) -> &ClusterKey {
