@@ -13,15 +13,15 @@ A drain waited for every attached worker to exit by itself.
 
 ## The fix
 
-Once a drain is out of time, it kills a worker that has been given up on, is idle and has never announced a record. Any
-other frozen worker may own saved objects, which a pause must not destroy, so the drain still waits for it. The
-command's error now names that possibility.
+None, except that the command's error now mentions paused workers. A drain that was out of time was made to kill a frozen
+worker that was idle and had never announced a record. That was undone, because
+[such a worker can own saved objects](drain-kills-a-paused-worker-that-owns-a-put.md). So can one that is busy, or is an actor.
+A fix needs every worker's node to know of its first record before any other process does.
 
 ## The cost
 
-The exit handlers of a worker that is killed in this way do not run.
+None.
 
 ## The test
 
-`test_a_drain_ends_a_frozen_worker_that_owns_nothing_and_waits_for_one_that_may` in
-`tests/faults/test_drain_handover.py`.
+`tests/known_issues/hang/drain_waits_for_a_paused_worker.py`, which is expected to fail.

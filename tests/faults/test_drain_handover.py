@@ -421,27 +421,26 @@ def test_a_halted_worker_keeps_a_borrowed_object_that_only_a_lent_result_needs(p
         assert treadle.get(keeper.call.remote(read), timeout=60) == VALUES[2]
 
 
-def test_a_drain_ends_a_frozen_worker_that_owns_nothing_and_waits_for_one_that_may(gate):
-    def lend(keeper):
-        treadle.get(keeper.add.remote([treadle.put(VALUES[2])]))
-        gate.hold()
+def test_a_drain_waits_for_a_frozen_worker_that_made_a_put_between_its_tasks():
+    def publish_on_a_signal(keeper):
+        signal.signal(signal.SIGALRM, lambda *_: publish(keeper, VALUES))
+        return os.getpid()
 
-    with connected_fleet(1) as fleet, ThreadPoolExecutor() as threads:
+    with connected_fleet(2) as fleet, ThreadPoolExecutor() as threads:
         keeper = Keeper.options(num_cpus=0).remote()
         treadle.get(keeper.pid.remote())
-        [leaving] = fleet.start(cpus=2, resources="leaving=2")
-        there = run.options(resources={"leaving": 1})
-        _lending = there.remote(lend, keeper)
-        gate.wait_for(1)
-        idle = treadle.get(there.remote(os.getpid))
-        for worker in leaving.workers():
-            leaving.freeze_worker(worker.pid)
+        [leaving] = fleet.start(resources="leaving=1")
+        pid = treadle.get(run.options(resources={"leaving": 1}).remote(publish_on_a_signal, keeper))
+        os.kill(pid, signal.SIGALRM)
+        eventually(lambda: treadle.get(keeper.call.remote(len)))
+        leaving.freeze_worker(pid)
         draining = threads.submit(drain, leaving, "--timeout=0")
         try:
-            eventually(lambda: is_gone(idle), 45)
-            assert len(leaving.workers()) == 1
+            # This is long enough for the node to give up on the worker.
+            with contextlib.suppress(TimeoutError):
+                draining.result(25)
+            assert not is_gone(pid)
         finally:
             leaving.thaw()
-        assert draining.result().returncode == 0
-        [[lent]] = treadle.get(keeper.all.remote())
-        assert treadle.get(lent) == VALUES[2]
+        eventually(lambda: not leaving.is_running(), within_s=60)
+        assert published(keeper) == VALUES

@@ -137,9 +137,6 @@ impl Drain {
             executor.stop_all_work(ctx);
             ctx.emit(Effect::EndSubmittedJobs);
         }
-        if is_out_of_time {
-            executor.kill_needless_frozen_workers(ctx, cluster.peers());
-        }
         // A command that was accepted just before the drain began may be counted only now.
         if let Some(work) = self.stopped_work.as_mut().filter(|work| self.submitted_jobs > work.submitted_jobs) {
             work.submitted_jobs = self.submitted_jobs;

@@ -68,7 +68,7 @@ use crate::node::replicator::{CommitRequest, NoRoom, Replicator};
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::job::JobStats;
-use crate::protocol::member::{Health, Member};
+use crate::protocol::member::Member;
 use crate::protocol::message::{
     AttemptReport, AttemptResult, ExplainTarget, Explanation, HistoryPage, InputIndices, InputPieces, NodeToOwner,
     PendingReason, ReadMiss, RequestId, RetirePolicy, Sources,
@@ -344,14 +344,6 @@ impl Executor {
             }
             self.workers.retire(ctx, id, RetirePolicy::OutOfTime);
         }
-    }
-
-    /// Kills the workers that a drain would wait for only because they are frozen.
-    pub fn kill_needless_frozen_workers(&mut self, ctx: &mut Context, peers: &Peers) {
-        let needless =
-            self.workers.iter().filter(|(_, worker)| worker.is_attached && worker.has_nothing_to_hand_over());
-        let frozen = needless.map(|(id, _)| id).filter(|&id| peers.health(ctx, id) == Health::GivenUp);
-        frozen.collect::<Vec<_>>().into_iter().for_each(|id| self.workers.kill(ctx, id));
     }
 
     /// The number of attached workers that have no task and host no actor.

@@ -165,11 +165,6 @@ impl Worker {
         self.owns_records && self.has_ended_a_task && !self.is_frozen
     }
 
-    /// Whether the worker is certain to own nothing. It announces its records only when a task ends by itself.
-    pub fn has_nothing_to_hand_over(&self) -> bool {
-        !self.owns_records && !self.has_work() && !self.has_stopped
-    }
-
     /// Whether killing the worker would end tasks or actors that its earlier tasks have left running.
     pub fn has_live_dependents(&self) -> bool {
         self.has_dependents && !self.is_frozen
