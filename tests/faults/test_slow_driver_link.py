@@ -174,3 +174,30 @@ def test_reads_do_not_wait_for_a_large_put_that_goes_the_other_way():
         program = READ_BESIDE_AN_UPLOAD.format(address=node.address)
         with laptop.entered(), driver(program, fleet.remote_environment()) as reader:
             assert reader.hear() == "40000000 True"
+
+
+FIRST_READ = """
+import os, treadle
+
+def bytes_received():
+    return int(next(line for line in open("/proc/self/net/dev") if "eth0" in line).split()[1])
+
+treadle.init(address={address!r})
+make = treadle.remote(scheduling_strategy="SPREAD")(lambda size: os.urandom(size))
+large, small = make.remote(4_000_000), make.remote(300_000)
+treadle.wait([large, small], num_returns=2, fetch_local=False)
+treadle.get(large)
+# This value queues behind any second copy of the large one.
+treadle.get(small)
+say(bytes_received())
+"""
+
+
+def test_a_value_that_is_read_soon_after_the_driver_has_attached_crosses_its_link_once():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        first, _ = fleet.start(2)
+        laptop = fleet.network.add_host()
+        fleet.network.throttle(laptop, mbit_s=4)
+        with laptop.entered(), driver(FIRST_READ.format(address=first.address), fleet.remote_environment()) as reader:
+            assert int(reader.hear()) < 6_000_000

@@ -292,6 +292,12 @@ impl Cluster {
                     self.events.push_back(ClusterEvent::DemandChanged { demand, had_demand });
                 }
             }
+            GossipUpdate::Driver(state) => {
+                let has_moved = state.moves > membership.driver_state(state.owner).map_or(0, |known| known.moves);
+                if membership.merge(ctx.now(), update, from) {
+                    self.on_driver_changed(ctx, state, has_moved);
+                }
+            }
             _ if !membership.merge(ctx.now(), update.clone(), from) => {}
             GossipUpdate::ReplicasExist => {}
             GossipUpdate::Node(MemberState { member, status, .. }) => {
@@ -304,11 +310,10 @@ impl Cluster {
                     self.publish_status_of(ctx, member.id, status.max(MemberStatus::Silent));
                 }
             }
-            GossipUpdate::Driver(state) => self.on_driver_changed(ctx, state),
         }
     }
 
-    fn on_driver_changed(&mut self, ctx: &mut Context, state: DriverState) {
+    fn on_driver_changed(&mut self, ctx: &mut Context, state: DriverState, has_moved: bool) {
         let driver = state.owner;
         let Some(node) = state.node() else {
             if state.status == DriverStatus::Stopped {
@@ -324,7 +329,10 @@ impl Cluster {
         if node != ctx.me() {
             self.gossip.forget(driver.into());
         }
-        ctx.transport.resend(|peer| peer == driver.into());
+        // Only a move changes the route. On the same link, a second copy would queue behind the first.
+        if has_moved {
+            ctx.transport.resend(|peer| peer == driver.into());
+        }
     }
 
     pub fn publish_own_status(&mut self, ctx: &Context, status: MemberStatus) {
