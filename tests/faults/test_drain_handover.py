@@ -423,7 +423,11 @@ def test_a_halted_worker_keeps_a_borrowed_object_that_only_a_lent_result_needs(p
 
 def test_a_drain_waits_for_a_frozen_worker_that_made_a_put_between_its_tasks():
     def publish_on_a_signal(keeper):
-        signal.signal(signal.SIGALRM, lambda *_: publish(keeper, VALUES))
+        def publish_once(*_):
+            signal.signal(signal.SIGALRM, signal.SIG_IGN)
+            publish(keeper, VALUES)
+
+        signal.signal(signal.SIGALRM, publish_once)
         return os.getpid()
 
     with connected_fleet(2) as fleet, ThreadPoolExecutor() as threads:
@@ -431,8 +435,8 @@ def test_a_drain_waits_for_a_frozen_worker_that_made_a_put_between_its_tasks():
         treadle.get(keeper.pid.remote())
         [leaving] = fleet.start(resources="leaving=1")
         pid = treadle.get(run.options(resources={"leaving": 1}).remote(publish_on_a_signal, keeper))
-        os.kill(pid, signal.SIGALRM)
-        eventually(lambda: treadle.get(keeper.call.remote(len)))
+        # Python misses a signal that comes just before its main thread blocks, so this one is repeated.
+        eventually(lambda: os.kill(pid, signal.SIGALRM) or treadle.get(keeper.call.remote(len)))
         leaving.freeze_worker(pid)
         draining = threads.submit(drain, leaving, "--timeout=0")
         try:

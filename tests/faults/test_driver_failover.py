@@ -173,9 +173,9 @@ def test_a_silent_drivers_objects_are_the_first_to_spill():
 
 
 def test_a_driver_does_not_move_to_another_cluster_on_its_machine_that_has_the_same_key(monkeypatch):
-    def is_readable():
+    def node_of_a_task():
         with contextlib.suppress(treadle.exceptions.ObjectLostError):
-            return treadle.get(ref, timeout=40) == b"s" * 2 * MIB
+            return treadle.get(treadle.remote(lambda: treadle.get_runtime_context().get_node_id()).remote(), timeout=40)
 
     need(networked=True)
     with Fleet(networked=True) as fleet:
@@ -184,7 +184,6 @@ def test_a_driver_does_not_move_to_another_cluster_on_its_machine_that_has_the_s
         monkeypatch.setenv("TREADLE_HOME", str(fleet.folder / "near"))
         own = fleet.start_on(fleet.outside)
         with treadle.init(address=own.address):
-            treadle.wait([ref := treadle.put(b"s" * 2 * MIB)])
             fleet.members.append(
                 Member(fleet.outside, {"cpus": 1, "object_store_memory": "64MiB", "key_file": fleet.key_file})
             )
@@ -192,5 +191,5 @@ def test_a_driver_does_not_move_to_another_cluster_on_its_machine_that_has_the_s
             fleet.kill(own)
             time.sleep(4)
             fleet.heal()
-            fleet.restart(own, seeds=far[0].address)
-            eventually(is_readable, 25)
+            own = fleet.restart(own, seeds=far[0].address)
+            assert eventually(node_of_a_task) in [node.node_id for node in [own, *far]]
