@@ -102,6 +102,11 @@ impl DiskMonitor {
         self.read_progress_at >= time && !self.are_reads_failing
     }
 
+    /// Returns whether reads are running that are worth waiting for, to learn whether the disk works.
+    pub fn may_soon_be_read(&self, now: Time) -> bool {
+        !self.are_reads_failing && self.reads.values().min().is_some_and(|&at| now - at < DISK_UNUSABLE_AFTER)
+    }
+
     pub fn note_probe(&mut self, now: Time) {
         self.probed_at = now;
     }

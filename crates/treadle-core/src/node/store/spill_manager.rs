@@ -47,7 +47,8 @@ pub(super) struct SpillManager {
     lineage_keepers: Set<OwnerId>,
     /// The jobs whose outputs with one replica may have spare replicas, which are given up when room is needed.
     jobs_with_spares: Set<JobId>,
-    /// The attempts whose replicas have found no room on any node, each with when this node was told so.
+    /// The attempts whose replicas have found no room on any node, each with when this node was told so, or last waited
+    /// for its disk to answer.
     in_need: Map<AttemptId, Time>,
     next_full_disk_report_at: Time,
 }
@@ -125,6 +126,10 @@ impl SpillManager {
     /// full too, and its results then need their lineage, so the disk must have been read since the need arose.
     pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor) -> bool {
         let now = ctx.now();
+        // The time that a slow disk takes to answer does not count against the keepers.
+        if disk.may_soon_be_read(now) {
+            self.in_need.values_mut().filter(|since| !disk.has_been_read_since(**since)).for_each(|since| *since = now);
+        }
         self.in_need.retain(|_, since| now - *since < 2 * OWNERS_MAKE_ROOM_WITHIN);
         let is_due = self.may_make_room(disk) && !disk.may_write(now) && now >= self.next_full_disk_report_at;
         let since = self.in_need_since(now).filter(|&since| is_due && disk.has_been_read_since(since));

@@ -300,3 +300,34 @@ fn an_answer_to_a_replica_report_spares_a_part_that_was_stored_after_the_report(
     fixture.store.remove_orphans(reported_up_to, &[attempt(0), attempt(1)]);
     assert_eq!([0, 1].map(|serial| fixture.store.parts().of(attempt(serial)).len()), [0, 1]);
 }
+
+#[test]
+fn a_replica_in_need_waits_for_a_slow_disk_to_answer_but_not_for_a_hung_one() {
+    for is_hung in [false, true] {
+        let (mut fixture, _) = Fixture::loading_from_disk();
+        let (mut reads, mut refused) = (Vec::new(), 0);
+        wait(&mut fixture.ctx, TICK);
+        fixture.store.add_lineage_keeper(&mut fixture.ctx, driver());
+        for serial in 41..52 {
+            fixture.store.on_no_room_anywhere(&mut fixture.ctx, attempt(serial));
+            fixture.insert(attempt(serial), Role::Primary);
+        }
+        // The disk is full. Returns whether the keepers were asked for room.
+        let mut step = |fixture: &mut Fixture, reads: &mut Vec<_>| {
+            let (spills, loads) =
+                fixture.make_room().into_iter().partition(|(_, job)| matches!(job, IoJob::Spill { .. }));
+            reads.extend::<Vec<_>>(loads);
+            fixture.finish(spills, Err(IoError::Full));
+            reads.extend(fixture.make_room());
+            wait(&mut fixture.ctx, TICK);
+            refused += usize::from(fixture.store.parts().of(attempt(51)).is_empty());
+            fixture.events().iter().any(|it| matches!(it, StoreEvent::RoomNeeded))
+        };
+        let until = fixture.ctx.now() + if is_hung { 2 * DISK_UNUSABLE_AFTER } else { DISK_UNUSABLE_AFTER - 2 * TICK };
+        while fixture.ctx.now() < until {
+            assert!(!step(&mut fixture, &mut reads));
+        }
+        fixture.finish(std::mem::take(&mut reads), Ok(Bytes::new()));
+        assert_eq!((step(&mut fixture, &mut reads), refused > 0), (!is_hung, is_hung));
+    }
+}
