@@ -25,7 +25,7 @@ pub(super) struct DiskMonitor {
     /// When a write last made progress, or was started while no other write was running.
     write_progress_at: Time,
     next_write_at: Time,
-    /// When the latest write ended, if it found no space.
+    /// When a write last found no space, unless a later one has shown otherwise.
     found_full_at: Option<Time>,
 }
 
@@ -58,7 +58,10 @@ impl DiskMonitor {
             if error.is_some() { self.are_reads_failing = true } else { self.note_readable(now) }
         } else if self.writes.remove(&id) {
             self.write_progress_at = now;
-            self.found_full_at = (error == Some(IoError::Full)).then_some(now);
+            // A write that was under way when another found no space does not show that there is any left.
+            if error.is_some() || self.may_write(now) {
+                self.found_full_at = (error == Some(IoError::Full)).then_some(now);
+            }
             if error.is_some() {
                 self.postpone_writes(now);
             }
@@ -120,7 +123,7 @@ impl DiskMonitor {
         self.next_write_at = now + RETRY_SPILL_AFTER;
     }
 
-    /// Returns when the latest write ended, if it found no space.
+    /// Returns when a write last found no space, unless a later one has shown otherwise.
     pub fn found_full_at(&self) -> Option<Time> {
         self.found_full_at
     }
@@ -179,6 +182,18 @@ mod tests {
         }
         assert_eq!(disk.unreadable_for(at(9)), Duration::from_secs(8));
         assert!(!disk.are_reads_stalled(at(9)), "a disk that answers with errors is still worth trying");
+    }
+
+    #[test]
+    fn a_disk_stays_full_although_a_write_that_was_under_way_succeeds() {
+        let mut disk = DiskMonitor::default();
+        [FIRST, SECOND].into_iter().for_each(|id| disk.write_started(at(1), id));
+        disk.ended(at(1), FIRST, Some(IoError::Full));
+        disk.ended(at(1), SECOND, None);
+        assert_eq!(disk.found_full_at(), Some(at(1)));
+        disk.write_started(at(9), FIRST);
+        disk.ended(at(9), FIRST, None);
+        assert_eq!(disk.found_full_at(), None);
     }
 
     #[test]
