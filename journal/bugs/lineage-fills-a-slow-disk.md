@@ -8,18 +8,20 @@ Found by an independent tester of the fixes.
 
 ## The cause
 
-By reading, it comes from [the fix for dead disks](dead-disk-cost-the-lineage-of-its-results.md). A node asks for room only once it has
-read its disk, and it forgets the need after 2 s.
+It came from [the fix for dead disks](dead-disk-cost-the-lineage-of-its-results.md). A node asked for room only once it had
+read its disk, and it forgot the need after 2 s.
 
 ## The fix
 
-**Still open.** No fix has been tried. The 2 s should begin when the probe answers, and the replica should wait meanwhile. The fix for
-dead disks stays, because its bug lost a saved result, and this one gives a typed refusal.
+The 2 s begin when the disk answers, and the replica waits meanwhile. A disk whose reads fail, or that leaves one unanswered for 5 s,
+is unusable. It is not waited for, and [costs no lineage](dead-disk-cost-the-lineage-of-its-results.md). The same case also showed
+[a second cause](late-write-hid-a-full-disk.md).
 
 ## The cost
 
-None.
+On a disk that is both slow and full, each refusal can come up to 5 s later.
 
 ## The test
 
-`tests/known_issues/promise/lineage_fills_a_slow_disk.py`, which is expected to fail.
+`test_lineage_gives_way_on_disks_whose_reads_are_slow`, and
+`a_replica_in_need_waits_for_a_slow_disk_to_answer_but_not_for_a_hung_one`.

@@ -124,6 +124,24 @@ def test_a_dead_disk_that_seems_full_costs_no_lineage():
             assert get_eventually(result) == bytes(MIB)
 
 
+def test_lineage_gives_way_on_disks_whose_reads_are_slow():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        disks = [fleet.add_disk(64 * MIB) for _ in range(2)]
+        nodes = [fleet.start(dir=disk.path / "node")[0] for disk in disks]
+        with treadle.init(nodes[0].address):
+            for disk in disks:
+                disk.slow_reads(3)
+            results = []
+            for number in range(70):
+                results.append(shorten.options(copies=2).remote(bytes([number]) * (3 * MIB), 120 * KIB))
+                treadle.wait(results[-1:], fetch_local=False)
+            for disk in disks:
+                disk.slow_reads(0)
+            for number, result in enumerate(results):
+                assert treadle.get(result) == bytes([number]) * (120 * KIB)
+
+
 def test_a_rerun_that_finds_no_room_waits_for_some(log):
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:
