@@ -18,8 +18,7 @@ the executors, and then for other children, for at most 20 s each.
 
 ## The cost
 
-In such a process a handler cannot submit to an executor, and one with a negative priority is not waited for if a child
-goes on.
+In such a process a handler cannot submit to an executor.
 
 ## The test
 

@@ -293,3 +293,21 @@ def test_join_returns_although_a_process_has_a_child(job, tmp_path, child):
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal.SIGKILL)
     assert has_returned and (tmp_path / "handled").exists()
+
+
+@pytest.mark.treadle_only("Ray's pool runs no exit handlers")
+def test_a_late_handler_runs_on_the_thread_of_the_calls_although_the_process_has_a_child(job, tmp_path):
+    def start():
+        def handle():
+            (tmp_path / "thread").write_text(str(threading.get_ident()))
+
+        multiprocessing.util.Finalize(None, handle, exitpriority=-1)
+        sys.helpers = concurrent.futures.ProcessPoolExecutor(1)
+        sys.helpers.submit(os.getpid).result()
+        return threading.get_ident()
+
+    pool = Pool(1)
+    thread = pool.apply(start)
+    pool.close()
+    pool.join()
+    assert (tmp_path / "thread").read_text() == str(thread)

@@ -88,8 +88,19 @@ class PoolActor:
             # An executor must stop its processes before the handlers close its queues. Another child may never end.
             run_for_limited_time(finish_pools)
             util._run_finalizers(0)
-            run_for_limited_time(util._exit_function)
+            util._exiting = True  # Nothing must wait for the children again.
+            run_for_limited_time(_end_children)
+            util._run_finalizers()  # A handler may use what belongs to this thread, such as a SQLite connection.
         join_threads()
+
+
+def _end_children() -> None:
+    children = multiprocessing.active_children()
+    for child in children:
+        if child.daemon:
+            child.terminate()
+    for child in children:
+        child.join()
 
 
 # As in Ray, these actors hold no CPU, so a function that runs in a pool can itself use tasks or another pool.
