@@ -1,4 +1,4 @@
-# A task that was only waiting for a queue could not be retried
+# A task that was only waiting for a queue cannot be retried
 
 ## How it showed
 
@@ -8,17 +8,18 @@ Found by an independent tester of the fixes.
 
 ## The cause
 
-The attempt counted as having found the queue empty from its first try, although it went on waiting.
+The attempt counts as having found the queue empty from its first try, although it goes on waiting.
 
 ## The fix
 
-It counts so only from the try after which `Empty` is raised, or when `get_async` is cancelled.
+This is still open. Counting it only when `Empty` was raised, or when `get_async` was cancelled, was tried and undone. It
+lost items (`queue-reader-ended-while-its-thread-waited.md`) and made a timeout hang
+(`wait-for-a-queue-never-timed-out.md`). Checking with the queue when the task ends has not been tried.
 
 ## The cost
 
-In a task, cancelling `get_async` waits for one more call to the queue's actor.
+Such a task must be submitted again. No item is lost.
 
 ## The test
 
-`test_a_reader_that_was_only_waiting_is_retried` and
-`test_an_attempt_that_has_given_up_waiting_keeps_others_from_taking` in `tests/libraries/test_queue_readers.py`.
+`tests/known_issues/promise/idle_queue_reader_is_not_retried.py`.

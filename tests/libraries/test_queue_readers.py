@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import sys
 import threading
 import time
 
@@ -169,19 +170,22 @@ def test_no_item_is_taken_while_an_attempt_that_found_none_may_still_win(fleet, 
 
 
 @pytest.mark.parametrize("way", ["timeout", "async"])
-def test_a_reader_that_was_only_waiting_is_retried(fleet, tmp_path, way):
+def test_an_attempt_that_may_stop_waiting_keeps_others_from_taking(fleet, tmp_path, way):
     @treadle.remote(max_retries=1)
     def first_item(queue):
         if (crashed := tmp_path / "crashed").exists():
             queue.put("item")
         else:
             crashed.touch()
-            threading.Timer(1, os._exit, [1]).start()
+            # The attempt dies once the queue has answered its first try, as it begins to wait.
+            sys.modules[Queue.__module__]._Deadline.time_left = lambda _: os._exit(1)
         return queue.get(timeout=600) if way == "timeout" else asyncio.run(queue.get_async())
 
     queue = Queue()
     queue.size()
-    assert treadle.get(first_item.remote(queue), timeout=30) == "item"
+    with pytest.raises(treadle.exceptions.DuplicateAttemptError):
+        treadle.get(first_item.remote(queue), timeout=30)
+    assert drained(queue) == ["item"]
 
 
 @pytest.mark.parametrize("way", ["timeout", "cancellation"])
@@ -222,3 +226,14 @@ def test_a_refused_attempt_gives_no_result_although_only_its_thread_saw_the_erro
     result = treadle.remote(max_retries=1)(stream if ending == "yield" else collect).remote(queue)
     with pytest.raises(treadle.exceptions.DuplicateAttemptError):
         treadle.get(next(result) if ending == "yield" else result, timeout=30)
+
+
+def test_a_wait_times_out_although_the_queues_actor_cannot_start(fleet):
+    @treadle.remote
+    def poll(queue):
+        with contextlib.suppress(TimeoutError):
+            return asyncio.run(asyncio.wait_for(queue.get_async(), 0.2))
+        return "timed out"
+
+    queue = Queue(actor_options={"resources": {"absent": 1}})
+    assert treadle.get(poll.remote(queue), timeout=20) == "timed out"

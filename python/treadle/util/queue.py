@@ -205,26 +205,19 @@ class Queue:
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
         """Takes an item. Raises `Empty` if there is none within `timeout` seconds, or at once if not `block`."""
         deadline = _Deadline(block, timeout, Empty("The queue is empty."))
-        while (items := self._take(1, may_give_up=deadline.is_last_try())) is None:
+        while (items := self._take(1, may_give_up=not block or timeout is not None)) is None:
             treadle.get(self.actor.wait_for_items.remote(deadline.time_left()))
         return items[0]
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> Any:
         deadline = _Deadline(block, timeout, Empty("The queue is empty."))
-        try:
-            while True:
-                with _as_this_attempt() as attempt, self._ticket() as ticket:
-                    items = await self.actor.take.remote(ticket, 1, attempt, may_give_up=deadline.is_last_try())
-                if items is not None:
-                    self._tell("confirm", ticket)
-                    return items[0]
-                await self.actor.wait_for_items.remote(deadline.time_left())
-        except asyncio.CancelledError:
-            # An attempt that stops waiting, as under `asyncio.wait_for`, has learnt that there was no item.
-            with contextlib.suppress(RayError), _as_this_attempt() as attempt:
-                if attempt is not None and self.actor is not None:
-                    await self.actor.qsize.remote(attempt)
-            raise
+        while True:
+            with _as_this_attempt() as attempt, self._ticket() as ticket:
+                items = await self.actor.take.remote(ticket, 1, attempt, may_give_up=True)
+            if items is not None:
+                self._tell("confirm", ticket)
+                return items[0]
+            await self.actor.wait_for_items.remote(deadline.time_left())
 
     def get_nowait(self) -> Any:
         return self.get(block=False)
@@ -301,17 +294,11 @@ class _Deadline:
         limit = timeout if block else 0
         self._end = None if limit is None else time.monotonic() + limit
         self._error = error
-        self._may_expire = True
-
-    def is_last_try(self) -> bool:
-        """Returns whether the time is up. If it is not, the caller is sure to get another try after this one."""
-        self._may_expire = self._end is not None and self._end <= time.monotonic()
-        return self._may_expire
 
     def time_left(self) -> float | None:
         """Returns how long the caller may still wait, and raises the error if it may not."""
         if self._end is None:
             return None
-        if (left := self._end - time.monotonic()) <= 0 and self._may_expire:
+        if (left := self._end - time.monotonic()) <= 0:
             raise self._error
-        return max(left, 0)
+        return left
