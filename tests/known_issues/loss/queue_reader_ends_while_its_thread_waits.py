@@ -53,7 +53,10 @@ def main():
             node.thaw()
         got = treadle.get(ref, timeout=30)
         time.sleep(1)
-        return len(got) + len(queue) != 40 and f"the task returned {len(got)} of 40 items, and {len(queue)} are in the queue"
+        return (
+            len(got) + len(queue) != 40
+            and f"the task returned {len(got)} of 40 items, and {len(queue)} are in the queue"
+        )
 
 
 if __name__ == "__main__":

@@ -1,3 +1,4 @@
+# also: --async
 """A task waits in `queue.get(timeout=600)` on an empty queue, and its node is killed. It has taken nothing and has never seen
 `Empty`, yet its retry fails with `DuplicateAttemptError`. `--async` uses `get_async()`, with no timeout. In the control the task
 waits in `get()`.
@@ -29,7 +30,9 @@ def main():
         assert queue.empty()
         [node] = fleet.start()
         eventually(lambda: len(treadle.nodes()) == 3)
-        ref = first_item.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True)).remote(queue)
+        ref = first_item.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True)).remote(
+            queue
+        )
         time.sleep(2)
         node.kill()
         time.sleep(3)
