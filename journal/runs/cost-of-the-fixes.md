@@ -43,3 +43,19 @@ were not kept.
 
 No other rate of `bench/micro.py` fell below its earlier range. These runs pickle few instances or sets, so they do not
 show what repeatable pickles cost. The protocol's version became 12.
+
+## From d5756aa3 to ec3a0cab
+
+These runs were the same again, on a host that was busier. The first run of d5756aa3 was also its machine's first.
+
+| | d5756aa3 | ec3a0cab |
+|---|---|---|
+| Seconds for the main job on 1 node | 2.3 (2.2 to 5.9) | 2.2 (2.2 to 2.4) |
+| On 32 nodes, warm | 3.1 (3.0 to 3.8) | 2.9 (2.7 to 3.3) |
+| With puts | 5.2 (4.9 to 5.8) | 5.2 (4.6 to 5.3) |
+| With tables | 10.2 (9.7 to 12.2) | 9.7 (8.5 to 10.1) |
+| Small puts, in thousands a second | 379 (336 to 392) | **289** (247 to 382) |
+| Waits for one ref at a time, in thousands a second | 15.2 (14.5 to 15.6) | **13.0** (8.8 to 15.0) |
+
+The medians of the other rates were not below their earlier ranges. The two in bold may be the cost of peeking before each read of a
+local link, or may be noise.
