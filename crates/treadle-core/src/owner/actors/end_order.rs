@@ -2,7 +2,7 @@
 //!
 //! An actor ends once nobody is left who may call it on their own way out. Actors that have each other's handles end
 //! together. The creator's process stays until theirs have exited, so its exit tells its own creator that its whole family
-//! has ended.
+//! has ended. If the job is about to end, all that are left end at once, since it would kill them unflushed.
 
 use std::collections::VecDeque;
 
@@ -53,7 +53,13 @@ impl Actors {
             actors.iter().partition(|&&id| self.possible_last_callers(ctx, objects, id).next().is_none());
         // A caller that is not one of these actors may be working for one that has ended, so those are waited for first.
         let must_wait = !uncalled.is_empty() || self.is_any_winding_down(ctx);
-        let due = if must_wait { uncalled } else { first_to_end(&self.last_calls_among(ctx, objects, &called)) };
+        let due = if self.wind_down.is_too_late_for_turns(ctx) {
+            actors.to_vec()
+        } else if must_wait {
+            uncalled
+        } else {
+            first_to_end(&self.last_calls_among(ctx, objects, &called))
+        };
         for id in due {
             self.stop_instance(ctx, id, false);
             self.end(ctx, objects, placement, tasks, id, actor_died(id, "its owner, the actor that created it, ended"));

@@ -15,6 +15,8 @@ use crate::owner::types::{Answer, Step};
 use crate::protocol::ids::{NodeId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{OwnerToNode, OwnerToOwner};
+use crate::protocol::time::Time;
+use crate::protocol::timing::TURNS_AT_JOBS_END;
 
 #[derive(Debug, Default)]
 pub struct WindDownQuestions {
@@ -26,6 +28,8 @@ pub struct WindDownQuestions {
     sent: Option<Question>,
     /// The driver has begun to ask.
     is_job_ending: bool,
+    /// When the first question reached this process.
+    first_asked_at: Option<Time>,
     /// The holders of handles whose releases the unsent question waits for.
     awaited: Set<OwnerId>,
     /// The creators that wait for this process's releases.
@@ -59,6 +63,11 @@ impl WindDownQuestions {
     pub fn watched_processes(&self) -> impl Iterator<Item = OwnerId> {
         let creators = self.is_job_ending.then_some(&self.hosts).into_iter().flatten().map(|&(_, creator)| creator);
         creators.chain(self.awaited.iter().copied())
+    }
+
+    /// Whether the job's end would kill an actor that went on waiting for its turn to end.
+    pub(super) fn is_too_late_for_turns(&self, ctx: &Context) -> bool {
+        self.first_asked_at.is_some_and(|at| ctx.now() - at >= TURNS_AT_JOBS_END)
     }
 
     pub fn on_asked_for_releases(&mut self, creator: OwnerId) {
@@ -142,6 +151,7 @@ impl Actors {
         node: NodeId,
         creator: OwnerId,
     ) {
+        self.wind_down.first_asked_at.get_or_insert(ctx.now());
         let actors = self.running_on(node).filter(|_| creator == ctx.id());
         let holders = actors.flat_map(|id| objects.other_holders_of(id));
         self.wind_down.awaited = holders.filter(|&holder| ctx.health(holder) == Health::Healthy).collect();
