@@ -68,10 +68,32 @@ None was a wrong answer or a lasting loss of saved data. The check's rules were 
 | 30 | Requests waited through a disk stall of 38 s on the other machine, and then succeeded, up to 6.2 s after their 30 s. |
 | 20 | Errors that were not final, for results with one copy on the dead disk. In the one case that was traced, the rerun began only after 20 s. |
 
-At the same commit, the main job was right in both forms on four machines of eight nodes, of which one lost power when the
-stores were fullest.
+## The last check, at 42c8a1a7
 
-## Rows that were not checked
+A tester who wrote none of the fixes made these runs at the same time, once each, with new seeds. They were judged against
+[the fixed list of promises](promises.md). The load was 30 to 107 on 32 cores, and the audit measured no starvation of its own.
+**They were not clean:** there were two violations. Neither was a wrong answer or a final loss of saved data.
+
+| Checker | Seed | Seconds | Faults | Requests | Findings |
+|---|---|---|---|---|---|
+| The check, with its whole schedule | 2101 to 2103 | 480 each | 79 | 559,973 | None in 2101 and 2102. H once in 2103. |
+| The audit | 2151 | 480 | 21 | 131,354 | None. |
+| The audit | 2152 | 480 | 19 | 136,991 | I once. |
+
+| | Promise | What happened |
+|---|---|---|
+| H | B15 | A driver's `get` had an error that was not final, after 5.2 s, for a deterministic result with `copies=1` that a worker had returned. Two kills had each cost its only copy, and the second rerun ran on a machine that had been unable to read its spilled files for 4.6 s. The error came 19.8 s after that disk fault began, within 2 ms of the start of a third rerun. The next read, 6 s later, had the right bytes. Most likely the 20 s deadline ran from the disk fault, although the copy was only 15 s old, and the rerun did not begin before it. **That is an inference**, and the case was not repeated. It resembles the 20 errors of seed 2001, and has been added to the known issues. |
+| I | None | The audit does not know `GeneratorDivergedError`, as in E. It came 0.9 s after a node's workers were killed. Half of the audit's generators are nondeterministic, and the documents allow this error for those. That this was one of them is an inference. |
+
+Three runs of 480 s are shorter than the schedule, which takes about 29 minutes, so some of its faults were not dealt.
+
+Three product changes followed that check: 73606ccc, 587d0349 and c057e288.
+
+At c057e288 the main job was right in both forms and with tables on 1, 32 and 400 nodes. It was also right in both forms on four
+machines of eight nodes, of which one lost power near the peak, when a node first stored 320 MiB. Those two runs took 10.5 and
+11.7 s. Three of four earlier runs of that kind had probably missed the peak, and all four were right too.
+
+## Rows that were not checked at a090b6d7
 
 B9, B21, B22, B24 to B26, D18, D20, D35, D36, D41, D43 to D57, D60, D62, D64, `timeline` in D65, D66, D67, D69, D70, D74
 and D76. D21, D58, D59, D61, D63, D68 and D71 to D73 were checked only as far as the check's own rules go. No run had over

@@ -192,6 +192,17 @@ In 4002229 the actor's last handle had been in a freed result, which a later rer
 The oracle's correction is this. Once an interrupted run has ended, its task waits for the object that the error named, and no
 longer for the run's own child that had passed the error on.
 
+## At c057e288
+
+None of 2,500 ordinary seeds from 7200000000 failed. Five of 2,000 storms from 5050000000 did, and none of them has been traced.
+
+| Storm | What the oracle says |
+|---|---|
+| 5050000100 | An object was freed while a worker held a ref to it, which had come out of a rerun's arguments or a dead owner's value. |
+| 5050000745 | A worker's wait made no progress. |
+| 5050001947 | A driver was not told of a loss within 30 s. |
+| 5050000317 and 5050001057 | A worker had an error that is not final, for which no fault accounts. |
+
 ## What the searches before those left open
 
 | What you would see | Cause |
