@@ -19,7 +19,7 @@ Slots are read and set through their descriptors. `obj` is sent if it is one of 
 
 ## The cost
 
-Such an `obj` must be picklable, like any other attribute. Any other `obj` is still left out, since it is often a whole
+Such an `obj` had to be picklable, until [a later fix](attribute-errors-obj-is-sent-wrongly.md). Any other `obj` is still left out, since it is often a whole
 actor.
 
 ## The test

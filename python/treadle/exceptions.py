@@ -86,7 +86,8 @@ def _new_combined_error(cause: BaseException) -> RayTaskError:
         "cause": cause,
     }
     # Slots such as `errno` exist, empty, on the new instance, so `__getattr__` would never be asked for them.
-    members |= {name: property(attrgetter(f"cause.{name}")) for name in _slots_of(kind) if name != "cause"}
+    names = {slot.__name__ for slot in _slots_of(kind)} - {"cause"}
+    members |= {name: property(attrgetter(f"cause.{name}")) for name in names}
     combined: Any = type(f"RayTaskError({kind.__name__})", (RayTaskError, kind), members)
     if isinstance(cause, BaseExceptionGroup):
         error: RayTaskError = ExceptionGroup.__new__(combined, cause.message, _as_exceptions(cause))
@@ -108,9 +109,9 @@ def _as_exceptions(group: BaseExceptionGroup[Any]) -> list[Exception]:
     ]
 
 
-def _slots_of(kind: type[BaseException]) -> dict[str, MemberDescriptorType]:
+def _slots_of(kind: type[BaseException]) -> list[MemberDescriptorType]:
     members = (member for base in reversed(kind.__mro__[:-2]) for member in vars(base).items())
-    return {name: it for name, it in members if isinstance(it, MemberDescriptorType) and not name.startswith("__")}
+    return [it for name, it in members if isinstance(it, MemberDescriptorType) and not name.startswith("__")]
 
 
 # ---- A task's outcome

@@ -411,7 +411,43 @@ class DelegatingError(Exception):
         return getattr(self.inner, name)
 
 
-@pytest.mark.parametrize("kind", [NoSettingError, NoSettingsError, NoTableError, DelegatingError])
+class NoPathError(AttributeError):
+    def __init__(self, names):
+        super().__init__(names, obj=tuple(names))
+
+    def __str__(self):
+        return "no " + "/".join(self.obj)
+
+
+class CodedError(OSError):
+    __slots__ = ("errno",)
+
+    def __init__(self, tables):
+        super().__init__(errno.ENOENT, f"no {tables}")
+        self.errno = "E_TABLE"
+
+
+@pytest.mark.parametrize(
+    "kind", [NoSettingError, NoSettingsError, NoPathError, NoTableError, CodedError, DelegatingError]
+)
 def test_an_exception_that_pickle_can_carry_arrives_unchanged(kind):
     arrived = treadle.get(treadle.put([error := kind(["sales"])]))[0]
     assert (type(arrived), arrived.args, str(arrived)) == (kind, error.args, str(error))
+
+
+@pytest.mark.treadle_only("Ray never sends an `obj`")
+def test_an_attribute_errors_obj_is_sent_if_it_can_be_and_is_otherwise_left_out():
+    class UnsetError(AttributeError):
+        def __init__(self, name, obj=None):
+            super().__init__(name)
+            self.obj = obj
+
+    class Settings:
+        def __init__(self, held):
+            self.held, self.last_error = held, UnsetError("x", self)
+
+    made = treadle.remote(lambda make: [1, Settings(make()).last_error])
+    _, error = treadle.get(made.remote(lambda: threading.Lock()))
+    assert (type(error), error.args, error.obj) == (UnsetError, ("x",), None)
+    _, error = treadle.get(made.remote(lambda: treadle.put(5)))
+    assert error.obj.last_error is error and treadle.get(error.obj.held) == 5

@@ -7,7 +7,9 @@ other arguments than those that it passes on. It also leaves out the exception's
 from __future__ import annotations
 
 import copyreg
-from types import FunctionType, MemberDescriptorType
+import threading
+from collections.abc import Callable
+from types import CodeType, FunctionType, MemberDescriptorType
 from typing import Any
 
 from treadle.exceptions import _ARGS, _slots_of
@@ -18,6 +20,8 @@ State = tuple[tuple[Any, ...], dict[str, Any], dict[str, Any]]
 _HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 _CONSTRUCTORS = ("__new__", "__init__")
 _UNSET = object()
+_AUTOMATIC_OBJ = vars(AttributeError)["obj"]
+_this_thread = threading.local()
 
 
 def is_needed_for(kind: type) -> bool:
@@ -33,25 +37,54 @@ def is_needed_for(kind: type) -> bool:
     return is_visible and (bool(constructors) or any(vars(base).get("__slots__") for base in bases))
 
 
-def reduce(error: BaseException) -> tuple[Any, ...]:
+def reduce(error: BaseException, dumps: Callable[[object], bytes]) -> tuple[Any, ...]:
     """The state is set last, because it may refer back to the exception."""
-    state = state_of(error)
+    state = state_of(error, dumps)
     return _blank, (type(error), *_group_arguments(type(error), state)), state, None, None, _set_state
 
 
-def state_of(error: BaseException) -> State:
-    args, members = _ARGS.__get__(error), _slots_of(type(error))
+def state_of(error: BaseException, dumps: Callable[[object], bytes]) -> State:
+    args, members = _ARGS.__get__(error), _slots_by_name(type(error))
     slots = {name: value for name, member in members.items() if (value := _read(member, error)) is not _UNSET}
-    if members.get("obj") is vars(AttributeError)["obj"] and not _is_from_constructor(slots["obj"], error):
-        del slots["obj"]  # Python puts the object that lacked the attribute here, which is often a whole actor.
+    if members.get("obj") is _AUTOMATIC_OBJ:
+        # Python puts the object that lacked the attribute here, which is often a whole actor. Plain pickle leaves it out.
+        obj = slots["obj"]
+        if not _is_from_constructor(obj, error) or not _can_be_pickled(obj, dumps):
+            del slots["obj"]
     return args, dict(vars(error)), slots
 
 
+def _slots_by_name(kind: type[BaseException]) -> dict[str, MemberDescriptorType]:
+    """A slot that hides a base's gets a longer name. Both are needed, since a builtin goes on using its own."""
+    slots: dict[str, MemberDescriptorType] = {}
+    for slot in _slots_of(kind):
+        slots[f"{slot.__name__}.{len(slots)}" if slot.__name__ in slots else slot.__name__] = slot
+    return slots
+
+
 def _is_from_constructor(obj: object, error: BaseException) -> bool:
-    """Whether an `AttributeError`'s `obj` is one of its `args`, a name, or something that its own `__init__` sets."""
+    """Whether an `AttributeError`'s `obj` is one of its `args`, a name, or something that its own `__init__` names."""
     inits = [init for base in type(error).__mro__ if isinstance(init := vars(base).get("__init__"), FunctionType)]
     is_an_argument = any(obj is argument for argument in _ARGS.__get__(error))
-    return is_an_argument or any(type(obj) is str or "obj" in init.__code__.co_names for init in inits)
+    return is_an_argument or any(type(obj) is str or _names_obj(init.__code__) for init in inits)
+
+
+def _names_obj(code: CodeType) -> bool:
+    """The names of a call's keyword arguments are among the constants, in a tuple or one by one."""
+    return any("obj" in names for names in (code.co_names, code.co_consts, *code.co_consts) if type(names) is tuple)
+
+
+def _can_be_pickled(obj: object, dumps: Callable[[object], bytes]) -> bool:
+    if getattr(_this_thread, "is_trying", False):
+        return True  # The object may lead back to its exception, and the outer trial answers for all that it holds.
+    _this_thread.is_trying = True
+    try:
+        dumps(obj)
+    except Exception:  # Pickling runs the class's own code, which may raise anything.
+        return False
+    finally:
+        _this_thread.is_trying = False
+    return True
 
 
 def _read(slot: MemberDescriptorType, error: BaseException) -> Any:
@@ -83,7 +116,7 @@ def _set_state(error: BaseException, state: State) -> None:
     args, fields, slots = state
     _ARGS.__set__(error, args)
     vars(error).update(fields)
-    members = _slots_of(type(error))
+    members = _slots_by_name(type(error))
     for name, value in slots.items():
         is_set_already = isinstance(error, BaseExceptionGroup) and name in ("message", "exceptions")
         if not is_set_already and value is not _read(members[name], error):

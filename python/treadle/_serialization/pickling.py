@@ -120,7 +120,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:
             tables.check_subclass(obj)
         self._kinds.add(kind)
-        return exception_state.reduce(obj) if exception_state.is_needed_for(kind) else NotImplemented
+        return exception_state.reduce(obj, dumps) if exception_state.is_needed_for(kind) else NotImplemented
 
 
 class Copied:
