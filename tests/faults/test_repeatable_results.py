@@ -146,6 +146,18 @@ def classes_made_by_the_task():
     return Box(1), collections.namedtuple("Point", "x y")(1, 2), enum.Enum("Colour", "RED GREEN").RED
 
 
+def classes_that_were_sent():
+    @treadle.remote(num_cpus=0)
+    class Counter:
+        def count(self):
+            return 1
+
+    made = classes_made_by_the_task()
+    assert treadle.get(treadle.remote(lambda each: each).remote(made)) == made
+    assert treadle.get(Counter.remote().count.remote()) == 1
+    return made, Counter
+
+
 def remote_definitions():
     @treadle.remote
     def factorial(number):
@@ -211,6 +223,7 @@ def makers(row_class):
         "instances that are alike": lambda _: tokens(),
         "a script's class": rows,
         "classes made by the task": lambda _: classes_made_by_the_task(),
+        "classes that the task has sent": lambda _: classes_that_were_sent(),
         "remote functions and classes": lambda _: remote_definitions(),
         "a few equal strings": lambda is_first: equal_strings(4, is_first),
         "many equal strings": lambda is_first: equal_strings(1000, is_first),
@@ -236,6 +249,34 @@ def test_a_lost_result_is_computed_again_whatever_the_workers_addresses_and_hist
         fleet.kill(node)
         errors = {name: ref.future().exception(2 * PROMISE_S) for name, ref in refs.items()}
         assert [name for name, error in errors.items() if error] == []
+
+
+def test_classes_that_tasks_send_stay_apart_if_they_are_alike_or_come_from_different_attempts():
+    @treadle.remote
+    class Shelf:
+        def __init__(self):
+            self.items = []
+
+        def add(self, item):
+            self.items.append(item)
+            return len(self.items)
+
+        def contents(self):
+            return [item.label() for item in self.items], len(set(map(type, self.items)))
+
+    def labelled(text):
+        return type("Labelled", (), {"label": lambda _: text})()
+
+    @treadle.remote(retry_exceptions=True)
+    def stock(shelf):
+        held = len(treadle.get(shelf.contents.remote())[0])
+        for _ in range(2):
+            treadle.get(shelf.add.remote(labelled(f"after {held}")))
+        assert held
+
+    with connected_fleet(1):
+        treadle.get(stock.remote(shelf := Shelf.remote()))
+        assert treadle.get(shelf.contents.remote()) == (["after 0", "after 0", "after 2", "after 2"], 4)
 
 
 SHIPPED = """

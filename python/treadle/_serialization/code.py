@@ -70,9 +70,28 @@ def _make_class(make: Any, slots: Any, meta: Any, name: str, bases: Any, namespa
 def name_if_new(definition: object, name: str) -> None:
     """Gives a class that has never travelled the id by which readers recognise it. Cloudpickle would draw one."""
     tracking = cloudpickle.cloudpickle
-    if definition not in tracking._DYNAMIC_CLASS_TRACKER_BY_CLASS:
-        tracking._DYNAMIC_CLASS_TRACKER_BY_CLASS[definition] = name
-        tracking._DYNAMIC_CLASS_TRACKER_BY_ID[name] = definition
+    with tracking._DYNAMIC_CLASS_TRACKER_LOCK:
+        if definition not in tracking._DYNAMIC_CLASS_TRACKER_BY_CLASS:
+            tracking._DYNAMIC_CLASS_TRACKER_BY_CLASS[definition] = name
+            tracking._DYNAMIC_CLASS_TRACKER_BY_ID[name] = definition
+
+
+def is_new_class(definition: object) -> bool:
+    """Whether this is a class that travels by value, and has not done so yet."""
+    tracking = cloudpickle.cloudpickle
+    return (
+        issubclass(type(definition), type)
+        and definition not in tracking._DYNAMIC_CLASS_TRACKER_BY_CLASS
+        and definition.__module__ != "builtins"
+        and not tracking._should_pickle_by_reference(definition)
+    )
+
+
+def describe_class(kind: type) -> tuple[Any, ...]:
+    """Returns a reduction that holds all of the class but gives it no id. It serves only for a digest."""
+    reduced = type, (type(kind), kind.__name__, kind.__bases__), cloudpickle.cloudpickle._class_getstate(kind)
+    remove_history(reduced)
+    return reduced
 
 
 def remove_history(reduced: Any) -> None:

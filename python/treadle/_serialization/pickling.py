@@ -12,15 +12,17 @@ from __future__ import annotations
 
 import contextlib
 import copyreg
+import itertools
 import pickle
 import sys
-from collections.abc import Callable
+import weakref
+from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, TypeVar
 
 import cloudpickle
 
-from treadle._native import ObjectRef
+from treadle._native import ObjectRef, Task, current_task
 from treadle._serialization import code, exception_state, file_views, sets, tables
 from treadle._serialization.imports import import_module, loads
 from treadle.exceptions import SerializationError
@@ -106,6 +108,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is FunctionType or issubclass(kind, type):
             if _is_importable(obj):
                 return NotImplemented
+            if code.is_new_class(obj):
+                _name_classes_from(obj)
             if (reduced := super().reducer_override(obj)) is not NotImplemented:
                 return code.with_slots(obj, reduced)
         if kind is CodeType:
@@ -260,6 +264,45 @@ class _ResultPickler(_Pickler):
         reduced = super().reducer_override(definition)
         code.remove_history(reduced)
         return code.without_folder(definition, reduced) if type(definition) is FunctionType else reduced
+
+
+class _ClassDescriber(_ResultPickler):
+    """Writes what a class consists of, and lists the classes in it that have no id yet."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(name)
+        self.new_classes: list[type] = []
+
+    def _reduce_definition(self, definition: Any) -> Any:
+        if not code.is_new_class(definition):
+            return super()._reduce_definition(definition)
+        self.new_classes.append(definition)
+        return code.describe_class(definition)
+
+
+# This counts the occasions on which each attempt has named classes.
+_namings: weakref.WeakKeyDictionary[Task, Iterator[int]] = weakref.WeakKeyDictionary()
+
+
+def _name_classes_from(kind: type) -> None:
+    """Gives a class that a task sends for the first time, and the new classes in it, the ids that a rerun will give.
+
+    The class may be in the task's result later. Its id has a digest in it, because two attempts may define it
+    differently, and whoever hears from both must then have two classes.
+    """
+    if (task := current_task()) is None or task.kind != "function":
+        return
+    import hashlib
+
+    name = f"{task.original_id}.sent.{next(_namings.setdefault(task, itertools.count()))}"
+    describer = _ClassDescriber(name)
+    with contextlib.suppress(Exception):  # The ids are then drawn at random, if the class can be pickled at all.
+        pickled, *buffers = describer.parts(kind)
+        digest = hashlib.blake2b(pickled, digest_size=16)
+        for buffer in buffers:
+            digest.update(buffer.raw())
+        for number, each in enumerate(describer.new_classes):
+            code.name_if_new(each, f"{name}.{number}.{digest.hexdigest()}")
 
 
 class _SecondTry(_Pickler):

@@ -21,7 +21,7 @@ use treadle_core::protocol::time::Time;
 use crate::cancellation::Cancellation;
 use crate::session::Session;
 
-#[pyclass(frozen, module = "treadle._native")]
+#[pyclass(frozen, weakref, module = "treadle._native")]
 #[derive(Debug)]
 pub struct Task {
     session: Arc<Session>,

@@ -1,6 +1,6 @@
-"""A task defines a class, passes an instance to a subtask, and returns another. The node with the only copy is then killed,
-and the result must be computed again. The class was given a random id when it was first sent, so the rerun has other bytes.
-In the control the task sends no instance.
+"""A task returns an instance of a class that its subtask has defined. The node with the only copy is then killed, and the
+result must be computed again. The class's id is made from the subtask's, and the rerun has a new subtask, so it has other bytes.
+In the control the task defines the class itself.
 """
 
 import sys
@@ -14,12 +14,15 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 CONTROL = "--control" in sys.argv
 
 
-def make():
+def token():
     class Token:
         pass
 
-    treadle.get(treadle.remote(lambda _: None).remote(None if CONTROL else Token()))
-    return Token(), bytes(300 * KIB)
+    return Token()
+
+
+def make():
+    return token() if CONTROL else treadle.get(treadle.remote(token).remote()), bytes(300 * KIB)
 
 
 def main():
