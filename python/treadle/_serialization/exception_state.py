@@ -47,7 +47,7 @@ def state_of(error: BaseException, dumps: Callable[[object], bytes]) -> State:
     args, members = _ARGS.__get__(error), _slots_by_name(type(error))
     slots = {name: value for name, member in members.items() if (value := _read(member, error)) is not _UNSET}
     if members.get("obj") is _AUTOMATIC_OBJ:
-        # Python puts the object that lacked the attribute here, which is often a whole actor. Plain pickle leaves it out.
+        # Python puts the object that lacked the attribute here, which is often a whole actor.
         obj = slots["obj"]
         if not _is_from_constructor(obj, error) or not _can_be_pickled(obj, dumps):
             del slots["obj"]
