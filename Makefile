@@ -16,7 +16,7 @@ PYTHON ?= python3
 # `quick` is optimised and incremental. Measure with PROFILE=release, which is what a wheel holds.
 PROFILE ?= quick
 # A test starts several nodes and their workers, so each gets a few cores.
-TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) * 3 / 8 )))
 NODES ?= 5
 CLUSTERS ?= $(if $(filter 5,$(NODES)),3,1)
 DURATION ?= 540
@@ -55,7 +55,7 @@ test-rust:
 
 test-python: build
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal -m "not disruptive and not known_issue"
-	$(BIN)/pytest --numprocesses $$(( $(TEST_JOBS) / 2 )) --dist worksteal -m disruptive
+	$(BIN)/pytest --numprocesses $$(( $(TEST_JOBS) / 3 )) --dist worksteal -m disruptive
 
 test-known-issues: build
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal tests/known_issues
