@@ -14,9 +14,14 @@ filters](submitted-job-kills-its-filters.md) took it for a filter.
 
 ## The fix
 
-None. That wait was kept, because without it a job loses output and reports success, which is worse. Waiting only while
-the pipe has unread bytes, or while the process uses a CPU, was considered but not built: either would end a filter that
-has read everything and waits for a slow disk or server.
+None is known that does not lose output. Compare `python - <<EOF`, whose child sleeps, with a filter that has read its input
+and sleeps before it tries its upload again. Each is an idle orphan whose standard input is an empty pipe with no writer. They
+differ only in which process read the pipe, and Linux does not record that: `/proc/PID/io` counts all files together, and recent
+kernels keep no time of the last read of a pipe.
+
+So a rule that ends the first early also ends the second, such as one that waits only while the pipe has unread bytes or the process
+uses a CPU. The job must then either succeed without its output, or fail although its filter would have finished. Both are
+worse than the wait. For the same reason the job [fails at the limit](submitted-job-still-ends-some-filters.md), and says what to do.
 
 ## The cost
 

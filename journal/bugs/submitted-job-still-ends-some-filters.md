@@ -1,27 +1,34 @@
-# A submitted job still ends some filters before they have finished
+# A submitted job succeeded although it had ended a filter
 
 ## How it showed
 
 `exec > >(gzip > out.gz); server & work` succeeded, and left an empty file. So did a filter on a named pipe that needed
-over three seconds, and so does any filter that needs over ten minutes.
+over three seconds, and so did any filter that needed over ten minutes.
 
 Found by an independent tester of the fixes, and by the developer who added the wait for filters.
 
 ## The cause
 
-A job ends all its processes, and only guesses which of them have work left. It recognises a filter by an unnamed pipe
-that has no writer.
+[The wait for filters](submitted-job-kills-its-filters.md) recognised one only by an unnamed pipe that had no writer. All
+other processes were ended together, and the job kept its command's status whatever had been ended.
 
 ## The fix
 
-None for these forms. [The wait for filters](submitted-job-kills-its-filters.md) covers the usual one, and its guess
-already [keeps some jobs too long](here-document-keeps-its-job.md). Ending the other processes before those that read a
-pipe, and counting named pipes, have not been tried.
+A filter is now a process that has a pipe for its standard input, or that reads a named pipe. The other processes are ended
+first, so that they let go of its pipe, and the filter then finishes as it would in a terminal. If one still has to be ended at
+the limit, the job says so and fails with status 75.
+
+To fail every job that leaves any process running would be plainer. But jobs leave servers behind, which Ray ends
+without failing the job, and [the guide](../../docs/sharing.md) says that those get three seconds.
 
 ## The cost
 
-None.
+A job that leaves both a server and a filter ends up to four seconds later. A server that
+[looks like a filter](here-document-keeps-its-job.md) now fails its job after the ten minutes, and one that reads a named pipe
+which no process of the job writes looks like one. If a whole pipeline was left in the background, its first stage is ended, and
+the later stages see that as the end of their input.
 
 ## The test
 
-`tests/known_issues/loss/submitted_job_ends_an_unfinished_filter.py`, which is expected to fail.
+`test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_name` and
+`test_a_job_does_not_succeed_if_its_filter_has_to_be_ended`, in `tests/operations/test_submit.py`.

@@ -6,7 +6,7 @@
 the archive from its standard input, runs the command, and exits with the command's status. If its standard input closes
 first, because the job was stopped or the node is gone, it ends the command. In both cases it also ends every process
 that the command has started, and removes the folder SCRATCH. If the command has exited by itself, those processes are
-first given time to finish.
+first given time to finish, and the job does not succeed if a filter among them has to be ended.
 
 The runner is two processes, each of which adopts orphans, and ends the command if the other is killed.
 """
@@ -20,6 +20,7 @@ import os
 import select
 import shutil
 import signal
+import stat
 import sys
 import time
 from collections.abc import Iterator
@@ -37,6 +38,7 @@ _SECONDS_TO_FINISH, _MINUTES_FOR_FILTERS = 3.0, 10
 _POLL_SECONDS = 0.02
 # These are the statuses that a shell gives.
 _CANNOT_RUN, _NOT_FOUND, _SIGNAL_BASE = 126, 127, 128
+_OUTCOME_UNKNOWN = 75
 
 
 class Submission(NamedTuple):
@@ -47,6 +49,13 @@ class Submission(NamedTuple):
     client_folder: str
     client_folder_identity: str | None
     client_user: str | None
+
+
+class _Descendant(NamedTuple):
+    pid: int
+    group: int
+    root: int
+    """The runner's child that this process is, or descends from."""
 
 
 def pack(folder: str) -> None:
@@ -78,8 +87,8 @@ def run(scratch: str, submission: Submission) -> int:
         status = _wait(_spawn(command, variables), woken, parent_gone)
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM
-        _let_descendants_finish(woken, parent_gone)
-        return status
+        have_filters_finished = _let_descendants_finish(woken, parent_gone)
+        return status or (0 if have_filters_finished else _OUTCOME_UNKNOWN)
     except (OSError, RuntimeEnvSetupError) as error:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
         return _NOT_FOUND if isinstance(error, FileNotFoundError) else _CANNOT_RUN
@@ -165,31 +174,81 @@ def _sleep_while_wanted(woken: int, parent_gone: int, seconds: float | None = No
     return ready in ([], [woken])
 
 
-def _let_descendants_finish(woken: int, parent_gone: int) -> None:
-    """A shell exits without waiting for a filter such as `>(gzip > file)`, which may have much left to write."""
-    exited_at = time.monotonic()
+def _let_descendants_finish(woken: int, parent_gone: int) -> bool:
+    """Waits for what the command has left running, and returns False if a filter may still have work to do.
+
+    A shell exits without waiting for a filter such as `>(gzip > file)`, which may have much left to write. Any other
+    process may be what keeps a filter's input from ending, so the others are ended first.
+    """
+    exited_at, was_finishing = time.monotonic(), True
     while _has_children():
+        processes = list(_descendants())
+        filters, is_finishing = _find_filters(processes)
         waited = time.monotonic() - exited_at
-        if waited >= _SECONDS_TO_FINISH and not any(_has_input_ended(pid) for pid, _ in _descendants()):
-            return
-        if waited >= 60 * _MINUTES_FOR_FILTERS:
-            notice = f"ending the processes that still run {_MINUTES_FOR_FILTERS} minutes after the command's exit"
-            print(f"treadle: {notice}", file=sys.stderr)
-            return
-        if not _sleep_while_wanted(woken, parent_gone, seconds=0.5):
-            return
+        # A single look can miss the moment at which one filter's exit ends the next one's input.
+        if waited >= _SECONDS_TO_FINISH and not is_finishing and not was_finishing:
+            others = {process.pid for process in processes if process.root not in filters}
+            # Filters that only feed each other would never finish.
+            if not filters or not others:
+                return True
+            _end_only(others)
+            is_finishing = True
+        elif waited >= 60 * _MINUTES_FOR_FILTERS:
+            print(
+                f"treadle: the job's output may be incomplete, because a process that reads a pipe still ran "
+                f"{_MINUTES_FOR_FILTERS} minutes after the command's exit, and was ended. Make the command wait for "
+                "it, or give it /dev/null as its standard input",
+                file=sys.stderr,
+            )
+            return False
+        was_finishing = is_finishing
+        if _has_children() and not _sleep_while_wanted(woken, parent_gone, seconds=0.5):
+            return False
+    return True
 
 
-def _has_input_ended(pid: int) -> bool:
-    """Whether the process's standard input is a pipe that nobody can write to any more."""
-    path = f"/proc/{pid}/fd/0"
+def _find_filters(processes: list[_Descendant]) -> tuple[set[int], bool]:
+    """Returns the roots whose input is a pipe, and whether any process's input has no writer left in the job.
+
+    A process's inputs are its standard input and the named pipes that it reads.
+    """
+    filters, inputs, written = set(), set(), set()
+    for process in processes:
+        for descriptor, pipe, is_named, is_written in _pipes_of(process.pid):
+            if is_written:
+                written.add(pipe)
+            elif is_named or descriptor == 0:
+                inputs.add(pipe)
+                if is_named or process.pid == process.root:
+                    filters.add(process.root)
+    return filters, not inputs <= written
+
+
+def _pipes_of(pid: int) -> Iterator[tuple[int, tuple[int, int], bool, bool]]:
+    """Yields each open pipe's descriptor and identity, whether it has a name, and whether it is open for writing."""
     with contextlib.suppress(OSError):
-        if os.readlink(path).startswith("pipe:"):
-            with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as pipe:
-                watched = select.poll()
-                watched.register(pipe, select.POLLHUP)
-                return bool(watched.poll(0))
-    return False
+        for descriptor in os.listdir(f"/proc/{pid}/fd"):
+            with contextlib.suppress(OSError):
+                link = Path(f"/proc/{pid}/fd/{descriptor}")
+                if stat.S_ISFIFO((file := link.stat()).st_mode):
+                    is_written = bool(link.lstat().st_mode & stat.S_IWUSR)
+                    yield int(descriptor), (file.st_dev, file.st_ino), link.readlink().is_absolute(), is_written
+
+
+def _end_only(pids: set[int]) -> None:
+    """Sends these descendants SIGTERM, and SIGKILL if they are still there a few seconds later."""
+    kill_at = time.monotonic() + _SECONDS_BEFORE_KILL
+    _signal_each(pids, signal.SIGTERM)
+    while pids and _has_children() and time.monotonic() < kill_at:
+        time.sleep(_POLL_SECONDS)
+        pids = pids & {process.pid for process in _descendants()}
+    _signal_each(pids & {process.pid for process in _descendants()}, signal.SIGKILL)
+
+
+def _signal_each(pids: set[int], number: int) -> None:
+    for pid in sorted(pids):
+        with contextlib.suppress(OSError):
+            os.kill(pid, number)
 
 
 def _end_descendants() -> None:
@@ -199,7 +258,7 @@ def _end_descendants() -> None:
     time on a CPU.
     """
     kill_at, groups = time.monotonic() + _SECONDS_BEFORE_KILL, set()
-    for _, group in _descendants() if _has_children() else ():
+    for _, group, _ in _descendants() if _has_children() else ():
         if group not in groups:
             groups.add(group)
             _signal_group(group, signal.SIGTERM)
@@ -207,7 +266,7 @@ def _end_descendants() -> None:
             break
     while _has_children():
         if time.monotonic() >= kill_at:
-            for _, group in _descendants():
+            for _, group, _ in _descendants():
                 _signal_group(group, signal.SIGKILL)
         time.sleep(_POLL_SECONDS)
 
@@ -222,22 +281,22 @@ def _has_children() -> bool:
     return True
 
 
-def _descendants() -> Iterator[tuple[int, int]]:
-    """Yields the pid and process group of each descendant. Most pids follow this one's, so those come first."""
+def _descendants() -> Iterator[_Descendant]:
+    """Yields each descendant after its parent. Most pids follow this one's, so those come first."""
     me = os.getpid()
-    descendants, unplaced = {me}, dict[int, list[tuple[int, int]]]()
+    roots, unplaced = dict[int, int](), dict[int, list[tuple[int, int, int]]]()
     for pid in sorted(map(int, filter(str.isdigit, os.listdir("/proc"))), key=lambda pid: (pid < me, pid)):
         try:
-            with open(f"/proc/{pid}/stat", "rb", buffering=0) as stat:
-                parent, group = map(int, stat.read(1024).rpartition(b")")[2].split()[1:3])
+            with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+                parent, group = map(int, file.read(1024).rpartition(b")")[2].split()[1:3])
         except (OSError, ValueError):  # The process has exited meanwhile.
             continue
-        unplaced.setdefault(parent, []).append((pid, group))
-        found = unplaced.pop(parent) if parent in descendants else []
-        for descendant, its_group in found:
-            descendants.add(descendant)
+        unplaced.setdefault(parent, []).append((pid, group, parent))
+        found = unplaced.pop(parent) if parent == me or parent in roots else []
+        for descendant, its_group, its_parent in found:
+            roots[descendant] = roots.get(its_parent, descendant)
             found += unplaced.pop(descendant, [])
-            yield descendant, its_group
+            yield _Descendant(descendant, its_group, roots[descendant])
 
 
 def _signal_group(group: int, number: int) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import getpass
 import gzip
+import json
 import signal
 import subprocess
 import sys
@@ -41,6 +42,14 @@ stubborn = subprocess.Popen(["sh", "-c", "trap '' TERM; exec sleep 600"])
 daemon = subprocess.check_output("setsid env -i sleep 600 >/dev/null 2>&1 & echo $!", shell=True)
 print(os.getpid(), treadle.get(actor.pid.remote()), stubborn.pid, int(daemon))
 time.sleep(600)
+"""
+# This is a job's runner whose limit for filters is shortened.
+HASTY_RUNNER = """
+import json, sys
+from treadle import _job_runner as runner
+
+runner._MINUTES_FOR_FILTERS = 0.02
+sys.exit(runner.run(sys.argv[1], runner.Submission(json.loads(sys.argv[2]), 0, sys.argv[1], None, None)))
 """
 
 
@@ -184,6 +193,39 @@ def test_a_filter_finishes_its_file_after_the_command_has_exited_and_a_server_is
     script = f"sleep 600 & echo $!; seq 1000 > >(sleep {seconds}; gzip > {file})"
     assert is_gone(int(run("submit", "--", "bash", "-c", script)))
     assert gzip.decompress(file.read_bytes()).split() == [b"%d" % number for number in range(1, 1001)]
+
+
+def test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_name(tmp_path):
+    up()
+    scripts = [
+        "exec > >(gzip > out.gz); sleep 600 & echo saved",
+        "exec > >(tee >(sleep 12; gzip > out.gz) > /dev/null); (trap '' TERM; sleep 600; true) & echo saved",
+        "mkfifo pipe; (sleep 5; gzip > out.gz) < pipe & echo saved > pipe",
+        "mkfifo pipe; (exec 3< pipe; sleep 5; gzip <&3 > out.gz) & exec > pipe; sleep 600 & echo saved",
+    ]
+    with contextlib.ExitStack() as stack:
+        clients = {}
+        for number, script in enumerate(scripts):
+            (folder := tmp_path / str(number)).mkdir()
+            clients[folder] = stack.enter_context(following("--", "bash", "-c", f"cd {folder}; {script}"))
+        for folder, client in clients.items():
+            assert client.wait() == 0
+            assert gzip.decompress((folder / "out.gz").read_bytes()) == b"saved\n"
+
+
+def test_servers_whose_pipes_would_never_end_are_not_waited_for(tmp_path):
+    up()
+    servers = ["(sleep 600 | sleep 600)", "sleep 600 | cat", "sleep 600 <> own", "cat < ring | cat > ring"]
+    run("submit", "--", "bash", "-c", f"cd {tmp_path}; mkfifo own ring; {' & '.join(servers)} &")
+
+
+@pytest.mark.parametrize(("status", "reported"), [(0, 75), (3, 3)])
+def test_a_job_does_not_succeed_if_its_filter_has_to_be_ended(status, reported, tmp_path):
+    command = json.dumps(["bash", "-c", f"echo saved > >(sleep 600; cat); exit {status}"])
+    arguments = [sys.executable, "-c", HASTY_RUNNER, tmp_path / "scratch", command]
+    with running(*arguments, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as runner:
+        assert "output may be incomplete" in runner.stderr.read()
+        assert runner.wait() == reported
 
 
 def test_stop_ends_a_filter_that_has_outlived_the_command():
