@@ -18,8 +18,8 @@ have begun when it was sent, or when the worker's previous run ended if that was
 
 ## The cost
 
-Eight bytes for each task on a node. The start of such a run is an estimate, which can be late for an actor that runs
-several calls at once. If such an actor's process outlives its program, only its oldest call is recorded.
+Eight bytes for each task on a node. The start of such a run is an estimate. An actor's
+[concurrent calls](timeline-omits-a-killed-actors-calls.md) were added later.
 
 ## The test
 

@@ -3,11 +3,13 @@
 import itertools
 import json
 import os
+import signal
 import time
 
 import pytest
 
 import treadle
+from support import eventually
 from support.tasks import Keeper, echo, fail, on
 
 pytestmark = [pytest.mark.treadle_only("Ray's events have other names"), pytest.mark.usefixtures("job")]
@@ -67,6 +69,29 @@ def test_runs_that_end_with_their_worker_are_shown_as_failed_and_calls_that_neve
     failed = [event for event in slices(events) if event["cat"] == "failed"]
     assert sorted(event["name"] for event in failed) == ["Keeper.call", "crash", "overrun"]
     assert all(900_000 <= event["dur"] < 100_000_000 for event in failed)
+    assert_no_track_overlaps(events)
+
+
+@pytest.mark.parametrize("ending", ["kill", "crash"])
+def test_all_the_calls_that_an_actor_was_running_at_its_death_are_shown_and_its_queued_calls_are_not(ending, gate):
+    @treadle.remote(num_cpus=0, max_concurrency=3, concurrency_groups={"side": 1})
+    class Busy:
+        def hold(self):
+            gate.hold()
+
+        @treadle.method(concurrency_group="side")
+        def pid(self):
+            return os.getpid()
+
+    actor = Busy.remote()
+    calls = [actor.hold.remote() for _ in range(5)]
+    gate.wait_for(3)
+    pid = treadle.get(actor.pid.remote())
+    treadle.kill(actor) if ending == "kill" else os.kill(pid, signal.SIGKILL)
+    treadle.wait(calls, num_returns=len(calls))
+    eventually(lambda: any(event["cat"] == "failed" for event in slices(treadle.timeline())))
+    events = treadle.timeline()
+    assert [event["name"] for event in slices(events) if event["cat"] == "failed"] == ["Busy.hold"] * 3
     assert_no_track_overlaps(events)
 
 

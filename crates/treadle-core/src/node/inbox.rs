@@ -182,7 +182,7 @@ impl Node {
                 executor.on_actor_unreferenced(actor, epoch, is_unreferenced)
             }
             OwnerToNode::ChildrenCancelled => executor.kill_if_nothing_is_awaited(ctx, owner),
-            OwnerToNode::CallStarted(attempt_id) => executor.on_call_started(attempt_id),
+            OwnerToNode::CallStarted(attempt_id) => executor.on_call_started(ctx, attempt_id),
             OwnerToNode::GrantLease { asked } => executor.on_lease_granted(ctx, owner, asked),
             OwnerToNode::AttemptEnded(report) => executor.on_worker_report(ctx, cluster.peers(), owner, report),
             OwnerToNode::StandbyRecords { attempt_id, records } => {

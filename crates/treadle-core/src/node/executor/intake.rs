@@ -296,7 +296,8 @@ impl Executor {
         self.actors.set_unreferenced(actor, epoch, is_unreferenced);
     }
 
-    pub fn on_call_started(&mut self, attempt_id: AttemptId) {
+    pub fn on_call_started(&mut self, ctx: &Context, attempt_id: AttemptId) {
+        self.tasks.note_started(ctx, attempt_id);
         if let Some(call) = self.tasks.get(attempt_id).and_then(|task| task.batch.call) {
             self.actors.on_call_left_queue_of_worker(call.actor, attempt_id);
         }

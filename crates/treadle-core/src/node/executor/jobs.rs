@@ -116,8 +116,9 @@ impl JobTable {
         record.history.add(history_capacity(ctx), &task.batch.template.name, worker, has_failed, ended_at, took);
     }
 
-    /// Records as failed the runs that have ended with their worker's program, which reports no times for them. Each is taken
-    /// to have begun when it was sent, or when the worker's last reported run ended if that was later.
+    /// Records as failed the runs that have ended with their worker's program, which reports no times for them. One
+    /// whose start was not announced is taken to have begun when it was sent, or when the worker's last reported run ended if
+    /// it had to wait for that.
     pub fn record_runs_cut_short<'t>(
         &mut self,
         ctx: &Context,
@@ -129,7 +130,9 @@ impl JobTable {
         let (now, mut free_since) = (ctx.real_now(), None);
         for task in tasks {
             let free_since = *free_since.get_or_insert_with(|| history.last_end_on(worker).unwrap_or_default());
-            let took = now - task.sent_at.max(free_since);
+            let ran_alone = task.batch.template.concurrency <= 1;
+            let estimate = if ran_alone { task.sent_at.max(free_since) } else { task.sent_at };
+            let took = now - task.started_at.unwrap_or(estimate);
             history.add(history_capacity(ctx), &task.batch.template.name, worker, true, now, took);
         }
     }

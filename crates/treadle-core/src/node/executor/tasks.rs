@@ -62,6 +62,8 @@ pub(super) struct Task {
     sent_order: u64,
     /// When the task was last sent to a worker, by the clock that includes pauses.
     pub sent_at: Time,
+    /// When that worker said that it had started the task, by the same clock. It says so only of some calls.
+    pub started_at: Option<Time>,
     /// How much of the prefetch budget the task holds until it ends.
     prefetch_bytes: u64,
 }
@@ -122,6 +124,7 @@ impl Task {
             must_run_alone: spec.must_run_alone,
             sent_order: 0,
             sent_at: Time::default(),
+            started_at: None,
             prefetch_bytes: 0,
         }
     }
@@ -281,6 +284,7 @@ impl TaskTable {
     ) -> (&Arc<Batch>, Execution) {
         let task = self.known(attempt_id);
         (task.state, task.sent_order, task.sent_at) = (TaskState::Sent(worker), ctx.new_id(), ctx.real_now());
+        task.started_at = None;
         assert!(
             task.streamed_to.take().is_none_or(|to| to == worker),
             "a task's inputs were streamed to another worker"
@@ -312,6 +316,26 @@ impl TaskTable {
 
     pub fn end_window_with(&mut self, attempt_id: AttemptId) {
         self.known(attempt_id).ends_window = true;
+    }
+
+    pub fn note_started(&mut self, ctx: &Context, attempt_id: AttemptId) {
+        if let Some(task) = self.tasks.get_mut(&attempt_id) {
+            task.started_at = Some(ctx.real_now());
+        }
+    }
+
+    /// Returns the tasks that a worker has begun, of those that it was sent and has not reported. It is known to have begun
+    /// the one at `last_started`, and it begins those of one concurrency group in the order in which they were sent.
+    pub fn begun(&self, sent: &[AttemptId], last_started: Option<usize>) -> impl Iterator<Item = &Task> {
+        let group_at = |position: usize| self[sent[position]].batch.template.concurrency_group;
+        let is_implied =
+            move |position| last_started.is_some_and(|last| position <= last && group_at(position) == group_at(last));
+        let tasks = sent.iter().map(|&attempt_id| &self[attempt_id]).enumerate();
+        tasks
+            .filter(move |&(position, task)| {
+                task.started_at.is_some() || is_implied(position) || (position == 0 && last_started.is_some())
+            })
+            .map(|(_, task)| task)
     }
 
     pub fn note_yielded(&mut self, attempt_id: AttemptId) {

@@ -265,7 +265,7 @@ impl Executor {
             None => {}
         }
         let (actor, sent) = (worker.actor, self.tasks.in_order_sent(&worker.sent));
-        self.jobs.record_runs_cut_short(ctx, worker.job, id, sent.iter().take(1).map(|&first| &self.tasks[first]));
+        self.jobs.record_runs_cut_short(ctx, worker.job, id, self.tasks.begun(&sent, Some(0)));
         for attempt_id in sent {
             let template = &self.tasks[attempt_id].batch.template;
             let result = match template.kind {
@@ -582,8 +582,7 @@ impl Executor {
         let is_batch = sent.len() > 1 && sent.iter().any(|&attempt_id| self.tasks[attempt_id].batch.is_brief());
         let last_started = sent.iter().position(|attempt_id| Some(attempt_id.fingerprint()) == worker.last_started);
         let started = last_started.map_or(usize::from(!is_batch), |position| position + 1);
-        let cut_short = sent[..started.min(sent.len())].iter().map(|&attempt_id| &self.tasks[attempt_id]);
-        self.jobs.record_runs_cut_short(ctx, worker.job, id, cut_short);
+        self.jobs.record_runs_cut_short(ctx, worker.job, id, self.tasks.begun(&sent, started.checked_sub(1)));
         let crashed = if worker.killed_to_stop.is_none() { started } else { 0 };
         for (position, attempt_id) in sent.into_iter().enumerate() {
             let result = match &worker.killed_to_stop {

@@ -261,7 +261,7 @@ impl Worker {
     ) -> Option<Assignment> {
         let (batch, target, execution) = self.queue.pop(now, has_room, |task| self.running.contains_key(&task))?;
         let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus, ends_window } = execution;
-        if ends_window {
+        if ends_window || !self.running.is_empty() {
             ctx.send_to_own_node(OwnerToNode::CallStarted(attempt_id));
         }
         let AttemptId { record: task, attempt } = attempt_id;

@@ -145,6 +145,7 @@ pub enum OwnerToNode {
     /// reader who has been given up on. The node lends all the task's resources meanwhile.
     ReaderSilent(bool),
     /// From a worker: says that it has started a call that ends a window, and so has room for the inputs of more calls.
+    /// It also says so of a call that it has started beside another, for the timeline.
     CallStarted(AttemptId),
     /// From a worker: answers `CancelChildren`, so that the worker can now be killed.
     ChildrenCancelled,
