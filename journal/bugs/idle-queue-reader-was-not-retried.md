@@ -12,14 +12,17 @@ The attempt counts as having found the queue empty from its first try, although 
 
 ## The fix
 
-This is still open. Counting it only when `Empty` was raised, or when `get_async` was cancelled, was tried and undone. It
-lost items (`queue-reader-ended-while-its-thread-waited.md`) and made a timeout hang
-(`wait-for-a-queue-never-timed-out.md`). Checking with the queue when the task ends has not been tried.
+The queue no longer keeps track of who has found it empty. An attempt that takes an item
+[is claimed at its owner](queue-gives-items-to-a-losing-attempts-child.md), so one that has found none cannot win against it.
+
+Counting an attempt only when `Empty` was raised was tried first. It lost items
+(`queue-reader-ended-while-its-thread-waited.md`) and made a timeout hang (`wait-for-a-queue-never-timed-out.md`).
 
 ## The cost
 
-Such a task must be submitted again. No item is lost.
+None beyond that of the claim.
 
 ## The test
 
-`tests/known_issues/promise/idle_queue_reader_is_not_retried.py`.
+`test_an_attempt_that_has_only_waited_can_be_retried` in `tests/libraries/test_queue_readers.py`. It replaces two tests that
+demanded the refusal of such a retry.

@@ -18,6 +18,8 @@ size, since that one might end on what it saw and win. A refused attempt raises 
 starts no attempt in its place, and takes the error for the outcome only if no other attempt is in flight. So a short
 pause costs only time, and lost items give a typed error.
 
+The rule about the queue's size, with its costs, has since given way to [a claim at the owner](queue-gives-items-to-a-losing-attempts-child.md).
+
 Giving each attempt the same items again would need the actor to keep every item for ever.
 
 ## The cost

@@ -13,18 +13,28 @@ reading, so it does the actors that they create.
 
 ## The fix
 
-**This is open.** A trial had a queue carry the attempt that first sent it, and had its readers count as that attempt.
-The script then got `DuplicateAttemptError` in place of a short result. But a queue's pickle then differed between
-attempts, so a deterministic result with a queue inside, which is computed again today, was lost for good with its node.
-The trial was dropped.
+The owner decides which attempt counts, so the queue now asks the owner. Each task and unnamed actor is sent, with its
+arguments, the attempts that it descends from. Before a reader has its first item, the queue *claims* each of those attempts.
+The owner refuses an attempt that has lost. Otherwise it abandons the attempt's rivals, and starts no other until that attempt
+ends or is given up on. The queue still refuses a retry if an earlier attempt has taken items.
 
-A task would have to learn from its submission which attempts it descends from. That needs a change to the protocol, and
-has not been built.
+A call descends from its actor and not from its caller, and a named actor from nothing, because a retry must be able to use a
+shared actor. The attempts that made the queue are not claimed, since their rivals have queues of their own.
+
+Having a queue's pickle carry the attempt was tried first. It made results with a queue inside differ between runs.
 
 ## The cost
 
-None.
+- A retry whose children read a queue fails with `DuplicateAttemptError` if an earlier attempt's children took items, even if
+  they only have side effects. It used to go on without those items.
+- A task that has taken an item is not run speculatively.
+- A reader's first item takes one more round trip for each new ancestor, and waits while an owner is paused. After 15 s the
+  item is given unclaimed, and only the queue's own refusal of a second taker protects it.
+- A nested task's arguments grow by a piece of about 25 bytes for each ancestor that may be retried. Beyond 32 such ancestors,
+  only the first 16 and the last 16 are kept.
+- There are two new messages between owners.
 
 ## The test
 
-`tests/known_issues/loss/queue_items_go_to_a_losing_attempts_child.py`, which is expected to fail.
+`test_the_readers_that_two_attempts_have_started_do_not_share_the_items` in `tests/libraries/test_queue_readers.py`, and
+`a_claimed_attempt_has_no_rival_until_it_is_given_up_on` in `owner/tasks/tests.rs`.

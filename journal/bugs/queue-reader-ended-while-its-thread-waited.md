@@ -13,16 +13,16 @@ An attempt that was waiting did not keep others from taking, although it could e
 
 ## The fix
 
-A `get` with a timeout and `get_async` again keep other attempts from taking from their first try on.
+An attempt that takes an item [is claimed at its owner](queue-gives-items-to-a-losing-attempts-child.md), so no other can win,
+however it waits, and even if it never asks the queue.
 
-This is still open for a `get` without a timeout. The same rule there would stop every idle consumer from being retried,
-so it was not applied. Checking with the queue when the task ends has not been tried.
+At first, a `get` that might give up kept other attempts from taking. That left out a `get` with no timeout, and
+[kept idle readers from being retried](idle-queue-reader-was-not-retried.md).
 
 ## The cost
 
-A task that has only waited in those two ways cannot be retried (`idle-queue-reader-was-not-retried.md`).
+None beyond that of the claim.
 
 ## The test
 
-`test_an_attempt_that_may_stop_waiting_keeps_others_from_taking` in `tests/libraries/test_queue_readers.py`, and
-`tests/known_issues/loss/queue_reader_ends_while_its_thread_waits.py` for what is open.
+`test_an_attempt_that_has_no_items_does_not_win_against_one_that_has` in `tests/libraries/test_queue_readers.py`.

@@ -12,11 +12,11 @@ A cancelled `get_async` waited without limit for one more call to the actor.
 
 ## The fix
 
-That call is gone, because the first try again tells the queue that the attempt may give up.
+That call is gone, because the queue need not know that an attempt has given up.
 
 ## The cost
 
-See `idle-queue-reader-was-not-retried.md`.
+None.
 
 ## The test
 

@@ -526,6 +526,15 @@ def set_concurrency(limits: Sequence[int]) -> None:
 def current_task() -> Task | None:
     """Returns the task that this thread is running, or else its coroutine's task, or else the main thread's task."""
 
+def ancestry() -> list[tuple[str, bytes]]:
+    """Returns the attempts on whose behalf this thread is running, outermost first, each after the id of its task."""
+
+def claim_attempt(attempt: bytes) -> bool:
+    """Has the attempt's owner let no other attempt's result count while this one runs. Returns false if it has lost.
+
+    This waits until the owner answers, or is dead or given up on.
+    """
+
 @final
 class Submitter:
     """The task on whose behalf this thread submits. What any thread submits inside `with` is a child of that task."""

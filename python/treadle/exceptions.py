@@ -146,7 +146,7 @@ class GeneratorDivergedError(RayError):
 
 
 class DuplicateAttemptError(RayError):
-    """The task was run again, and asked a `Queue` that another of its attempts had already read.
+    """The task, or one that started it, was run again, and asked a `Queue` that another attempt had already read.
 
     The attempt fails with it even if it is caught. It is the task's outcome only if the other attempt can give none.
     """

@@ -12,6 +12,7 @@ import pytest
 import treadle
 from support import eventually
 from support.fleets import connected_fleet
+from support.tasks import Keeper
 from treadle.util.queue import Empty, Queue
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -101,6 +102,7 @@ def test_a_long_pause_of_the_queues_node_loses_no_item(fleet, log):
 def test_a_reader_that_runs_twice_at_once_gets_every_item(fleet, log, before_the_pause):
     @treadle.remote
     def collect(queue):
+        queue.size()
         log.add("started")
         items = [queue.get() for _ in range(before_the_pause)]
         log.add("reading")
@@ -115,7 +117,8 @@ def test_a_reader_that_runs_twice_at_once_gets_every_item(fleet, log, before_the
     reading = collect.options(scheduling_strategy=there).remote(queue)
     log.wait_for(2)
     node.freeze()
-    log.wait_for(3)
+    # An attempt that has taken items is given no rival.
+    time.sleep(4) if before_the_pause else log.wait_for(3)
     node.thaw()
     for item in range(before_the_pause, 40):
         queue.put(item)
@@ -141,69 +144,110 @@ def test_a_retry_does_not_pass_over_the_items_that_its_task_has_lost(fleet, tmp_
     assert drained(queue) == [1, "end"]
 
 
-def test_no_item_is_taken_while_an_attempt_that_found_none_may_still_win(fleet, log, tmp_path):
-    @treadle.remote
-    def poll(queue):
-        try:
-            items = [queue.get_nowait()]
-        except Empty:
-            items = []
-        finally:
-            log.add("asked")
-        while not (tmp_path / str(len(items))).exists():
-            time.sleep(0.05)
-        return items
-
-    queue = Queue()
+def start_beside_the_queue(fleet, task, queue):
+    """Starts the task on a new node, from which it may move to either of two others."""
     queue.size()
     fleet.start()
     [node] = fleet.start()
     eventually(lambda: len(treadle.nodes()) == 3)
-    polling = poll.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True)).remote(queue)
+    return node, task.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True)).remote(queue)
+
+
+@pytest.mark.parametrize("way", ["finds none", "waits on a thread", "never asks"])
+def test_an_attempt_that_has_no_items_does_not_win_against_one_that_has(fleet, log, tmp_path, way):
+    @treadle.remote
+    def poll(queue):
+        items = []
+        if (tmp_path / "started").exists():
+            log.add("asking again")
+            items.append(queue.get())
+        elif way == "finds none":
+            with contextlib.suppress(Empty):
+                items.append(queue.get_nowait())
+        elif way == "waits on a thread":
+            threading.Thread(target=queue.get, daemon=True).start()
+        (tmp_path / "started").touch()
+        log.add("asked")
+        count = len(items)
+        while not (tmp_path / str(count)).exists():
+            time.sleep(0.05)
+        log.add("ending")
+        return items
+
+    queue = Queue()
+    node, polling = start_beside_the_queue(fleet, poll, queue)
     log.wait_for(1)
     node.freeze()
-    queue.put(1)
     log.wait_for(2)
+    queue.put(1)
+    log.wait_for(3)
     (tmp_path / "0").touch()
     node.thaw()
-    assert treadle.get(polling, timeout=30) + drained(queue) == [1]
+    log.wait_for(4)
+    treadle.wait([polling], timeout=1)
+    (tmp_path / "1").touch()
+    assert treadle.get(polling, timeout=30) == [1]
 
 
-@pytest.mark.parametrize("way", ["timeout", "async"])
-def test_an_attempt_that_may_stop_waiting_keeps_others_from_taking(fleet, tmp_path, way):
+@pytest.mark.parametrize("reader", ["a grandchild", "an actor"])
+def test_the_readers_that_two_attempts_have_started_do_not_share_the_items(fleet, log, reader):
+    def read(queue):
+        log.add("reading")
+        return list(iter(queue.get, "end"))
+
+    @treadle.remote(num_cpus=0)
+    def collect(queue):
+        if reader == "an actor":
+            return treadle.get(Keeper.options(resources={"reader": 0.1}).remote().call.remote(lambda _: read(queue)))
+        child = treadle.remote(num_cpus=0, max_retries=0, resources={"reader": 0.1})
+        return treadle.get(child(lambda: treadle.get(child(read).remote(queue))).remote())
+
+    queue = Queue()
+    node, reading = start_beside_the_queue(fleet, collect, queue)
+    log.wait_for(1)
+    node.freeze()
+    log.wait_for(2)
+    node.thaw()
+    for item in [*range(40), "end"]:
+        queue.put(item)
+        time.sleep(0.02)
+    assert treadle.get(reading, timeout=30) == list(range(40))
+
+
+@pytest.mark.parametrize("way", ["timeout", "async", "given up"])
+def test_an_attempt_that_has_only_waited_can_be_retried(fleet, tmp_path, way):
     @treadle.remote(max_retries=1)
     def first_item(queue):
         if (crashed := tmp_path / "crashed").exists():
             queue.put("item")
+        elif way == "given up":
+            crashed.touch()
+            with contextlib.suppress(Empty):
+                queue.get(timeout=0.2)
+            os._exit(1)
         else:
             crashed.touch()
             # The attempt dies once the queue has answered its first try, as it begins to wait.
             sys.modules[Queue.__module__]._Deadline.time_left = lambda _: os._exit(1)
-        return queue.get(timeout=600) if way == "timeout" else asyncio.run(queue.get_async())
+        return asyncio.run(queue.get_async()) if way == "async" else queue.get(timeout=600)
 
     queue = Queue()
-    queue.size()
-    with pytest.raises(treadle.exceptions.DuplicateAttemptError):
-        treadle.get(first_item.remote(queue), timeout=30)
-    assert drained(queue) == ["item"]
+    assert treadle.get(first_item.remote(queue), timeout=30) == "item"
+    assert drained(queue) == []
 
 
-@pytest.mark.parametrize("way", ["timeout", "cancellation"])
-def test_an_attempt_that_has_given_up_waiting_keeps_others_from_taking(fleet, tmp_path, way):
-    @treadle.remote(max_retries=1)
-    def first_item(queue):
-        if (crashed := tmp_path / "crashed").exists():
-            queue.put("item")
-            return queue.get()
-        crashed.touch()
-        with contextlib.suppress(Empty, TimeoutError):
-            queue.get(timeout=0.2) if way == "timeout" else asyncio.run(asyncio.wait_for(queue.get_async(), 0.2))
-        os._exit(1)
+@pytest.mark.parametrize("actor", ["the driver's", "named"])
+def test_a_retry_can_use_a_shared_actor_that_has_read_for_the_last_attempt(fleet, actor):
+    @treadle.remote(max_retries=1, retry_exceptions=True)
+    def drain(queue, keeper):
+        sys.kept = keeper = keeper or Keeper.options(name="reader", get_if_exists=True).remote()
+        items = treadle.get(keeper.call.remote(lambda items: items.append(queue.get()) or items))
+        assert len(items) == 2
+        return items
 
     queue = Queue()
-    with pytest.raises(treadle.exceptions.DuplicateAttemptError):
-        treadle.get(first_item.remote(queue), timeout=30)
-    assert drained(queue) == ["item"]
+    queue.put_nowait_batch([0, 1])
+    assert treadle.get(drain.remote(queue, None if actor == "named" else Keeper.remote()), timeout=30) == [0, 1]
 
 
 @pytest.mark.parametrize("ending", ["return", "yield", "raise"])

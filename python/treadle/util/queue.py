@@ -7,11 +7,11 @@ import contextlib
 import os
 import queue
 import time
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any
 
 import treadle
 from treadle import _native
@@ -32,63 +32,39 @@ class Full(queue.Full):
     """The queue had too little room."""
 
 
-class _Attempt(NamedTuple):
-    """One run of a function task."""
-
-    task: str
-    name: str
-
-    @staticmethod
-    def of(task: _native.Task | None) -> _Attempt | None:
-        if task is None or task.kind != "function":
-            return None
-        return _Attempt(task.original_id, f"{task.id}.{task.attempt}")
+# The attempts on whose behalf a reader is running, each after the id of its task.
+_Ancestry = list[tuple[str, bytes]]
 
 
 @dataclass(slots=True)
-class _Reader:
-    """What one task has had from the queue.
+class _Taker:
+    """The one attempt at a task that has been given items, by itself or through its descendants."""
 
-    Only one attempt's result counts, so an attempt may take items only if no other could end on what it has learnt.
-    """
-
-    taker: str = ""
+    attempt: bytes
     items_taken: int = 0
-    # The attempts that have learnt how many items there were. Two are enough to refuse every attempt.
-    informed: tuple[str, ...] = ()
-
-    def inform(self, attempt: str) -> None:
-        self._refuse_if_another_has_taken(attempt)
-        self.informed = tuple({*self.informed, attempt})[:2]
-
-    def admit(self, attempt: str) -> None:
-        self._refuse_if_another_has_taken(attempt)
-        if self.informed not in ((), (attempt,)):
-            raise DuplicateAttemptError
-        self.taker = attempt
-
-    def _refuse_if_another_has_taken(self, attempt: str) -> None:
-        if self.items_taken and attempt != self.taker:
-            raise DuplicateAttemptError
 
 
 class _QueueActor:
-    """Keeps the items. A call that waits changes nothing, because its caller may have gone by the time it ends."""
+    """Keeps the items. A call that waits changes nothing, because its caller may have gone by the time it ends.
+
+    Only one attempt's result counts. So before an attempt has its first item, its owner is asked to let no other win.
+    """
 
     def __init__(self, maxsize: int) -> None:
         self._maxsize = maxsize
         self._items: deque[Any] = deque()
         self._has_items, self._has_room = asyncio.Event(), asyncio.Event()
         # The items that were taken and may not have reached their reader, by the reader's ticket.
-        self._taken: dict[bytes, tuple[list[Any], _Reader]] = {}
-        self._readers: defaultdict[str, _Reader] = defaultdict(_Reader)
+        self._taken: dict[bytes, tuple[list[Any], _Ancestry]] = {}
+        self._takers: dict[str, _Taker] = {}
+        # These attempts need no claim, since another attempt at their tasks makes a queue of its own.
+        self._creators = _native.ancestry()
         # The tickets that were settled before their `take` had started, or whose `take` will never arrive.
         self._void: set[bytes] = set()
         self._note_change()
 
-    def qsize(self, attempt: _Attempt | None = None) -> int:
-        if attempt is not None:
-            self._readers[attempt.task].inform(attempt.name)
+    def qsize(self, reader: _Ancestry | None = None) -> int:
+        self._refuse_if_a_rival_has_taken(reader or [])
         return len(self._items)
 
     def empty(self) -> bool:
@@ -113,16 +89,19 @@ class _QueueActor:
         self._note_change()
         return True
 
-    def take(self, ticket: bytes, count: int, attempt: _Attempt | None, may_give_up: bool) -> list[Any] | None:
-        reader, name = (_Reader(), "") if attempt is None else (self._readers[attempt.task], attempt.name)
-        reader.admit(name)
-        if ticket in self._void or count > len(self._items):
-            if may_give_up:
-                reader.inform(name)
-            return None
+    async def take(self, ticket: bytes, count: int, reader: _Ancestry) -> list[Any] | None:
+        unclaimed = [it for it in reader if count and it[0] not in self._takers and it not in self._creators]
+        while True:
+            self._refuse_if_a_rival_has_taken(reader)
+            if ticket in self._void or count > len(self._items):
+                return None
+            if not unclaimed:
+                break
+            if not await asyncio.to_thread(_native.claim_attempt, unclaimed.pop(0)[1]):
+                raise DuplicateAttemptError
         items = [self._items.popleft() for _ in range(count)]
         self._taken[ticket] = items, reader
-        reader.items_taken += count
+        self._count_taken(reader, count)
         self._note_change()
         return items
 
@@ -133,10 +112,21 @@ class _QueueActor:
         if ticket in self._taken:
             items, reader = self._taken.pop(ticket)
             self._items.extendleft(reversed(items))
-            reader.items_taken -= len(items)
+            self._count_taken(reader, -len(items))
             self._note_change()
         else:
             self._void.add(ticket)
+
+    def _refuse_if_a_rival_has_taken(self, reader: _Ancestry) -> None:
+        if any(task in self._takers and self._takers[task].attempt != attempt for task, attempt in reader):
+            raise DuplicateAttemptError
+
+    def _count_taken(self, reader: _Ancestry, count: int) -> None:
+        for task, attempt in reader:
+            taker = self._takers.setdefault(task, _Taker(attempt))
+            taker.items_taken += count
+            if not taker.items_taken:
+                del self._takers[task]
 
     def _note_change(self) -> None:
         self._has_items.clear() if self.empty() else self._has_items.set()
@@ -158,8 +148,9 @@ class Queue:
     It holds at most `maxsize` items, or any number if that is zero. An actor keeps the items, so they are lost if that
     actor dies. `actor_options` are that actor's options.
 
-    Only one attempt at a task is given items. If that attempt dies or raises, a retry that reads the queue fails with
-    `DuplicateAttemptError`, because it would miss the items that are gone.
+    Only one attempt at a task is given items, which includes the tasks and the unnamed actors that it starts. If that
+    attempt dies or raises, a retry that reads the queue fails with `DuplicateAttemptError`, because it would miss the
+    items that are gone.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
@@ -205,7 +196,7 @@ class Queue:
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
         """Takes an item. Raises `Empty` if there is none within `timeout` seconds, or at once if not `block`."""
         deadline = _Deadline(block, timeout, Empty("The queue is empty."))
-        while (items := self._take(1, may_give_up=not block or timeout is not None)) is None:
+        while (items := self._take(1)) is None:
             treadle.get(self.actor.wait_for_items.remote(deadline.time_left()))
         return items[0]
 
@@ -213,7 +204,7 @@ class Queue:
         deadline = _Deadline(block, timeout, Empty("The queue is empty."))
         while True:
             with _as_this_attempt() as attempt, self._ticket() as ticket:
-                items = await self.actor.take.remote(ticket, 1, attempt, may_give_up=True)
+                items = await self.actor.take.remote(ticket, 1, attempt)
             if items is not None:
                 self._tell("confirm", ticket)
                 return items[0]
@@ -228,7 +219,7 @@ class Queue:
             raise TypeError(f"num_items must be an int, not {type(num_items).__name__}.")
         if num_items < 0:
             raise ValueError(f"num_items must not be negative, not {num_items}.")
-        if (items := self._take(num_items, may_give_up=True)) is None:
+        if (items := self._take(num_items)) is None:
             raise Empty(f"{num_items} items were asked for, but the queue has fewer.")
         return items
 
@@ -241,9 +232,9 @@ class Queue:
         treadle.kill(self.actor)
         self.actor = None
 
-    def _take(self, count: int, *, may_give_up: bool) -> list[Any] | None:
+    def _take(self, count: int) -> list[Any] | None:
         with _as_this_attempt() as attempt, self._ticket() as ticket:
-            items: list[Any] | None = treadle.get(self.actor.take.remote(ticket, count, attempt, may_give_up))
+            items: list[Any] | None = treadle.get(self.actor.take.remote(ticket, count, attempt))
         if items is not None:
             self._tell("confirm", ticket)
         return items
@@ -271,15 +262,15 @@ class Queue:
 
 
 @contextlib.contextmanager
-def _as_this_attempt() -> Iterator[_Attempt | None]:
+def _as_this_attempt() -> Iterator[_Ancestry]:
     """Raises the actor's refusal as this attempt's own error, which its owner tells from a call's failure."""
     task = _native.current_task()
     try:
-        yield _Attempt.of(task)
+        yield _native.ancestry()
     except DuplicateAttemptError:
         message = (
-            "This task was run again, but another attempt at it has already read the queue. Any items that it took are "
-            "not in the queue any more. Put them back, and submit the task anew."
+            "This task, or one that started it, was run again, but another attempt has already read the queue. Any "
+            "items that it took are not in the queue any more. Put them back, and submit the task anew."
         )
         if task is not None:
             # The error may be caught, or end only a thread. This attempt must not win with what it has so far.

@@ -18,10 +18,12 @@ use super::types::{
     Waited,
 };
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::{NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
-use crate::protocol::message::{ChildPolicy, ExplainTarget, Explanation, NamedActor, OwnerToNode, PrintedLines};
+use crate::protocol::message::{
+    ChildPolicy, ExplainTarget, Explanation, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
+};
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
@@ -225,6 +227,13 @@ impl Owner {
         let result = self.tasks.cancel(&mut self.ctx, &mut self.objects, &mut self.placement, record, force, children);
         self.route_component_events();
         result
+    }
+
+    /// Asks a task's owner to let no other attempt's result count while this one is in flight. Call this before giving the
+    /// attempt something that cannot be given twice. The answer is `Claimed` or `Unanswered`.
+    pub fn claim_attempt(&mut self, attempt_id: AttemptId) -> Step {
+        let question = |operation| OwnerToOwner::ClaimAttempt(operation, attempt_id);
+        Step::Pending(self.ctx.ask_process(attempt_id.record.owner, question))
     }
 
     /// Returns the next item of a stream to whose record the caller has a ref, with one ref to that item. The item fails with

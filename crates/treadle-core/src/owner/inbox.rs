@@ -289,6 +289,11 @@ impl Owner {
             RecordBlocked { record, loss } => objects.on_borrowed_record_blocked(ctx, record, loss),
             RecordDelayed { record, delayed_for } => objects.on_borrowed_record_delayed(ctx, record, delayed_for),
             Cancel { record, force, children } => _ = tasks.cancel(ctx, objects, placement, record, force, children),
+            ClaimAttempt(operation, attempt_id) => {
+                let is_granted = tasks.claim(ctx, objects, placement, attempt_id);
+                ctx.send_to_owner(from, AttemptClaimed(operation, is_granted));
+            }
+            AttemptClaimed(operation, is_granted) => ctx.answer(operation, Answer::Claimed(is_granted)),
 
             SubscribeToActor(actor) => actors.on_subscribe(ctx, from, actor),
             ActorState { actor, actor_state } => tasks.on_actor_state(actor, actor_state),

@@ -83,6 +83,7 @@ steps! {
         ActorQuestions,
         Borrows,
         InTransitPins,
+        Questions,
         LongGets,
         Partitions,
         LossDeadlines,
@@ -330,6 +331,7 @@ impl Owner {
             Periodic::ActorQuestions => objects.answer_actor_questions(ctx),
             Periodic::Borrows => objects.tick_borrows(ctx),
             Periodic::InTransitPins => objects.expire_in_transit_pins(ctx),
+            Periodic::Questions => ctx.end_hopeless_questions(),
             Periodic::LongGets => reads.tick_long_gets(ctx),
             Periodic::Partitions => tasks.tick_partitions(ctx, objects),
             Periodic::LossDeadlines => recovery.tick_deadlines(ctx, objects),
@@ -401,6 +403,7 @@ impl Owner {
             // These steps matter only while there is a record or an operation, for which `Link` needs ticks anyway.
             Periodic::RegistrationDeferral
             | Periodic::BorrowBarrier
+            | Periodic::Questions
             | Periodic::LongGets
             | Periodic::Partitions
             | Periodic::LossDeadlines
@@ -516,7 +519,7 @@ impl Owner {
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
         watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));
         watching.extend(actors.ended_processes(ctx).filter(|_| worker.is_retiring_at_once()).map(Endpoint::Owner));
-        watching.extend(actors.wind_down().watched_processes().map(Endpoint::Owner));
+        watching.extend(actors.wind_down().watched_processes().chain(ctx.asked_processes()).map(Endpoint::Owner));
         session.send_watch_request(ctx, watching, objects.borrowers().iter());
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::outage::Outage;
-use crate::protocol::failure::{Failure, Interruption};
+use crate::protocol::failure::{Failure, Interruption, Loss};
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::{Isolation, Member, MemberState};
@@ -150,6 +150,10 @@ pub enum Answer {
     WindingDown(bool),
     /// Whether an actor lives, or may live for all that this process can tell.
     ActorLives(bool),
+    /// Whether an attempt's claim was granted.
+    Claimed(bool),
+    /// The process that was asked is dead or silent.
+    Unanswered(Loss),
 }
 
 /// A task for this worker to run.

@@ -31,7 +31,7 @@ use crate::sync::lock;
 use crate::values::arguments::Arguments;
 use crate::values::encode::Encoded;
 use crate::values::pack;
-use crate::worker::task::running;
+use crate::worker::task::{ancestry, running};
 
 /// A pickled function or class, with the refs that it has captured.
 #[pyclass(frozen, module = "treadle._native")]
@@ -214,7 +214,7 @@ impl Template {
         let session = self.session(py)?;
         // `arguments` keeps the refs that the task needs alive until the task has been submitted.
         let mut arguments = Arguments::encode(&session, args, kwargs)?;
-        let submission = self.submission(py, &session, &mut arguments)?;
+        let submission = self.submission(py, &session, &mut arguments, self.actor.is_some())?;
         let task = session.submit(py, submission, || self.check_pending_calls(&session))?;
         match self.prepared.template.returns {
             Returns::Fixed(1) if self.prepared.returns_nothing => {
@@ -239,7 +239,8 @@ impl Template {
         self.check(args, Some(kwargs))?;
         let session = self.session(py)?;
         let mut arguments = Arguments::encode(&session, args, Some(kwargs))?;
-        actors::create(py, &session, self.submission(py, &session, &mut arguments)?, name, description)
+        let constructor = self.submission(py, &session, &mut arguments, name.is_some())?;
+        actors::create(py, &session, constructor, name, description)
     }
 }
 
@@ -276,7 +277,14 @@ impl Template {
         Ok(())
     }
 
-    fn submission(&self, py: Python<'_>, session: &Session, arguments: &mut Arguments) -> PyResult<Submission> {
+    /// `is_shared` says that the work is that of an actor which other attempts can use too.
+    fn submission(
+        &self,
+        py: Python<'_>,
+        session: &Session,
+        arguments: &mut Arguments,
+        is_shared: bool,
+    ) -> PyResult<Submission> {
         let mut template = Arc::clone(&self.prepared.template);
         let mut nested = arguments.nested();
         let target = match (&self.prepared.function, &self.actor) {
@@ -302,6 +310,12 @@ impl Template {
             (None, None) => return Err(PyTypeError::new_err("Bind a method's template to an actor, and call that.")),
         };
         let parent = if session.is_worker { running::submitting_task(py)? } else { None };
+        if session.is_worker
+            && !is_shared
+            && let Some(ancestry) = ancestry::of_child(py, parent)?
+        {
+            arguments.set_ancestry(ancestry);
+        }
         let (inputs, put_bytes, arguments) =
             (mem::take(&mut arguments.inputs), arguments.put_bytes, arguments.to_bytes(py)?);
         Ok(Submission { template, target, arguments, inputs, put_bytes, nested, parent })

@@ -98,6 +98,10 @@ impl Arguments {
         self.row.push(encoded);
     }
 
+    pub fn set_ancestry(&mut self, ancestry: Vec<u8>) {
+        self.row.push(Encoded::simple(Tag::Ancestry, Part::Owned(ancestry)));
+    }
+
     pub fn keep_alive(&mut self, reference: ObjectRef) {
         self.puts.push(reference);
     }
@@ -124,6 +128,10 @@ pub fn check(py: Python<'_>, mut row: Bytes) -> Option<SmallVec<[VerifiedPiece; 
     Some(pieces)
 }
 
+pub fn ancestry(row: &[VerifiedPiece]) -> Option<&[u8]> {
+    row.last().filter(|piece| piece.tag == Tag::Ancestry).map(|piece| &piece.body[..])
+}
+
 pub type Call<'py> = (Bound<'py, PyTuple>, Option<Bound<'py, PyDict>>);
 
 pub fn decode<'py>(
@@ -137,6 +145,7 @@ pub fn decode<'py>(
     let mut inputs = inputs.iter();
     for piece in row {
         match piece.tag {
+            Tag::Ancestry => {}
             Tag::Keyword => names.push(PyString::from_bytes(py, &piece.body)?),
             Tag::Inputs => {
                 for _ in 0..u64::from_le_bytes(piece.word()?) {

@@ -45,6 +45,8 @@ pub enum Tag {
     Table,
     /// A pandas frame or series, as [`super::dataframe`] describes.
     Frame,
+    /// Used only among a call's arguments. The body lists the attempts that the task descends from.
+    Ancestry,
 }
 
 /// What a reader needs to know before it unpickles a value. It is written after its own length, which takes eight

@@ -13,6 +13,7 @@ use super::operations::Operations;
 use super::outbox::{Outbox, OutgoingTask};
 use crate::Set;
 use crate::owner::types::{Answer, Effect};
+use crate::protocol::failure::Loss;
 use crate::protocol::ids::{AttemptId, Endpoint, JobId, NodeId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::{Health, Member, MemberStatus};
 use crate::protocol::message::{Inheritance, Message, OwnerToNode, OwnerToOwner, RequestId};
@@ -234,6 +235,30 @@ impl Context {
     /// Opens an operation whose id fits in 32 bits.
     pub fn open_small_operation(&mut self) -> OperationId {
         self.operations.open_small()
+    }
+
+    /// Asks a process a question. The answer is `Unanswered` if that process has died or is given up on.
+    pub fn ask_process(&mut self, process: OwnerId, question: impl FnOnce(OperationId) -> OwnerToOwner) -> OperationId {
+        let operation = self.operations.open_question(process);
+        self.send_to_owner(process, question(operation));
+        self.end_hopeless_questions();
+        operation
+    }
+
+    pub fn asked_processes(&self) -> impl Iterator<Item = OwnerId> {
+        self.operations.questions().map(|(_, process)| process)
+    }
+
+    pub fn end_hopeless_questions(&mut self) {
+        for (operation, process) in self.operations.questions().collect::<Vec<_>>() {
+            match self.health_for_waiters(process) {
+                Health::Dead => self.answer(operation, Answer::Unanswered(Loss::OwnerDied)),
+                health if health == Health::GivenUp || self.is_out_of_touch() => {
+                    self.answer(operation, Answer::Unanswered(Loss::OwnerSilent))
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Whether the operation's caller has neither taken its answer nor forgotten it.

@@ -5,7 +5,7 @@
 //! the component that opened it.
 
 use crate::owner::types::Answer;
-use crate::protocol::ids::OperationId;
+use crate::protocol::ids::{OperationId, OwnerId};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -14,6 +14,8 @@ pub(super) struct Operations {
     open: Map<OperationId, Option<Answer>>,
     /// The open operations that can end although some record that they wait for stays pending.
     with_way_out: Set<OperationId>,
+    /// The unanswered operations that are questions to a process, each with that process.
+    asked: Map<OperationId, OwnerId>,
     opened: u64,
     small_opened: u32,
 }
@@ -28,6 +30,16 @@ impl Operations {
     pub fn open_small(&mut self) -> OperationId {
         self.small_opened = self.small_opened.wrapping_add(1);
         self.insert(OperationId(self.small_opened.into()))
+    }
+
+    pub fn open_question(&mut self, process: OwnerId) -> OperationId {
+        let operation = self.open();
+        self.asked.insert(operation, process);
+        operation
+    }
+
+    pub fn questions(&self) -> impl Iterator<Item = (OperationId, OwnerId)> {
+        self.asked.iter().map(|(&operation, &process)| (operation, process))
     }
 
     fn insert(&mut self, operation: OperationId) -> OperationId {
@@ -59,6 +71,7 @@ impl Operations {
 
     /// Returns whether the operation is open.
     pub fn set_answer(&mut self, operation: OperationId, answer: Answer) -> bool {
+        self.asked.remove(&operation);
         self.open.get_mut(&operation).map(|slot| *slot = Some(answer)).is_some()
     }
 
@@ -71,6 +84,7 @@ impl Operations {
     /// Returns whether the operation was open.
     pub fn close(&mut self, operation: OperationId) -> bool {
         self.with_way_out.remove(&operation);
+        self.asked.remove(&operation);
         self.open.remove(&operation).is_some()
     }
 }

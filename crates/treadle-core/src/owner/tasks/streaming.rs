@@ -66,7 +66,7 @@ impl Tasks {
     }
 
     /// Whether the stream's source is in flight, and is not this attempt.
-    fn has_other_source(&self, AttemptId { record, attempt }: AttemptId) -> bool {
+    pub(super) fn has_other_source(&self, AttemptId { record, attempt }: AttemptId) -> bool {
         let is_in_flight = |attempt| self.in_flight.contains(AttemptId { record, attempt });
         self.source_of_stream(record).is_some_and(|source| source != attempt && is_in_flight(source))
     }

@@ -163,6 +163,32 @@ fn a_duplicate_attempt_is_not_replaced_and_fails_its_task_only_if_it_is_the_last
 }
 
 #[test]
+fn a_claimed_attempt_has_no_rival_until_it_is_given_up_on() {
+    for is_rival_sent in [false, true] {
+        let mut driver = Submitter::new();
+        driver.ctx.set_member(1, MemberStatus::Draining);
+        let task = driver.submit_function(3, &[]);
+        let claim = |Submitter { ctx, objects, placement, tasks }: &mut Submitter, (_, attempt_id)| {
+            tasks.claim(ctx, objects, placement, attempt_id)
+        };
+        let first = driver.only_attempt();
+        driver.set_health(first.0, Health::Suspect);
+        let rival = is_rival_sent.then(|| driver.only_attempt());
+        assert!(claim(&mut driver, first));
+        if let Some(rival) = rival {
+            assert!(!claim(&mut driver, rival));
+            driver.report(rival, inline_result("nothing"));
+        }
+        driver.set_health(first.0, Health::Suspect);
+        assert!(driver.poll().is_empty() && driver.objects[task].is_pending());
+        driver.set_health(first.0, Health::GivenUp);
+        let retry = driver.only_attempt();
+        driver.report(retry, inline_result("done"));
+        assert!(claim(&mut driver, retry) && !claim(&mut driver, first));
+    }
+}
+
+#[test]
 fn an_attempt_gives_back_the_room_that_it_took_even_if_a_soft_affinity_has_given_way_since() {
     let mut driver = Submitter::new();
     let strategy = Strategy::OnNode { node: sample_node(2), soft: true };

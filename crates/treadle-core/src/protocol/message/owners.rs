@@ -77,6 +77,11 @@ pub enum OwnerToOwner {
     RecordDelayed { record: RecordId, delayed_for: Option<Duration> },
     /// From a borrower to an owner: asks the owner to cancel the task that makes this record.
     Cancel { record: RecordId, force: bool, children: ChildPolicy },
+    /// From any process to a task's owner: asks that no other attempt's result count while this one is in flight. Answered
+    /// by `AttemptClaimed`.
+    ClaimAttempt(OperationId, AttemptId),
+    /// Answers `ClaimAttempt`, with whether the claim was granted.
+    AttemptClaimed(OperationId, bool),
 
     /// From a caller to an actor's owner. Answered by `ActorState`, at once and whenever the state changes.
     SubscribeToActor(RecordId),

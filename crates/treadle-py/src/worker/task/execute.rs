@@ -10,7 +10,7 @@ use pyo3::types::{PyDict, PyTuple};
 use treadle_core::owner::{Answer, Backpressure, Ending, Target, UnreadLimits};
 use treadle_core::protocol::task::Kind;
 
-use super::{Task, finish, running};
+use super::{Task, ancestry, finish, running};
 use crate::cancellation::interruption;
 use crate::clock;
 use crate::convert::amounts;
@@ -31,6 +31,9 @@ impl Task {
             finish::end(py, self, Ending::Unreadable)?;
             return Err(Problem::Corrupt.error("The task's arguments fail their checksums, so it was not run here."));
         };
+        if let Some(encoded) = arguments::ancestry(&row) {
+            ancestry::inherit(self, encoded);
+        }
         arguments::decode(py, &self.session, &row, &inputs)
     }
 

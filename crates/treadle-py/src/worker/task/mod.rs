@@ -1,8 +1,10 @@
 //! One attempt at a task, in a worker.
 //!
 //! `execute` decodes its arguments and calls its function, `finish` encodes its results or its error, and `running`
-//! tracks which thread is running it. An attempt is finished only once, however many times Python tries.
+//! tracks which thread is running it. `ancestry` lists the attempts that it descends from.
+//! An attempt is finished only once, however many times Python tries.
 
+pub mod ancestry;
 mod execute;
 pub mod finish;
 pub mod running;
@@ -41,6 +43,8 @@ pub struct Task {
     started: Mutex<Option<Time>>,
     /// The error with which this attempt ends, whatever its function goes on to do.
     refusal: Mutex<Option<Py<PyAny>>>,
+    /// The attempts that a function descends from, once its arguments have been decoded.
+    ancestors: Mutex<Vec<ancestry::Ancestor>>,
     ended: AtomicBool,
 }
 
@@ -61,6 +65,7 @@ impl Task {
             input_ids,
             started: Mutex::new(None),
             refusal: Mutex::new(None),
+            ancestors: Mutex::default(),
             ended: AtomicBool::new(false),
         }
     }

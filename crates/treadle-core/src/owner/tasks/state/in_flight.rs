@@ -30,6 +30,8 @@ pub struct AttemptInFlight {
     pub is_unacknowledged: bool,
     /// Whether the attempt has fallen silent, so that a speculative attempt has been queued.
     pub is_straggler: bool,
+    /// Whether the attempt may have been given something that no other attempt could have, so that it must have no rival.
+    pub is_claimed: bool,
     /// Whether the attempt's worker has exited, and has kept no ref from the arguments.
     pub has_released_arguments: bool,
     pub yielded: Yielded,
@@ -103,6 +105,7 @@ impl InFlight {
             bytes,
             is_unacknowledged: false,
             is_straggler: false,
+            is_claimed: false,
             has_released_arguments: false,
             yielded,
         };
@@ -147,6 +150,11 @@ impl InFlight {
     pub fn mark_straggler(&mut self, attempt_id: AttemptId) {
         self.get_mut(attempt_id).expect("the caller has seen the attempt").is_straggler = true;
         self.speculative_attempts += 1;
+    }
+
+    pub fn mark_claimed(&mut self, attempt_id: AttemptId) {
+        let attempt = self.get_mut(attempt_id).expect("the caller has seen the attempt");
+        (attempt.is_claimed, attempt.is_straggler) = (true, false);
     }
 
     pub fn check_invariants(&self, ctx: &Context, table: &TaskTable) {

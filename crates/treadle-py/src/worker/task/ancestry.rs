@@ -1,0 +1,74 @@
+//! The attempts on whose behalf code is running. What that code does is wasted if any of them loses to another attempt.
+//!
+//! A function or an unnamed actor descends from the code that submitted it. A call descends from its actor, which may
+//! serve many callers, and a named actor descends from nothing, since every attempt can find it. Only the tasks that may
+//! run twice are listed. The list travels with a task's arguments.
+
+use std::sync::Mutex;
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use serde::{Deserialize, Serialize};
+use treadle_core::owner::Answer;
+use treadle_core::protocol::ids::{AttemptId, RecordId};
+use treadle_core::protocol::task::Kind;
+use treadle_core::protocol::wire;
+
+use super::Task;
+use super::running::current_task;
+use crate::session;
+use crate::sync::lock;
+
+/// A longer list loses its middle, or the arguments of a chain of nested tasks would grow with the square of its length.
+const MOST_ANCESTORS: usize = 32;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Ancestor {
+    attempt_id: AttemptId,
+    /// The gone worker's task that the driver is running again as one of its own.
+    replaces: Option<RecordId>,
+}
+
+/// The ancestors of the actor that this worker hosts. This is locked only while the GIL is held.
+static OF_ACTOR: Mutex<Vec<Ancestor>> = Mutex::new(Vec::new());
+
+pub(super) fn inherit(task: &Task, encoded: &[u8]) {
+    let ancestors = if task.template.kind == Kind::Actor { &OF_ACTOR } else { &task.ancestors };
+    *lock(ancestors) = wire::from_bytes(encoded).unwrap_or_default();
+}
+
+fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
+    let Some(task) = task.filter(|task| task.template.kind == Kind::Function) else { return lock(&OF_ACTOR).clone() };
+    let mut ancestors = lock(&task.ancestors).clone();
+    if task.template.may_be_rerun() {
+        if ancestors.len() == MOST_ANCESTORS {
+            ancestors.remove(MOST_ANCESTORS / 2);
+        }
+        let attempt_id = AttemptId { record: task.record, attempt: task.attempt };
+        ancestors.push(Ancestor { attempt_id, replaces: task.template.replaces.map(|replaced| replaced.record) });
+    }
+    ancestors
+}
+
+/// Encodes the ancestors of a task that this thread submits for `parent`, if there are any.
+pub fn of_child(py: Python<'_>, parent: Option<RecordId>) -> PyResult<Option<Vec<u8>>> {
+    let task = current_task(py)?;
+    let ancestors = ancestors_of(task.as_ref().map(Py::get).filter(|task| Some(task.record) == parent));
+    Ok((!ancestors.is_empty()).then(|| wire::to_bytes(&ancestors)))
+}
+
+#[pyfunction]
+pub fn ancestry(py: Python<'_>) -> PyResult<Vec<(String, Bound<'_, PyBytes>)>> {
+    let describe = |Ancestor { attempt_id, replaces }| {
+        (replaces.unwrap_or(attempt_id.record).to_string(), PyBytes::new(py, &wire::to_bytes(&attempt_id)))
+    };
+    Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get)).into_iter().map(describe).collect())
+}
+
+#[pyfunction]
+pub fn claim_attempt(py: Python<'_>, attempt: &[u8]) -> PyResult<bool> {
+    let attempt_id = wire::from_bytes(attempt).map_err(|_| PyValueError::new_err("This does not name an attempt."))?;
+    let answer = session::connect::current(py)?.ask(py, |owner| owner.claim_attempt(attempt_id))?;
+    Ok(!matches!(answer, Answer::Claimed(false)))
+}
