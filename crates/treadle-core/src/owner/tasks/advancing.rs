@@ -41,14 +41,14 @@ impl Tasks {
             return self.advance(ctx, objects, placement, id);
         };
         if let Some(input) = self.freed_input(objects, task).filter(|_| matches!(state, InputState::Ready)) {
-            return self.fail(ctx, objects, placement, id, lost(input, Loss::Freed));
+            return self.fail_to_start(ctx, objects, placement, id, lost(input, Loss::Freed));
         }
         let (may_start, loss) = match (state, self.lost_piece_among_inputs(objects, task)) {
             _ if task.is_cancelled => return self.fail_as_cancelled(ctx, objects, placement, id),
             (InputState::Failed(record, failure), _) => {
-                return self.fail(ctx, objects, placement, id, self.failure_of_input(task, record, failure));
+                return self.fail_to_start(ctx, objects, placement, id, self.failure_of_input(task, record, failure));
             }
-            (_, Some(loss)) if !loss.is_transient() => return self.fail(ctx, objects, placement, id, loss),
+            (_, Some(loss)) if !loss.is_transient() => return self.fail_to_start(ctx, objects, placement, id, loss),
             (_, Some(loss)) => (false, Some(loss)),
             (InputState::Blocked(record, loss), _) => (false, Some(self.failure_of_input(task, record, loss))),
             (state, None) => match (self.parked.get(id.serial), state) {

@@ -95,7 +95,7 @@ impl Tasks {
         let Some((serial, failure)) = placement.next_unschedulable() else { return };
         let id = ctx.own_record(serial);
         if self.table.get(id).is_some_and(|task| task.state() == TaskState::Queued) {
-            self.fail(ctx, objects, placement, id, failure);
+            self.fail_to_start(ctx, objects, placement, id, failure);
         }
     }
 

@@ -92,8 +92,11 @@ impl Tasks {
         result: AttemptResult,
     ) {
         let id = attempt_id.record;
-        let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false });
-        if has_raised && self.may_other_attempt_succeed(ctx, id) {
+        let may_be_this_attempts_alone = matches!(
+            result,
+            AttemptResult::Failed { failure: Failure::Raised(_) | Failure::OutOfMemory { .. }, retryable: false }
+        );
+        if may_be_this_attempts_alone && self.may_other_attempt_succeed(ctx, id) {
             return;
         }
         let task = &mut self.table[id];
@@ -167,7 +170,7 @@ impl Tasks {
                 } else if self.is_wanted_rerun(objects, id) {
                     self.prefer_other_nodes(ctx, placement, id, node);
                     self.put_off_rerun(ctx, objects, placement, id);
-                } else {
+                } else if retryable || !self.may_other_attempt_succeed(ctx, id) {
                     self.retry_or_fail(ctx, objects, placement, id, failure, retryable);
                 }
             }

@@ -33,7 +33,7 @@ pub(super) fn move_to_larger_node(ctx: &Context, task: &mut Task, serial: u64, n
     };
     let larger = ctx.cluster().members().filter(|member| {
         memory_of(member) > too_little + too_little / 8
-            && ctx.is_usable(member.id)
+            && ctx.is_usable_or_suspect(member.id)
             && member.resources.fits(&template.resources) > 0
             && template.label_selector.rank(|| member.all_labels()).is_some()
     });

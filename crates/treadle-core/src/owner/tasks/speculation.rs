@@ -5,6 +5,7 @@
 //! until then.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use super::Tasks;
 use super::state::in_flight::AttemptInFlight;
@@ -71,6 +72,8 @@ impl Tasks {
         // An operator's drain is not the task's fault, so a task that may run twice at all spends no retry.
         let was_drained =
             task.template.retries > 0 && ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain);
+        // A silence destroys nothing, so it must not use up the retries on which a saved object depends.
+        let is_silent_rerun = ctx.health(node) == Health::GivenUp && self.is_wanted_rerun(objects, id);
         // On a node that answers, a second attempt is worth making only if it can run elsewhere, and a third never is.
         let may_speculate = placement.has_other_node(&task.template, node) && self.in_flight.of(id.serial).len() < 2;
         match (ctx.health(node), task.template.kind) {
@@ -80,7 +83,7 @@ impl Tasks {
             // A constructor can wait, since its callers are told that it is unavailable. `actors` decides on a restart.
             (Health::GivenUp, Kind::Actor) => {}
             (Health::GivenUp | Health::Dead, Kind::Function)
-                if (is_unstarted_retry || was_drained) && !task.is_cancelled =>
+                if (is_unstarted_retry || was_drained || is_silent_rerun) && !task.is_cancelled =>
             {
                 self.abandon(ctx, objects, placement, attempt_id);
                 self.try_again(ctx, objects, placement, id);
@@ -122,7 +125,10 @@ impl Tasks {
     ) {
         let Some(&AttemptInFlight { is_straggler, .. }) = self.in_flight.get(attempt_id) else { return };
         self.on_slot_released(ctx, placement, attempt_id);
-        if is_given_up {
+        if is_given_up && self.is_wanted_rerun(objects, attempt_id.record) {
+            self.abandon(ctx, objects, placement, attempt_id);
+            self.put_off_rerun(ctx, objects, placement, attempt_id.record);
+        } else if is_given_up {
             let reason = format!("it stopped answering for {GIVE_UP_AFTER:?}. Something may have paused or traced it");
             self.abandon(ctx, objects, placement, attempt_id);
             self.retry_or_fail(ctx, objects, placement, attempt_id.record, Failure::WorkerCrashed { reason }, true);
@@ -172,17 +178,36 @@ impl Tasks {
         self.in_flight.get(attempt_id).is_some_and(|attempt| attempt.is_claimed)
     }
 
-    /// Whether to ignore an exception, and wait for the task's other attempts. An attempt can fail just because another
-    /// has taken a name or a lock. The task is retried as usual if those attempts are given up on.
+    /// Whether to ignore a failure, and wait for the task's other attempts. An attempt can fail just because another has
+    /// taken a name or a lock, or has the only node that suits it. The task is retried as usual if those are given up on.
+    /// Once a stream has an item, its source decides how it ends.
     pub(super) fn may_other_attempt_succeed(&self, ctx: &Context, id: RecordId) -> bool {
         let is_worth_waiting_for = |attempt: &AttemptInFlight| {
             !attempt.is_straggler || ctx.cluster().status(attempt.node) != Some(MemberStatus::Degraded)
         };
         let (task, others) = (&self.table[id], self.in_flight.of(id.serial));
         task.may_retry()
-            && !task.template.returns.yields_items()
+            && self.source_of_stream(id).is_none()
             && !others.is_empty()
             && others.iter().all(is_worth_waiting_for)
+    }
+
+    /// No further attempt can start. That fails the task only if it has no attempt in flight which may still succeed.
+    pub(super) fn fail_to_start(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+        failure: Arc<Failure>,
+    ) {
+        if self.table[id].template.kind == Kind::Function && self.may_other_attempt_succeed(ctx, id) {
+            self.table[id].set_state(TaskState::Placed);
+            self.set_blocked_by(ctx, objects, id, None);
+            self.advance(ctx, objects, placement, id);
+        } else {
+            self.fail(ctx, objects, placement, id, failure);
+        }
     }
 
     /// A node behind a one-way partition can still report a result, although nobody can read that result from it.

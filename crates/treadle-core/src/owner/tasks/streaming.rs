@@ -141,6 +141,7 @@ impl Tasks {
         let has_returned = matches!(result, AttemptResult::Succeeded(_));
         // A rerun has done its work once it has repeated the items, even if it then fails in a way that could be retried.
         let has_raised = matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), retryable: false })
+            && !self.may_other_attempt_succeed(ctx, id)
             || matches!(result, AttemptResult::Failed { .. } | AttemptResult::Hindered { .. })
                 && self.has_repeated_all(objects, id, yielded.count);
         let has_failed = matches!(
@@ -175,7 +176,9 @@ impl Tasks {
                 self.forget_items_after(objects, id, yielded.count);
                 self.finish(ctx, objects, placement, id, true);
             }
-            Some(_) if (has_returned || has_failed) && self.has_other_source(attempt_id) => {}
+            Some(_) if (has_returned || has_failed) && self.has_other_source(attempt_id) => {
+                self.repeat_if_items_are_missing(ctx, objects, placement, id)
+            }
             Some(stream) if has_returned && yielded != stream.arrived => {
                 self.fail_if_no_attempt_is_left(ctx, objects, placement, id)
             }
@@ -268,6 +271,21 @@ impl Tasks {
         }
     }
 
+    /// An attempt beside the source has ended. Its failure is not the stream's, but it may have left its work undone.
+    fn repeat_if_items_are_missing(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        let is_missing = |item| objects.unavailable().contains(item) && !self.is_being_computed(item);
+        if !self.table[id].is_cancelled && self.streams.repeatable_items(id).any(is_missing) {
+            self.parked.back_off_further(ctx.now(), id.serial);
+            self.repeat_running_stream(ctx, objects, placement, id);
+        }
+    }
+
     /// An attempt has yielded an item that an earlier attempt gave to the stream.
     fn on_repeated_item(
         &mut self,
@@ -294,6 +312,8 @@ impl Tasks {
                 self.abandon(ctx, objects, placement, item.task());
                 if is_needed {
                     self.retry_or_fail(ctx, objects, placement, task, failure, retryable && !is_call);
+                } else {
+                    self.repeat_if_items_are_missing(ctx, objects, placement, task);
                 }
             }
             result => {

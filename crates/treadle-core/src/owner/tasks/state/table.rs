@@ -350,9 +350,9 @@ impl TaskTable {
         })
     }
 
-    /// Moves a finished task back to the backlog.
+    /// Moves a finished task back to the backlog. Each rerun has all the retries that the first run had.
     pub fn reopen(&mut self, id: RecordId) {
-        self.update(id, |task| task.state = TaskState::Waiting);
+        self.update(id, |task| (task.state, task.retries_left) = (TaskState::Waiting, task.template.retries));
     }
 
     /// Gives a task an input list. Returns the inline inputs that the list replaces.

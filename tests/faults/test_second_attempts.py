@@ -1,0 +1,142 @@
+"""What befalls a task's second attempt, or its rerun, does not cost a result that the task could still give."""
+
+import os
+import signal
+import time
+
+import pytest
+
+import treadle
+from support import KIB, MIB, ON_RAY, eventually
+from support.tasks import Keeper
+
+if ON_RAY:
+    pytest.skip("treadle_only: these tests inject faults with the fault kit", allow_module_level=True)
+
+from support.fleets import connected_fleet
+from treadle.exceptions import ObjectLostError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+VALUE = bytes(300 * KIB)
+
+
+def on(node, *, soft=True):
+    return {"scheduling_strategy": NodeAffinitySchedulingStrategy(node.node_id, soft=soft)}
+
+
+def pause(node, seconds=4):
+    node.freeze()
+    time.sleep(seconds)
+    node.thaw()
+
+
+def get_patiently(ref):
+    for _ in range(60):
+        try:
+            return treadle.get(ref, timeout=60)
+        except ObjectLostError as error:
+            if error.is_final:
+                raise
+            time.sleep(1)
+    pytest.fail("the result was never computed again")
+
+
+def test_a_short_pause_does_not_fail_a_task_that_fits_only_on_the_paused_node(gate):
+    @treadle.remote
+    def large():
+        held = b"x" * (400 * MIB)
+        time.sleep(2)  # A node that is too small kills the task in this time.
+        gate.hold()
+        return len(held)
+
+    with connected_fleet(1, memory="256MiB") as fleet:
+        [big] = fleet.start(memory="2GiB")
+        eventually(lambda: len(treadle.nodes()) == 2)
+        ref = large.options(**on(big)).remote()
+        gate.wait_for()
+        pause(big, 6)
+        gate.open()
+        assert treadle.get(ref, timeout=60) == 400 * MIB
+
+
+def test_a_short_pause_does_not_fail_a_generator_that_creates_a_named_actor(gate, log):
+    @treadle.remote
+    def items():
+        try:
+            _keeper = Keeper.options(name="keeper", num_cpus=0).remote()
+        finally:
+            log.add(os.getpid())
+        gate.hold()
+        yield from range(3)
+
+    with connected_fleet(3) as fleet:
+        stream = items.options(**on(fleet.members[2])).remote()
+        gate.wait_for()
+        fleet.members[2].freeze()
+        log.wait_for(2)
+        treadle.wait([stream], timeout=1)
+        fleet.members[2].thaw()
+        gate.open()
+        assert treadle.get(list(stream), timeout=60) == [0, 1, 2]
+
+
+def test_a_short_pause_does_not_fail_a_running_task_whose_input_has_since_been_lost(gate):
+    with connected_fleet(3) as fleet:
+        _, node, holder = fleet.members
+        data = treadle.remote(copies=1, max_retries=0, **on(holder))(lambda: VALUE).remote()
+        ref = treadle.remote(**on(node))(lambda data: gate.hold() or len(data)).remote(data)
+        gate.wait_for()
+        fleet.kill(holder)
+        assert data.future().exception(60).is_final
+        pause(node)
+        gate.open()
+        assert treadle.get(ref, timeout=60) == len(VALUE)
+
+
+def test_a_short_pause_does_not_make_a_later_drain_fail_a_running_task_that_is_tied_to_its_node(gate):
+    with connected_fleet(2, cpus=1) as fleet:
+        node = fleet.members[1]
+        ref = treadle.remote(**on(node, soft=False))(lambda: gate.hold() or time.sleep(6) or 1).remote()
+        gate.wait_for()
+        pause(node)
+        time.sleep(2)
+        gate.open()
+        node.drain()
+        assert treadle.get(ref, timeout=60) == 1
+
+
+def test_a_rerun_has_all_its_retries_and_spends_none_on_a_silence(gate, log):
+    @treadle.remote(copies=1, max_retries=1)
+    def make():
+        run = log.add(treadle.get_runtime_context().get_node_id())
+        if run in (1, 3):
+            os._exit(1)
+        if run == 4:
+            gate.hold()
+        return VALUE
+
+    with connected_fleet(1, cpus=0) as fleet:
+        nodes = {node.node_id: node for node in fleet.start(3, cpus=1)}
+        eventually(lambda: len(treadle.nodes()) == 4)
+        treadle.wait([ref := make.remote()])
+        fleet.kill(nodes[log.lines()[1]])
+        gate.wait_for()
+        nodes[log.lines()[3]].freeze()
+        assert get_patiently(ref) == VALUE
+
+
+def test_a_running_generators_lost_item_is_computed_again_although_the_first_try_crashes(log):
+    @treadle.remote(_generator_backpressure_num_objects=2)
+    def items():
+        if log.add(os.getpid()) == 2:
+            os.kill(os.getpid(), signal.SIGKILL)
+        yield from [VALUE] * 100
+
+    with connected_fleet(3, cpus=2) as fleet:
+        stream = items.options(**on(fleet.members[0])).remote()
+        ref = treadle.remote(copies=1, **on(fleet.members[2]))(lambda item: item + b"!").remote(next(stream))
+        treadle.wait([ref])
+        time.sleep(2)  # The item is freed in this time.
+        fleet.kill(fleet.members[2])
+        assert treadle.get(ref, timeout=60) == VALUE + b"!"
+        assert len(log.lines()) == 3
