@@ -14,15 +14,19 @@ As in Ray, the exception of a dynamic generator becomes its last item. The worke
 
 ## The fix
 
-**This is open, and no fix has been built.** A rerun should raise such an error, unless it has repeated every item of a first run that
-ended in the same way. But a worker cannot tell a rerun from a retry, nor does it know how the first run ended. Raising in every attempt
-but the first would make a retry lose the items that came before its error. So the owner must either tell the worker, or be told
-that the last item stands for a lack, and both need a change to the protocol.
+The owner tells the worker that an attempt is a rerun, with the flag that already told a constructor of a restart. A rerun raises
+such an error, as a streaming generator does, and has done its work once it has passed every item that could be lost. Nothing is
+given up by that: an error names its process, so the item that stands for one could not be repeated anyway, and the list of the
+items is so small that it is never stored. A first run and a retry are unchanged.
+
+A hindered rerun of any task now also stops once nothing that it makes is missing, as when the holder was only paused.
 
 ## The cost
 
-None.
+If the first run itself ended for lack of memory, and that error was long enough to be stored and has been lost, its readers get an
+error that is not final, and the rerun is tried until that ref is dropped.
 
 ## The test
 
-`tests/known_issues/loss/dynamic_rerun_that_lacks_memory_is_lost.py` shows it.
+The two tests of dynamic generators in `tests/faults/test_hindered_reruns.py`, and
+`test_a_rerun_that_runs_out_of_memory_is_not_tried_again_once_the_holder_is_back`.

@@ -436,7 +436,7 @@ class Task:
     def gpus(self) -> list[int]: ...
     @property
     def restarted(self) -> bool:
-        """For a constructor, whether the actor has run before."""
+        """Whether a constructor's actor has run before, or a function is run again because its result was lost."""
 
     @property
     def cancelled(self) -> bool: ...

@@ -69,6 +69,68 @@ def test_a_rerun_that_runs_out_of_memory_or_disk_is_tried_again(log, hindrance):
         assert get_eventually(ref) == VALUE
 
 
+def items_saved_only_on(fleet, node, generator, is_inherited):
+    """Returns the items of a generator with dynamic returns. An inherited one was submitted by a worker that has gone."""
+    there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
+    task = treadle.remote(copies=1, max_retries=1, scheduling_strategy=there, num_returns="dynamic")(generator)
+    if not is_inherited:
+        return list(treadle.get(task.remote()))
+    leaving = fleet.members[1]
+    items = treadle.get(pinned(treadle.remote(lambda: list(treadle.get(task.remote()))), leaving).remote())
+    assert drain(leaving).returncode == 0
+    return items
+
+
+@pytest.mark.parametrize("is_inherited", [False, True], ids=["own", "inherited"])
+def test_the_rerun_of_a_dynamic_generator_that_runs_out_of_memory_is_tried_again(log, is_inherited):
+    def generate():
+        run = log.add()
+        for number in (2, 3):
+            if run == number:
+                raise MemoryError
+            yield VALUE
+
+    with connected_fleet(3) as fleet:
+        doomed = fleet.members[2]
+        items = items_saved_only_on(fleet, doomed, generate, is_inherited)
+        fleet.kill(doomed)
+        assert get_eventually(items) == [VALUE, VALUE]
+
+
+def test_a_dynamic_generator_that_always_ends_for_lack_of_memory_keeps_its_items_and_its_error():
+    def generate():
+        yield VALUE
+        raise MemoryError
+
+    with connected_fleet(2) as fleet:
+        item, error = items_saved_only_on(fleet, fleet.members[1], generate, is_inherited=False)
+        fleet.kill(fleet.members[1])
+        assert get_eventually(item) == VALUE
+        with pytest.raises(MemoryError):
+            treadle.get(error)
+
+
+def test_a_rerun_that_runs_out_of_memory_is_not_tried_again_once_the_holder_is_back(tmp_path, log):
+    gate = Gate(tmp_path / "rerun")
+
+    def make():
+        if log.add() == 1:
+            return VALUE
+        gate.hold()
+        raise MemoryError
+
+    with connected_fleet(2) as fleet:
+        holder = fleet.members[1]
+        ref = saved_only_on(holder, make)
+        holder.freeze()
+        log.wait_for(2)
+        holder.thaw()
+        assert get_eventually(ref) == VALUE
+        gate.open()
+        time.sleep(3)  # A further attempt would come after one second.
+        assert log.add() == 3
+
+
 @pytest.fixture
 def cache(home):
     """Clears the machine's cache of environments, which outlives the nodes."""

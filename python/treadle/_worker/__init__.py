@@ -10,6 +10,7 @@ for each task, and on which thread.
 | `actor_host` | Holds an actor's instance, and runs its calls on the main thread or on a pool of threads. |
 | `async_actor_host` | Runs the calls of an actor that has `async def` methods, on an event loop. |
 | `generators` | Wraps generator functions for `num_returns="dynamic"` and for backpressure. |
+| `lacks` | Tells which exceptions are due to the state of the machines. |
 | `wind_down` | Ends a worker's program as Python would: its threads, its `atexit` functions and its open files. |
 | `zeroed_arrays` | Keeps what earlier tasks left in memory out of new NumPy arrays. |
 | `thread_pools` | Which task a thread pool's work belongs to. |

@@ -9,6 +9,7 @@ from typing import Any, NoReturn
 from treadle import _native
 from treadle._serialization import errors
 from treadle._submission.templates import CallDetails, UnreadLimits
+from treadle._worker.lacks import is_a_lack
 
 
 def adapted(function: Callable[..., Any], details: CallDetails) -> Callable[..., Any]:
@@ -58,13 +59,20 @@ async def _paced_async(items: AsyncIterable[Any], reserve_item: Callable[..., bo
 def _with_error_as_last_item(
     function: Callable[..., Any], details: CallDetails, /, *args: Any, **kwargs: Any
 ) -> Iterator[Any]:
-    """With `num_returns="dynamic"`, an exception that is not retryable becomes the last item."""
+    """With `num_returns="dynamic"`, an exception that is not retryable becomes the last item.
+
+    A rerun that lacks something raises instead, so that it is tried again and is not taken for one with other items.
+    """
     task = _native.current_task()
     assert task is not None
     try:
         yield from function(*args, **kwargs)
     except Exception as error:
-        if errors.interruption_behind(error) or isinstance(error, details.retried):
+        if (
+            errors.interruption_behind(error)
+            or isinstance(error, details.retried)
+            or (task.restarted and is_a_lack(error))
+        ):
             raise
         yield _Raising(errors.encode(task.name, error))
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import errno
 import os
 import sys
 from collections.abc import Callable
@@ -19,16 +18,15 @@ from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
+from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack
 from treadle._worker.wind_down import wind_down
-from treadle.exceptions import DuplicateAttemptError, ObjectStoreFullError, OutOfMemoryError, RuntimeEnvSetupError
+from treadle.exceptions import DuplicateAttemptError
 
 if TYPE_CHECKING:
     from treadle._native import Task
 
 _LONGEST_LABEL = 100
 _SETUP_NAME = "runtime_env"
-_FAULTS_OF_A_MACHINE = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
-_LACKS = (MemoryError, OutOfMemoryError, ObjectStoreFullError, RuntimeEnvSetupError)
 # Arrow and the BLAS libraries size their thread pools by the first of these. Polars reads only its own.
 _THREAD_COUNTS = ("OMP_NUM_THREADS", "POLARS_MAX_THREADS")
 
@@ -135,7 +133,7 @@ class _Worker:
 
 def _is_fault_of_this_machine(error: Exception) -> bool:
     """Goes by the error's text, because an installer that runs in another process gives nothing else."""
-    return any(os.strerror(number) in str(error) for number in _FAULTS_OF_A_MACHINE)
+    return any(os.strerror(number) in str(error) for number in FAULTS_OF_A_MACHINE)
 
 
 def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
@@ -155,12 +153,7 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
         _crash(error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
     is_duplicate = task.kind == "function" and type(error) is DuplicateAttemptError
-    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate, _is_a_lack(error)
-
-
-def _is_a_lack(error: BaseException) -> bool:
-    """Whether the error is due to the state of the machines, so that a later run may well not meet it."""
-    return isinstance(error, _LACKS) or (isinstance(error, OSError) and error.errno in _FAULTS_OF_A_MACHINE)
+    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate, is_a_lack(error)
 
 
 def _ends_actor(task: Task, error: BaseException) -> bool:

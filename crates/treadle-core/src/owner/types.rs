@@ -169,7 +169,7 @@ pub struct Assignment {
     /// The hash of the ids of `inputs`, against which their checksums are verified.
     pub input_ids: IdHash,
     pub gpus: Vec<u32>,
-    /// For a constructor, whether the actor has run before.
+    /// Whether a constructor's actor has run before, or a function is run again because its result was lost.
     pub restarted: bool,
     /// Whether the node waits to hear that this call has started, so that the owner must be polled without delay.
     pub ends_window: bool,

@@ -195,7 +195,7 @@ fn lose_hope(objects: &mut Objects, id: RecordId) {
     }
 }
 
-fn needs_rerun(objects: &Objects, id: RecordId) -> bool {
+pub(super) fn needs_rerun(objects: &Objects, id: RecordId) -> bool {
     objects.owns(id) && (objects.unavailable().contains(id) || objects[id].lacks_wanted_pieces())
 }
 

@@ -131,12 +131,13 @@ impl Tasks {
             Destination::Actor(call) => (None, false, Some(call)),
         };
         // The purpose of a rerun is to replace replicas, so its result is stored however small it is.
-        let is_rerun = task.template.kind != Kind::Actor && !objects[id].is_pending();
-        let inline_bytes =
-            if is_rerun || task.template.replaces.is_some() { 0 } else { inline_limit(objects.bytes_in_memory()) };
+        let is_rerun =
+            task.template.replaces.is_some() || (task.template.kind != Kind::Actor && !objects[id].is_pending());
+        let inline_bytes = if is_rerun { 0 } else { inline_limit(objects.bytes_in_memory()) };
         let spec = task.begin_attempt(id.serial, may_spill_back);
         self.in_flight.add(id.serial, spec.attempt, node, room, bytes);
-        let (template, restarted, is_retry) = (&task.template, task.has_constructed(), task.has_spent_a_retry());
+        let (template, restarted, is_retry) =
+            (&task.template, is_rerun || task.has_constructed(), task.has_spent_a_retry());
         let outgoing = OutgoingTask { spec, template, inline_bytes, call, restarted, is_retry };
         ctx.send_task(node, outgoing, || placement.estimate(template.function));
     }

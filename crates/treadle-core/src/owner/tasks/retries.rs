@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Tasks;
+use super::inherited_tasks::needs_rerun;
 use super::state::parked::Parking;
 use super::state::table::{Task, TaskState};
 use crate::owner::objects::{Objects, Readability, is_own_silence};
@@ -103,6 +104,10 @@ impl Tasks {
             if self.is_needless_replacement(ctx, objects, id) {
                 self.table[id].is_cancelled = true;
                 return self.fail_as_cancelled(ctx, objects, placement, id);
+            }
+            let is_needed = self.streams.repeatable_items(id).chain([id]).any(|it| needs_rerun(objects, it));
+            if !is_needed && self.table[id].template.replaces.is_none() {
+                return self.finish(ctx, objects, placement, id, true);
             }
             self.parked.back_off_further(ctx.now(), id.serial);
         }

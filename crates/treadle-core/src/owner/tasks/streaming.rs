@@ -236,7 +236,7 @@ impl Tasks {
     /// Whether this is the rerun of a stream that has ended, and `yielded` items take it past all that could be lost.
     fn has_repeated_all(&self, objects: &Objects, task: RecordId, yielded: u32) -> bool {
         let (template, is_passed) = (&self.table[task].template, |id: RecordId| id.item <= yielded);
-        template.returns == Returns::Stream
+        template.returns.yields_items()
             && match template.replaces {
                 Some(replaced) => self.inherited.records_of(replaced.record).next_back().is_none_or(is_passed),
                 None => {

@@ -26,7 +26,7 @@ pub struct Batch {
     /// A result up to this size is sent to the owner inside the `AttemptReport`, and is not stored.
     pub inline_bytes: u32,
     pub call: Option<ActorCall>,
-    /// For a constructor, whether the actor has run before.
+    /// Whether a constructor's actor has run before, or a function is run again because its result was lost.
     pub restarted: bool,
 }
 
