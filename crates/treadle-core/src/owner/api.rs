@@ -110,6 +110,11 @@ impl Owner {
         }
     }
 
+    /// Whether the record is `Saved`, but its readers must wait until it is found, computed again or declared lost.
+    pub fn is_being_located(&self, record: RecordId) -> bool {
+        self.objects.unavailable().is_being_located(record)
+    }
+
     /// The parts of `span` that are lost although their record is `Saved`, in order, each with its loss.
     pub fn lost_parts(&self, span: Span) -> impl Iterator<Item = (Span, Arc<Failure>)> {
         self.objects.lost_parts(span)

@@ -64,11 +64,13 @@ fn any_pending(owner: &Owner, spans: &[Span]) -> bool {
     spans.iter().any(|span| owner.status(span.record) == Status::Pending)
 }
 
-/// A borrowed object counts as pending until its owner has been asked, even if its bytes are on this node already.
+/// A borrowed object counts as pending until its owner has been asked, even if its bytes are on this node already. A saved
+/// object that has no replica within reach may be waiting for a rerun, which may need this very slot.
 fn slot_policy(owner: &Owner, spans: &[Span]) -> SlotPolicy {
     let mut pending = spans.iter().filter(|span| owner.status(span.record) == Status::Pending).peekable();
     match pending.peek() {
-        None => SlotPolicy::Keep,
+        None if spans.iter().any(|span| owner.is_being_located(span.record)) => SlotPolicy::Release,
+        None => SlotPolicy::KeepForNow,
         Some(_) => {
             if pending.any(|span| span.record.owner == owner.id()) {
                 SlotPolicy::Release

@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 use treadle_core::owner::{Answer, Owner, Step};
 use treadle_core::protocol::ids::OperationId;
 use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::TICK;
 
 use super::Session;
 use super::blocked_threads::{BlockedThread, WakeKey};
@@ -48,6 +49,8 @@ pub enum Poll<T> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotPolicy {
     Keep,
+    /// Keep the slot, and decide again after a tick. The call waits for saved objects, which may turn out to need a rerun.
+    KeepForNow,
     /// Release the slot, because the call waits for other tasks, which may need it.
     Release,
     /// Release the slot only if the call is still waiting after [`OWNER_ANSWERS_WITHIN`]. The call waits for objects of
@@ -69,6 +72,8 @@ pub struct WaitGuard<'s> {
     waiter: Option<function_thread::Waiter>,
     /// When the call will release its slot, if it is still waiting then.
     release_slot_at: Time,
+    /// When the call will decide again whether to keep its slot.
+    review_slot_at: Time,
 }
 
 impl WaitGuard<'_> {
@@ -80,14 +85,20 @@ impl WaitGuard<'_> {
         if self.deadline != NEVER && self.session.is_worker {
             owner.note_timeout(operation);
         }
+        self.apply(owner, slot);
+        Poll::Pending(WakeKey::Operation(operation))
+    }
+
+    fn apply(&mut self, owner: &mut Owner, slot: SlotPolicy) {
+        self.review_slot_at = NEVER;
         match slot {
             SlotPolicy::Keep => {}
+            SlotPolicy::KeepForNow => self.review_slot_at = clock::now() + TICK,
             SlotPolicy::ReleaseIfSlow if clock::now() + OWNER_ANSWERS_WITHIN < self.deadline => {
                 self.release_slot_at = clock::now() + OWNER_ANSWERS_WITHIN;
             }
             SlotPolicy::Release | SlotPolicy::ReleaseIfSlow => self.release_slot(owner),
         }
-        Poll::Pending(WakeKey::Operation(operation))
     }
 
     /// Tells the node that the running task is blocked, so that another task may use its slot. On any thread but the
@@ -156,6 +167,7 @@ impl Session {
             beside_function: None,
             waiter: None,
             release_slot_at: NEVER,
+            review_slot_at: NEVER,
         };
         let mut woke_at = None;
         loop {
@@ -182,7 +194,7 @@ impl Session {
                 py,
                 &blocked,
                 key,
-                guard.deadline.min(guard.release_slot_at).min(sample_at),
+                guard.deadline.min(guard.release_slot_at).min(guard.review_slot_at).min(sample_at),
                 guard.beside_function.is_some(),
             );
             if !blocked.is_woken() {
@@ -210,7 +222,11 @@ impl Session {
         let mut question = Some(question);
         self.block_on(py, deadline, |State { owner, .. }, guard| match guard.operation {
             Some(operation) => {
-                owner.take_answer(operation).map_or(Poll::Pending(WakeKey::Operation(operation)), Poll::Ready)
+                let answer = owner.take_answer(operation);
+                if answer.is_none() && clock::now() >= guard.review_slot_at {
+                    guard.apply(owner, slot_policy(owner));
+                }
+                answer.map_or(Poll::Pending(WakeKey::Operation(operation)), Poll::Ready)
             }
             None => match question.take().expect("the first poll starts an operation")(owner) {
                 Step::Done(answer) => Poll::Ready(answer),
