@@ -165,7 +165,24 @@ def test_a_result_that_is_spilled_to_a_disk_which_has_already_failed_is_computed
     disk.fail_reads()
     with pytest.raises(ObjectLostError):
         treadle.get(kept, timeout=40)
-    assert_computed_again(save([make.remote(index) for index in range(2)]))
+    # No reader may have an error first, although the disk has been unreadable for longer than any reader is kept waiting.
+    first, second, third = save([make.remote(index) for index in range(3)])
+    assert treadle.get(first, timeout=40) == value(0, 2 * MIB)
+    assert treadle.get(treadle.remote(len).remote(second), timeout=40) == 2 * MIB
+    assert treadle.get(treadle.remote(lambda refs: len(treadle.get(refs[0]))).remote([third]), timeout=40) == 2 * MIB
+    assert treadle.get([second, third], timeout=40) == [value(index, 2 * MIB) for index in (1, 2)]
+
+
+def test_a_task_that_can_run_only_beside_an_unreadable_disk_is_not_run_again_at_every_read(fleet, log):
+    disk, bad, _ = start_beside_a_disk(fleet)
+    make = pinned(treadle.remote(copies=1)(lambda index: (log.add(), value(index, 2 * MIB))[1]), bad)
+    refs = save([make.remote(index) for index in range(2)])
+    disk.fail_reads()
+    with pytest.raises(ObjectLostError) as raised:
+        treadle.get(refs, timeout=30)
+    assert not raised.value.is_final and len(log.lines()) <= 3 * len(refs)
+    disk.resume()
+    assert_computed_again(refs)
 
 
 def test_the_result_in_the_one_file_that_cannot_be_read_is_computed_again(fleet):

@@ -72,6 +72,9 @@ impl Recovery {
         if id.owner != ctx.id() {
             self.search.request(id);
         }
+        if let Some(locations) = objects.get(id).and_then(Record::locations) {
+            self.unreadable.on_read_missed(locations.attempt_id(id));
+        }
         self.examine(ctx, objects, placement, tasks, id);
     }
 
@@ -254,6 +257,7 @@ impl Recovery {
             self.holder_reports.on_replica(ctx, objects, node, (attempt_id, indices), is_expected);
         }
         self.damaged_pieces.prune(objects);
+        self.unreadable.prune(objects);
         self.search.tick(ctx, objects);
     }
 

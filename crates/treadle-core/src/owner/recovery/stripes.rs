@@ -1,7 +1,8 @@
 //! The health of each stripe of a stored record, going by what this process believes of its holders and their disks.
 //!
 //! A piece that its holder has been unable to read for [`GIVE_UP_AFTER`] counts like one on a node that has been silent for
-//! as long. A piece that is damaged or unreadable at some holder is judged apart from the rest of its stripe.
+//! as long. Until then it is suspect if a read has missed it and it can be computed again. A piece that is damaged or unreadable
+//! at some holder is judged apart from the rest of its stripe.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,7 +11,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
-use crate::protocol::ids::{AttemptId, NodeId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::UnreadablePieces;
 use crate::protocol::replica_locations::{Holders, ReplicaLocations};
@@ -24,6 +25,9 @@ pub(super) struct UnreadableReplicas {
     by_attempt: Map<AttemptId, Map<NodeId, UnreadableReplica>>,
     /// When each record will have a replica that has been unreadable for too long.
     deadlines: BTreeSet<(Time, RecordId)>,
+    /// For each record, the first attempt that a read missed while it was unreadable. A later one is not suspected, or a
+    /// task with no better disk to go to would run again at every miss.
+    missed: Map<RecordId, Attempt>,
 }
 
 #[derive(Debug)]
@@ -46,6 +50,16 @@ impl UnreadableReplicas {
         if by_holder.is_empty() {
             self.by_attempt.remove(&attempt_id);
         }
+    }
+
+    pub fn on_read_missed(&mut self, attempt_id: AttemptId) {
+        if self.by_attempt.contains_key(&attempt_id) {
+            self.missed.entry(attempt_id.record).or_insert(attempt_id.attempt);
+        }
+    }
+
+    pub fn prune(&mut self, objects: &Objects) {
+        self.missed.retain(|&id, _| objects.contains(id));
     }
 
     /// Returns the records of which the node had unreadable replicas.
@@ -206,8 +220,10 @@ impl<'a> Stripes<'a> {
     }
 
     fn health(&self, locations: &ReplicaLocations, pieces: &Range<u32>, holders: &[NodeId]) -> Health {
+        let is_suspect = || self.record.has_task() && self.unreadable.missed.get(&self.id) == Some(&locations.attempt);
         let of_replica = |&node: &NodeId| match self.stalled_since(node, locations, pieces) {
             Some(since) if self.ctx.now() - since >= GIVE_UP_AFTER => self.ctx.health(node).max(Health::GivenUp),
+            Some(_) if is_suspect() => self.ctx.health(node).max(Health::Suspect),
             _ => self.ctx.health(node),
         };
         holders.iter().map(of_replica).min().unwrap_or(Health::Dead)
