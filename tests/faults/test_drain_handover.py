@@ -188,6 +188,41 @@ def test_a_drain_does_not_wait_for_what_only_a_task_that_it_ended_needs(gate):
             treadle.get(task)
 
 
+def test_a_drain_does_not_wait_for_a_generator_whose_reader_it_has_ended(log):
+    def generate():
+        yield from range(10)
+        log.add()
+
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        reader = pinned(Keeper, leaving).remote()
+        paced = pinned(treadle.remote(num_cpus=0, _generator_backpressure_num_objects=2)(generate), staying)
+        treadle.get(reader.call.remote(lambda items: items.append(paced.remote())))
+        assert drain(leaving, "--timeout=0").returncode == 0
+        assert len(log.lines()) == 1
+
+
+def test_a_drain_does_not_wait_for_an_endless_generator_for_the_sake_of_an_item_that_it_has_yielded(gate):
+    def generate():
+        while True:
+            yield VALUES[1]
+            time.sleep(0.1)
+
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper, endless = pinned(Keeper, staying).remote(), pinned(treadle.remote(num_cpus=0)(generate), staying)
+
+        def work():
+            stream = endless.remote()
+            treadle.get(keeper.add.remote([next(stream)]))
+            gate.hold()
+
+        _task = pinned(run, leaving).remote(work)
+        gate.wait_for(1)
+        assert drain(leaving, "--timeout=0").returncode == 0
+        assert published(keeper) == [VALUES[1]]
+
+
 def test_small_values_that_find_no_room_keep_their_node_until_there_is_room():
     need(disk=True)
 

@@ -47,6 +47,11 @@ impl Tasks {
         self.streams.subscribe(ctx, worker, task.serial);
     }
 
+    /// The program has stopped, and will neither read nor drop its streams. So their generators must not wait for it.
+    pub fn release_generators(&mut self, ctx: &mut Context) {
+        self.streams.release_all_subscribers(ctx);
+    }
+
     /// Releases the items that the caller has not taken.
     pub fn close_stream(&mut self, ctx: &mut Context, objects: &mut Objects, task: RecordId) {
         if let Some(Stream { taken, arrived, .. }) = self.streams.close(ctx, task.serial) {

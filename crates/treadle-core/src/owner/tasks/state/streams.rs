@@ -157,6 +157,12 @@ impl Streams {
         send_read_count(ctx, worker, serial, stream.read);
     }
 
+    pub fn release_all_subscribers(&mut self, ctx: &mut Context) {
+        for serial in self.subscribers.keys().copied().collect::<Vec<_>>() {
+            self.release_subscribers(ctx, serial);
+        }
+    }
+
     /// Counts an item that the program has read, and returns whether any worker wants to be told of that.
     pub fn mark_item_read(&mut self, ctx: &mut Context, serial: u64) -> bool {
         let stream = self.update(serial, |stream| stream.read += 1).expect("the stream is open");

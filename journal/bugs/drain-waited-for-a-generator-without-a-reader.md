@@ -1,0 +1,28 @@
+# A drain waited for ever for a generator whose reader it had ended
+
+## How it showed
+
+An actor held the stream of a generator with backpressure, which ran on another node. A drain of the actor's node ended the actor and then
+failed, because its worker had "futures that other processes still need". So did a drain that ended a task which had passed on one
+item of such a stream, or of an endless one, and a drain of an idle worker with a stream in a global variable.
+
+Found by the developer who looked for the cause of the drain that did not end in the check with seed 1901.
+
+## The cause
+
+The worker waited for the generator to end, and the generator waited for the worker's program to read or to drop the stream. A halted
+program does neither. The worker also waited for a whole generator if another process had a ref to any of its items.
+
+## The fix
+
+Once a worker's program has stopped, its generators stop waiting for it, as they do when a stream is dropped. An item that has been
+yielded is no reason to wait for the rest of its stream.
+
+## The cost
+
+None.
+
+## The test
+
+`test_a_drain_does_not_wait_for_a_generator_whose_reader_it_has_ended` and
+`test_a_drain_does_not_wait_for_an_endless_generator_for_the_sake_of_an_item_that_it_has_yielded`.
