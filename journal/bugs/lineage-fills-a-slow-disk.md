@@ -13,15 +13,16 @@ read its disk, and it forgot the need after 2 s.
 
 ## The fix
 
-The 2 s begin when the disk answers, and the replica waits meanwhile. A disk whose reads fail, or that leaves one unanswered for 5 s,
-is unusable. It is not waited for, and [costs no lineage](dead-disk-cost-the-lineage-of-its-results.md). The same case also showed
+The 2 s begin when the disk answers, and the replica waits meanwhile. A disk whose reads fail is not waited for, and
+[costs no lineage](dead-disk-cost-the-lineage-of-its-results.md). At first, neither was one that left a read unanswered for 5 s, so reads
+of 12 s still gave the error. That limit has been removed, since a stalled disk means a wait. The same case also showed
 [a second cause](late-write-hid-a-full-disk.md).
 
 ## The cost
 
-On a disk that is both slow and full, each refusal can come up to 5 s later.
+On a disk that is both slow and full, a replica that has no room elsewhere waits for as long as a read takes.
 
 ## The test
 
 `test_lineage_gives_way_on_disks_whose_reads_are_slow`, and
-`a_replica_in_need_waits_for_a_slow_disk_to_answer_but_not_for_a_hung_one`.
+`a_replica_in_need_waits_for_a_slow_disk_to_answer_and_costs_no_lineage_if_its_reads_fail`.

@@ -105,9 +105,9 @@ impl DiskMonitor {
         self.read_progress_at >= time && !self.are_reads_failing
     }
 
-    /// Returns whether reads are running that are worth waiting for, to learn whether the disk works.
-    pub fn may_soon_be_read(&self, now: Time) -> bool {
-        !self.are_reads_failing && self.reads.values().min().is_some_and(|&at| now - at < DISK_UNUSABLE_AFTER)
+    /// Returns whether reads are running that will show whether the disk works, however long they take.
+    pub fn may_yet_be_read(&self) -> bool {
+        !self.are_reads_failing && !self.reads.is_empty()
     }
 
     pub fn note_probe(&mut self, now: Time) {

@@ -126,8 +126,8 @@ impl SpillManager {
     /// full too, and its results then need their lineage, so the disk must have been read since the need arose.
     pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor) -> bool {
         let now = ctx.now();
-        // The time that a slow disk takes to answer does not count against the keepers.
-        if disk.may_soon_be_read(now) {
+        // The time that a slow disk takes to answer does not count against the keepers. A stalled disk means a wait.
+        if disk.may_yet_be_read() {
             self.in_need.values_mut().filter(|since| !disk.has_been_read_since(**since)).for_each(|since| *since = now);
         }
         self.in_need.retain(|_, since| now - *since < 2 * OWNERS_MAKE_ROOM_WITHIN);
@@ -167,7 +167,8 @@ impl SpillManager {
         if !disk.is_unwritable(ctx.now()) {
             return None;
         }
-        let found_full_at = disk.found_full_at().filter(|_| self.may_make_room(disk));
+        let is_stalled = disk.are_writes_stalled(ctx.now());
+        let found_full_at = disk.found_full_at().filter(|_| self.may_make_room(disk) && !is_stalled);
         let may_get_room = |attempt_id| {
             let times = self.in_need.get(attempt_id).zip(found_full_at);
             times.is_some_and(|(&since, found_full_at)| found_full_at < since + OWNERS_MAKE_ROOM_WITHIN)
@@ -175,7 +176,7 @@ impl SpillManager {
         let position = self.awaiting_room.iter().rposition(|(attempt_id, ..)| !may_get_room(attempt_id))?;
         let (attempt_id, part, reply_to) = self.awaiting_room.remove(position)?;
         parts.remove_part(attempt_id, part);
-        Some((reply_to, if disk.are_writes_stalled(ctx.now()) { Admission::Stalled } else { Admission::Full }))
+        Some((reply_to, if is_stalled { Admission::Stalled } else { Admission::Full }))
     }
 
     /// Returns the next spill to start, if one should start now.

@@ -302,8 +302,8 @@ fn an_answer_to_a_replica_report_spares_a_part_that_was_stored_after_the_report(
 }
 
 #[test]
-fn a_replica_in_need_waits_for_a_slow_disk_to_answer_but_not_for_a_hung_one() {
-    for is_hung in [false, true] {
+fn a_replica_in_need_waits_for_a_slow_disk_to_answer_and_costs_no_lineage_if_its_reads_fail() {
+    for (seconds, fails) in [(4, false), (60, false), (4, true), (60, true)] {
         let (mut fixture, _) = Fixture::loading_from_disk();
         let (mut reads, mut refused) = (Vec::new(), 0);
         wait(&mut fixture.ctx, TICK);
@@ -323,11 +323,12 @@ fn a_replica_in_need_waits_for_a_slow_disk_to_answer_but_not_for_a_hung_one() {
             refused += usize::from(fixture.store.parts().of(attempt(51)).is_empty());
             fixture.events().iter().any(|it| matches!(it, StoreEvent::RoomNeeded))
         };
-        let until = fixture.ctx.now() + if is_hung { 2 * DISK_UNUSABLE_AFTER } else { DISK_UNUSABLE_AFTER - 2 * TICK };
+        let until = fixture.ctx.now() + Duration::from_secs(seconds);
         while fixture.ctx.now() < until {
             assert!(!step(&mut fixture, &mut reads));
         }
-        fixture.finish(std::mem::take(&mut reads), Ok(Bytes::new()));
-        assert_eq!((step(&mut fixture, &mut reads), refused > 0), (!is_hung, is_hung));
+        fixture.finish(std::mem::take(&mut reads), if fails { Err(IoError::Transient) } else { Ok(Bytes::new()) });
+        let was_asked = (0..20).any(|_| step(&mut fixture, &mut reads));
+        assert_eq!((was_asked, refused > 0), (!fails, fails));
     }
 }
