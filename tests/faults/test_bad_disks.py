@@ -165,7 +165,7 @@ def test_a_result_that_is_spilled_to_a_disk_which_has_already_failed_is_computed
     disk.fail_reads()
     with pytest.raises(ObjectLostError):
         treadle.get(kept, timeout=40)
-    # No reader may have an error first, although the disk has been unreadable for longer than any reader is kept waiting.
+    # No reader may have an error first, although the disk has been unreadable for longer than a reader may wait.
     first, second, third = save([make.remote(index) for index in range(3)])
     assert treadle.get(first, timeout=40) == value(0, 2 * MIB)
     assert treadle.get(treadle.remote(len).remote(second), timeout=40) == 2 * MIB

@@ -70,7 +70,7 @@ def test_a_rerun_that_runs_out_of_memory_or_disk_is_tried_again(log, hindrance):
 
 
 def items_saved_only_on(fleet, node, generator, is_inherited):
-    """Returns the items of a generator with dynamic returns. An inherited one was submitted by a worker that has gone."""
+    """Returns the items of a dynamic generator. An inherited one is that of a worker which has gone."""
     there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
     task = treadle.remote(copies=1, max_retries=1, scheduling_strategy=there, num_returns="dynamic")(generator)
     if not is_inherited:
