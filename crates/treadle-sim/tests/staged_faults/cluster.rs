@@ -464,10 +464,11 @@ impl Cluster {
     }
 
     pub fn start_next_attempt(&mut self) -> (OwnerId, owner::Assignment) {
-        self.run_until(|cluster| {
-            let mut workers = cluster.processes.iter_mut();
-            workers.find_map(|(&id, (owner, _))| Some((id, owner.next_task(cluster.now)?)))
-        })
+        self.run_until(Self::try_to_start_an_attempt)
+    }
+
+    pub fn try_to_start_an_attempt(&mut self) -> Option<(OwnerId, owner::Assignment)> {
+        self.processes.iter_mut().find_map(|(&id, (owner, _))| Some((id, owner.next_task(self.now)?)))
     }
 
     /// Submits a task with one return to this machine's node, and returns it with the worker that has started it.

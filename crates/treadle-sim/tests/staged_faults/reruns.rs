@@ -189,6 +189,49 @@ fn what_the_driver_has_made_in_place_of_a_silent_creator_gives_way_when_that_cre
     assert_eq!(cluster.replicas(child), []);
 }
 
+/// Returns a worker that is cut off, its put, the result of a task that has a ref to that put, and the result of a task
+/// that has a ref to that result. The driver has been left both tasks, and its borrows have not reached the worker.
+fn cut_off_a_creator_that_has_left_its_lineage(cluster: &mut Cluster) -> (OwnerId, [ObjectId; 3], RecordId) {
+    let driver = cluster.driver;
+    let outer = cluster.submit(driver, Template { retries: 0, ..cluster.template(1, Returns::Fixed(1)) });
+    let caller = cluster.start_attempt(outer);
+    cluster.owner(caller).set_blocked(true);
+    let (parent, creator) = cluster.start_task(caller, 1);
+    let put = cluster.put(creator, SMALL);
+    let first = run_task(cluster, creator, 1, &[], &[put]);
+    let second = run_task(cluster, creator, 1, &[], &[first]);
+    cluster.loses = Box::new(move |_, _, frame| is_packet_between(frame, driver, creator));
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[second])));
+    cluster.run_for(seconds(1));
+    cluster.cut_off(1);
+    (creator, [put, first, second], parent)
+}
+
+#[test]
+fn the_driver_does_not_run_a_task_that_its_silent_creator_may_have_dropped_with_its_arguments() {
+    let mut cluster = Cluster::start(3);
+    let (creator, objects, parent) = cut_off_a_creator_that_has_left_its_lineage(&mut cluster);
+    objects.iter().for_each(|object| cluster.owner(creator).release(object.span()));
+    cluster.owner(parent.owner).release(parent.span(0..1));
+    cluster.run_for(seconds(40));
+    assert_eq!(cluster.owner(creator).census().owned_records, 0);
+    assert!(cluster.try_to_start_an_attempt().is_none(), "a task was given a ref to a freed object");
+}
+
+#[test]
+fn a_result_that_only_a_silent_creators_lineage_had_named_is_computed_again_once_it_is_read() {
+    for is_read_by_driver in [false, true] {
+        let mut cluster = Cluster::start(3);
+        let reader = if is_read_by_driver { cluster.driver } else { cluster.start_task(cluster.driver, 2).1 };
+        let (_, [_, first, _], _) = cut_off_a_creator_that_has_left_its_lineage(&mut cluster);
+        cluster.run_for(seconds(40));
+        _ = cluster.get(reader, first);
+        run_again(&mut cluster, first);
+        cluster.run_for(seconds(1));
+        read(&mut cluster, reader, first);
+    }
+}
+
 #[test]
 fn a_generator_that_was_run_in_place_of_a_silent_creator_is_kept_for_the_items_that_the_creator_returns_later() {
     let mut cluster = Cluster::start(3);

@@ -141,7 +141,7 @@ impl Objects {
                 continue;
             }
             let outcome = record.outcome.clone();
-            self.add_refs(ctx, &refs_kept_for(ctx, &record));
+            self.add_refs_for_worker(ctx, &refs_kept_for(ctx, &record));
             if let Some(replaced) = self.standby.insert(record) {
                 self.table.release_later(refs_kept_for(ctx, &replaced));
             }

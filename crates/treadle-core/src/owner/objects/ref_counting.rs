@@ -25,12 +25,38 @@ impl Objects {
     /// Counts one more ref to each object.
     pub fn add_refs(&mut self, ctx: &Context, spans: &[Span]) {
         for &span in spans {
-            let Some(borrow) = self.table.add_refs(span) else { continue };
-            self.borrowed.on_borrowed(span.record, borrow);
-            if borrow == NewBorrow::Record && !span.record.owner.is_driver() {
-                self.on_borrowed_from_worker(ctx, span.record);
+            self.add_ref(ctx, span);
+            if ctx.is_driver() && !span.record.owner.is_driver() {
+                self.mark_wanted(span.record);
             }
         }
+    }
+
+    /// Counts the driver's refs to what a worker's lineage or standby record names. The worker may drop its own refs before
+    /// these are registered, so they do not show that the objects, or what their tasks need, still exist.
+    pub fn add_refs_for_worker(&mut self, ctx: &Context, spans: &[Span]) {
+        for &span in spans {
+            if self.add_ref(ctx, span) == Some(NewBorrow::Record) {
+                self.table[span.record].set_dormant(true);
+            }
+        }
+    }
+
+    /// Some process has a ref to this record that is counted or covered, so its creator has kept what its task needs.
+    pub fn mark_wanted(&mut self, id: RecordId) {
+        if self.table.get_mut(id).is_some_and(|record| record.set_dormant(false)) && self.unavailable.contains(id) {
+            self.unavailable.examine_soon(id);
+        }
+    }
+
+    #[inline]
+    fn add_ref(&mut self, ctx: &Context, span: Span) -> Option<NewBorrow> {
+        let borrow = self.table.add_refs(span)?;
+        self.borrowed.on_borrowed(span.record, borrow);
+        if borrow == NewBorrow::Record && !span.record.owner.is_driver() {
+            self.on_borrowed_from_worker(ctx, span.record);
+        }
+        Some(borrow)
     }
 
     /// Counts one more ref to each input of a task that is run again. The task has had no refs since it ended, so the
@@ -68,7 +94,7 @@ impl Objects {
 
     /// Exchanges one ref to each object for a weak ref.
     pub fn weaken(&mut self, ctx: &Context, spans: &[Span]) {
-        spans.iter().for_each(|span| self.add_refs(ctx, &[span.weak()]));
+        spans.iter().for_each(|span| _ = self.add_ref(ctx, span.weak()));
         self.release_all(ctx, spans);
     }
 

@@ -71,6 +71,7 @@ impl Recovery {
         // An heir's list of holders may be out of date, even if every node on the list is healthy.
         if id.owner != ctx.id() {
             self.search.request(id);
+            objects.mark_wanted(id);
         }
         if let Some(locations) = objects.get(id).and_then(Record::locations) {
             self.unreadable.on_read_missed(locations.attempt_id(id));

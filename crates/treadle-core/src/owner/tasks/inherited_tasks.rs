@@ -133,7 +133,7 @@ impl Tasks {
                     task.held.iter_mut().filter(|it| keeps_an_actor(it.record)).for_each(|it| *it = it.weak());
                     let (creator, held) = (task.id.owner, self.inherited.insert_task(*task, function));
                     self.stop_worker_if_full(ctx, creator);
-                    objects.add_refs(ctx, &held);
+                    objects.add_refs_for_worker(ctx, &held);
                     for span in held {
                         objects.watch_holders_of(span.record);
                         if !span.is_weak() {
@@ -218,10 +218,11 @@ impl Tasks {
     }
 
     /// Whether the driver can make this record again although its creator, which is silent, still owns it. The driver can
-    /// neither make that creator's freed objects again, nor count the refs inside its records.
+    /// neither make that creator's freed objects again, nor count the refs inside its records. And the creator may have
+    /// dropped the task of a record that nobody has asked for, with the objects that the task's arguments name.
     pub fn can_stand_in(&self, objects: &Objects, id: RecordId) -> bool {
         let is_plain = objects.standby().get(id).is_some_and(|saved| saved.nested.is_empty());
-        self.inherited.get(id).filter(|_| is_plain).is_some_and(|(task, _)| {
+        self.inherited.get(id).filter(|_| is_plain && !objects[id].is_dormant()).is_some_and(|(task, _)| {
             let is_item_or_only_result = id.item > 0 || !task.template.returns.yields_items();
             is_item_or_only_result && task.held.len() == task.inputs.len() + task.nested.len()
         })

@@ -52,6 +52,9 @@ pub(super) struct RareFields {
     pub possibly_freed: RefCounts,
     /// For a borrowed record, its refs belong to a program that has been halted, and so are not registered.
     pub is_abandoned: bool,
+    /// For a record that the driver borrows, it has had only refs that were taken on behalf of workers, and nobody has
+    /// missed a read of it. Those workers wait for no confirmation, so its creator may have freed it.
+    pub is_dormant: bool,
     pub wants_one_replica: bool,
     /// The record has been recomputed, or has released some of the refs inside it, so an heir's copy may be out of date.
     pub has_changed_since_saved: bool,
@@ -256,6 +259,10 @@ impl Record {
 
     pub fn is_living_actor(&self) -> bool {
         self.rare_is(|rare| rare.is_living_actor)
+    }
+
+    pub fn is_dormant(&self) -> bool {
+        self.rare_is(|rare| rare.is_dormant)
     }
 
     pub fn keeps_an_actor(&self) -> bool {
@@ -482,6 +489,15 @@ impl Record {
         let is_change = self.rare_is(|rare| rare.is_abandoned) != is_abandoned;
         if is_change {
             self.rare().is_abandoned = is_abandoned;
+        }
+        is_change
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_dormant(&mut self, is_dormant: bool) -> bool {
+        let is_change = self.is_dormant() != is_dormant;
+        if is_change {
+            self.rare().is_dormant = is_dormant;
         }
         is_change
     }
