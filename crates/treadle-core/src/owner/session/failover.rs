@@ -54,7 +54,7 @@ pub(super) struct Failover {
     fallback: Option<Arc<Member>>,
     /// The first node that the driver lost after it left `fallback`.
     first_lost: Option<NodeId>,
-    /// Until this time, the driver does not leave an isolated node that it has come back to.
+    /// Until this time, the driver does not leave `fallback`, if it has come back to that node.
     stay_until: Time,
 }
 
@@ -89,7 +89,9 @@ impl Failover {
         if is_isolated {
             let is_back = self.fallback.replace(current.clone()).is_some_and(|node| node.id == current.id);
             (self.isolation_reported_at, self.first_lost) = (now, None);
-            if is_back && now < self.stay_until {
+            if !is_back {
+                self.stay_until = now;
+            } else if now < self.stay_until {
                 return Vec::new();
             }
         }
@@ -181,6 +183,14 @@ mod tests {
         assert_eq!(machines(&mut failover, Time(0), MoveReason::NodeLost, &node(2, 0))[0], 0);
         assert_eq!(machines(&mut failover, Time(0), ISOLATED, &node(0, 0)), []);
         assert_ne!(machines(&mut failover, Time(0) + STAY_AFTER_FAILED_MOVE, ISOLATED, &node(0, 0)), []);
+    }
+
+    #[test]
+    fn a_driver_that_was_to_go_back_to_one_isolated_node_does_not_stay_at_another() {
+        let mut failover = Failover::new(node(0, 0));
+        machines(&mut failover, Time(0), ISOLATED, &node(0, 0));
+        (1..3).for_each(|machine| _ = machines(&mut failover, Time(0), MoveReason::NodeLost, &node(machine, 0)));
+        (0..3).for_each(|_| assert_ne!(machines(&mut failover, Time(0), ISOLATED, &node(1, 1)), []));
     }
 
     #[test]
