@@ -149,7 +149,7 @@ impl Owner {
             NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}
             NodeSet(set) => placement.on_node_set(ctx, set),
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
-            Membership(states) => self.on_membership(states),
+            Membership(states) => self.on_membership(node, states),
 
             ActorEnded { actor, epoch, reason, may_restart } => actors.on_instance_ended(
                 ctx,
@@ -338,10 +338,10 @@ impl Owner {
 /// These methods take in news of which nodes and processes are answering. Most consequences of such news wait for the
 /// next poll, so that one pass serves a whole batch of news.
 impl Owner {
-    fn on_membership(&mut self, states: Vec<MemberState>) {
+    fn on_membership(&mut self, from: NodeId, states: Vec<MemberState>) {
         for state in states {
             let node = state.member.id;
-            if self.session.update_member(&mut self.ctx, state) {
+            if self.session.update_member(&mut self.ctx, from, state) {
                 self.on_death(node.into());
             }
         }

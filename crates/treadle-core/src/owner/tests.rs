@@ -9,9 +9,10 @@ use super::samples::{sample_member, sample_node, stored_on, stored_result};
 use super::session::Inbound;
 use super::types::{Answer, Effect, Status, Step};
 use crate::protocol::frame::Frame;
-use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId};
+use crate::protocol::ids::{Attempt, AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::{MemberState, MemberStatus};
 use crate::protocol::message::{AttemptReport, Message, NodeToOwner, OwnerToNode, RequestId};
+use crate::protocol::task::Job;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{FLUSH_REPORTS_WITHIN, HEARTBEAT_INTERVAL, SUSPECT_AFTER, TICK};
 
@@ -26,6 +27,31 @@ fn member_state(number: u32, status: MemberStatus, incarnation: u32) -> MemberSt
 
 fn new_worker() -> Owner {
     Owner::worker(OwnerId::worker(sample_node(HERE), 1), sample_member(HERE, 1), 0, Time(0))
+}
+
+/// The node that is accused hears nothing of it across the partition, and so does not refute it.
+#[test]
+fn a_driver_takes_its_own_nodes_word_for_who_is_silent_over_that_of_a_node_which_it_has_left() {
+    for accusation in [MemberStatus::Silent, MemberStatus::Expired] {
+        for is_heard_late in [false, true] {
+            let driver = OwnerId::driver(sample_node(HERE), 0);
+            let job = Job { id: JobId { driver }, origin: Default::default(), setup: Default::default() };
+            let mut owner = Owner::driver(job, sample_member(HERE, 1), 0, Time(0));
+            let list = |owner: &mut Owner, from, status| {
+                let states = [NEW, SECOND].map(|node| member_state(node, status, 1)).into();
+                let message = Message::NodeToOwner(NodeToOwner::Membership(states));
+                owner.on_inbound(Inbound::Message(sample_node(from).into(), message));
+            };
+            list(&mut owner, HERE, if is_heard_late { MemberStatus::Alive } else { accusation });
+            owner.reattached(Time(0), sample_member(NEW, 1));
+            list(&mut owner, NEW, MemberStatus::Alive);
+            if is_heard_late {
+                list(&mut owner, HERE, accusation);
+            }
+            let statuses = [NEW, SECOND].map(|node| owner.ctx.cluster().status(sample_node(node)));
+            assert_eq!(statuses, [Some(MemberStatus::Alive); 2], "{accusation:?}, heard late: {is_heard_late}");
+        }
+    }
 }
 
 /// A worker with one large put, whose result has yet to arrive.

@@ -250,9 +250,17 @@ impl ClusterHealth {
     }
 
     /// Returns whether this entry is newer than the known one, and says that the node is dead.
-    pub(super) fn update_member(&mut self, now: Time, state: MemberState) -> bool {
+    ///
+    /// Only this process's present node says who is silent. A node that a driver has left may be across a partition, where
+    /// those whom it accuses never hear of that and so never refute it.
+    pub(super) fn update_member(&mut self, now: Time, from: NodeId, state: MemberState) -> bool {
         let (node, status) = (state.member.id, state.status);
-        if self.member_state(node).is_some_and(|known| !state.supersedes(known)) {
+        let is_accusation = |status| matches!(status, MemberStatus::Silent | MemberStatus::Expired);
+        let is_news = |known: &MemberState| match from == self.own_node.id {
+            true => state.supersedes(known) || is_accusation(known.status) && status.is_running(),
+            false => state.supersedes(known) && !is_accusation(status),
+        };
+        if !self.member_state(node).is_none_or(is_news) {
             return false;
         }
         if status == MemberStatus::Silent && self.member_state(node).is_some_and(|it| it.status == MemberStatus::Alive)

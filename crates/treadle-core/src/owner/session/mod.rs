@@ -132,11 +132,11 @@ impl Session {
     }
 
     /// Takes in one entry of the membership. Returns whether it is the news that the node is dead.
-    pub fn update_member(&mut self, ctx: &mut Context, state: MemberState) -> bool {
+    pub fn update_member(&mut self, ctx: &mut Context, from: NodeId, state: MemberState) -> bool {
         for earlier in ctx.cluster.earlier_members_at_address_of(&state.member) {
             ctx.send_to_own_node(OwnerToNode::RecallMember(earlier));
         }
-        ctx.cluster.update_member(ctx.now, state)
+        ctx.cluster.update_member(ctx.now, from, state)
     }
 
     /// Call this after the last entry of each membership message.
