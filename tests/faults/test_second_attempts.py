@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+import psutil
 import pytest
 
 import treadle
@@ -57,6 +58,32 @@ def test_a_short_pause_does_not_fail_a_task_that_fits_only_on_the_paused_node(ga
         pause(big, 6)
         gate.open()
         assert treadle.get(ref, timeout=60) == 400 * MIB
+
+
+def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second_attempt(gate):
+    @treadle.remote
+    def give(keeper):
+        treadle.get(keeper.add.remote([treadle.put(VALUE)]))
+        return os.getpid()
+
+    @treadle.remote
+    def large():
+        _held = b"x" * ((250 if gate.arrivals() else 350) * MIB)  # The paused worker is the larger.
+        gate.hold()
+
+    with connected_fleet(1, memory="560MiB", cpus=1) as fleet:
+        node, keeper = fleet.members[0], Keeper.remote()
+        owner = treadle.get(give.remote(keeper))
+        ref = large.remote()
+        assert gate.wait_for() == [owner]
+        node.freeze_worker(owner)
+        eventually(lambda: node.metrics()["workers_killed_for_memory_total"])
+        time.sleep(3)  # A dead owner's objects are freed in this time.
+        assert psutil.pid_exists(owner)
+        node.thaw()
+        gate.open()
+        treadle.get(ref, timeout=60)
+        assert treadle.get(keeper.call.remote(lambda items: treadle.get(items[-1][0])), timeout=60) == VALUE
 
 
 def test_a_short_pause_does_not_fail_a_generator_that_creates_a_named_actor(gate, log):

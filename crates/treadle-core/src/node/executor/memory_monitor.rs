@@ -222,15 +222,22 @@ fn task_to_blame(worker: &Worker, tasks: &TaskTable) -> Option<AttemptId> {
     worker.actor.is_none().then(|| tasks.in_order_sent(&worker.sent).first().or(worker.unsent.first()).copied())?
 }
 
+/// A pause must lose nothing, so a task that can run again goes before a frozen worker that owns records. That task is
+/// often the second attempt at the frozen worker's own.
+fn choose_victim<'c, 'w>(candidates: &'c [Candidate<'w>]) -> Option<&'c Candidate<'w>> {
+    let unprotected = candidates.iter().filter(|it| !it.worker.is_frozen_with_records());
+    likeliest_cause(unprotected).filter(|it| it.is_retryable).or_else(|| likeliest_cause(candidates.iter()))
+}
+
 /// Jobs have equal shares of the memory that nobody has reserved, so the job that uses most of that memory is the job
 /// that is furthest over its share.
-fn choose_victim<'c, 'w>(candidates: &'c [Candidate<'w>]) -> Option<&'c Candidate<'w>> {
+fn likeliest_cause<'c, 'w>(candidates: impl Iterator<Item = &'c Candidate<'w>> + Clone) -> Option<&'c Candidate<'w>> {
     let mut unreserved_of_job: Map<JobId, u64> = Map::default();
-    candidates.iter().for_each(|it| *unreserved_of_job.entry(it.worker.job).or_default() += it.unreserved);
-    let largest = candidates.iter().map(|it| it.unreserved).max()?;
-    let fastest_growth = candidates.iter().map(|it| it.growth).max()?;
+    candidates.clone().for_each(|it| *unreserved_of_job.entry(it.worker.job).or_default() += it.unreserved);
+    let largest = candidates.clone().map(|it| it.unreserved).max()?;
+    let fastest_growth = candidates.clone().map(|it| it.growth).max()?;
     // Killing a negligible worker would only put off the next kill by a moment.
-    candidates.iter().filter(|it| it.unreserved >= largest / NEGLIGIBLE_RATIO).max_by_key(|it| {
+    candidates.filter(|it| it.unreserved >= largest / NEGLIGIBLE_RATIO).max_by_key(|it| {
         let is_suspect = it.task.is_some() || (it.growth > 0 && it.growth == fastest_growth);
         (is_suspect, unreserved_of_job[&it.worker.job], it.is_retryable, it.unreserved, it.bytes)
     })

@@ -165,6 +165,11 @@ impl Worker {
         self.owns_records && self.has_ended_a_task && !self.is_frozen
     }
 
+    /// Whether killing the worker would lose records that it cannot hand over just now.
+    pub fn is_frozen_with_records(&self) -> bool {
+        self.owns_records && self.is_frozen
+    }
+
     /// Whether killing the worker would end tasks or actors that its earlier tasks have left running.
     pub fn has_live_dependents(&self) -> bool {
         self.has_dependents && !self.is_frozen
