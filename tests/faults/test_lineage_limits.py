@@ -142,6 +142,18 @@ def test_lineage_gives_way_on_disks_whose_reads_are_slow():
                 assert treadle.get(result) == bytes([number]) * (120 * KIB)
 
 
+def test_lineage_gives_way_to_several_tasks_at_once():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        nodes = [fleet.start(dir=fleet.add_disk(64 * MIB).path / "node")[0] for _ in range(2)]
+        with treadle.init(nodes[0].address):
+            task, results = shorten.options(copies=2), []
+            for first in range(0, 120, 4):
+                numbers = range(first, first + 4)
+                results += [task.remote(bytes([number]) * (3 * MIB), 120 * KIB) for number in numbers]
+                assert treadle.get(results[-4:], timeout=40) == [bytes([number]) * (120 * KIB) for number in numbers]
+
+
 def test_a_rerun_that_finds_no_room_waits_for_some(log):
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:

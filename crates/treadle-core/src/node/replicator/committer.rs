@@ -208,8 +208,8 @@ impl Committer {
                 return;
             }
         }
-        let may_get_room =
-            commit.admission == Some(Admission::Stalled) || (store.may_make_room() && !commit.has_asked_for_room);
+        // A disk that is no longer full is tried again too, since room may have been made after the refusal.
+        let may_get_room = commit.admission == Some(Admission::Stalled) || !commit.has_asked_for_room;
         if commit.lacks_first_replica && may_get_room && !commit.is_already_saved {
             self.stalled.insert(attempt_id);
         } else {
