@@ -153,6 +153,29 @@ def test_a_result_is_computed_again_after_the_end_of_an_actor_whose_handle_its_t
         eventually(lambda: fleet.total("stored_parts") == 0)
 
 
+def test_only_a_task_that_must_call_an_ended_actor_again_cannot_be_computed_again():
+    @treadle.remote(copies=1, num_cpus=0)
+    def ask(actor):
+        return noise(treadle.get(actor.pid.remote()))
+
+    with connected_fleet(3) as fleet:
+        home, _, doomed = fleet.members
+        living, ended = (pinned(Keeper, home).remote() for _ in range(2))
+        living_pid, ended_pid = treadle.get([living.pid.remote(), ended.pid.remote()])
+        asked_living, asked_ended = (preferring(doomed, ask).remote(actor) for actor in (living, ended))
+        with_two_copies = preferring(doomed, ask).options(copies=2).remote(ended)
+        given_the_answer = preferring(doomed).remote(ended.pid.remote())
+        treadle.wait([asked_living, asked_ended, with_two_copies, given_the_answer], num_returns=4, fetch_local=False)
+        del ended
+        eventually(lambda: is_gone(ended_pid))
+        fleet.kill(doomed)
+        assert get_eventually(asked_living) == noise(living_pid)
+        assert get_eventually([with_two_copies, given_the_answer]) == [noise(ended_pid)] * 2
+        with pytest.raises(ObjectLostError) as raised:
+            treadle.get(asked_ended, timeout=30)
+        assert raised.value.is_final
+
+
 def test_a_worker_whose_actors_handle_the_driver_keeps_for_reruns_holds_up_no_drain():
     with connected_fleet(3) as fleet:
         home, leaving, doomed = fleet.members
