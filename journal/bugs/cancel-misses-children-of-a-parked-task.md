@@ -15,13 +15,13 @@ for the children of an attempt that has lost, or whose exception is retried.
 
 ## The fix
 
-None yet, and none has been tried. The earlier fix stays, since its bug was worse: a lock was never given back. The owner would
-have to remember the workers of a task's ended attempts, and those workers the attempts' children.
+A worker remembers the pending children of an attempt that ends, and names itself in its report. The owner remembers such workers
+until the task has finished, and a recursive cancellation goes to them too, even if it has crossed the report.
 
 ## The cost
 
-None.
+There is one new message between owners. A worker keeps the ids of the children that its ended attempts have left.
 
 ## The test
 
-`tests/known_issues/promise/cancel_misses_children_of_a_parked_task.py` shows the bug.
+`test_a_recursive_cancellation_reaches_the_children_of_an_attempt_that_has_ended` in `tests/api/test_cancel.py`.

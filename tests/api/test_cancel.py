@@ -506,3 +506,23 @@ def test_a_task_that_is_cancelled_while_it_runs_a_finalizer_is_interrupted(gate)
     treadle.cancel(ref)
     with pytest.raises(TaskCancelledError):
         treadle.get(ref, timeout=30)
+
+
+@pytest.mark.treadle_only("Ray forgets the children of an attempt that has ended")
+@pytest.mark.parametrize("force", [False, True])
+def test_a_recursive_cancellation_reaches_the_children_of_an_attempt_that_has_ended(job, gate, log, force):
+    @treadle.remote(num_cpus=0, max_retries=1, retry_exceptions=True)
+    def parent(keeper):
+        if log.add() == 1:
+            treadle.get(keeper.add.remote([after.options(num_cpus=0).remote(gate)]))
+            raise ValueError
+        time.sleep(600)
+
+    keeper = Keeper.remote()
+    ref = parent.remote(keeper)
+    log.wait_for(2)
+    gate.wait_for()
+    [[child]] = treadle.get(keeper.all.remote())
+    treadle.cancel(ref, recursive=True, force=force)
+    with pytest.raises((treadle.exceptions.TaskCancelledError, treadle.exceptions.WorkerCrashedError)):
+        treadle.get(child, timeout=20)

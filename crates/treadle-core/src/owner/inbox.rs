@@ -289,6 +289,10 @@ impl Owner {
             RecordBlocked { record, loss } => objects.on_borrowed_record_blocked(ctx, record, loss),
             RecordDelayed { record, delayed_for } => objects.on_borrowed_record_delayed(ctx, record, delayed_for),
             Cancel { record, force, children } => _ = tasks.cancel(ctx, objects, placement, record, force, children),
+            CancelChildrenOf { task, force } => {
+                let children = worker.take_children_left_by(task, force);
+                self.cancel_children(children);
+            }
             ClaimAttempt(operation, attempt_id) => {
                 let is_granted = tasks.claim(ctx, objects, placement, attempt_id);
                 ctx.send_to_owner(from, AttemptClaimed(operation, is_granted));

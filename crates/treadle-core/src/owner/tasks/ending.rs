@@ -39,6 +39,9 @@ impl Tasks {
             return Err(CannotForce);
         }
         self.table[id].is_cancelled = true;
+        if children == ChildPolicy::Cancelled {
+            self.former_workers.cancel_children(ctx, id, force);
+        }
         for attempt in self.in_flight.of(id.serial) {
             ctx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id: attempt.attempt_id(id), force, children });
         }
@@ -152,6 +155,7 @@ impl Tasks {
         while let Some(attempt_id) = self.in_flight.oldest_of(id) {
             self.abandon(ctx, objects, placement, attempt_id);
         }
+        self.former_workers.forget(id);
         self.set_blocked_by(ctx, objects, id, None);
         let (template, record) = (&self.table[id].template, &objects[id]);
         let is_stream = template.returns.yields_items();

@@ -56,6 +56,7 @@ use self::state::bequeathed::BequeathedTasks;
 use self::state::call_queues::CallQueues;
 pub use self::state::call_queues::actor_died;
 pub use self::state::counter::TaskCounter;
+use self::state::former_workers::FormerWorkers;
 use self::state::functions::SentFunctions;
 use self::state::in_flight::InFlight;
 use self::state::inherited::InheritedTasks;
@@ -98,6 +99,7 @@ pub struct Tasks {
     inherited: InheritedTasks,
     in_flight: InFlight,
     superseded: SupersededAttempts,
+    former_workers: FormerWorkers,
     calls: CallQueues,
     parked: ParkedTasks,
     streams: Streams,
@@ -125,6 +127,7 @@ impl Tasks {
             inherited: Default::default(),
             in_flight: Default::default(),
             superseded: Default::default(),
+            former_workers: Default::default(),
             calls: Default::default(),
             parked: Default::default(),
             streams: Default::default(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::retries::{move_to_larger_node, release_source};
 use super::state::call_queues::DroppedCalls;
-use super::{TaskEvent, Tasks};
+use super::{Task, TaskEvent, Tasks};
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
@@ -27,6 +27,12 @@ impl Tasks {
     ) {
         let AttemptReport { attempt_id, result, took, borrower, calls_kept, .. } = report;
         let id = attempt_id.record;
+        if let Some(worker) = borrower
+            && !(matches!(result, AttemptResult::Succeeded(_)) && self.in_flight.contains(attempt_id))
+            && self.table.get(id).is_some_and(Task::is_unfinished)
+        {
+            self.former_workers.add(ctx, id, worker);
+        }
         if self.is_speculative_attempt_better(ctx, attempt_id, &result) {
             objects.discard_result(ctx, attempt_id, result);
             self.abandon(ctx, objects, placement, attempt_id.task());

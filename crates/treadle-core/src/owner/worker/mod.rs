@@ -51,6 +51,10 @@ pub struct Worker {
     is_tainted: bool,
     /// The children of that function, once it has ended.
     children_of_orphan: Vec<RecordId>,
+    /// The children that were pending when their parents' attempts ended, by parent. Such a parent may not have finished.
+    left_children: Map<RecordId, Vec<RecordId>>,
+    /// How many entries `left_children` had when it was last rid of the children that have ended.
+    left_children_kept: usize,
     /// For how many ticks a function has been queued while no task was running.
     ticks_without_a_start: u32,
     /// The program is busy with something that is no task, so this worker starts no other task.
@@ -226,6 +230,11 @@ impl Worker {
         ChildrenToCancel::AllByForce(running.children.clone())
     }
 
+    pub fn take_children_left_by(&mut self, task: RecordId, force: bool) -> ChildrenToCancel {
+        let children = self.left_children.remove(&task).unwrap_or_default();
+        if force { ChildrenToCancel::AllByForce(children) } else { ChildrenToCancel::All(children) }
+    }
+
     pub fn on_reread_result(&mut self, RereadResult { task, unreadable }: RereadResult) {
         if let Some(running) = self.running.get_mut(&task) {
             running.unreadable_input = unreadable;
@@ -388,7 +397,9 @@ impl Worker {
             was_interrupted || (is_unreadable && !matches!(result, AttemptResult::InputMissing(_)));
         let calls_kept = (could_be_overtaken && running.kind == Kind::Method && !running.may_be_passed)
             .then(|| self.drop_unstarted_calls(task.owner));
-        let borrower = (objects.start_registering_new_refs() || running.kind == Kind::Actor).then_some(ctx.id());
+        let has_left_children = self.remember_children(objects, task, &running.children);
+        let is_named = objects.start_registering_new_refs() || running.kind == Kind::Actor || has_left_children;
+        let borrower = is_named.then_some(ctx.id());
         self.last_to_keep_refs = borrower.map(|_| attempt_id).or(self.last_to_keep_refs);
         let report = AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept };
         self.announce_first_record(ctx);
@@ -401,6 +412,22 @@ impl Worker {
         if self.is_tainted {
             self.children_of_orphan.extend(&running.children);
         }
+    }
+
+    /// Returns whether any of an ended attempt's children is pending.
+    fn remember_children(&mut self, objects: &Objects, task: RecordId, children: &[RecordId]) -> bool {
+        let is_pending = |child: &RecordId| objects.get(*child).is_some_and(Record::is_pending);
+        if !children.iter().any(is_pending) {
+            return false;
+        }
+        if self.left_children.len() > 2 * self.left_children_kept {
+            self.left_children.retain(|_, children| children.iter().any(is_pending));
+            self.left_children_kept = self.left_children.len();
+        }
+        let left = self.left_children.entry(task).or_default();
+        left.extend(children);
+        left.retain(is_pending);
+        true
     }
 
     /// The task was not run, because an input failed its checksum and no better replica was found. If the task is a call,

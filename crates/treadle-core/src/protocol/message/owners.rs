@@ -77,6 +77,8 @@ pub enum OwnerToOwner {
     RecordDelayed { record: RecordId, delayed_for: Option<Duration> },
     /// From a borrower to an owner: asks the owner to cancel the task that makes this record.
     Cancel { record: RecordId, force: bool, children: ChildPolicy },
+    /// From a task's owner to a worker in which an attempt has ended: cancels the children that the attempt has left.
+    CancelChildrenOf { task: RecordId, force: bool },
     /// From any process to a task's owner: asks that no other attempt's result count while this one is in flight. Answered
     /// by `AttemptClaimed`.
     ClaimAttempt(OperationId, AttemptId),

@@ -102,8 +102,8 @@ pub struct AttemptReport {
     /// The time at which the attempt ended, on the clock that a worker shares with its node. The node does not forward
     /// it.
     pub at: Option<Time>,
-    /// The worker, if it ran the task and may have kept refs that their owners do not know of yet. The worker of an
-    /// actor's constructor is always named.
+    /// The worker, if it ran the task and may have kept refs that their owners do not know of yet, or if the
+    /// attempt has left unfinished children. The worker of an actor's constructor is always named.
     pub borrower: Option<OwnerId>,
     /// This is set if the attempt is a call that may be sent again and must not be overtaken. The caller's other calls
     /// have been dropped, apart from these, on which the node will still report. If the result is `InputMissing`, the

@@ -4,6 +4,7 @@
 pub mod bequeathed;
 pub mod call_queues;
 pub mod counter;
+pub mod former_workers;
 pub mod functions;
 pub mod in_flight;
 pub mod inherited;
