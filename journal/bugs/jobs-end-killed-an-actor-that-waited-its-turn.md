@@ -15,14 +15,13 @@ turns add up, but a job's end waits for only 25 s.
 
 ## The fix
 
-Once 15 s have passed since the driver first asked a creator about its actors, those that still wait for their turn end together,
-in good order. All creators are asked at the start of `shutdown`, so the bound does not add up over generations. Turns are as
-before while the job goes on.
+Those that still wait for their turn when the job is about to end do so together, in good order. Turns are as before while the
+job goes on. At first each creator did that 15 s after the driver had first asked it, which was
+[too early, and did not always happen](jobs-end-cut-turns-short.md).
 
 ## The cost
 
-A last call that is made over 15 s into `shutdown` can find that its callee has ended. The README lists this with
-[the cycles](actors-in-a-cycle-lose-their-last-calls.md). An actor that has waited for so long has only 10 s left for its own clean-up.
+An actor that has waited for so long has only 10 s for its own clean-up.
 
 ## The test
 

@@ -262,8 +262,8 @@ impl Node {
             OwnerToNode::Explain(operation, attempt_id) => {
                 ctx.send_to_owner(owner, NodeToOwner::Explained(operation, executor.explain(ctx, attempt_id).into()));
             }
-            OwnerToNode::AskIfWindingDown { operation, job } => {
-                let may_have_any = executor.may_have_actor_winding_down(ctx, job);
+            OwnerToNode::AskIfWindingDown { operation, job, is_last_turn } => {
+                let may_have_any = executor.may_have_actor_winding_down(ctx, job, is_last_turn);
                 ctx.send_to_owner(job.driver, NodeToOwner::WindingDown(operation, may_have_any));
             }
             OwnerToNode::AskHistory { operation, job, before } => {

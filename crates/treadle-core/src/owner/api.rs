@@ -461,9 +461,9 @@ impl Owner {
     }
 
     /// Answers whether an actor of this driver's job is winding down on the node, once the node has heard of all that
-    /// `creator` has ended. The question has no deadline.
-    pub fn ask_if_winding_down(&mut self, node: NodeId, creator: OwnerId) -> Step {
-        self.actors.ask_if_winding_down(&mut self.ctx, &self.objects, node, creator)
+    /// `creator` has ended. The question has no deadline. In the last turn, no actor waits for another before it ends.
+    pub fn ask_if_winding_down(&mut self, node: NodeId, creator: OwnerId, is_last_turn: bool) -> Step {
+        self.actors.ask_if_winding_down(&mut self.ctx, &self.objects, (node, creator), is_last_turn)
     }
 
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.

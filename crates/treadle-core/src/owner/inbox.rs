@@ -321,7 +321,9 @@ impl Owner {
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
             ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),
             HasActorOn(node) => actors.wind_down_mut().add_host(ctx, node, from),
-            AskIfWindingDown { operation, node } => actors.queue_question(ctx, objects, operation, node, ctx.id()),
+            AskIfWindingDown { operation, node, is_last_turn } => {
+                actors.queue_question(ctx, objects, operation, (node, ctx.id()), is_last_turn)
+            }
             SendReleases => actors.wind_down_mut().on_asked_for_releases(from),
             ReleasesSent => actors.wind_down_mut().on_releases_sent(from),
 

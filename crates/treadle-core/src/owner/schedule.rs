@@ -427,7 +427,11 @@ impl Owner {
         if self.actors.wind_down().has_message_due(&self.ctx) {
             self.objects.start_sending_releases();
             if self.first_nonempty_worklist().is_none() && !self.objects.has_borrows_to_register() {
-                let Self { ctx, objects, placement, tasks, actors, .. } = self;
+                let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
+                // The job is about to end, so it no longer matters that this worker's program or its calls have not.
+                if actors.wind_down().is_last_turn() && worker.is_retiring_at_once() {
+                    actors.end_with_their_creator(ctx, objects, placement, tasks, &Vec::from_iter(actors.living()));
+                }
                 actors.send_wind_down_messages(ctx, objects, placement, tasks);
             }
         }
@@ -524,7 +528,7 @@ impl Owner {
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
         watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));
         watching.extend(actors.ended_processes(ctx).filter(|_| worker.is_retiring_at_once()).map(Endpoint::Owner));
-        watching.extend(actors.wind_down().watched_processes().chain(ctx.asked_processes()).map(Endpoint::Owner));
+        watching.extend(actors.wind_down().watched_endpoints().chain(ctx.asked_processes().map(Endpoint::Owner)));
         session.send_watch_request(ctx, watching, objects.borrowers().iter());
     }
 }

@@ -321,9 +321,8 @@ const _: () = assert!(fit_within(&[WIND_DOWN_LIMIT, TICK, TICK], PROMISED_LIMIT)
 /// How long after an actor's orderly end its process is waited for, by its creator's end and by its job's. That covers its
 /// running calls and its clean-up. The process itself stays for as long as its own tasks and calls take.
 pub const ENDED_ACTOR_AWAITED_FOR: Duration = WIND_DOWN_LIMIT.saturating_mul(2);
-/// How long into a job's end actors still end in turn. The rest of the driver's wait is for those whose turn has not come.
-pub const TURNS_AT_JOBS_END: Duration = Duration::from_secs(15);
-const _: () = assert!(fit_within(&[TURNS_AT_JOBS_END, TICK], WIND_DOWN_LIMIT));
+/// How long a job's end waits, after [`WIND_DOWN_LIMIT`], for the actors that were still waiting for their turn to end.
+pub const LAST_TURN_LIMIT: Duration = Duration::from_secs(10);
 /// How long answers, or news from the actor's owner, are waited for once an actor is not where it was.
 pub const LATE_ANSWERS_WITHIN: Duration = Duration::from_secs(4);
 /// How long an actor may run after its node asked for a lease that was then granted.

@@ -9,7 +9,7 @@ use treadle_core::Set;
 use treadle_core::owner::{Answer, Owner, Submission};
 use treadle_core::protocol::ids::Endpoint;
 use treadle_core::protocol::message::NamedActor;
-use treadle_core::protocol::timing::WIND_DOWN_LIMIT;
+use treadle_core::protocol::timing::{LAST_TURN_LIMIT, WIND_DOWN_LIMIT};
 
 use super::failure::Failure;
 use super::observability::ask_with_timeout;
@@ -101,12 +101,26 @@ pub fn kill_actor(actor: &ObjectRef, restart: bool) -> PyResult<()> {
 /// finished their files. A node that does not answer is passed over.
 #[pyfunction]
 pub fn await_ended_actors(py: Python<'_>) -> PyResult<()> {
-    const ASK_EVERY: Duration = Duration::from_millis(5);
     let Some(session) = session::connect::existing() else { return Ok(()) };
     _ = session.apply_drops();
     session.flush();
-    let deadline = clock::now() + WIND_DOWN_LIMIT;
-    let (mut silent, mut may_be_any) = (Set::<Endpoint>::default(), true);
+    let mut silent = Set::default();
+    if ask_while_any_winds_down(py, &session, &mut silent, false)? {
+        ask_while_any_winds_down(py, &session, &mut silent, true)?;
+    }
+    Ok(())
+}
+
+/// Returns whether the time has run out.
+fn ask_while_any_winds_down(
+    py: Python<'_>,
+    session: &Session,
+    silent: &mut Set<Endpoint>,
+    is_last_turn: bool,
+) -> PyResult<bool> {
+    const ASK_EVERY: Duration = Duration::from_millis(5);
+    let deadline = clock::now() + if is_last_turn { LAST_TURN_LIMIT } else { WIND_DOWN_LIMIT };
+    let mut may_be_any = true;
     // An actor that ends may drop the handles of others, so every node is asked again.
     while mem::take(&mut may_be_any) && clock::now() < deadline {
         let mut hosts = session.with(|owner| owner.hosts_of_ending_actors()).unwrap_or_default();
@@ -116,11 +130,11 @@ pub fn await_ended_actors(py: Python<'_>) -> PyResult<()> {
             if silent.contains(&node.into()) || silent.contains(&creator.into()) || clock::now() >= deadline {
                 continue;
             }
-            match ask_with_timeout(py, &session, |owner| owner.ask_if_winding_down(node, creator)) {
+            match ask_with_timeout(py, session, |owner| owner.ask_if_winding_down(node, creator, is_last_turn)) {
                 Ok(Some(answer)) => may_be_any |= matches!(answer, Answer::WindingDown(true)),
                 Ok(None) => _ = silent.insert(if creator.is_driver() { node.into() } else { creator.into() }),
                 // The error of a job that has ended meanwhile is of no interest, but that of a signal handler is.
-                Err(error) => return if session.check_open().is_ok() { Err(error) } else { Ok(()) },
+                Err(error) => return if session.check_open().is_ok() { Err(error) } else { Ok(false) },
             }
         }
         if may_be_any {
@@ -128,5 +142,5 @@ pub fn await_ended_actors(py: Python<'_>) -> PyResult<()> {
             py.check_signals()?;
         }
     }
-    Ok(())
+    Ok(clock::now() >= deadline)
 }

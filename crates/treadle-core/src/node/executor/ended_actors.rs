@@ -5,7 +5,7 @@
 
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::time::Time;
-use crate::protocol::timing::ENDED_ACTOR_AWAITED_FOR;
+use crate::protocol::timing::{ENDED_ACTOR_AWAITED_FOR, LAST_TURN_LIMIT};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -33,13 +33,14 @@ impl EndedActors {
     ///
     /// An exit may end actors on the nodes that were asked just before. So the answer is also yes if any of the awaited
     /// workers has exited since the last question, or if this is the first question.
-    pub fn answer(&mut self, now: Time, job: JobId, workers: Set<OwnerId>) -> bool {
+    pub fn answer(&mut self, now: Time, job: JobId, workers: Set<OwnerId>, is_last_turn: bool) -> bool {
         let Some(awaited) = self.awaited.get_mut(&job) else {
             self.awaited.insert(job, workers);
             return true;
         };
         let have_any_exited = awaited.extract_if(|worker| !workers.contains(worker)).count() > 0;
         let mut ends = awaited.iter().filter_map(|worker| self.ended_at.get(worker));
-        have_any_exited || ends.any(|&at| now - at < ENDED_ACTOR_AWAITED_FOR)
+        let limit = if is_last_turn { LAST_TURN_LIMIT } else { ENDED_ACTOR_AWAITED_FOR };
+        have_any_exited || ends.any(|&at| now - at < limit)
     }
 }

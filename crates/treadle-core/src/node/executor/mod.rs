@@ -464,9 +464,9 @@ impl Executor {
     }
 
     /// Whether the job's end must wait, because an actor here may be winding down.
-    pub fn may_have_actor_winding_down(&mut self, ctx: &Context, job: JobId) -> bool {
+    pub fn may_have_actor_winding_down(&mut self, ctx: &Context, job: JobId, is_last_turn: bool) -> bool {
         let workers = self.workers.iter().filter(|(_, it)| it.job == job && it.actor.is_some()).map(|(id, _)| id);
-        self.jobs.definition(job).is_some() && self.ended_actors.answer(ctx.now(), job, workers.collect())
+        self.jobs.definition(job).is_some() && self.ended_actors.answer(ctx.now(), job, workers.collect(), is_last_turn)
     }
 
     /// Says what an attempt is waiting for.

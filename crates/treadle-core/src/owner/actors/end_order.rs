@@ -53,7 +53,7 @@ impl Actors {
             actors.iter().partition(|&&id| self.possible_last_callers(ctx, objects, id).next().is_none());
         // A caller that is not one of these actors may be working for one that has ended, so those are waited for first.
         let must_wait = !uncalled.is_empty() || self.is_any_winding_down(ctx);
-        let due = if self.wind_down.is_too_late_for_turns(ctx) {
+        let due = if self.wind_down.is_last_turn() {
             actors.to_vec()
         } else if must_wait {
             uncalled

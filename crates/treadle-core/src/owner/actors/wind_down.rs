@@ -12,11 +12,9 @@ use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::tasks::Tasks;
 use crate::owner::types::{Answer, Step};
-use crate::protocol::ids::{NodeId, OperationId, OwnerId, RecordId};
+use crate::protocol::ids::{Endpoint, NodeId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{OwnerToNode, OwnerToOwner};
-use crate::protocol::time::Time;
-use crate::protocol::timing::TURNS_AT_JOBS_END;
 
 #[derive(Debug, Default)]
 pub struct WindDownQuestions {
@@ -28,8 +26,8 @@ pub struct WindDownQuestions {
     sent: Option<Question>,
     /// The driver has begun to ask.
     is_job_ending: bool,
-    /// When the first question reached this process.
-    first_asked_at: Option<Time>,
+    /// The driver has waited for as long as it will for the actors that end in turn.
+    is_last_turn: bool,
     /// The holders of handles whose releases the unsent question waits for.
     awaited: Set<OwnerId>,
     /// The creators that wait for this process's releases.
@@ -59,15 +57,15 @@ impl WindDownQuestions {
         self.hosts.retain(|&(node, creator)| !ctx.is_dead(node) && !ctx.is_dead(creator));
     }
 
-    /// The processes that a question may wait for. The creators are watched all at once, so that their silences do not add up.
-    pub fn watched_processes(&self) -> impl Iterator<Item = OwnerId> {
-        let creators = self.is_job_ending.then_some(&self.hosts).into_iter().flatten().map(|&(_, creator)| creator);
-        creators.chain(self.awaited.iter().copied())
+    /// What a question may wait for. The nodes and the creators are watched all at once, so that their silences do not add up.
+    pub fn watched_endpoints(&self) -> impl Iterator<Item = Endpoint> {
+        let hosts = self.is_job_ending.then_some(&self.hosts).into_iter().flatten();
+        hosts.flat_map(|&(node, creator)| [node.into(), creator.into()]).chain(self.awaited.iter().map(|&it| it.into()))
     }
 
     /// Whether the job's end would kill an actor that went on waiting for its turn to end.
-    pub(super) fn is_too_late_for_turns(&self, ctx: &Context) -> bool {
-        self.first_asked_at.is_some_and(|at| ctx.now() - at >= TURNS_AT_JOBS_END)
+    pub fn is_last_turn(&self) -> bool {
+        self.is_last_turn
     }
 
     pub fn on_asked_for_releases(&mut self, creator: OwnerId) {
@@ -103,15 +101,16 @@ impl Actors {
         self.wind_down.askers.drain().for_each(|it| objects.send_once_registered(it, OwnerToOwner::ReleasesSent));
         let Some(question @ Question { operation, node, creator }) = self.wind_down.due_question(ctx) else { return };
         self.wind_down.unsent = None;
+        let is_last_turn = self.wind_down.is_last_turn;
         self.wind_down.sent = (creator != ctx.id() && ctx.health(creator) == Health::Healthy).then_some(question);
         if self.wind_down.sent.is_some() {
-            return ctx.send_to_owner(creator, OwnerToOwner::AskIfWindingDown { operation, node });
+            return ctx.send_to_owner(creator, OwnerToOwner::AskIfWindingDown { operation, node, is_last_turn });
         }
         // The job will have ended before the grace period of a dead holder has.
         for id in objects.actors_without_live_handles(ctx, self.running_on(node)) {
             self.on_last_handle_dropped(ctx, objects, placement, tasks, id);
         }
-        ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job: ctx.job_id() });
+        ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job: ctx.job_id(), is_last_turn });
     }
 
     fn running_on(&self, node: NodeId) -> impl Iterator<Item = RecordId> {
@@ -131,15 +130,15 @@ impl Actors {
         &mut self,
         ctx: &mut Context,
         objects: &Objects,
-        node: NodeId,
-        creator: OwnerId,
+        (node, creator): (NodeId, OwnerId),
+        is_last_turn: bool,
     ) -> Step {
         if ctx.health(node) >= Health::GivenUp {
             return Step::Done(Answer::WindingDown(false));
         }
         let operation = ctx.open_operation();
         self.wind_down.is_job_ending = true;
-        self.queue_question(ctx, objects, operation, node, creator);
+        self.queue_question(ctx, objects, operation, (node, creator), is_last_turn);
         Step::Pending(operation)
     }
 
@@ -148,10 +147,10 @@ impl Actors {
         ctx: &mut Context,
         objects: &Objects,
         operation: OperationId,
-        node: NodeId,
-        creator: OwnerId,
+        (node, creator): (NodeId, OwnerId),
+        is_last_turn: bool,
     ) {
-        self.wind_down.first_asked_at.get_or_insert(ctx.now());
+        self.wind_down.is_last_turn |= is_last_turn;
         let actors = self.running_on(node).filter(|_| creator == ctx.id());
         let holders = actors.flat_map(|id| objects.other_holders_of(id));
         self.wind_down.awaited = holders.filter(|&holder| ctx.health(holder) == Health::Healthy).collect();

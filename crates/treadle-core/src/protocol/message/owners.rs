@@ -112,8 +112,9 @@ pub enum OwnerToOwner {
     ActorNames(OperationId, Vec<String>),
     /// From a worker to the job's driver, once for each node: says that the worker has created an actor there.
     HasActorOn(NodeId),
-    /// From the job's driver to such a worker, which passes the question on to that node.
-    AskIfWindingDown { operation: OperationId, node: NodeId },
+    /// From the job's driver to such a worker, which passes the question on to that node. In the last turn, a worker
+    /// whose actor has ended first ends all of its own.
+    AskIfWindingDown { operation: OperationId, node: NodeId, is_last_turn: bool },
     /// From an actor's owner, before it passes that question on, to a process that may have dropped the actor's handle.
     /// Answered by `ReleasesSent`.
     SendReleases,

@@ -99,7 +99,8 @@ pub enum OwnerToNode {
     /// To any node: asks for a page of the job's attempts that have finished there. Answered by `History`.
     AskHistory { operation: OperationId, job: JobId, before: u64 },
     /// To any node: asks whether an actor of the job may be winding down there. The job's driver is sent `WindingDown`.
-    AskIfWindingDown { operation: OperationId, job: JobId },
+    /// In the last turn, only the actors that have just ended count.
+    AskIfWindingDown { operation: OperationId, job: JobId, is_last_turn: bool },
 
     // A process sends the remaining messages only to its own node.
     /// Asks the node to subscribe to these borrowed records at their owners. Answered by `Outcomes`, as each record
