@@ -15,14 +15,24 @@ with an actor that an outside worker holds, and whose own helper has the writer'
 
 ## The fix
 
-None yet. Everything outside a cycle [is ordered](creator-ended-a-writer-before-its-sibling.md). Ending a cycle one actor at a
-time was considered and not built: it guesses, it cannot serve two actors that both flush, and a large group would outlast
-`shutdown`'s 25 s. A full fix would have actors serve calls after their `__ray_shutdown__` has run.
+Actors that end together fail every last call among themselves, so any order is better. Each actor now tells its creator if it has a
+`__ray_shutdown__` or makes actors of its own. Where handles give no order, those end first, a class at a time and the youngest
+first, since an actor is usually made after those that it uses. A named actor that nobody holds waits for the unnamed ones. Its name
+lapses: it is free for a successor, but an actor that is ending can still find it.
+
+**This stays open** when caller and callee both have such an ending, and the callee is not the older of two classes. No order can be
+right for all of those. Whether a `__ray_shutdown__` calls the other actor is known only once it has run, which cannot be undone, and
+if each hands the other a batch that it then writes out, both orders lose one.
+
+Serving calls after `__ray_shutdown__` was weighed and not built. A writer that has flushed there would accept the batch and drop it
+with no error, where the call now fails. Two actors that wait for each other's answers there would block until they are halted.
 
 ## The cost
 
-None.
+A family with such actors takes a turn for each of their classes, and its other actors keep their resources meanwhile. There are two
+new messages between owners, and a request for a name has one more field.
 
 ## The test
 
-`tests/known_issues/loss/actors_in_a_cycle_lose_their_last_calls.py` shows the bug.
+`test_a_last_call_is_served_although_handles_give_no_order` in `tests/objects/test_order_of_endings.py`.
+`tests/known_issues/loss/actors_in_a_cycle_lose_their_last_calls.py` shows what is left.

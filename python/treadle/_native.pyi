@@ -511,6 +511,9 @@ def serve(
     that environment's packages. It returns `None`, or an error that is encoded as `encode_error` would encode it.
     """
 
+def announce_last_calls() -> None:
+    """Tells the creator of this worker's actor that the actor may call others as it ends."""
+
 def exit_actor() -> None:
     """Ends this worker's actor for good, from any thread. `serve` returns once the running calls have ended."""
 

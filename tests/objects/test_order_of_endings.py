@@ -66,6 +66,61 @@ def test_the_actors_of_an_actor_end_after_those_that_may_call_them(job, tmp_path
     assert (tmp_path / "output").read_text() == "data"
 
 
+@treadle.remote(num_cpus=0)
+class Source:
+    def connect(self, target):
+        self.target = target
+        return os.getpid()
+
+    def __ray_shutdown__(self):
+        time.sleep(0.3)
+        target = treadle.get_actor(self.target) if isinstance(self.target, str) else self.target
+        treadle.get(target.add.remote("data"))
+
+
+@treadle.remote(num_cpus=0)
+class Sink:
+    """Writes what it is given at once, and has no `__ray_shutdown__`."""
+
+    def connect(self, *, path, peer=None):
+        self.path, self.peer = path, peer
+        return os.getpid()
+
+    def add(self, items):
+        self.path.write_text(items)
+
+
+@pytest.mark.parametrize("writer_class", [Stage, Sink], ids=["an older writer that flushes", "a younger plain writer"])
+@pytest.mark.parametrize("shape", ["a cycle", "a name", "a helper of an actor that an outsider holds"])
+def test_a_last_call_is_served_although_handles_give_no_order(job, tmp_path, shape, writer_class):
+    def delegate(items):
+        sys.helper = Source.remote()
+        treadle.get(sys.helper.connect.remote(items.pop()))
+        return os.getpid()
+
+    def employ(_):
+        writers = writer_class.options(name="writer" if shape == "a name" else None)
+        older = writers.remote() if writer_class is Stage else None
+        sys.source = source = (Source if shape in ("a cycle", "a name") else Keeper).remote()
+        sys.writer = writer = older or writers.remote()
+        calls = [writer.connect.remote(path=tmp_path / "output", peer=source if shape == "a cycle" else None)]
+        if shape in ("a cycle", "a name"):
+            calls += [source.connect.remote("writer" if shape == "a name" else writer)]
+        else:
+            treadle.get(source.add.remote(writer))
+            calls += [source.call.remote(delegate)]
+            treadle.get(outsider.add.remote(source))
+        return [os.getpid(), *treadle.get(calls)]
+
+    outsider = Keeper.remote()
+    coordinator = Keeper.remote()
+    pids = treadle.get(coordinator.call.remote(employ))
+    time.sleep(0.5)  # The handles that were only passed on are released in this time.
+    del coordinator
+    eventually(lambda: all(map(is_gone, pids)))
+    assert (tmp_path / "output").read_text() == "data"
+
+
 def test_an_actor_that_waits_for_its_turn_to_end_has_given_up_its_name(job, gate):
     def linger(items):
         sys.kept = items

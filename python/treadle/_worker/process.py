@@ -89,6 +89,8 @@ class _Worker:
         )
         self._host = _host_for(details, target)
         _native.set_concurrency(details.concurrency)
+        if hasattr(target, "__ray_shutdown__"):
+            _native.announce_last_calls()
         return self._host.construct
 
     def install_packages(self, environment: bytes) -> bytes | None:

@@ -1,5 +1,6 @@
-"""A coordinator has a writer, and a producer that hands its last batch to the writer in `__ray_shutdown__`. The writer also has
-the producer's handle. The coordinator is dropped, and the batch must be written. In the control the writer has no handle.
+"""A coordinator has a producer that hands its last batch to a writer in `__ray_shutdown__`. The writer was made later, has a
+`__ray_shutdown__` too, and has the producer's handle. The coordinator is dropped, and the batch must be written. In the control the
+writer has no handle.
 """
 
 import sys
@@ -21,6 +22,9 @@ class Writer:
     def write(self, path):
         path.write_text("data")
 
+    def __ray_shutdown__(self):
+        pass
+
 
 @treadle.remote(num_cpus=0)
 class Producer:
@@ -35,7 +39,7 @@ class Producer:
 @treadle.remote(num_cpus=0)
 class Coordinator:
     def run(self, path):
-        self.writer, self.producer = writer, producer = Writer.remote(), Producer.remote()
+        self.producer, self.writer = producer, writer = Producer.remote(), Writer.remote()
         treadle.get([writer.keep.remote(None if CONTROL else producer), producer.keep.remote(writer, path)])
 
 

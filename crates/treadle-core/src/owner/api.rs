@@ -278,6 +278,7 @@ impl Owner {
         if !self.objects.contains(actor) {
             self.actors.register(&mut self.objects, actor, is_named);
         }
+        self.announce_last_calls();
         // Another process may have found the actor by its name, and killed it already.
         if self.actors.is_alive(actor) {
             self.start_task(actor, submission);
@@ -310,8 +311,8 @@ impl Owner {
     /// Looks a name up at the job's driver. If the name is free, it is given to `claim`. The answer is a `Name`, or `Failed`
     /// if the driver is lost.
     pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
-        let Self { ctx, objects, placement, tasks, actors, .. } = self;
-        let operation = actors.resolve_name(ctx, objects, name, claim);
+        let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
+        let operation = actors.resolve_name(ctx, objects, name, claim, worker.is_retiring_at_once());
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         Step::Pending(operation)
     }
@@ -420,6 +421,11 @@ impl Owner {
     /// Ends the actor that this worker hosts, for good. No more calls start, and the calls that are running may finish.
     pub fn exit_actor(&mut self) {
         self.worker.exit_actor(&mut self.ctx);
+    }
+
+    /// The actor that this worker hosts, if any, may call others as it ends.
+    pub fn announce_last_calls(&mut self) {
+        self.worker.announce_last_calls(&mut self.ctx);
     }
 
     /// Answers `Effect::WindDown`. No user code may run after this call.

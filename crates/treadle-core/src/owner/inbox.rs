@@ -306,10 +306,10 @@ impl Owner {
                 restart.into_iter().for_each(|request| ctx.send_to_owner(from, KillHeard { actor, request }));
             }
             KillHeard { actor, request } => tasks.on_kill_heard(actor, request),
-            ResolveActorName { operation, name, claim } => {
+            ResolveActorName { operation, name, claim, is_ending } => {
                 ctx.send_to_owner(
                     from,
-                    ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim) },
+                    ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim, is_ending) },
                 );
             }
             ActorNameResolved { operation, existing } => {
@@ -318,6 +318,8 @@ impl Owner {
             AskIfActorLives(operation, actor) => ctx.send_to_owner(from, ActorLives(operation, actors.is_alive(actor))),
             ActorLives(operation, does_live) => ctx.answer(operation, Answer::ActorLives(does_live)),
             RemoveActorName(actor) => actors.remove_name(actor),
+            ActorNameLapsed(actor) => actors.on_name_lapsed(actor),
+            MayMakeLastCalls(actor) => actors.expect_last_calls(actor),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
             ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),
             HasActorOn(node) => actors.wind_down_mut().add_host(ctx, node, from),

@@ -58,6 +58,11 @@ pub fn set_concurrency(py: Python<'_>, limits: Vec<usize>) -> PyResult<()> {
 }
 
 #[pyfunction]
+pub fn announce_last_calls(py: Python<'_>) -> PyResult<()> {
+    Ok(session::connect::current(py)?.with(Owner::announce_last_calls)?)
+}
+
+#[pyfunction]
 pub fn exit_actor() -> PyResult<()> {
     if let Some(session) = session::connect::existing().filter(|session| session.is_worker) {
         session.with(Owner::exit_actor)?;

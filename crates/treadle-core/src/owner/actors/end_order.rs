@@ -1,10 +1,12 @@
 //! The order in which an actor's own actors end with it. Their deaths would otherwise race with their last calls to each other.
 //!
-//! An actor ends once nobody is left who may call it on their own way out. Actors that have each other's handles end
-//! together. The creator's process stays until theirs have exited, so its exit tells its own creator that its whole family
-//! has ended. If the job is about to end, all that are left end at once, since it would kill them unflushed.
+//! An actor ends once nobody is left who may call it on their own way out. Where handles give no order, as in a cycle, the
+//! actors that may make last calls end first, a class at a time and the youngest first, and then the others together. The
+//! creator's process stays until theirs have exited, so its exit tells its own creator that its whole family has ended. If the
+//! job is about to end, all that are left end at once, since it would kill them unflushed.
 
 use std::collections::VecDeque;
+use std::mem;
 
 use super::Actors;
 use crate::owner::objects::Objects;
@@ -13,6 +15,7 @@ use crate::owner::session::Context;
 use crate::owner::tasks::{Tasks, actor_died};
 use crate::protocol::ids::{OwnerId, RecordId};
 use crate::protocol::member::Health;
+use crate::protocol::message::OwnerToOwner;
 use crate::protocol::time::Time;
 use crate::protocol::timing::ENDED_ACTOR_AWAITED_FOR;
 use crate::{Map, Set};
@@ -38,6 +41,11 @@ impl Actors {
         self.ended_processes.recent(ctx)
     }
 
+    pub fn expect_last_calls(&mut self, id: RecordId) {
+        self.expects_last_calls = true;
+        self.all.entry(id).and_modify(|actor| actor.may_make_last_calls = true);
+    }
+
     /// Ends those of these actors whose turn has come. Returns whether this process must stay, and call this again.
     pub fn end_with_their_creator(
         &mut self,
@@ -47,24 +55,44 @@ impl Actors {
         tasks: &mut Tasks,
         actors: &[RecordId],
     ) -> bool {
-        // The creator's successor may want these names, and must not find an actor that only waits for its turn.
-        actors.iter().for_each(|&id| self.give_up_name(ctx, id));
+        actors.iter().for_each(|&id| self.let_name_lapse(ctx, id));
         let (uncalled, called): (Vec<_>, Vec<_>) =
             actors.iter().partition(|&&id| self.possible_last_callers(ctx, objects, id).next().is_none());
-        // A caller that is not one of these actors may be working for one that has ended, so those are waited for first.
-        let must_wait = !uncalled.is_empty() || self.is_any_winding_down(ctx);
+        let (findable, unreachable): (Vec<_>, Vec<_>) =
+            uncalled.into_iter().partition(|id| self.expects_last_calls && self.all[id].is_named);
         let due = if self.wind_down.is_last_turn() {
             actors.to_vec()
-        } else if must_wait {
-            uncalled
+        } else if !unreachable.is_empty() || self.is_any_winding_down(ctx) {
+            // A caller that is not one of these actors may be working for one that has ended, so those are waited for first.
+            unreachable
+        } else if !findable.is_empty() {
+            self.likeliest_callers(tasks, findable)
         } else {
-            first_to_end(&self.last_calls_among(ctx, objects, &called))
+            self.likeliest_callers(tasks, first_to_end(&self.last_calls_among(ctx, objects, &called)))
         };
         for id in due {
             self.stop_instance(ctx, id, false);
             self.end(ctx, objects, placement, tasks, id, actor_died(id, "its owner, the actor that created it, ended"));
         }
         actors.iter().any(|&id| self.is_alive(id)) || self.is_any_winding_down(ctx)
+    }
+
+    /// The creator's successor may want the name, and must not find an actor that only waits for its turn.
+    fn let_name_lapse(&mut self, ctx: &mut Context, id: RecordId) {
+        if self.all.get_mut(&id).is_some_and(|it| it.is_named && !mem::replace(&mut it.has_name_lapsed, true)) {
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ActorNameLapsed(id));
+        }
+    }
+
+    /// Chooses among actors that handles do not order. Any choice beats ending them together, which fails every last call
+    /// among them. An actor is usually made after those that it uses, and a class at a time keeps the turns few.
+    fn likeliest_callers(&self, tasks: &Tasks, mut actors: Vec<RecordId>) -> Vec<RecordId> {
+        let class_of = |id| tasks.get(id).map(|constructor| constructor.template.function);
+        let may_call = |id: &RecordId| self.all[id].may_make_last_calls;
+        if let Some(youngest) = actors.iter().copied().filter(may_call).max_by_key(|id| id.serial) {
+            actors.retain(|id| may_call(id) && class_of(*id) == class_of(youngest));
+        }
+        actors
     }
 
     fn is_any_winding_down(&self, ctx: &Context) -> bool {

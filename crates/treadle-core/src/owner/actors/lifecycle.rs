@@ -44,6 +44,8 @@ impl Actors {
                 on_loan,
                 subscribers,
                 is_named,
+                has_name_lapsed: false,
+                may_make_last_calls: false,
             },
         );
     }
@@ -203,7 +205,7 @@ impl Actors {
         objects.mark_for_gc(id);
     }
 
-    pub(super) fn give_up_name(&mut self, ctx: &mut Context, id: RecordId) {
+    fn give_up_name(&mut self, ctx: &mut Context, id: RecordId) {
         if self.all.get_mut(&id).is_some_and(|actor| std::mem::take(&mut actor.is_named)) {
             Self::release_name(ctx, id);
         }

@@ -49,6 +49,8 @@ pub struct Actors {
     registry: NameRegistry,
     name_requests: NameRequests,
     ended_processes: EndedProcesses,
+    /// Whether any of this process's actors, living or not, has said that it may make last calls.
+    expects_last_calls: bool,
     wind_down: WindDownQuestions,
 }
 
@@ -73,6 +75,10 @@ struct Actor {
     on_loan: Option<Attempt>,
     subscribers: Set<OwnerId>,
     is_named: bool,
+    /// Whether the driver has been told that the name is free, although the actor has yet to end.
+    has_name_lapsed: bool,
+    /// Whether the actor has a `__ray_shutdown__`, or actors of its own.
+    may_make_last_calls: bool,
 }
 
 /// A node's report that one instance of an actor has ended.

@@ -69,6 +69,8 @@ pub struct Worker {
     latest_concurrent_calls: Map<OwnerId, u64>,
     /// The last attempt that ended while this worker had refs that their owners may not have known of.
     last_to_keep_refs: Option<AttemptId>,
+    /// The actor that this worker hosts, if another worker created it and has not been told that it may make last calls.
+    unannounced_actor: Option<RecordId>,
     tasks_started: u64,
     last_started_at: Time,
     retirement: Retirement,
@@ -183,6 +185,12 @@ impl Worker {
         self.has_dependents != has_any && (self.has_dependents || self.has_leftover_thread)
     }
 
+    pub fn announce_last_calls(&mut self, ctx: &mut Context) {
+        if let Some(actor) = self.unannounced_actor.take() {
+            ctx.send_to_owner(actor.owner, OwnerToOwner::MayMakeLastCalls(actor));
+        }
+    }
+
     pub fn on_lease(&mut self, ctx: &mut Context, until: Time) {
         self.queue.extend_lease(ctx, until);
     }
@@ -282,6 +290,9 @@ impl Worker {
             self.latest_concurrent_calls.insert(task.owner, self.tasks_started);
         }
         let (template, restarted) = (batch.template.clone(), batch.restarted);
+        if template.kind == Kind::Actor && !task.owner.is_driver() {
+            self.unannounced_actor = Some(task);
+        }
         let running = RunningTask {
             kind: template.kind,
             attempt,

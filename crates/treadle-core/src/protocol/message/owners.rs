@@ -95,8 +95,8 @@ pub enum OwnerToOwner {
     /// From an actor's owner, in answer to `KillActor`: says that no later `ActorState` names the killed instance.
     KillHeard { actor: RecordId, request: RequestId },
     /// From any process to the job's driver, which keeps the actors' names: looks a name up, and takes it for `claim`
-    /// if it is free. Answered by `ActorNameResolved`.
-    ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor> },
+    /// if it is free. Answered by `ActorNameResolved`. Only an actor that `is_ending` finds a name that has lapsed.
+    ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor>, is_ending: bool },
     /// From the driver, in answer to `ResolveActorName`: gives the actor that already had the name, if there is one.
     ActorNameResolved { operation: OperationId, existing: Option<NamedActor> },
     /// From a process that has found an actor by its name to the actor's owner, after the `AddBorrows` of its handle.
@@ -106,6 +106,10 @@ pub enum OwnerToOwner {
     ActorLives(OperationId, bool),
     /// From an actor's owner, or a process that it has told, to the job's driver: releases the name of an actor that has ended.
     RemoveActorName(RecordId),
+    /// From an actor's owner to the job's driver: says that the actor only waits for its turn to end, so its name is free.
+    ActorNameLapsed(RecordId),
+    /// From an actor to the worker that created it: says that it has a `__ray_shutdown__`, or actors of its own.
+    MayMakeLastCalls(RecordId),
     /// From any process to the job's driver: asks for the names of the job's actors. Answered by `ActorNames`.
     ListActorNames(OperationId),
     /// Answers `ListActorNames`.
