@@ -623,8 +623,10 @@ impl Worker {
             RetirePolicy::OutOfTime => own_tasks.are_any_awaited,
             RetirePolicy::BeforeItIsKilled => false,
         };
+        // If the program is halted only now, `own_tasks` does not yet count the actors that must end with it.
+        let had_program_stopped = self.retirement.has_program_stopped();
         self.retirement.end_program(ctx, self.running.is_empty() && self.queue.is_empty(), is_needed);
-        if !self.retirement.has_program_stopped() || is_needed || objects.has_unstored_puts() {
+        if !had_program_stopped || is_needed || objects.has_unstored_puts() {
             return;
         }
         inheritance.advance_handover(ctx, objects, may_lend_more, estate);

@@ -8,6 +8,7 @@ use crate::owner::session::Context;
 use crate::protocol::ids::{Attempt, AttemptId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{IdRuns, Inheritance, OwnerToOwner, RetirePolicy};
+use crate::protocol::timing::WIND_DOWN_LIMIT;
 
 struct IdleWorker {
     ctx: Context,
@@ -120,4 +121,16 @@ fn a_worker_whose_node_is_leaving_hands_over_the_refs_that_it_returned_to_a_call
     assert!(!no_other_borrowers, "the caller may have passed the ref on before it exited");
     idle.hear_from_driver(Inheritance::HandedOver(*id));
     assert!(idle.retire(RetirePolicy::BeforeItsNodeLeaves));
+}
+
+#[test]
+fn a_worker_that_halts_its_program_does_not_exit_before_it_has_looked_at_its_actors_again() {
+    let IdleWorker { ctx, objects, inheritance, worker } = &mut IdleWorker::new();
+    worker.on_retire(ctx, RetirePolicy::WhenIdle);
+    for (has_stopped, has_exited) in [(false, false), (true, false), (true, true)] {
+        let estate = |_: &mut Objects| Estate { records: Default::default(), lineage: Default::default() };
+        worker.exit_if_ready(ctx, objects, inheritance, OwnTasks::default(), estate);
+        assert_eq!((worker.has_program_stopped(), worker.retire_policy().is_none()), (has_stopped, has_exited));
+        ctx.pass_time(WIND_DOWN_LIMIT);
+    }
 }
