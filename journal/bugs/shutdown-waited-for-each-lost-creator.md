@@ -17,7 +17,7 @@ node, even if it has been sent to that creator already. A creator likewise watch
 
 ## The cost
 
-A creator that has been silent for 2 s is passed over, where it used to be given 3 s from the question.
+A creator that had been silent for 2 s was passed over, [which lost files](pause-at-shutdown-lost-a-file.md).
 
 ## The test
 

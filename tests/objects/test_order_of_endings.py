@@ -3,12 +3,14 @@
 import atexit
 import os
 import sys
+import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
 import treadle
-from support import ON_RAY, eventually
+from support import ON_RAY, eventually, living_node_ids
 from support.processes import is_gone
 from support.tasks import Keeper
 
@@ -208,4 +210,28 @@ def test_a_jobs_end_does_not_wait_in_turn_for_each_former_creator_on_a_lost_mach
         gate.open()
         treadle.get(tasks)
         fleet.power_off(creators.host)
+        # Until the machine is given up on, it may only be paused.
+        eventually(lambda: creators.node_id not in living_node_ids(), within_s=40)
         assert time_shutdown() < PROMPTLY
+
+
+@pytest.mark.parametrize("paused", ["the coordinator's node", "the creator"])
+def test_a_jobs_end_waits_out_a_short_pause(tmp_path, paused):
+    def employ(_):
+        writer = pinned(Stage, home).remote()
+        treadle.get(writer.connect.remote(path=path, items="data"))
+        return writer if paused == "the creator" else setattr(sys, "writer", writer)
+
+    with connected_fleet(2) as fleet:
+        (first, other), path = fleet.members, tmp_path / "output"
+        home = SimpleNamespace(node_id=first.node_id)
+        creator = pinned(Keeper, other).remote()
+        writer, pid = treadle.get([creator.call.remote(employ), creator.pid.remote()])
+        other.freeze_worker(pid) if writer else other.freeze()
+        (thaw := threading.Timer(5, other.thaw)).start()
+        if not writer:
+            del creator
+        del writer
+        treadle.shutdown()
+        thaw.join()
+        assert path.read_text() == "data"

@@ -5,9 +5,7 @@ use std::{mem, thread};
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use treadle_core::Set;
 use treadle_core::owner::{Answer, Owner, Submission};
-use treadle_core::protocol::ids::Endpoint;
 use treadle_core::protocol::message::NamedActor;
 use treadle_core::protocol::timing::{LAST_TURN_LIMIT, WIND_DOWN_LIMIT};
 
@@ -98,41 +96,31 @@ pub fn kill_actor(actor: &ObjectRef, restart: bool) -> PyResult<()> {
 }
 
 /// Waits while actors that have ended in good order wind down, because the job's end would kill them before they had
-/// finished their files. A node that does not answer is passed over.
+/// finished their files. A node or a creator that does not answer is waited for until it is given up on.
 #[pyfunction]
 pub fn await_ended_actors(py: Python<'_>) -> PyResult<()> {
     let Some(session) = session::connect::existing() else { return Ok(()) };
     _ = session.apply_drops();
     session.flush();
-    let mut silent = Set::default();
-    if ask_while_any_winds_down(py, &session, &mut silent, false)? {
-        ask_while_any_winds_down(py, &session, &mut silent, true)?;
+    if ask_while_any_winds_down(py, &session, false)? {
+        ask_while_any_winds_down(py, &session, true)?;
     }
     Ok(())
 }
 
 /// Returns whether the time has run out.
-fn ask_while_any_winds_down(
-    py: Python<'_>,
-    session: &Session,
-    silent: &mut Set<Endpoint>,
-    is_last_turn: bool,
-) -> PyResult<bool> {
+fn ask_while_any_winds_down(py: Python<'_>, session: &Session, is_last_turn: bool) -> PyResult<bool> {
     const ASK_EVERY: Duration = Duration::from_millis(5);
     let deadline = clock::now() + if is_last_turn { LAST_TURN_LIMIT } else { WIND_DOWN_LIMIT };
     let mut may_be_any = true;
     // An actor that ends may drop the handles of others, so every node is asked again.
     while mem::take(&mut may_be_any) && clock::now() < deadline {
-        let mut hosts = session.with(|owner| owner.hosts_of_ending_actors()).unwrap_or_default();
-        // A silence is the node's own if the question went straight to it.
-        hosts.sort_by_key(|(_, creator)| !creator.is_driver());
-        for (node, creator) in hosts {
-            if silent.contains(&node.into()) || silent.contains(&creator.into()) || clock::now() >= deadline {
-                continue;
+        for (node, creator) in session.with(|owner| owner.hosts_of_ending_actors()).unwrap_or_default() {
+            if clock::now() >= deadline {
+                break;
             }
             match ask_with_timeout(py, session, |owner| owner.ask_if_winding_down(node, creator, is_last_turn)) {
-                Ok(Some(answer)) => may_be_any |= matches!(answer, Answer::WindingDown(true)),
-                Ok(None) => _ = silent.insert(if creator.is_driver() { node.into() } else { creator.into() }),
+                Ok(answer) => may_be_any |= !matches!(answer, Some(Answer::WindingDown(false))),
                 // The error of a job that has ended meanwhile is of no interest, but that of a signal handler is.
                 Err(error) => return if session.check_open().is_ok() { Err(error) } else { Ok(false) },
             }

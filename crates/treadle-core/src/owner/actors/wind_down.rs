@@ -124,8 +124,8 @@ impl Actors {
         self.wind_down.hosts.iter().copied().chain(lent).collect()
     }
 
-    /// Asks a node, by way of `creator`, whether an actor of this job is winding down there. A node that is silent is not
-    /// waited for.
+    /// Asks a node, by way of `creator`, whether an actor of this job is winding down there. The answer is yes while either
+    /// is suspect, since it may only be paused. One that has been given up on is not waited for.
     pub fn ask_if_winding_down(
         &mut self,
         ctx: &mut Context,
@@ -136,8 +136,11 @@ impl Actors {
         if ctx.health(node) >= Health::GivenUp {
             return Step::Done(Answer::WindingDown(false));
         }
-        let operation = ctx.open_operation();
         self.wind_down.is_job_ending = true;
+        if ctx.health(node) == Health::Suspect || ctx.health(creator) == Health::Suspect {
+            return Step::Done(Answer::WindingDown(true));
+        }
+        let operation = ctx.open_operation();
         self.queue_question(ctx, objects, operation, (node, creator), is_last_turn);
         Step::Pending(operation)
     }
