@@ -16,13 +16,16 @@ handle dropped before it heard of the new one.
 A creation that finds its name taken registers its handle with the actor's owner, and then asks that owner whether the actor
 lives. If it does not, the creation frees the name and claims it again.
 
+At first a creation did not wait for an owner that was suspect, so a pause still gave a dying actor. It now waits, and gives an
+error that is not final once the owner has been given up on.
+
 ## The cost
 
-Such a creation takes one more round trip, with two new messages. If the owner is suspect, or does not answer in 3 s, the
-handle is given unconfirmed, as before, and its actor may be about to end. The known issue
-`get_if_exists_during_a_pause_gives_a_dying_actor` shows that. Waiting for such an owner was not tried. It would hold up every
-such creation for the whole pause, including that of a speculative attempt whose first attempt is the owner.
+Such a creation takes one more round trip, with two new messages, and is held up while the actor's owner is paused. So
+`test_a_short_pause_does_not_fail_a_task_that_creates_a_named_actor` now has the second attempt get its answer after the pause,
+while the first attempt is still running.
 
 ## The test
 
-`test_get_if_exists_does_not_give_an_actor_whose_end_the_driver_has_yet_to_hear_of`.
+`test_get_if_exists_does_not_give_an_actor_whose_end_the_driver_has_yet_to_hear_of` and
+`test_get_if_exists_does_not_give_an_actor_that_its_paused_creator_is_about_to_end`.

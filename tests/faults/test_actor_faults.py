@@ -18,6 +18,7 @@ from support.tasks import Keeper, after, echo
 if ON_RAY:
     pytest.skip("treadle_only: these tests inject faults with the fault kit", allow_module_level=True)
 
+from drills.waiters import pinned
 from faultkit import Fleet
 from support.fleets import connected_fleet
 from support.needs import need
@@ -224,10 +225,11 @@ def test_an_actor_that_was_replaced_keeps_the_actors_that_a_needed_task_was_give
 def test_a_short_pause_does_not_fail_a_task_that_creates_a_named_actor(gate, log, is_name_shared):
     @treadle.remote
     def set_up():
+        is_first = log.add("began") == 1
         try:
             keeper = Keeper.options(name="keeper", get_if_exists=is_name_shared).remote("state")
         finally:
-            is_first = log.add(os.getpid()) == 1
+            log.add("asked")
         if is_first:
             gate.hold()
         return keeper
@@ -236,13 +238,35 @@ def test_a_short_pause_does_not_fail_a_task_that_creates_a_named_actor(gate, log
         made = set_up.options(**near(fleet.members[2])).remote()
         gate.wait_for()
         fleet.members[2].freeze()
-        log.wait_for(2)
+        log.wait_for(3)
         treadle.wait([made], timeout=1)
         fleet.members[2].thaw()
+        log.wait_for(4)
+        treadle.wait([made], timeout=1)
         gate.open()
         keeper = treadle.get(made, timeout=60)
         time.sleep(3)  # The first attempt's handle is dropped in this time.
         assert treadle.get(keeper.all.remote(), timeout=60) == ["state"]
+
+
+def test_get_if_exists_does_not_give_an_actor_that_its_paused_creator_is_about_to_end():
+    with connected_fleet(2) as fleet:
+        home, other = fleet.members
+        creator, shared = pinned(Keeper, other).remote(), pinned(Keeper, home).options(name="it", get_if_exists=True)
+        first, pid = treadle.get(creator.call.remote(lambda _: (shared.remote(), os.getpid())))
+        treadle.get(first.all.remote())
+        time.sleep(1)
+        other.freeze_worker(pid)
+        del first
+        time.sleep(0.5)
+        # These calls keep the creator from reading of the old handle and of the new one together.
+        calls = [creator.add.remote(bytes(50_000)) for _ in range(200)]
+        (thaw := threading.Timer(5.5, other.thaw)).start()
+        time.sleep(3)
+        found = shared.remote()
+        thaw.join()
+        treadle.get(calls)
+        assert treadle.get(found.all.remote(), timeout=30) == []
 
 
 def test_a_short_pause_does_not_fail_a_task_that_is_about_to_create_a_named_actor(tmp_path, gate, log):

@@ -318,7 +318,7 @@ impl Owner {
     }
 
     /// Asks whether an actor that was found by its name still lives, now that this process has acquired its handle. The
-    /// answer is an `ActorLives`. The question has no deadline.
+    /// answer is `ActorLives` or `Unanswered`.
     pub fn ask_if_actor_lives(&mut self, actor: RecordId) -> Step {
         Actors::ask_if_alive(&mut self.ctx, &mut self.objects, actor)
     }

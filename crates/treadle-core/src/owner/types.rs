@@ -148,7 +148,7 @@ pub enum Answer {
     History(HistoryPage),
     /// Whether an actor of this job is winding down on the node that was asked.
     WindingDown(bool),
-    /// Whether an actor lives, or may live for all that this process can tell.
+    /// Whether an actor lives.
     ActorLives(bool),
     /// Whether an attempt's claim was granted.
     Claimed(bool),

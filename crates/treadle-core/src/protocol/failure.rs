@@ -143,6 +143,6 @@ pub struct Interruption {
     pub occurrence: u64,
 }
 
-pub(crate) fn lost(object: ObjectId, cause: Loss) -> Arc<Failure> {
+pub fn lost(object: ObjectId, cause: Loss) -> Arc<Failure> {
     Arc::new(Failure::Lost { object, cause })
 }

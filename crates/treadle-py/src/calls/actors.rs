@@ -6,6 +6,7 @@ use std::{mem, thread};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use treadle_core::owner::{Answer, Owner, Submission};
+use treadle_core::protocol::failure::{Loss, lost};
 use treadle_core::protocol::message::NamedActor;
 use treadle_core::protocol::timing::{LAST_TURN_LIMIT, WIND_DOWN_LIMIT};
 
@@ -31,8 +32,13 @@ pub(super) fn create<'py>(
         let claim = NamedActor { actor, description: description.to_vec().into() };
         let Some((holder, description)) = resolve(py, session, name, Some(claim))? else { break actor };
         let found = holder.object().record;
-        match ask_with_timeout(py, session, |owner| owner.ask_if_actor_lives(found))? {
-            Some(Answer::ActorLives(false)) => session.with(|owner| owner.release_name(found))?,
+        match session.ask(py, |owner| owner.ask_if_actor_lives(found))? {
+            Answer::ActorLives(false) | Answer::Unanswered(Loss::OwnerDied) => {
+                session.with(|owner| owner.release_name(found))?
+            }
+            Answer::Unanswered(cause) => {
+                return Err(Failure::new(holder.object(), &lost(holder.object(), cause)).into_error(py));
+            }
             _ => return Ok((holder, Some(description))),
         }
     };

@@ -108,16 +108,11 @@ impl Actors {
     /// A name outlasts its actor until the driver hears of the end. The question follows the registration of this process's
     /// handle, so an actor that is said to live cannot then end for want of handles.
     pub fn ask_if_alive(ctx: &mut Context, objects: &mut Objects, actor: RecordId) -> Step {
-        if ctx.health(actor.owner) != Health::Healthy {
-            return Step::Done(Answer::ActorLives(!ctx.is_dead(actor.owner)));
-        }
         objects.start_registering_new_refs();
         while objects.has_borrows_to_register() {
             objects.register_borrows(ctx);
         }
-        let operation = ctx.open_operation();
-        ctx.send_to_owner(actor.owner, OwnerToOwner::AskIfActorLives(operation, actor));
-        Step::Pending(operation)
+        Step::Pending(ctx.ask_process(actor.owner, |operation| OwnerToOwner::AskIfActorLives(operation, actor)))
     }
 
     pub fn release_name(ctx: &mut Context, actor: RecordId) {
