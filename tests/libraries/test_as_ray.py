@@ -170,3 +170,72 @@ def test_dafts_writers_write_in_the_calling_process_although_daft_was_imported_f
         print(RayRunner().run(query), RayRunner().run(write), written, sep="\\n")
     """)
     assert printed == ["run on the cluster", "('written here', None)", "['rows', 'rows']"]
+
+
+def test_daft_replaces_a_silent_worker_and_its_limits_refuse_that_worker_first(run, tmp_path):
+    stand_ins = {
+        "execution/ray_distributed_limit": """
+            import ray
+
+            class _LimitCounterImpl:
+                async def wait(self): ...
+                start_task = claim = lambda self, *arguments: arguments
+
+            LimitCounterActor = ray.remote(num_cpus=0)(_LimitCounterImpl)
+
+            class LimitCounterHandle:
+                def __init__(self, actor):
+                    self.actor = actor
+                async def claim(self, *arguments):
+                    return await self.actor.claim.remote(*arguments)
+        """,
+        "runners/flotilla": """
+            import ray
+
+            def silence():
+                error = ray.exceptions.ActorUnreachableError("silent")
+                error._interruption = b"?"
+                return error
+
+            class RaySwordfishTaskHandle:
+                result_handle = property(lambda self: self)
+                async def completed(self):
+                    raise silence()
+                async def _get_result(self): ...
+
+            class RaySwordfishActorHandle:
+                submit_task = lambda self, task: RaySwordfishTaskHandle()
+
+            def start_ray_workers(nodes):
+                if nodes.pop() == "silent":
+                    raise silence()
+                return "started"
+        """,
+    }
+    for name, source in stand_ins.items():
+        (module := tmp_path / f"daft/{name}.py").parent.mkdir(parents=True, exist_ok=True)
+        module.write_text(textwrap.dedent(source))
+    printed = run("""
+        treadle.install_as_ray()
+        treadle.init(ADDRESS)
+        import asyncio
+        from daft.execution import ray_distributed_limit as limit
+        from daft.runners import flotilla
+
+        @treadle.remote
+        class Worker:
+            async def claim(self, counter):
+                try:
+                    return await counter.claim("task", 5)
+                except treadle.exceptions.ActorDiedError:
+                    return "refused"
+
+        counter = limit.LimitCounterHandle(limit.LimitCounterActor.remote())
+        silent, healthy = Worker.remote(), Worker.remote()
+        treadle.kill = lambda actor: print("killed", actor is silent)  # Until the fault ends, the worker goes on.
+        (worker := flotilla.RaySwordfishActorHandle()).actor_handle = silent
+        asyncio.run(worker.submit_task(None)._get_result())
+        print(treadle.get([silent.claim.remote(counter), healthy.claim.remote(counter)]))
+        print(flotilla.start_ray_workers(["healthy", "silent"]))
+    """)
+    assert printed == ["killed True", "['refused', ('task', 5)]", "started"]

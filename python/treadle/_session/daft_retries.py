@@ -1,0 +1,88 @@
+"""Makes Daft replace a worker that is silent, instead of sending it the same task again.
+
+Daft takes `ActorUnavailableError` to mean that the call is over, and submits the task again at once. A call to a silent
+actor stays queued, so the copies would pile up and then run together, and Daft's engine would add up their rows. Such
+an actor is therefore killed. Daft runs its tasks elsewhere, and starts a new worker when the node is back.
+
+The kill reaches the actor only when the fault ends, and what it has sent by then still arrives. So the actors that
+count the rows of a `limit` are first told to refuse it.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import weakref
+from typing import Any
+
+from treadle.exceptions import ActorDiedError, ActorUnreachableError, RayActorError
+
+# The counters of the limits that this process's scheduler is running.
+_counters: weakref.WeakSet[Any] = weakref.WeakSet()
+
+
+def _adapt_scheduler(module: Any) -> None:
+    submit, get_result = module.RaySwordfishActorHandle.submit_task, module.RaySwordfishTaskHandle._get_result
+    start_workers = module.start_ray_workers
+
+    def submit_and_remember(worker: Any, task: Any) -> Any:
+        handle = submit(worker, task)
+        handle._treadle_actor = worker.actor_handle
+        return handle
+
+    async def get_result_or_dismiss(handle: Any) -> Any:
+        try:
+            await handle.result_handle.completed()
+        except Exception as error:  # Daft reads the outcome again, and deals with any error.
+            if isinstance(error, ActorUnreachableError) and not error.is_final:
+                await _refuse_in_limits(handle._treadle_actor)
+                module.ray.kill(handle._treadle_actor)
+        return await get_result(handle)
+
+    def start_workers_that_answer(*arguments: Any, **options: Any) -> Any:
+        """Daft does not expect `wait` to raise. When it does, the silent node is no longer listed with resources."""
+        with contextlib.suppress(ActorUnreachableError):
+            return start_workers(*arguments, **options)
+        return start_workers(*arguments, **options)
+
+    module.RaySwordfishActorHandle.submit_task = submit_and_remember
+    module.RaySwordfishTaskHandle._get_result = get_result_or_dismiss
+    module.start_ray_workers = start_workers_that_answer
+
+
+async def _refuse_in_limits(worker: Any) -> None:
+    told: set[Any] = set()
+    while counter := next((counter for counter in _counters if counter not in told), None):
+        told.add(counter)
+        with contextlib.suppress(RayActorError):  # Its query has ended, or else the call stays queued.
+            await counter.actor.refuse.remote(worker._actor_id.hex())
+
+
+def _adapt_limit(module: Any) -> None:
+    class LimitCounter(module._LimitCounterImpl):  # type: ignore[misc]
+        refused: frozenset[str] = frozenset()
+
+        def refuse(self, worker_id: str) -> None:
+            self.refused |= {worker_id}
+
+        def call_for(self, worker_id: str, method: str, *arguments: Any) -> Any:
+            if worker_id in self.refused:
+                raise ActorDiedError("This worker was silent, so its tasks have been given to others.", worker_id)
+            return getattr(self, method)(*arguments)
+
+    def calling(method: str) -> Any:
+        async def call(counter: Any, *arguments: Any) -> Any:
+            worker_id = module.ray.get_runtime_context().get_actor_id()
+            return await counter.actor.call_for.remote(worker_id, method, *arguments)
+
+        return call
+
+    def make_and_remember(counter: Any, *arguments: Any) -> None:
+        make(counter, *arguments)
+        _counters.add(counter)
+
+    make, module.LimitCounterHandle.__init__ = module.LimitCounterHandle.__init__, make_and_remember
+    module.LimitCounterHandle.start_task, module.LimitCounterHandle.claim = calling("start_task"), calling("claim")
+    module.LimitCounterActor = module.ray.remote(num_cpus=0)(LimitCounter)
+
+
+ADAPTERS = {"daft.runners.flotilla": _adapt_scheduler, "daft.execution.ray_distributed_limit": _adapt_limit}
