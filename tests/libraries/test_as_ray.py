@@ -90,13 +90,14 @@ def test_modins_writers_write_in_the_calling_process(run, tmp_path):
     module = tmp_path / "modin/core/execution/ray/implementations/pandas_on_ray/io/io.py"
     module.parent.mkdir(parents=True)
     stand_in = """
-        import os, ray
+        import os, pandas, ray
 
         class Frame:
-            _partitions = [["first"], ["second"]]
+            _partitions = [[["first"]], [["second"]], [[]]]
             _partition_mgr_cls = property(lambda self: self)
-            _propagate_index_objs = lambda self, axis: None
-            to_pandas = lambda self, partitions: partitions[0][0]
+            _propagate_index_objs = lambda self, axis: setattr(self, "_partitions", self._partitions[:2])
+            to_pandas = lambda self, partitions: pandas.DataFrame(index=partitions[0][0])
+            get_objects_from_partitions = lambda self, row: [self.to_pandas([row])]
 
             def map_axis_partitions(self, map_func, **options):
                 return [ray.remote(map_func).remote(row[0], number) for number, row in enumerate(self._partitions)]
@@ -107,7 +108,7 @@ def test_modins_writers_write_in_the_calling_process(run, tmp_path):
 
         def write(qc, to):
             def func(rows, partition_idx):
-                to.append((partition_idx, rows))
+                to.append((partition_idx, *rows.index))
 
             ray.get(qc._modin_frame._partition_mgr_cls.map_axis_partitions(map_func=func, enumerate_partitions=True))
 
@@ -123,7 +124,7 @@ def test_modins_writers_write_in_the_calling_process(run, tmp_path):
         io.PandasOnRayIO.to_csv(io.Compiler(io.Frame()), to=(written := []))
         print(written)
     """)
-    assert printed == ["[(0, 'first'), (1, 'second')]"]
+    assert printed == ["[(0, 'first'), (1, 'second'), (2,)]"]  # An empty partition replaces its old file too.
 
 
 def test_dafts_writers_write_in_the_calling_process_although_daft_was_imported_first(run, tmp_path):

@@ -22,6 +22,8 @@ def _adapt_io(module: Any) -> None:
 
 def _writing_here(write: Callable[..., Any]) -> Callable[..., Any]:
     def write_here(qc: Any, **options: Any) -> Any:
+        if not hasattr(qc, "_modin_frame"):  # Modin passes a series as it is, and then writes it here by itself.
+            return write(qc, **options)
         return write(type(qc)(_LocalFrame(qc._modin_frame)), **options)
 
     return write_here
@@ -42,14 +44,17 @@ class _LocalFrame:
 
     def map_axis_partitions(self, *, map_func: Callable[..., Any], enumerate_partitions: bool, **_: Any) -> list[Any]:
         """Returns the partitions that the writer must wait for, of which there are none."""
-        frame = self._frame
-        frame._propagate_index_objs(axis=None)
-        for number in range(len(frame._partitions)):
-            rows = frame._partition_mgr_cls.to_pandas(frame._partitions[number : number + 1])
+        import pandas
+
+        for number, row in enumerate(self._frame._partitions):
+            rows = pandas.concat(self._frame._partition_mgr_cls.get_objects_from_partitions(row), axis=1)
             map_func(rows, **{"partition_idx": number} if enumerate_partitions else {})
         return []
 
     def apply_full_axis(self, _axis: int, func: Any, enumerate_partitions: bool = False, **_: Any) -> Any:
+        # This is done only when Modin would do it, because it can drop empty partitions, whose old files would stay.
+        if self._frame._deferred_index or self._frame._deferred_column:
+            self._frame._propagate_index_objs(axis=None)
         return SimpleNamespace(
             _partitions=self.map_axis_partitions(map_func=func, enumerate_partitions=enumerate_partitions)
         )
