@@ -64,6 +64,7 @@ THROUGH_ARROW = {
 AS_FRAMES = {
     "mixed": objects("a", 1, np.nan),
     "uneven decimals": objects(Decimal("1.5"), Decimal("1.50"), Decimal("NaN")),
+    "tiny decimals": objects(Decimal("1E-50"), Decimal("2E-50"), Decimal("3E-50")),
     "surrogates": objects("\ud800", "a", "b"),
     "complex": pd.Series([1j, 2, 3]),
     "periods": pd.Series(pd.period_range("2020", periods=3, freq="M")),
@@ -101,6 +102,13 @@ def test_a_shuffle_keeps_every_value_its_dtype_and_its_order(name, index):
     if not index:
         kinds = {type(piece) for piece in cut if piece is None or len(piece)}
         assert kinds == {type(None), pa.Table if name in THROUGH_ARROW else pd.DataFrame}
+
+
+@pytest.mark.parametrize("levels", [[1, 2], [1, 0]], ids=str)
+def test_a_shuffle_keeps_the_levels_of_an_index_whose_names_are_numbers(levels):
+    frame = pd.DataFrame({0: [5, 6], 1: [10, 11], 2: [100, 101], "_partitions": 0}).set_index(levels)
+    parts, _ = shuffled([frame], frame.iloc[:0])
+    assert list(parts[0].index) == list(frame.index) and parts[0].index.names == levels
 
 
 def test_partitions_whose_dtypes_are_not_the_expected_ones_are_concatenated_as_by_pandas():

@@ -94,7 +94,8 @@ def gather(exchange: Mapping[int, Sequence[Any]], index: int, layout: Layout) ->
 def _columns_of(frame: Any, ignore_index: bool) -> list[Any]:
     """Returns a series for each column, followed by an index for each level of the index that is kept."""
     levels = range(0 if ignore_index else frame.index.nlevels)
-    return [column for _, column in frame.items()] + [frame.index.get_level_values(level) for level in levels]
+    index = frame.index.set_names([None] * frame.index.nlevels)  # pandas would take a level's number for its name.
+    return [column for _, column in frame.items()] + [index.get_level_values(level) for level in levels]
 
 
 def _to_table(frame: Any, layout: Layout) -> Any:
@@ -157,7 +158,9 @@ def _objects_to_arrow(values: Any) -> Any:
     if not others and kind is decimal.Decimal:
         numbers = [number for number in values if number is not None]
         if numbers[0].is_finite() and all(map(numbers[0].same_quantum, numbers)):
-            return pa.array(values, pa.decimal128(_DECIMAL_DIGITS, -numbers[0].as_tuple().exponent), from_pandas=False)
+            scale = -numbers[0].as_tuple().exponent
+            if abs(scale) <= _DECIMAL_DIGITS:
+                return pa.array(values, pa.decimal128(_DECIMAL_DIGITS, scale), from_pandas=False)
     raise _InexactError
 
 
