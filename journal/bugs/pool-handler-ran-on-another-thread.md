@@ -17,7 +17,7 @@ Only the wait runs on that thread.
 
 ## The cost
 
-Such a handler is waited for without limit, like any other. It also runs if a child is still alive after 20 s.
+Such a handler is waited for without limit, like any other.
 
 ## The test
 

@@ -311,3 +311,19 @@ def test_a_late_handler_runs_on_the_thread_of_the_calls_although_the_process_has
     pool.close()
     pool.join()
     assert (tmp_path / "thread").read_text() == str(thread)
+
+
+@pytest.mark.treadle_only("Ray's pool runs no exit handlers")
+def test_a_late_handler_waits_for_a_child_that_outlasts_the_limit(job, tmp_path):
+    def start():
+        sys.modules["treadle._worker.wind_down"]._WAIT_FOR_THREADS_SECONDS = 0.01
+        child = multiprocessing.get_context("fork").Process(target=time.sleep, args=[1])
+        child.start()
+        report = tmp_path / "exit code"
+        multiprocessing.util.Finalize(None, lambda: report.write_text(str(child.exitcode)), exitpriority=-1)
+
+    pool = Pool(1)
+    pool.apply(start)
+    pool.close()
+    pool.join()
+    assert (tmp_path / "exit code").read_text() == "0"

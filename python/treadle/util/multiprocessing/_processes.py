@@ -89,9 +89,21 @@ class PoolActor:
             run_for_limited_time(finish_pools)
             util._run_finalizers(0)
             util._exiting = True  # Nothing must wait for the children again.
-            run_for_limited_time(_end_children)
+            if _has_late_handler():
+                _end_children()  # The handler may publish what the children write.
+            else:
+                run_for_limited_time(_end_children)
             util._run_finalizers()  # A handler may use what belongs to this thread, such as a SQLite connection.
         join_threads()
+
+
+def _has_late_handler() -> bool:
+    """Whether the program has a handler that must run after the children have ended. The library's own do not count."""
+    util: Any = multiprocessing.util
+    return any(
+        (priority or 0) < 0 and not str(getattr(handler._callback, "__module__", "")).startswith("multiprocessing.")
+        for (priority, _), handler in util._finalizer_registry.copy().items()
+    )
 
 
 def _end_children() -> None:
