@@ -37,6 +37,12 @@ def test_variables_are_merged_from_the_job_down_to_the_grandchild(shared_cluster
     assert treadle.get(look.remote()) == "jj-"
 
 
+@pytest.mark.treadle_only("Ray expands a variable at the place that it has in the job's list")
+def test_a_variable_that_replaces_the_jobs_still_follows_those_that_it_names(shared_cluster):
+    treadle.init(address=shared_cluster.address, runtime_env=variables(B="j", C="${B}c"))
+    assert treadle.get(look.options(runtime_env=variables(A="a", B="${A}b")).remote()) == "a" + "ab" + "abc"
+
+
 @pytest.mark.usefixtures("job")
 def test_options_replace_the_decorators_runtime_env():
     decorated = treadle.remote(runtime_env=variables(A="d"))(abc)

@@ -31,6 +31,7 @@ _ENVIRONMENT = ("env_vars", "code_packages", "requirements")
 _SEARCH_PATHS = ("PATH", "PYTHONPATH")
 # The standard library's first entry in a module path. Its name is enough, as the driver's may be on another machine.
 _STANDARD_LIBRARY = re.compile(r"/python\d[\d.]*t?(\.zip)?$")
+_REFERENCE = re.compile(r"\$(?:(\w+)|\{(\w+)\})")
 # A driver shows a line with this label only if no earlier such line began with the same word.
 PATHS_LABEL = "treadle: paths"
 
@@ -272,6 +273,23 @@ def _copies_of(entries: Iterable[str], package: CodePackage, copy: str) -> list[
     return list(filter(os.path.exists, (copy + entry.removeprefix(package.source) for entry in inside)))
 
 
+def merged_variables(inherited: Mapping[str, str], own: Mapping[str, str]) -> dict[str, str]:
+    """Lays `own` over `inherited`. Each entry still comes after the earlier entries that it names."""
+    written = [*(name for name in inherited if name not in own), *own]
+    unplaced, merged = {**inherited, **own}, {}
+
+    def place(name: str) -> None:
+        value, order = unplaced.pop(name), written if name in own else list(inherited)
+        for named in map("".join, _REFERENCE.findall(value)):
+            if named in unplaced and named in order[: order.index(name)]:
+                place(named)
+        merged[name] = value
+
+    while unplaced:
+        place(next(iter(unplaced)))
+    return merged
+
+
 def _expanded(variables: Mapping[str, str]) -> dict[str, str]:
     """Replaces `$NAME` and `${NAME}` with the value of an earlier variable, or else with this process's value."""
     known = dict(os.environ)
@@ -283,7 +301,7 @@ def _expanded(variables: Mapping[str, str]) -> dict[str, str]:
         return known.get(plain or braced, "" if braced.isupper() else reference[0])
 
     for name, value in variables.items():
-        known[name] = re.sub(r"\$(?:(\w+)|\{(\w+)\})", value_of, value)
+        known[name] = _REFERENCE.sub(value_of, value)
     return {name: known[name] for name in variables}
 
 
