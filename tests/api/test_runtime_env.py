@@ -91,6 +91,16 @@ def test_what_is_excluded_ignored_or_circular_stays_behind(shared_cluster, tmp_p
     assert treadle.get(listing.remote()) == set(kept)
 
 
+def test_a_deeper_gitignore_takes_back_what_git_would_and_nothing_else(tmp_path):
+    kept = {".gitignore": "*.csv\n*.key\nbuilt/", ".rayignore": "large.csv", "data/.gitignore": "!*.csv\n!built/"}
+    kept |= dict.fromkeys(["data/a.csv", "data/deep/b.csv", "data/built/c"], "")
+    junk = dict.fromkeys(["d.csv", "built/e", "data/large.csv", "data/excluded.csv", "data/built/f.key"], "")
+    archives.unpack(archives.pack(write(tmp_path / "in", kept | junk), under="", excludes=["excl*"]), tmp_path / "out")
+    assert {str(path.relative_to(tmp_path / "out")) for path in tmp_path.glob("out/**/*") if path.is_file()} == set(
+        kept
+    )
+
+
 def test_what_a_rayignore_names_stays_behind_and_an_empty_folder_is_sent(shared_cluster, tmp_path):
     kept = {".rayignore": "credentials.env", "sub/.rayignore": "*.key", "top.key": ""}
     project = write(

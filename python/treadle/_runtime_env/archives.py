@@ -13,7 +13,7 @@ import stat
 import zipfile
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -26,8 +26,8 @@ _NEVER_WANTED = (".git", "__pycache__")
 _IGNORE_FILES = (".gitignore", ".rayignore")
 _LARGEST_NAMED = 3
 
-# Each rule is a folder, with the gitignore patterns that apply under that folder.
-_Rules = Sequence[tuple[Path, "GitIgnoreSpec"]]
+# Each rule has the name of its source, a folder, and the gitignore patterns that apply under that folder.
+_Rules = Sequence[tuple[str, Path, "GitIgnoreSpec"]]
 
 
 def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
@@ -38,7 +38,7 @@ def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
     """
     try:
         if path.is_dir():
-            found = _walk(path, [(path, _patterns([*_NEVER_WANTED, *excludes]))], above=())
+            found = _walk(path, [("excludes", path, _patterns([*_NEVER_WANTED, *excludes]))], above=())
             return _zip(path, ((Path(under, file.relative_to(path)).as_posix(), file) for file in found))
         if path.suffix == ".py":
             return _zip(path, [(under, path)])
@@ -70,6 +70,32 @@ def _patterns(lines: Iterable[str]) -> GitIgnoreSpec:
     return GitIgnoreSpec.from_lines(lines)
 
 
+def _is_left_out(path: Path, slash: str, rules: _Rules) -> bool:
+    """As in git, a `!` line overrules the files of the same name in the folders above. It overrules no other source."""
+    overruled = set()
+    for source, base, spec in reversed(rules):
+        relative = path.relative_to(base)
+        if source in overruled or (index := spec.check_file(relative.as_posix() + slash).index) is None:
+            continue
+        if not spec.patterns[index].include:
+            if _names_itself(spec.patterns[index], relative, slash):
+                overruled.add(source)
+        elif source == "excludes" or any(it.include and _names_itself(it, relative, slash) for it in spec.patterns):
+            return True
+    return False
+
+
+def _names_itself(line: Any, path: Path, slash: str) -> bool:
+    """A line that names a folder matches all that is in it too, but the folder has been judged already."""
+    if not line.match_file(path.as_posix() + slash):
+        return False
+    return (
+        line.pattern.rstrip().endswith("**")
+        or line.match_file(path.name + slash)
+        or not line.match_file(f"{path.parent}/")
+    )
+
+
 def _walk(folder: Path, rules: _Rules, above: tuple[Path, ...]) -> Iterator[Path]:
     """Yields the files and the empty folders under `folder`.
 
@@ -79,13 +105,14 @@ def _walk(folder: Path, rules: _Rules, above: tuple[Path, ...]) -> Iterator[Path
     if real in above or (above and (folder / "pyvenv.cfg").exists()):
         return
     for ignore in filter(Path.is_file, map(folder.joinpath, _IGNORE_FILES)):
-        rules = [*rules, (folder, _patterns(ignore.read_text("utf-8-sig", errors="replace").splitlines()))]
+        lines = ignore.read_text("utf-8-sig", errors="replace").splitlines()
+        rules = [*rules, (ignore.name, folder, _patterns(lines))]
     paths = sorted(folder.iterdir())
     if above and not paths:
         yield folder
     for path in paths:
         slash = "/" if path.is_dir() else ""
-        if any(spec.match_file(path.relative_to(base).as_posix() + slash) for base, spec in rules):
+        if _is_left_out(path, slash, rules):
             continue
         if slash:
             yield from _walk(path, rules, (*above, real))
