@@ -102,6 +102,18 @@ def test_sigterm_to_a_nodes_process_group_drains_it_and_kills_no_worker(gate):
         assert published(keeper) == VALUES
 
 
+def test_a_sigterm_that_a_parent_repeats_counts_once_and_a_later_one_ends_the_drain(gate):
+    with connected_fleet(2) as fleet:
+        leaving = fleet.members[1]
+        task = pinned(run, leaving).options(max_retries=0).remote(gate.hold)
+        gate.wait_for()
+        for _ in range(20):
+            os.kill(leaving.pid, signal.SIGTERM)
+            time.sleep(0.002)
+        assert stays_pending(task) and leaving.is_running()
+        eventually(lambda: not leaving.is_running() or os.kill(leaving.pid, signal.SIGTERM), within_s=20)
+
+
 def test_sigterm_spares_a_zygote_that_is_starting(gate, tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
         "import os, sys, time\n"

@@ -37,7 +37,7 @@ mod zygotes;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, mem, panic, process};
 
 use tokio::runtime::Runtime;
@@ -57,6 +57,9 @@ use self::inbox::Inbox;
 use self::jobs::Jobs;
 use self::sockets::Sockets;
 use self::threads::Threads;
+
+/// A signal to a process group arrives twice if the node's parent passes signals on, as process 1 and `timeout` do.
+const SIGNALS_ARE_ONE_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Daemon {
@@ -172,12 +175,22 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
 fn obey_signals(inbox: Inbox) -> io::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::spawn(async move {
-        for on_terminate in [Event::Drain, Event::Leave] {
+        let mut draining_since: Option<Instant> = None;
+        loop {
             tokio::select! {
-                _ = terminate.recv() => inbox.send(on_terminate).await,
-                _ = interrupt.recv() => inbox.send(Event::Leave).await,
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => break,
+            }
+            match draining_since {
+                Some(since) if since.elapsed() >= SIGNALS_ARE_ONE_WITHIN => break,
+                Some(_) => {}
+                None => {
+                    draining_since = Some(Instant::now());
+                    inbox.send(Event::Drain).await;
+                }
             }
         }
+        inbox.send(Event::Leave).await;
     });
     Ok(())
 }
