@@ -140,6 +140,11 @@ impl Node {
                 ctx.emit(Effect::Job { job: JobId { driver }, event: JobEvent::Reported(report) });
             }
             (Frame::Goodbye, Endpoint::Owner(owner)) => self.on_exited(owner, "it shut down"),
+            (Frame::Goodbye, Endpoint::Node(node)) => {
+                if cluster.on_declared_dead(ctx, node) {
+                    self.on_event(Event::Leave);
+                }
+            }
             (frame, _) => debug_assert!(false, "{link:?} sent a node {frame:?}"),
         }
     }

@@ -160,6 +160,11 @@ impl Node {
         self.cluster.isolation(&self.ctx).max(leaving) < Some(other)
     }
 
+    /// Returns whether the node is leaving because its cluster lists it as dead.
+    pub fn was_declared_dead(&self) -> bool {
+        self.cluster.was_declared_dead()
+    }
+
     /// Lists every node that has not expired.
     pub fn membership(&self) -> Vec<MemberState> {
         let states = self.cluster.peers().membership().member_states();

@@ -52,7 +52,7 @@ pub enum Frame {
     /// failing.
     NodeIsolated { isolation: Isolation, is_degraded: bool },
     /// From a driver to its node when the driver shuts down, or from a node to a driver whose job was stopped. It means
-    /// that the job is over, and has no answer.
+    /// that the job is over, and has no answer. From a node to another, it means that the receiver is listed as dead.
     Goodbye,
     /// From a driver to its node, just before `Goodbye`: says how the job has ended. It is not a message on a channel,
     /// because the driver does not wait for credit or for an acknowledgement.

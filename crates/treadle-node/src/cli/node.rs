@@ -61,7 +61,7 @@ impl Node {
             say_meanwhile(&started.entry.address);
         }
         let Started { daemon, files, .. } = started;
-        let drain_callers = daemon.run();
+        let drain_callers = daemon.run()?;
         drop(files);
         drop(drain_callers);
         Ok(())

@@ -21,6 +21,7 @@ use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};
 
 const BETWEEN_DRAIN_REPORTS: Duration = Duration::from_secs(1);
+const TIME_TO_ANSWER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -38,6 +39,8 @@ pub enum Request {
     AwaitDeparture,
     /// A request about submitted jobs or the job history. The core loop takes no part in answering it.
     Jobs(JobRequest),
+    /// From a node that is joining: asks whether this other node answers at its address. Answered by `Answers`.
+    Dial(Arc<Member>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +53,7 @@ pub enum Reply {
     /// The node has left, and the report lists the work and data that ended with it.
     Left(DrainReport),
     Jobs(JobReply),
+    Answers(bool),
 }
 
 /// Everything that a node reports about itself.
@@ -80,6 +84,11 @@ pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
         for request in requests.drain(..) {
             if let Request::Jobs(request) = request {
                 send(&mut link, &Reply::Jobs(jobs::answer(&context, request).await)).await?;
+                continue;
+            }
+            if let Request::Dial(member) = request {
+                let answer = timeout(TIME_TO_ANSWER, dial(&context, &member)).await;
+                send(&mut link, &Reply::Answers(matches!(answer, Ok(Some(_))))).await?;
                 continue;
             }
             if matches!(request, Request::Drain(_) | Request::AwaitDeparture) {
@@ -113,11 +122,7 @@ pub(super) async fn ask_peer(
 ) -> Option<Reply> {
     let mut link = match kept_link.take() {
         Some(link) => link,
-        None => {
-            let dialled =
-                Box::pin(with_handshake_timeout(context.connector.dial(&peer.address(), &Hello::Admin))).await;
-            dialled.ok().filter(|(_, welcome)| welcome.member.id == peer.id)?.0
-        }
+        None => dial(context, peer).await?,
     };
     send(&mut link, &request).await?;
     let mut replies = Vec::new();
@@ -126,6 +131,11 @@ pub(super) async fn ask_peer(
     }
     *kept_link = Some(link);
     replies.pop()
+}
+
+async fn dial(context: &Context, peer: &Member) -> Option<Link> {
+    let dialled = Box::pin(with_handshake_timeout(context.connector.dial(&peer.address(), &Hello::Admin))).await;
+    dialled.ok().filter(|(_, welcome)| welcome.member.id == peer.id).map(|(link, _)| link)
 }
 
 pub(super) async fn send(link: &mut Link, frame: &impl Serialize) -> Option<()> {

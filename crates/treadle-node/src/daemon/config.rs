@@ -59,8 +59,18 @@ pub enum Error {
          Start that node with --listen and an address of its machine's network"
     )]
     HiddenOnLoopback(String),
+    #[error(
+        "cannot join: another node of the cluster is running at {0}, which this node advertises too. \
+         Give this machine a name of its own, or give --advertise its address"
+    )]
+    AddressTaken(String),
     #[error("the node was told to stop before it had joined")]
     Stopped,
+    #[error(
+        "the cluster has declared this node dead, because another node answered at its address. \
+         Start it again, with a name of its own if that node is still running"
+    )]
+    DeclaredDead,
     #[error("cannot start the node: {0}")]
     System(#[from] io::Error),
 }

@@ -90,7 +90,7 @@ impl CoreLoop {
         Ok((core_loop, has_joined))
     }
 
-    pub async fn run(mut self, inputs: mpsc::Receiver<Input>) {
+    pub async fn run(mut self, inputs: mpsc::Receiver<Input>) -> Result<(), Error> {
         let (mut idle_wait, mut batch, mut effects) = (IdleWait::new(inputs), Vec::new(), Vec::new());
         loop {
             let longest = self.turn(&mut batch, &mut effects);
@@ -106,7 +106,12 @@ impl CoreLoop {
             tokio::join!(self.peers.close(), self.owners.close(), self.context.departure.closed())
         });
         let _ = tokio::join!(goodbyes, self.zygotes.stop(), jobs::leave(&self.context, self.node.membership()));
+        if self.node.was_declared_dead() {
+            tracing::error!("{}", Error::DeclaredDead);
+            return Err(Error::DeclaredDead);
+        }
         tracing::info!("left");
+        Ok(())
     }
 
     /// Runs one turn, and returns how long the loop may sleep if no input arrives.
@@ -185,7 +190,9 @@ impl CoreLoop {
             }
             Request::StopJob(job) => (Reply::Accepted, Some(Event::StopJob(job))),
             Request::Drain(timeout) => (Reply::Accepted, Some(Event::DrainWithin(timeout))),
-            Request::Jobs(_) => unreachable!("the task that serves the link answers these requests itself"),
+            Request::Jobs(_) | Request::Dial(_) => {
+                unreachable!("the task that serves the link answers these requests itself")
+            }
         };
         let _ = to.send(reply);
         event

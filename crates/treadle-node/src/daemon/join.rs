@@ -11,7 +11,7 @@ use treadle_core::Set;
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::Connection;
 use treadle_core::protocol::ids::NodeId;
-use treadle_core::protocol::member::{Member, MemberState};
+use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
 use treadle_net::Hello;
 
 use super::accept::with_handshake_timeout;
@@ -113,7 +113,11 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
                 if let Some(hidden) = running.find_map(|it| loopback::hidden_one_of(&context.member, &it.member)) {
                     return Err(Error::HiddenOnLoopback(hidden.address()));
                 }
-                open_link(&address, context).await
+                match with_handshake_timeout(is_address_taken(&address, &states, context)).await {
+                    Ok(true) => return Err(Error::AddressTaken(context.member.address())),
+                    Ok(false) => open_link(&address, context).await,
+                    Err(cause) => Err(cause),
+                }
             }
             Err(cause) => Err(cause),
         };
@@ -134,6 +138,22 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
         }
     }
     failure.map_or(Ok(None), Err)
+}
+
+/// Whether the node at `seed` finds another of its members at this node's address. Once it has joined, this node takes its own
+/// answer at that address for proof that such a member is dead. But a name may lead to each of two machines from itself.
+async fn is_address_taken(seed: &str, states: &[MemberState], context: &Context) -> Result<bool, treadle_net::Error> {
+    let me = &context.member;
+    let others = states.iter().filter(|state| state.status != MemberStatus::Dead && state.member.id != me.id);
+    for namesake in others.filter(|state| loopback::share_an_address(me, &state.member)) {
+        let (link, welcome) = context.connector.dial(seed, &Hello::Admin).await?;
+        match admin::ask_peer(context, &welcome.member, &mut Some(link), Request::Dial(namesake.member.clone())).await {
+            Some(Reply::Answers(true)) => return Ok(true),
+            Some(Reply::Answers(false)) => {}
+            _ => return Err(treadle_net::Error::Closed),
+        }
+    }
+    Ok(false)
 }
 
 fn host_of(address: &str) -> &str {

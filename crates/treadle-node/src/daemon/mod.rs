@@ -65,7 +65,7 @@ const SIGNALS_ARE_ONE_WITHIN: Duration = Duration::from_secs(1);
 pub struct Daemon {
     runtime: Runtime,
     context: Arc<Context>,
-    core_loop: JoinHandle<()>,
+    core_loop: JoinHandle<Result<(), Error>>,
 }
 
 /// The connections of the commands that have drained the node. Dropping this closes them, which tells those commands
@@ -113,15 +113,15 @@ impl Daemon {
     }
 
     /// Returns once the node has left, and its workers are gone.
-    pub fn run(self) -> DrainCallers {
-        self.runtime.block_on(self.core_loop).expect("nobody cancels the core loop");
+    pub fn run(self) -> Result<DrainCallers, Error> {
+        let outcome = self.runtime.block_on(self.core_loop).expect("nobody cancels the core loop");
         // An I/O job that is stuck on a bad disk must not keep the process alive.
         self.runtime.shutdown_timeout(Duration::from_secs(1));
-        mem::take(&mut self.context.drain_callers.lock().expect("a panic ends the daemon"))
+        outcome.map(|()| mem::take(&mut *self.context.drain_callers.lock().expect("a panic ends the daemon")))
     }
 }
 
-async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinHandle<()>), Error> {
+async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinHandle<Result<(), Error>>), Error> {
     let key = ClusterKey::load(&config.key_file).map_err(Error::Key)?;
     let (sockets, machine) = (Sockets::bind(&config)?, Machine::claim(&key));
     let member = Member {

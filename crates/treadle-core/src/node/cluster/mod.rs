@@ -87,6 +87,8 @@ pub(crate) struct Cluster {
     is_looking_for_cluster: bool,
     /// The other nodes have been told that this node waits for their repairs.
     has_announced_catching_up: bool,
+    /// Another node has said that the cluster lists this one as dead.
+    was_declared_dead: bool,
     events: VecDeque<ClusterEvent>,
 }
 
@@ -140,6 +142,7 @@ impl Cluster {
             partition_notifier,
             is_looking_for_cluster: false,
             has_announced_catching_up: false,
+            was_declared_dead: false,
             events,
         }
     }
@@ -207,6 +210,10 @@ impl Cluster {
     }
 
     pub fn on_handshake_completed(&mut self, ctx: &mut Context, member: Arc<Member>) {
+        // A node that was replaced while it was cut off would otherwise run on by itself for good.
+        if ctx.is_dead(member.id) {
+            ctx.emit(Effect::Send { link: member.id.into(), frame: Frame::Goodbye });
+        }
         self.peers.reset_retransmission_backoff(ctx, &Set::from_iter([member.id]));
         if self.peers.member(member.id).is_none() {
             // The node has not said how it is. It must not be listed as alive if it may have to catch up.
@@ -214,6 +221,16 @@ impl Cluster {
             let state = MemberState { is_catching_up, ..MemberState::new(member, 0, MemberStatus::Alive) };
             self.merge(ctx, GossipUpdate::Node(state), None);
         }
+    }
+
+    /// Takes another node's word that this one is dead, and returns whether this node must now leave.
+    pub fn on_declared_dead(&mut self, ctx: &Context, by: NodeId) -> bool {
+        self.was_declared_dead |= !ctx.is_dead(by) && self.peers.membership.own().status != MemberStatus::Dead;
+        self.was_declared_dead
+    }
+
+    pub fn was_declared_dead(&self) -> bool {
+        self.was_declared_dead
     }
 
     /// Lists a node that only a driver remembers as silent, and dials it. The answer at its address may prove it dead.
