@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import socket
+import time
 from urllib.parse import urlsplit
 
 import psutil
@@ -12,6 +13,7 @@ import pytest
 import treadle
 from support import eventually
 from support.command import alive, free_ports, refusal, run, up
+from support.metrics import scrape
 from support.tools import fetch
 
 pytestmark = [pytest.mark.treadle_only("Treadle's own HTTP server"), pytest.mark.usefixtures("down")]
@@ -67,6 +69,32 @@ def test_callers_that_say_nothing_neither_keep_others_out_nor_use_up_descriptors
             callers.enter_context(socket.create_connection(("127.0.0.1", urlsplit(node["metrics_url"]).port)))
         assert fetch(node["metrics_url"])[0] == 200
         eventually(lambda: len(os.listdir(f"/proc/{node['pid']}/fd")) < 200, within_s=5)
+
+
+@pytest.mark.parametrize("path", ["/metrics", "/ready"])
+def test_requests_that_need_no_token_share_the_work_of_counting_a_busy_nodes_tasks(path):
+    [node] = alive(up())
+
+    def work_for_each(count):
+        """Returns the node's CPU time for each of this many requests, which are made together."""
+        with contextlib.ExitStack() as stack:
+            address = ("127.0.0.1", urlsplit(node["metrics_url"]).port)
+            callers = [stack.enter_context(socket.create_connection(address)) for _ in range(count)]
+            before = time.clock_gettime(cpu_clock)
+            for caller in callers:
+                caller.sendall(f"GET {path} HTTP/1.1\r\n\r\n".encode())
+            assert all(caller.recv(64).split()[1] == b"200" for caller in callers)
+            return (time.clock_gettime(cpu_clock) - before) / count
+
+    stages = ("queued", "running")
+    cpu_clock = ~node["pid"] << 3 | 2  # This is what `clock_getcpuclockid` returns.
+    with treadle.init(node["address"]):
+        actor = treadle.remote(type("Busy", (), {"work": lambda _: time.sleep(600)})).remote()
+        calls = [actor.work.remote() for _ in range(60_000)]
+        eventually(lambda: sum(scrape(node["metrics_url"])[f"treadle_tasks_{it}"] for it in stages) == len(calls))
+        alone = min(work_for_each(1) for _ in range(5))
+        assert min(work_for_each(100) for _ in range(3)) < alone / 3
+        treadle.kill(actor)
 
 
 def test_a_node_keeps_links_to_all_the_others_only_while_someone_looks():

@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
 use sd_notify::NotifyState;
 use tokio::time::sleep;
 
 use super::Context;
+use super::http::SharedStatus;
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -26,11 +28,11 @@ enum Readiness {
     Leaving,
 }
 
-async fn readiness(context: &Context) -> Readiness {
+async fn readiness(context: &Context, status: &SharedStatus) -> Readiness {
     if !context.has_joined.load(Ordering::Acquire) {
         return Readiness::Joining;
     }
-    match context.inbox.node_status().await.map(|node_status| node_status.report) {
+    match status.get().await.as_ref().map(|node_status| &node_status.report) {
         Some(report) if report.drain.is_none() => {
             report.why_catching_up().map_or(Readiness::Ready, Readiness::CatchingUp)
         }
@@ -39,8 +41,11 @@ async fn readiness(context: &Context) -> Readiness {
 }
 
 /// Serves `/ready`, which needs no key.
-pub async fn probe(State(context): State<Arc<Context>>) -> (StatusCode, String) {
-    let reason = match readiness(&context).await {
+pub async fn probe(
+    State(context): State<Arc<Context>>,
+    Extension(status): Extension<SharedStatus>,
+) -> (StatusCode, String) {
+    let reason = match readiness(&context, &status).await {
         Readiness::Ready => return (StatusCode::OK, "This node is ready.\n".to_owned()),
         Readiness::Joining => "This node is joining its cluster.\n".to_owned(),
         Readiness::CatchingUp(why) => format!("This node is catching up. {why}\n"),
@@ -54,8 +59,9 @@ pub async fn notify_systemd(context: Arc<Context>) {
     if std::env::var_os("NOTIFY_SOCKET").is_none() {
         return;
     }
+    let status = SharedStatus::start(context.inbox.clone());
     // A node that is drained before it has caught up never becomes ready.
-    while readiness(&context).await != Readiness::Ready {
+    while readiness(&context, &status).await != Readiness::Ready {
         sleep(POLL).await;
     }
     if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {

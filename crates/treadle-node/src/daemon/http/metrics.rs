@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -17,12 +18,15 @@ use treadle_core::protocol::report::{Counters, NodeReport};
 use treadle_core::protocol::resources::{MEMORY, UNIT};
 use treadle_net::heartbeat;
 
-use super::{Context, Denial};
+use super::{Context, Denial, SharedStatus};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub async fn scrape(State(context): State<Arc<Context>>) -> Result<impl IntoResponse, Denial> {
-    let node_status = context.inbox.node_status().await.ok_or(Denial::Leaving)?;
+pub async fn scrape(
+    State(context): State<Arc<Context>>,
+    Extension(status): Extension<SharedStatus>,
+) -> Result<impl IntoResponse, Denial> {
+    let node_status = status.get().await.ok_or(Denial::Leaving)?;
     Ok((
         [(CONTENT_TYPE, OPEN_METRICS)],
         render(context.heartbeats.clone(), &node_status.report, &node_status.job_stats),

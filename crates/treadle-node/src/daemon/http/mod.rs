@@ -8,16 +8,17 @@ mod dashboard;
 mod job_pages;
 mod metrics;
 mod overview_poller;
+mod shared_status;
 mod targets;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -25,6 +26,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 use treadle_net::token::{Refusal, Scope};
 
+pub use self::shared_status::SharedStatus;
 use super::Context;
 use super::accept::PAUSE_AFTER_FAILURE;
 use super::connection_limiter::ConnectionLimiter;
@@ -37,6 +39,7 @@ pub async fn serve(listener: TcpListener, context: Arc<Context>) {
     let routes = Router::new()
         .route("/metrics", get(metrics::scrape))
         .route("/ready", get(super::readiness::probe))
+        .layer(Extension(SharedStatus::start(context.inbox.clone())))
         .route("/targets", get(targets::list))
         .with_state(context.clone())
         .merge(dashboard::routes(context))
