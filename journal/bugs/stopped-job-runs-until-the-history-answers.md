@@ -13,14 +13,19 @@ After such a restart only the history knows of the stop, and a node accepts a re
 
 ## The fix
 
-None. [Stopping the job again](stopped-job-revives-after-a-restart.md) as soon as a replica hears of it was built, and
-leaves this gap. Making a returning driver wait for the history was not tried, because a fault of the history's replicas
-would then hold up every failover.
+A node that reads the history from its disk puts the stops of the last hour back into gossip, where they would be without the
+restart (`announce_stops`). From then on every node refuses the driver by itself, whatever becomes of the replicas.
+
+**Still open.** Until some node with that record has started, nothing that runs knows of the stop, and the driver looks like any
+other that has outlived a restart. To hold all those back until the history answers is not possible either, since a restarted
+cluster does not know which nodes were its replicas, or whether it had any. Older stops are left out so that gossip stays small.
 
 ## The cost
 
-None.
+A node that starts logs each of those stops again.
 
 ## The test
 
-`tests/known_issues/promise/stopped_job_runs_after_a_restart.py`, which is expected to fail.
+`test_after_a_restart_a_node_with_no_history_refuses_a_stopped_job_although_the_historys_replicas_have_gone`, in
+`tests/faults/test_job_history_faults.py`. `tests/known_issues/promise/stopped_job_runs_after_a_restart.py` shows what is open,
+and is expected to fail.

@@ -51,6 +51,13 @@ def has_saved(node, words):
     return any(words.encode() in file.read_bytes() for file in history_folder(node).glob("*"))
 
 
+def restart_all(fleet, nodes):
+    fleet.kill(*nodes)
+    first = fleet.restart(nodes[0], seeds=None)
+    await_membership(nodes := [first, *(fleet.restart(node, seeds=first.address) for node in nodes[1:])])
+    return nodes
+
+
 def committed_history(folder):
     """What a node would read from a copy of this folder. A record's bytes reach the file before they are committed."""
     with tempfile.TemporaryDirectory() as scratch, Fleet() as fleet:
@@ -169,6 +176,11 @@ def test_a_bad_disk_stops_no_job_and_catches_up_afterwards(fault):
         assert history_at(fleet.restart(node)) == expected
 
 
+def saved_outcomes(nodes):
+    folders = (history_folder(node) for node in nodes if history_folder(node).exists())
+    return (committed_history(folder).get("runaway") for folder in folders)
+
+
 @pytest.mark.parametrize("count", [1, 6])
 def test_a_job_that_was_stopped_while_paused_stays_stopped_after_the_whole_cluster_has_restarted(count):
     program = """
@@ -185,16 +197,6 @@ def test_a_job_that_was_stopped_while_paused_stays_stopped_after_the_whole_clust
             say(type(error).__name__)
     """
 
-    def restart_all(nodes):
-        fleet.kill(*nodes)
-        first = fleet.restart(nodes[0], seeds=None)
-        await_membership(nodes := [first, *(fleet.restart(node, seeds=first.address) for node in nodes[1:])])
-        return nodes
-
-    def saved_outcomes(nodes):
-        folders = (history_folder(node) for node in nodes if history_folder(node).exists())
-        return (committed_history(folder).get("runaway") for folder in folders)
-
     with Fleet() as fleet:
         nodes = fleet.start(count)
         environment = fleet.remote_environment() | {"TREADLE_JOB_NAME": "runaway"}
@@ -203,14 +205,48 @@ def test_a_job_that_was_stopped_while_paused_stays_stopped_after_the_whole_clust
             eventually(lambda: any(saved_outcomes(nodes)))
             with paused(runaway.process):
                 # The driver's link has gone by the time of the stop, so no word of that waits in its socket.
-                nodes = restart_all(nodes)
+                nodes = restart_all(fleet, nodes)
                 eventually(lambda: history_at(nodes[0]))
                 run("stop", "runaway", "--address", nodes[0].address)
                 eventually(lambda: "stopped" in saved_outcomes(nodes))
-                nodes = restart_all(nodes)
+                nodes = restart_all(fleet, nodes)
             runaway.resume()
             assert runaway.hear() == "JobStoppedError"
         eventually(lambda: history_at(nodes[0]) == {"runaway": "stopped"})
+
+
+def test_after_a_restart_a_node_with_no_history_refuses_a_stopped_job_although_the_historys_replicas_have_gone():
+    program = """
+        treadle.init({address!r})
+        say("up")
+        input()
+        for _ in range(3):
+            try:
+                say(treadle.get(treadle.remote(lambda: "ran").remote(), timeout=40))
+            except treadle.exceptions.JobStoppedError:
+                say("stopped")
+            except treadle.exceptions.RayError:
+                continue
+            break
+    """
+    with Fleet() as fleet:
+        nodes = fleet.start(6)
+        environment = fleet.remote_environment() | {"TREADLE_JOB_NAME": "runaway"}
+        with driver(program.format(address=nodes[0].address), environment) as runaway:
+            runaway.hear()
+            eventually(lambda: sum(has_saved(node, "runaway") for node in nodes) >= 3)
+            # A node that is not a replica starts last, so that it is not one even for a moment.
+            nodes.sort(key=lambda node: not has_saved(node, "runaway"))
+            with paused(runaway.process):
+                nodes = restart_all(fleet, nodes)
+                eventually(lambda: history_at(nodes[0]))
+                run("stop", "runaway", "--address", nodes[0].address)
+                eventually(lambda: "stopped" in saved_outcomes(nodes))
+                nodes = restart_all(fleet, nodes)
+                eventually(lambda: all(listed["state"] in ("alive", "dead") for listed in nodes[-1].membership()))
+                fleet.kill(*nodes[:-1])
+            runaway.resume()
+            assert runaway.hear() == "stopped"
 
 
 def test_a_node_that_a_driver_has_left_does_not_log_its_job_as_lost(monkeypatch):

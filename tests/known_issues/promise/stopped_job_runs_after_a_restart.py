@@ -1,6 +1,5 @@
-# shows: sometimes
-"""A job is stopped while its driver is paused, and the whole cluster is restarted. The driver goes on while the replicas of the
-history are paused, and runs a task on another node. With `--control` the cluster is not restarted after the stop.
+"""A job is stopped while its driver is paused, and the whole cluster is restarted, except for the replicas of the history. The
+driver goes on, and runs a task. With `--control` the cluster is not restarted after the stop.
 """
 
 import sys
@@ -27,7 +26,7 @@ PROGRAM = """
 
 
 def restart_all(nodes):
-    fleet.kill(*nodes)
+    fleet.kill(*fleet.answering())
     first = fleet.restart(nodes[0], seeds=None)
     await_membership(nodes := [first, *(fleet.restart(node, seeds=first.address) for node in nodes[1:])])
     return nodes
@@ -54,9 +53,8 @@ with Fleet() as fleet:
             run("stop", "runaway", "--address", nodes[0].address)
             eventually(lambda: replicas(b"stopped"))
             if "--control" not in sys.argv:
-                nodes = restart_all(nodes)
-                for node in replicas(b"stopped"):
-                    node.freeze()
+                fleet.kill(*nodes)
+                restart_all([node for node in nodes if node not in replicas(b"stopped")])
         runaway.resume()
         has_run = runaway.hear() == "ran"
 print("BUG: the stopped job ran a task" if has_run else "ok: the job stayed stopped")

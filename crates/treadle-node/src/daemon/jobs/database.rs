@@ -45,6 +45,7 @@ pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
         let folder = folder.clone();
         match spawn_blocking(move || step(&folder, database, &records)).await.ok()? {
             Ok(Step::Opened(opened, found)) => {
+                super::announce_stops(&context, &found).await;
                 jobs.update(|recorder| recorder.merge(found));
                 jobs.has_read_disk.store(!opened.has_unread_neighbour, Ordering::Release);
                 jobs.on_disk_answered();

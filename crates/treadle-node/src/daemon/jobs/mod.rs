@@ -24,7 +24,7 @@ use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::{JobOrigin, JobStats, Receipt};
 use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::progress::exception_line;
-use treadle_core::protocol::timing::GIVE_UP_AFTER;
+use treadle_core::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER};
 use treadle_net::Link;
 use treadle_net::courier::TIME_TO_COPY;
 
@@ -234,6 +234,15 @@ pub(super) async fn stop_if_revived(context: &Context, job: JobId) {
     let was_stopped = context.jobs.recorder.borrow().table().get(job).is_some_and(|it| it.state == JobState::Stopped);
     if was_stopped {
         context.inbox.send(Event::StopJob(job)).await;
+    }
+}
+
+/// Puts back into gossip the stops that it would still hold if the cluster had not been restarted. Every node can then refuse
+/// such a job's driver, without asking the history.
+async fn announce_stops(context: &Context, records: &[Arc<JobRecord>]) {
+    let since_ms = now_ms().saturating_sub(FORGET_AFTER.as_millis() as u64);
+    for record in records.iter().filter(|it| it.state == JobState::Stopped && it.last_seen_ms >= since_ms) {
+        context.inbox.send(Event::StopJob(record.id)).await;
     }
 }
 
