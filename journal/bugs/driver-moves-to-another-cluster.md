@@ -14,11 +14,11 @@ the driver's cluster.
 
 ## The fix
 
-That fix was undone. A driver dials only the nodes that it has heard of, and the address that it was given.
+That fix was undone. Its successor has a node prove that it belongs to the driver's cluster.
 
 ## The cost
 
-The paused driver's bug is open again.
+The paused driver's bug was open again until then.
 
 ## The test
 

@@ -13,14 +13,18 @@ A driver dialled only the nodes that it had heard of, and the address that it wa
 
 ## The fix
 
-None. A local driver was made to try the nodes on its machine that have its key and are newer than itself. That was undone,
-because [it led drivers into other clusters](driver-moves-to-another-cluster.md). A fix needs proof that a node belongs to the
-driver's cluster, and the handshake carries none.
+A local driver that knows none of its machine's nodes tries those that have its key. A first such fix
+[led drivers into other clusters](driver-moves-to-another-cluster.md), so the driver now names its last node, and a node accepts
+it only if that one is in its own membership, alive or dead. The dead are listed for an hour, which is as long as a silent
+driver's job is kept.
+
+**Still open** for a remote driver, and no fix is possible there. Every address that it has is gone, and it listens at none.
 
 ## The cost
 
-None.
+There is a new greeting, `Hello::SearchingDriver`. A round of dialling that has failed tries up to two more nodes.
 
 ## The test
 
-`tests/known_issues/promise/paused_driver_cannot_find_new_nodes.py`, which is expected to fail.
+`test_a_local_driver_finds_the_nodes_that_replaced_all_of_its_own_while_it_was_paused`, in `tests/faults/test_driver_failover.py`.
+`tests/known_issues/promise/paused_driver_cannot_find_new_nodes.py` shows what is open, and is expected to fail.

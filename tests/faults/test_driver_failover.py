@@ -9,7 +9,7 @@ import pytest
 import treadle
 from support import MIB, ON_RAY, eventually
 from support.needs import need
-from support.processes import driver
+from support.processes import driver, paused
 
 if ON_RAY:
     pytest.skip("treadle_only: Ray's driver does not outlive its node", allow_module_level=True)
@@ -170,6 +170,36 @@ def test_a_silent_drivers_objects_are_the_first_to_spill():
                 assert all(b"silent" in data[:64] for data in spilled)
         finally:
             treadle.shutdown()
+
+
+def test_a_local_driver_finds_the_nodes_that_replaced_all_of_its_own_while_it_was_paused():
+    program = """
+        import contextlib, time
+
+        treadle.init(address={address!r})
+        ref = treadle.put(b"saved" * 200_000)
+        treadle.wait([ref])
+        say("saved")
+        input()
+        for _ in range(2):
+            with contextlib.suppress(treadle.exceptions.ObjectLostError):
+                say(treadle.get(ref, timeout=30) == b"saved" * 200_000)
+                break
+            time.sleep(5)
+    """
+    with Fleet() as fleet:
+        fleet.start(2)
+        with driver(program.format(address=fleet.members[0].address)) as sleeper:
+            sleeper.hear()
+            with paused(sleeper.process):
+                # The driver may yet read news of the first new nodes from its old link, so those are replaced too.
+                for _ in range(2):
+                    old = fleet.answering()
+                    fleet.start(2)
+                    for node in old:
+                        node.drain()
+            sleeper.resume()
+            assert sleeper.hear() == "True"
 
 
 def test_a_driver_does_not_move_to_another_cluster_on_its_machine_that_has_the_same_key(monkeypatch):

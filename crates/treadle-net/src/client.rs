@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use treadle_core::protocol::frame::Lane;
 use treadle_core::protocol::link_quality::DriverLinkSample;
 
-use crate::discovery::{AUTO, DiscoveryError, Entry, Home, Target};
+use crate::discovery::{AUTO, DiscoveryError, Home, Target};
 use crate::error::{Error, Result};
 use crate::framing::{FrameReader, FrameWriter, Received, WithoutDescriptors};
 use crate::handshake::{Hello, Welcome};
@@ -69,10 +69,8 @@ fn connect_to_any_local(latest: &Target, key: &ClusterKey, hello: Hello, timeout
         Err(error) if !error.is_mismatch() => {}
         answered => return answered,
     }
-    let has_key =
-        |entry: &Entry| ClusterKey::load(&entry.key_file).is_ok_and(|it| it.fingerprint() == key.fingerprint());
     let others = Home::open()?.live()?.into_iter().filter(|entry| !entry.embedded && entry.socket != socket);
-    let mut others = others.filter(has_key).take(OTHER_LOCAL_NODES);
+    let mut others = others.filter(|entry| key.is_in(&entry.key_file)).take(OTHER_LOCAL_NODES);
     let other = others.find_map(|entry| connect_unix(&entry.socket, key, hello.clone(), timeout.min(FIRST_TRY)).ok());
     other.map_or_else(|| connect_unix(socket, key, hello, timeout), Ok)
 }

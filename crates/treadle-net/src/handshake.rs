@@ -34,6 +34,12 @@ pub enum Hello {
         returning: (OwnerId, u32),
         isolation: Isolation,
     },
+    /// A returning driver that has never heard of this node, and does not know whether it belongs to the same cluster. The node
+    /// refuses it unless it lists `last_node`, whether as alive or as dead.
+    SearchingDriver {
+        returning: (OwnerId, u32),
+        last_node: NodeId,
+    },
     /// A worker. `number` is the number in the worker's [`OwnerId`].
     Worker {
         number: u32,
@@ -59,7 +65,7 @@ pub(crate) trait Identity: Serialize {
 
 impl Identity for Hello {
     fn is_on_a_drivers_link(&self) -> bool {
-        matches!(self, Self::Driver { .. })
+        matches!(self, Self::Driver { .. } | Self::SearchingDriver { .. })
     }
 }
 

@@ -103,6 +103,11 @@ impl ClusterKey {
         *self.prove(Purpose::Fingerprint, &[]).first_chunk().expect("a proof is longer")
     }
 
+    /// Whether the file holds this key.
+    pub fn is_in(&self, file: &Path) -> bool {
+        Self::load(file).is_ok_and(|it| it.fingerprint() == self.fingerprint())
+    }
+
     fn from_secret(secret: &[u8]) -> Self {
         Source { secret: secret.to_vec(), file: None }.into()
     }

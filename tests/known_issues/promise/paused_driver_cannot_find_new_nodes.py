@@ -1,5 +1,5 @@
-"""Every node is drained and replaced, at new ports, while a driver is paused. The driver never finds the new nodes, which hold
-its saved `put`. With `--control` the driver is not paused.
+"""Every node is drained and replaced, at new ports, while a remote driver is paused. It never finds the new nodes, which
+hold its saved `put`. With `--control` the driver is not paused.
 """
 
 import contextlib
@@ -27,7 +27,7 @@ PROGRAM = """
 
 with Fleet() as fleet:
     fleet.start(2)
-    with driver(PROGRAM.format(address=fleet.answering()[0].address)) as sleeper:
+    with driver(PROGRAM.format(address=fleet.answering()[0].address), fleet.remote_environment()) as sleeper:
         sleeper.hear()
         with contextlib.nullcontext() if "--control" in sys.argv else paused(sleeper.process):
             # The driver may yet read news of the first new nodes from its old link, so those are replaced too.

@@ -106,6 +106,11 @@ impl Acceptor {
         {
             return Err(Error::Closed);
         }
+        if let Hello::SearchingDriver { last_node, .. } = hello
+            && !inbox.membership().await.is_some_and(|states| states.iter().any(|it| it.member.id == last_node))
+        {
+            return Err(Error::Closed);
+        }
         let owner_identity = self.owner_identity(&hello);
         let welcome = Welcome { member: us.clone(), owner: owner_identity.map(|(owner, _)| owner) };
         let link = Box::new(caller.welcome(&welcome).await?);
@@ -136,7 +141,7 @@ impl Acceptor {
         let new_driver = || (self.context.new_driver_id(), 0);
         match *hello {
             Hello::Driver { returning } => Some(returning.unwrap_or_else(new_driver)),
-            Hello::DriverOfIsolatedNode { returning, .. } => Some(returning),
+            Hello::DriverOfIsolatedNode { returning, .. } | Hello::SearchingDriver { returning, .. } => Some(returning),
             Hello::Worker { number } => Some((OwnerId { home, number }, 0)),
             Hello::Node { .. } | Hello::Admin | Hello::ExitingDriver { .. } => None,
         }

@@ -61,7 +61,15 @@ fn move_to_first_that_answers(session: &Session, failover: &Failover, candidates
         return;
     }
     let mut worth_trying = candidates.iter().take_while(|_| session.is_connected());
-    let connection = worth_trying.find_map(|node| failover.connect_to(node));
+    let connection = worth_trying.find_map(|node| failover.connect_to(node)).or_else(|| {
+        let (known, last_node) = {
+            let owner = &session.state.lock().owner;
+            (owner.known_members().map(|member| member.id.to_string()).collect(), owner.node().id)
+        };
+        let began_beside_its_node = session.arena.is_some();
+        (began_beside_its_node && session.is_connected())
+            .then(|| failover.connect_to_new_local_node(&known, last_node))?
+    });
     let Some(Connection { welcome, sender, receiver, is_remote }) = connection.filter(|_| session.is_connected())
     else {
         return;

@@ -1,7 +1,7 @@
 //! Dials another node for a driver whose own node has failed.
 //!
-//! The owner decides when the driver moves, and lists the nodes to try. This module only makes the connection, and
-//! ensures that one round of dialling runs at a time.
+//! The owner decides when the driver moves, and lists the nodes to try. This module makes the connection, finds the nodes on this
+//! machine that the owner has not heard of, and ensures that one round of dialling runs at a time.
 
 use std::mem;
 use std::sync::{Arc, Mutex};
@@ -10,11 +10,13 @@ use treadle_core::Set;
 use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::member::{Isolation, Member};
 use treadle_core::protocol::timing::FAILOVER_DIAL_LIMIT;
+use treadle_net::discovery::{Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 
 use crate::sync::lock;
 
 const MOST_OTHER_ADDRESSES: usize = 5;
+const MOST_NEW_LOCAL_NODES: usize = 2;
 
 #[derive(Debug)]
 pub struct Failover {
@@ -76,6 +78,21 @@ impl Failover {
             .or_else(|| self.dial(&node.address()).ok())
     }
 
+    /// Tries the nodes that have replaced all those on this machine that the driver knows, as may happen while it is paused.
+    /// Another cluster may have the same key, so a node accepts the driver only if it has heard of `last_node`.
+    pub fn connect_to_new_local_node(&self, known: &Set<String>, last_node: NodeId) -> Option<Connection> {
+        let mut local = Home::open().and_then(|home| home.live()).ok()?;
+        if lock(&self.progress).isolation.is_some() || local.iter().any(|entry| known.contains(&entry.node_id)) {
+            return None;
+        }
+        local.sort_by_cached_key(|_| treadle_net::random::<8>());
+        let may_be_ours = |entry: &&Entry| !entry.embedded && self.key.is_in(&entry.key_file);
+        local.iter().filter(may_be_ours).take(MOST_NEW_LOCAL_NODES).find_map(|entry| {
+            let hello = Hello::SearchingDriver { returning: self.count_dial(), last_node };
+            treadle_net::connect_with_key(&entry.address, &self.key, hello, FAILOVER_DIAL_LIMIT).ok()
+        })
+    }
+
     pub fn key(&self) -> &ClusterKey {
         &self.key
     }
@@ -98,15 +115,17 @@ impl Failover {
         self.given_address.as_ref().filter(|&given| was_there && *given != node.address())
     }
 
+    fn count_dial(&self) -> (OwnerId, u32) {
+        let mut progress = lock(&self.progress);
+        progress.dials += 1;
+        (self.driver, progress.dials)
+    }
+
     fn dial(&self, address: &str) -> treadle_net::Result<Connection> {
-        let hello = {
-            let mut progress = lock(&self.progress);
-            progress.dials += 1;
-            let returning = (self.driver, progress.dials);
-            match progress.isolation {
-                Some(isolation) => Hello::DriverOfIsolatedNode { returning, isolation },
-                None => Hello::Driver { returning: Some(returning) },
-            }
+        let returning = self.count_dial();
+        let hello = match lock(&self.progress).isolation {
+            Some(isolation) => Hello::DriverOfIsolatedNode { returning, isolation },
+            None => Hello::Driver { returning: Some(returning) },
         };
         treadle_net::connect_with_key(address, &self.key, hello, FAILOVER_DIAL_LIMIT)
     }
