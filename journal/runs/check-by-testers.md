@@ -68,6 +68,17 @@ None was a wrong answer or a lasting loss of saved data. The check's rules were 
 | 30 | Requests waited through a disk stall of 38 s on the other machine, and then succeeded, up to 6.2 s after their 30 s. |
 | 20 | Errors that were not final, for results with one copy on the dead disk. In the one case that was traced, the rerun began only after 20 s. |
 
+A developer ran that seed again at aedc0c2e for 270 s, with only the faults of disks: a stall of 38 s, two dead disks and three spells of
+failing reads. After [the fix for late reruns](../bugs/rerun-behind-a-bad-disk-began-too-late.md) there was no `ObjectLostError` that the check
+does not allow. **The check still reported 567 violations**, and its rules have not been changed. All of them follow from two rules that are meant:
+
+- A value is saved only when both machines have it. A machine whose store is full and whose disk takes no write has no room, and exhausted
+  room gives a typed error. Waiting could last for ever, and one copy would break the promise of two. That accounts for 521 errors, for 2
+  failed tasks that were ready, for 2 waits for chains whose tasks were being retried, and for one task, reported twice, which had no retry left when a
+  node was killed, presumably because it had spent them on such errors.
+- A stalled disk means a wait. The 40 other late requests were for objects that had yet to be saved. A task that is slow has lost nothing,
+  and the 30 s are promised only for a loss.
+
 ## The last check, at 42c8a1a7
 
 A tester who wrote none of the fixes made these runs at the same time, once each, with new seeds. They were judged against
