@@ -281,3 +281,16 @@ def test_a_wait_times_out_although_the_queues_actor_cannot_start(fleet):
 
     queue = Queue(actor_options={"resources": {"absent": 1}})
     assert treadle.get(poll.remote(queue), timeout=20) == "timed out"
+
+
+def test_the_actors_of_an_actor_end_with_it_although_its_thread_waits_for_its_own_queue(fleet):
+    def serve(items):
+        helper, queue = Keeper.options(resources={"reader": 1}).remote(), Queue()
+        items += [helper, queue, queue.qsize(), treadle.get(helper.pid.remote())]
+        threading.Thread(target=lambda: helper.add.remote(queue.get()), daemon=True).start()
+        time.sleep(1)  # The thread begins to wait in this time.
+
+    service = Keeper.remote()
+    treadle.get(service.call.remote(serve))
+    del service
+    assert treadle.get(Keeper.options(resources={"reader": 1}).remote().pid.remote(), timeout=40)

@@ -22,6 +22,8 @@ __all__ = ["Empty", "Full", "Queue"]
 # Each blocked `put` or `get` is a running call of the actor. If blocked calls could use up the actor's concurrency, the
 # call that would unblock them could never start.
 _CONCURRENCY = 1_000_000
+# A worker whose program has ended stays until its calls have, so no call may wait for the queue without a limit.
+_LONGEST_POLL_S = 5.0
 
 
 class Empty(queue.Empty):
@@ -73,10 +75,10 @@ class _QueueActor:
     def full(self) -> bool:
         return 0 < self._maxsize <= len(self._items)
 
-    async def wait_for_items(self, timeout: float | None) -> None:
+    async def wait_for_items(self, timeout: float) -> None:
         await _wait(self._has_items, timeout)
 
-    async def wait_for_room(self, timeout: float | None) -> None:
+    async def wait_for_room(self, timeout: float) -> None:
         await _wait(self._has_room, timeout)
 
     def offer(self, item: Any) -> bool:
@@ -133,7 +135,7 @@ class _QueueActor:
         self._has_room.clear() if self.full() else self._has_room.set()
 
 
-async def _wait(event: asyncio.Event, timeout: float | None) -> None:
+async def _wait(event: asyncio.Event, timeout: float) -> None:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout):
             await event.wait()
@@ -286,10 +288,10 @@ class _Deadline:
         self._end = None if limit is None else time.monotonic() + limit
         self._error = error
 
-    def time_left(self) -> float | None:
-        """Returns how long the caller may still wait, and raises the error if it may not."""
+    def time_left(self) -> float:
+        """Returns how long the caller's next call may wait, and raises the error if there is no time left."""
         if self._end is None:
-            return None
+            return _LONGEST_POLL_S
         if (left := self._end - time.monotonic()) <= 0:
             raise self._error
-        return left
+        return min(left, _LONGEST_POLL_S)
