@@ -16,6 +16,7 @@ from support.needs import need
 from support.processes import driver, is_gone, paused
 from support.tasks import Keeper, after, stays_pending
 from treadle.exceptions import NodeDiedError, ObjectStoreFullError, RayActorError, RayError
+from treadle.util.queue import Queue
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 if ON_RAY:
@@ -233,6 +234,54 @@ def test_a_drain_does_not_wait_for_an_endless_generator_for_the_sake_of_an_item_
         gate.wait_for(1)
         assert drain(leaving, "--timeout=0").returncode == 0
         assert published(keeper) == [VALUES[1]]
+
+
+def test_a_drain_does_not_wait_for_an_ended_actors_tasks_that_only_its_node_could_run(gate, log):
+    with connected_fleet(1) as fleet:
+        [leaving] = fleet.start(resources="card=1")
+        on_card = treadle.remote(num_cpus=0, resources={"card": 1})(lambda: gate.hold())
+        anywhere = treadle.remote(num_cpus=0)(lambda *_: log.add())
+
+        def submit(items):
+            items += [on_card.remote() for _ in range(3)]
+            items.append(anywhere.remote(items[-1]))
+            anywhere.remote(treadle.remote(num_cpus=0)(lambda: time.sleep(5)).remote())
+
+        actor = pinned(Keeper, leaving).remote()
+        treadle.get(actor.call.remote(submit))
+        gate.wait_for(1)
+        assert drain(leaving, "--timeout=0").returncode == 0
+        # The tasks that other nodes could run were waited for.
+        assert len(log.lines()) == 1
+
+
+def test_a_drain_waits_for_a_returned_task_that_only_its_node_could_run_until_another_node_can(gate):
+    with connected_fleet(1) as fleet:
+        [leaving] = fleet.start(resources="card=1")
+        on_card = treadle.remote(num_cpus=0, resources={"card": 1})(lambda: gate.hold() or 1)
+        actor = pinned(Keeper, leaving).remote()
+        [ref] = treadle.get(actor.call.remote(lambda _: [run.remote(lambda it: it + 1, on_card.remote())]))
+        gate.wait_for(1)
+        with draining_past_its_timeout(fleet, leaving):
+            gate.open()
+            fleet.start(resources="card=1")
+        assert treadle.get(ref, timeout=40) == 2
+
+
+def test_a_drain_does_not_wait_for_an_ended_actors_thread_that_waits_for_a_queue():
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        queue = Queue(
+            actor_options={"scheduling_strategy": NodeAffinitySchedulingStrategy(staying.node_id, soft=False)}
+        )
+        consumer = pinned(Keeper, leaving).remote()
+        treadle.get(
+            consumer.call.remote(lambda _: (queue.qsize(), threading.Thread(target=queue.get, daemon=True).start()))
+        )
+        time.sleep(1)  # The thread begins to wait in this time.
+        assert drain(leaving, "--timeout=0").returncode == 0
+        queue.put(1)
+        assert queue.get(timeout=30) == 1
 
 
 def test_small_values_that_find_no_room_keep_their_node_until_there_is_room():

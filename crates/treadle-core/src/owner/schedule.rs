@@ -10,7 +10,7 @@
 use super::Owner;
 use super::inheritance::Estate;
 use super::objects::{Objects, Record};
-use super::tasks::Tasks;
+use super::tasks::{Task, TaskState, Tasks};
 use super::types::Effect;
 use super::worker::OwnTasks;
 use crate::protocol::ids::{Endpoint, RecordId};
@@ -488,8 +488,19 @@ impl Owner {
         wanted.retain(|&id| id.item == 0 || objects.get(id).is_some_and(Record::is_pending));
         // A rerun may wait for ever, and the driver will start its own once it has inherited the result.
         let is_rerun = |id: RecordId| tasks.is_wanted_rerun(objects, id.task());
-        let roots = accepted.chain(wanted).filter(|&id| !is_rerun(id)).collect();
-        let needed = tasks.with_dependencies(objects, &processes, roots);
+        let with_dependencies = |mut roots: Vec<RecordId>| {
+            roots.retain(|&id| !is_rerun(id));
+            tasks.with_dependencies(objects, &processes, roots)
+        };
+        let needed_by_others = with_dependencies(wanted.into_iter().collect());
+        let mut needed = with_dependencies(accepted.collect());
+        // A task that only a draining node can run would wait for that node's restart, which waits for this worker.
+        let is_stranded = |task: &Task| {
+            (task.template.kind, task.state()) == (Kind::Function, TaskState::Queued)
+                && placement.needs_a_leaving_node(ctx, &task.template)
+        };
+        needed.retain(|&id| policy != RetirePolicy::OutOfTime || !tasks.get(id).is_some_and(is_stranded));
+        needed.extend(needed_by_others);
         let unfinished = tasks.unfinished().map(|(id, task)| (id, task.template.kind, task.is_cancelled));
         let (awaited, unneeded): (Vec<_>, Vec<_>) = unfinished.partition(|(id, ..)| needed.contains(id));
         let mut ending = Vec::new();

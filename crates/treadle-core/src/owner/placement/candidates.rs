@@ -9,9 +9,9 @@ use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::NodeId;
 use crate::protocol::labels::LabelSelector;
-use crate::protocol::member::{Health, Member, MemberStatus};
+use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::resources::Resources;
-use crate::protocol::task::Strategy;
+use crate::protocol::task::{Strategy, Template};
 
 /// Even tasks that need no resources need a process each.
 const MOST_SLOTS: u64 = 1024;
@@ -115,6 +115,16 @@ impl Placement {
         let (index, _) = self.classes.insert_full(key, SchedulingClass::default());
         self.update_candidates_of(ctx, index);
         index
+    }
+
+    /// Whether some node could run such a task, but every such node is leaving the cluster.
+    pub fn needs_a_leaving_node(&self, ctx: &Context, template: &Template) -> bool {
+        if !ctx.cluster().has_membership() || self.nodes_for(template).next().is_some() {
+            return false;
+        }
+        let is_leaving = |node| ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain);
+        let feasible = feasible_nodes(ctx, &ClassKey::of(template));
+        !feasible.is_empty() && feasible.iter().all(|&(node, _)| is_leaving(node))
     }
 
     /// Call this when the membership, or the health of a node, has changed.
