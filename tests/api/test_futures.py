@@ -2,12 +2,14 @@
 
 import asyncio
 import concurrent.futures
+import gc
 import queue
+import weakref
 
 import pytest
 
 import treadle
-from support import MIB
+from support import MIB, eventually
 from support.tasks import Boom, after, echo, fail, on
 
 pytestmark = pytest.mark.usefixtures("job")
@@ -121,3 +123,24 @@ def test_shutdown_fails_a_pending_future(gate):
     future = after.remote(gate).future()
     treadle.shutdown()
     assert isinstance(future.exception(timeout=25), treadle.exceptions.RayError)
+
+
+@pytest.mark.treadle_only("Ray's futures are in a cycle with their errors")
+@pytest.mark.parametrize("is_ready", [False, True], ids=["pending", "ready"])
+@pytest.mark.parametrize("way", ["await", "result"])
+def test_a_caller_that_has_caught_a_refs_error_is_freed_without_the_collector(way, is_ready):
+    async def catch():
+        local, ref = {"stream"}, fail.remote()
+        if is_ready:
+            treadle.wait([ref])
+        try:
+            await ref if way == "await" else ref.future().result()
+        except Boom:
+            return weakref.ref(local)
+
+    gc.disable()
+    try:
+        local = asyncio.run(catch())
+        eventually(lambda: local() is None, within_s=10)
+    finally:
+        gc.enable()

@@ -59,7 +59,10 @@ class Future(concurrent.futures.Future[T]):
 
     def result(self, timeout: float | None = None) -> T:
         self._settle_if_left_to_this_thread(timeout)
-        return super().result(timeout)
+        try:
+            return super().result(timeout)
+        finally:
+            del self  # The error's traceback has this frame, and must not lead back to the future that has the error.
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         self._settle_if_left_to_this_thread(timeout)
@@ -110,4 +113,5 @@ def _read(ref: ObjectRef[T], timeout: float | None) -> tuple[T | None, BaseExcep
     try:
         return _native.get(ref, timeout), None
     except BaseException as error:  # Unpickling runs the value's own code, which may raise anything.
-        return None, error
+        # This frame leads to the future that keeps the error. That cycle would keep the frame of whoever catches it.
+        return None, error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)
