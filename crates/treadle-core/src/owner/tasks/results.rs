@@ -100,7 +100,8 @@ impl Tasks {
         let id = attempt_id.record;
         let may_be_this_attempts_alone = matches!(
             result,
-            AttemptResult::Failed { failure: Failure::Raised(_) | Failure::OutOfMemory { .. }, retryable: false }
+            AttemptResult::Failed { failure: Failure::Raised(_) | Failure::WorkerCrashed { .. }, .. }
+                | AttemptResult::Failed { failure: Failure::OutOfMemory { .. }, retryable: false }
         );
         if may_be_this_attempts_alone && self.may_other_attempt_succeed(ctx, id) {
             return;

@@ -66,11 +66,13 @@ impl Tasks {
         }
         let has_other_attempt = self.has_other_attempt(id);
         let task = &mut self.table[id];
-        if is_retryable && (task.take_retry() || (has_other_attempt && !task.is_cancelled)) {
+        if is_retryable && task.take_retry() {
             if matches!(failure, Failure::Raised(_)) && !has_other_attempt {
                 self.parked.back_off(ctx.now(), id.serial);
             }
             self.try_again(ctx, objects, placement, id);
+        } else if is_retryable && has_other_attempt && !task.is_cancelled {
+            self.advance(ctx, objects, placement, id);
         } else if task.is_cancelled && !matches!(failure, Failure::Raised(_) | Failure::CancelledWhileRunning { .. }) {
             self.fail_as_cancelled(ctx, objects, placement, id);
         } else {

@@ -163,6 +163,25 @@ fn a_duplicate_attempt_is_not_replaced_and_fails_its_task_only_if_it_is_the_last
 }
 
 #[test]
+fn a_speculative_attempt_that_fails_is_not_retried_beside_the_first() {
+    let raised = AttemptResult::Failed { failure: Failure::Raised(Vec::new().into()), retryable: true };
+    for failure in [raised, crash()] {
+        let mut driver = Submitter::new();
+        driver.ctx.set_member(1, MemberStatus::Draining);
+        let task = driver.submit_function(1, &[]);
+        let straggler = driver.only_attempt();
+        driver.set_health(straggler.0, Health::Suspect);
+        let speculative = driver.only_attempt();
+        driver.report(speculative, failure);
+        assert!(driver.poll().is_empty());
+        driver.set_health(straggler.0, Health::GivenUp);
+        let retry = driver.only_attempt();
+        driver.report(retry, inline_result("done"));
+        assert_eq!(driver.status(task), Status::Saved);
+    }
+}
+
+#[test]
 fn a_claimed_attempt_has_no_rival_until_it_is_given_up_on() {
     for is_rival_sent in [false, true] {
         let mut driver = Submitter::new();
