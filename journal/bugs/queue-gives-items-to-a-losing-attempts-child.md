@@ -29,7 +29,8 @@ Having a queue's pickle carry the attempt was tried first. It made results with 
   they only have side effects. It used to go on without those items.
 - A task that has taken an item is not run speculatively.
 - A reader's first item takes one more round trip for each new ancestor, and waits while an owner is paused. After 15 s the
-  item is given unclaimed, and only the queue's own refusal of a second taker protects it.
+  item is given unclaimed, and only the queue's own refusal of a second taker protects it. In one run on a busy machine, 1,000
+  tasks that each took one item needed 1.3 s instead of 0.3 s.
 - A nested task's arguments grow by a piece of about 25 bytes for each ancestor that may be retried. Beyond 32 such ancestors,
   only the first 16 and the last 16 are kept.
 - There are two new messages between owners.
