@@ -383,11 +383,17 @@ class Template:
         """Returns a method's template for one actor, which it keeps alive. A method can be called only once bound."""
 
     def create_actor(
-        self, args: tuple[Any, ...], kwargs: dict[str, Any], name: str | None = None, description: bytes = ...
+        self,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        name: str | None = None,
+        description: bytes = ...,
+        get_if_exists: bool = False,
     ) -> tuple[ObjectRef[Any], bytes | None]:
         """Creates an actor, and returns its ref and `None`. The actor ends when its last ref and call are gone.
 
         If `name` is taken, this creates nothing, and returns a ref to the actor that has it, and its description.
+        With `get_if_exists`, it first waits for that actor's owner, even a paused one, to say that the actor lives.
         """
 
 def find_actor(name: str) -> tuple[ObjectRef[Any], bytes] | None:

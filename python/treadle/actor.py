@@ -85,7 +85,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
         key = name and _qualified(name, options.get("namespace"))
 
         def create(*args: Any, **kwargs: Any) -> ActorHandle[Any]:
-            actor, existing = template.create_actor(args, kwargs, key, interface)
+            actor, existing = template.create_actor(args, kwargs, key, interface, bool(options.get("get_if_exists")))
             if existing is not None and not options.get("get_if_exists"):
                 del actor  # The error's traceback would keep the actor alive.
                 raise ActorAlreadyExistsError(

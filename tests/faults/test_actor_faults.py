@@ -238,7 +238,7 @@ def test_a_short_pause_does_not_fail_a_task_that_creates_a_named_actor(gate, log
         made = set_up.options(**near(fleet.members[2])).remote()
         gate.wait_for()
         fleet.members[2].freeze()
-        log.wait_for(3)
+        log.wait_for(3 if is_name_shared else 4)
         treadle.wait([made], timeout=1)
         fleet.members[2].thaw()
         log.wait_for(4)

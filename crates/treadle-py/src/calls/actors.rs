@@ -17,13 +17,14 @@ use crate::refs::ObjectRef;
 use crate::session::{self, Session};
 
 /// Returns the new actor's ref. If `name` is taken, this creates nothing, and returns the ref and the description of
-/// the actor that has the name.
+/// the actor that has the name. A caller that `will_use_holder` waits for that actor's owner to say that it lives.
 pub(super) fn create<'py>(
     py: Python<'py>,
     session: &Session,
     constructor: Submission,
     name: Option<String>,
     description: &[u8],
+    will_use_holder: bool,
 ) -> PyResult<(ObjectRef, Option<Bound<'py, PyBytes>>)> {
     // Each further round follows the end of another actor that had the name.
     let actor = loop {
@@ -32,11 +33,12 @@ pub(super) fn create<'py>(
         let claim = NamedActor { actor, description: description.to_vec().into() };
         let Some((holder, description)) = resolve(py, session, name, Some(claim))? else { break actor };
         let found = holder.object().record;
-        match session.ask(py, |owner| owner.ask_if_actor_lives(found))? {
-            Answer::ActorLives(false) | Answer::Unanswered(Loss::OwnerDied) => {
+        let ask = |owner: &mut Owner| owner.ask_if_actor_lives(found);
+        match if will_use_holder { Some(session.ask(py, ask)?) } else { ask_with_timeout(py, session, ask)? } {
+            Some(Answer::ActorLives(false) | Answer::Unanswered(Loss::OwnerDied)) => {
                 session.with(|owner| owner.release_name(found))?
             }
-            Answer::Unanswered(cause) => {
+            Some(Answer::Unanswered(cause)) => {
                 return Err(Failure::new(holder.object(), &lost(holder.object(), cause)).into_error(py));
             }
             _ => return Ok((holder, Some(description))),

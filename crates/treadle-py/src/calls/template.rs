@@ -227,20 +227,21 @@ impl Template {
         }
     }
 
-    #[pyo3(signature = (args, kwargs, name = None, description = b"".as_slice()))]
+    #[pyo3(signature = (args, kwargs, name = None, description = b"".as_slice(), get_if_exists = false))]
     fn create_actor<'py>(
         &self,
         args: &Bound<'py, PyTuple>,
         kwargs: &Bound<'py, PyDict>,
         name: Option<String>,
         description: &[u8],
+        get_if_exists: bool,
     ) -> PyResult<(ObjectRef, Option<Bound<'py, PyBytes>>)> {
         let py = args.py();
         self.check(args, Some(kwargs))?;
         let session = self.session(py)?;
         let mut arguments = Arguments::encode(&session, args, Some(kwargs))?;
         let constructor = self.submission(py, &session, &mut arguments, name.is_some())?;
-        actors::create(py, &session, constructor, name, description)
+        actors::create(py, &session, constructor, name, description, get_if_exists)
     }
 }
 
