@@ -6,7 +6,9 @@ An actor held the stream of a generator with backpressure, which ran on another 
 failed, because its worker had "futures that other processes still need". So did a drain that ended a task which had passed on one
 item of such a stream, or of an endless one, and a drain of an idle worker with a stream in a global variable.
 
-Found by the developer who looked for the cause of the drain that did not end in the check with seed 1901.
+If the generator was an actor's method, that actor answered nobody any more, also after its reader had been restarted or had lost its creator.
+
+Found by an independent tester of the core, and by the developer who looked for the cause of the drain that did not end in the check with seed 1901.
 
 ## The cause
 
@@ -16,13 +18,14 @@ program does neither. The worker also waited for a whole generator if another pr
 ## The fix
 
 Once a worker's program has stopped, its generators stop waiting for it, as they do when a stream is dropped. An item that has been
-yielded is no reason to wait for the rest of its stream.
+yielded is no reason to wait for the rest of its stream. Nor does a drain wait for a generator with backpressure whose stream the program
+still had open, unless another process needs it, since it runs only on demand and may have no end.
 
 ## The cost
 
-None.
+Such a generator is interrupted when its reader's worker exits, if it is a function.
 
 ## The test
 
-`test_a_drain_does_not_wait_for_a_generator_whose_reader_it_has_ended` and
+`test_a_drain_does_not_wait_for_a_generator_whose_reader_it_has_ended`, `test_a_drain_ends_an_endless_generator_whose_reader_it_has_ended` and
 `test_a_drain_does_not_wait_for_an_endless_generator_for_the_sake_of_an_item_that_it_has_yielded`.

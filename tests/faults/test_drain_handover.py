@@ -201,18 +201,41 @@ def test_a_drain_does_not_wait_for_what_only_a_task_that_it_ended_needs(gate):
             treadle.get(task)
 
 
-def test_a_drain_does_not_wait_for_a_generator_whose_reader_it_has_ended(log):
+def test_a_drain_ends_an_endless_generator_whose_reader_it_has_ended():
     def generate():
-        yield from range(10)
-        log.add()
+        while True:
+            yield os.getpid()
 
     with connected_fleet(2) as fleet:
         staying, leaving = fleet.members
         reader = pinned(Keeper, leaving).remote()
         paced = pinned(treadle.remote(num_cpus=0, _generator_backpressure_num_objects=2)(generate), staying)
-        treadle.get(reader.call.remote(lambda items: items.append(paced.remote())))
+        pid = treadle.get(reader.call.remote(lambda items: items.append(paced.remote()) or treadle.get(next(items[0]))))
         assert drain(leaving, "--timeout=0").returncode == 0
-        assert len(log.lines()) == 1
+        eventually(lambda: is_gone(pid))
+
+
+def test_a_drain_does_not_wait_for_a_generator_whose_reader_it_has_ended():
+    class Source:
+        calls = 0
+
+        def count(self):
+            self.calls += 1
+            return self.calls
+
+        def numbers(self):
+            yield from range(10)
+
+    def open_and_call(items):
+        items.append(source.numbers.options(_generator_backpressure_num_objects=2).remote())
+        source.count.remote()  # This call is queued behind the generator.
+
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        source, reader = pinned(treadle.remote(Source), staying).remote(), pinned(Keeper, leaving).remote()
+        treadle.get(reader.call.remote(open_and_call))
+        assert drain(leaving, "--timeout=0").returncode == 0
+        assert treadle.get(source.count.remote(), timeout=40) == 2
 
 
 def test_a_drain_does_not_wait_for_an_endless_generator_for_the_sake_of_an_item_that_it_has_yielded(gate):

@@ -479,7 +479,8 @@ impl Owner {
         // A replaced actor's next instance submits its own tasks, but nobody makes its calls again.
         let is_replaced = |kind| policy == RetirePolicy::Replaced && kind == Kind::Function;
         let accepted = tasks.unfinished().filter(|(_, task)| !is_replaced(task.template.kind)).map(|(id, _)| id);
-        let accepted = accepted.filter(|&id| !children.contains(&id) && !actors.is_alive(id));
+        let accepted =
+            accepted.filter(|&id| !children.contains(&id) && !actors.is_alive(id) && !tasks.runs_on_demand(id));
         let mut wanted = tasks.lent_records(objects);
         let processes = actors.processes();
         let reachable = tasks.reachable_records(objects, &processes, &children);

@@ -47,6 +47,11 @@ impl Tasks {
         self.streams.subscribe(ctx, worker, task.serial);
     }
 
+    /// Whether the task is a generator that goes on only as the program reads its stream.
+    pub fn runs_on_demand(&self, task: RecordId) -> bool {
+        self.streams.get(task.serial).is_some_and(|stream| stream.is_paced && !stream.is_closed)
+    }
+
     /// The program has stopped, and will neither read nor drop its streams. So their generators must not wait for it.
     pub fn release_generators(&mut self, ctx: &mut Context) {
         self.streams.release_all_subscribers(ctx);

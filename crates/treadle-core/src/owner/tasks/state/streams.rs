@@ -34,6 +34,8 @@ pub struct Stream {
     pub read: u32,
     pub has_ended: bool,
     pub is_closed: bool,
+    /// Whether the generator has asked to hear of reads, as one with backpressure does when it starts.
+    pub is_paced: bool,
     /// Whether the generator is an actor's method, whose unread items count against the actor even after it has ended.
     is_call: bool,
 }
@@ -151,6 +153,7 @@ impl Streams {
         let Some(stream) = self.get(serial).filter(|stream| stream.applies_backpressure()) else {
             return send_read_count(ctx, worker, serial, u32::MAX);
         };
+        self.update(serial, |stream| stream.is_paced = true);
         let subscribers = self.subscribers.entry(serial).or_default();
         subscribers.retain(|&other| other != worker && !ctx.is_dead(other));
         subscribers.push(worker);
