@@ -1,6 +1,8 @@
 """A node is listed as alive only once the next machine can be restarted, and says why until then."""
 
 import collections
+import os
+import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -159,6 +161,19 @@ def test_a_node_waits_for_a_job_that_is_silent_together_with_its_node_after_anot
             eventually(lambda: is_alive(first, home), within_s=45)
         fleet.restart(second)
         assert repair.count_lost(holder) == 0
+
+
+def test_a_node_that_was_killed_during_its_drain_counts_as_lost(fleet):
+    second, first = fleet.start(2)
+    with repair.holding(fleet, count=30, size=300_000) as holder:
+        [home] = fleet.start(1)
+        eventually(lambda: repair.all_are_alive(fleet))
+        time.sleep(6)  # A node gossips every two seconds about the drivers that depend on other nodes.
+        with paused(holder.process):
+            second.freeze()
+            os.kill(first.pid, signal.SIGTERM)
+            eventually(lambda: any(listed["state"] == "draining" for listed in home.membership()))
+            assert_catching_up_for(22, fleet.restart(first), home)
 
 
 def test_a_machine_that_vanishes_with_a_driver_does_not_hold_back_its_replacement(fleet):

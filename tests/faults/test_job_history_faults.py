@@ -1,9 +1,11 @@
 """The job history while nodes die, restart, are cut off or lose their disks."""
 
+import os
 import shutil
 import signal
 import sys
 import tempfile
+import time
 
 import pytest
 
@@ -104,6 +106,42 @@ def test_a_restart_of_all_merges_current_old_damaged_and_empty_disks(tmp_path):
         await_membership(restarted)
         assert_remembers_jobs(restarted[1])
         eventually(lambda: sum(has_saved(node, "Zero") for node in restarted) >= 3)
+
+
+@pytest.mark.parametrize("mishap", ["overwritten", "deleted"])
+def test_a_node_saves_the_history_again_if_its_file_is_replaced_while_it_runs(mishap):
+    with Fleet() as fleet:
+        [node] = fleet.start(history_dir=fleet.folder / "history")
+        run("submit", "--address", node.address, "--name=good", "--", "echo", "the result")
+        [file] = eventually(lambda: list(fleet.folder.glob("history/*")))
+        backup = file.read_bytes()
+        attempt("submit", "--address", node.address, "--name=bad", "--", "python", "-c", "1 / 0")
+        time.sleep(2)  # The node's last write ends in this time.
+        file.write_bytes(backup) if mishap == "overwritten" else file.unlink()
+        os.kill(node.pid, signal.SIGTERM)
+        eventually(lambda: not node.is_running())
+        assert_remembers_jobs(fleet.restart(node, seeds=None))
+
+
+def test_a_node_outlives_damage_to_the_history_file_that_it_has_open():
+    def submit_at_each_node(rounds, script):
+        for node in nodes * rounds:
+            run("submit", "--address", node.address, "--", "sh", "-c", script)
+
+    with Fleet(object_store_memory="64MiB") as fleet:
+        nodes = fleet.start(3, history_dir=fleet.folder / "history")
+        submit_at_each_node(20, "yes | head -c 60000")  # This is more than the database keeps in memory.
+        time.sleep(1)
+        file = min(fleet.folder.glob("history/*"))
+        before = file.stat()
+        with file.open("r+b") as damaged:
+            for at in range(4096, before.st_size, 4096):
+                os.pwrite(damaged.fileno(), bytes(512), at)
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        submit_at_each_node(5, "true")
+        eventually(lambda: submit_at_each_node(1, "true") or not file.exists())
+        eventually(lambda: len(list(file.parent.iterdir())) == 3)
+        assert fleet.answering() == nodes
 
 
 def test_a_job_behind_a_partition_is_lost_until_the_partition_heals(tmp_path):

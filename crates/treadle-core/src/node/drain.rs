@@ -162,6 +162,9 @@ impl Drain {
             replicator.have_co_holders_verified(ctx, cluster.peers(), since)
                 && replicator.are_job_records_copied(ctx, cluster.peers(), since)
         });
+        if is_verified {
+            cluster.publish_end_of_drain(ctx);
+        }
         if is_verified || (draining.is_shutdown && has_no_target) {
             self.leave(ctx, cluster, executor);
         }

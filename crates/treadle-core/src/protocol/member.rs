@@ -158,6 +158,13 @@ impl MemberState {
         self.incarnation >= Self::FIRST_DRAINING_INCARNATION
     }
 
+    /// A node leaves with at least this incarnation only if its drain has been verified to the end.
+    pub const FIRST_DRAINED_INCARNATION: u32 = 3 << 30;
+
+    pub fn has_drained(&self) -> bool {
+        self.incarnation >= Self::FIRST_DRAINED_INCARNATION
+    }
+
     /// Whether this state is later news than `other`. Every node picks the same winner, in any order of arrival.
     pub fn supersedes(&self, other: &MemberState) -> bool {
         let rank = |it: &MemberState| (it.status == MemberStatus::Dead, it.incarnation, it.status, !it.is_catching_up);

@@ -34,6 +34,7 @@ mod threads;
 mod zygote;
 mod zygotes;
 
+use std::cell::Cell;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
@@ -201,6 +202,20 @@ fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report(panic);
-        process::abort();
+        if !IS_PANIC_CAUGHT.get() {
+            process::abort();
+        }
     }));
+}
+
+thread_local! {
+    static IS_PANIC_CAUGHT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs code that a damaged file can make panic. That code must share no state with the rest of the node.
+fn catch_panic<T>(work: impl FnOnce() -> T) -> Option<T> {
+    IS_PANIC_CAUGHT.set(true);
+    let outcome = panic::catch_unwind(panic::AssertUnwindSafe(work));
+    IS_PANIC_CAUGHT.set(false);
+    outcome.ok()
 }

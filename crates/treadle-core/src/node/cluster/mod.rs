@@ -357,6 +357,11 @@ impl Cluster {
         self.publish_own_state(ctx, status, self.peers.membership.own().incarnation.max(least) + 1);
     }
 
+    /// Publishes that this node has left, and has taken no replica with it.
+    pub fn publish_end_of_drain(&mut self, ctx: &Context) {
+        self.publish_own_state(ctx, MemberStatus::Dead, MemberState::FIRST_DRAINED_INCARNATION);
+    }
+
     /// Announces the node through which this node is reached while it is partitioned from most others.
     pub fn publish_gateway(&mut self, ctx: &Context, gateway: Option<NodeId>) {
         let own = self.peers.membership.own();

@@ -120,7 +120,7 @@ impl CatchUp {
 /// have the other on an absent node. A node that has drained took no replica with it.
 fn lost_hosts(peers: &Peers, absent: &Set<NodeId>) -> Set<NodeId> {
     let Some(first) = absent.iter().next() else { return Set::default() };
-    let is_crashed = |state: &MemberState| state.status == MemberStatus::Dead && !state.has_begun_to_drain();
+    let is_crashed = |state: &MemberState| state.status == MemberStatus::Dead && !state.has_drained();
     let is_second_loss = absent.iter().any(|node| node.machine() != first.machine())
         || peers.membership().member_states().any(is_crashed);
     let is_lost = |node: &NodeId| absent.contains(node) || peers.status(*node) == MemberStatus::Dead;

@@ -7,10 +7,11 @@
 //! every file that no node has locked, because fewer nodes may start than stopped.
 
 use std::cmp::Reverse;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use redb::{DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition, TableError};
@@ -22,6 +23,7 @@ use treadle_core::{Map, Set};
 use treadle_net::discovery::private_folder;
 
 use super::Context;
+use crate::daemon::catch_panic;
 
 /// Maps a job's id to its record as JSON.
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("job_records");
@@ -43,7 +45,9 @@ pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
             (recorder.table().generation(), recorder.table().records().cloned().collect())
         };
         let folder = folder.clone();
-        match spawn_blocking(move || step(&folder, database, &records)).await.ok()? {
+        // If a file is damaged while it is open, redb may panic. The file is checked when it is next opened.
+        let outcome = spawn_blocking(move || catch_panic(|| step(&folder, database, &records))).await.ok()?;
+        match outcome.unwrap_or_else(|| Err("the file is damaged".into())) {
             Ok(Step::Opened(opened, found)) => {
                 super::announce_stops(&context, &found).await;
                 jobs.update(|recorder| recorder.merge(found));
@@ -85,9 +89,9 @@ enum Step {
 }
 
 /// Opens a database if none is open, and otherwise saves the records. An error closes the database, because redb
-/// refuses all further writes after one has failed.
+/// refuses all further writes after one has failed. So does a change that something else has made to the file.
 fn step(folder: &Path, database: Option<Database>, records: &[Arc<JobRecord>]) -> Result<Step, Error> {
-    if let Some(mut database) = database {
+    if let Some(mut database) = database.filter(Database::is_untouched) {
         database.save(records)?;
         database.delete_absorbed()?;
         if database.has_unread_neighbour {
@@ -106,17 +110,20 @@ fn step(folder: &Path, database: Option<Database>, records: &[Arc<JobRecord>]) -
         Some(error) => tracing::warn!(%error, "cannot read one of the job history's files. This node tries again"),
         None => {}
     }
-    let file = match unused.next() {
-        Some((_, file)) => file,
+    let (path, file) = match unused.next() {
+        Some(locked) => locked,
         None if records.is_empty() => return Ok(Step::Saved(None)),
         None => {
             let name = format!("jobs-{:016x}.{EXTENSION}", u64::from_ne_bytes(treadle_net::random()));
-            builder().create(private_folder(folder)?.join(name))?
+            let path = private_folder(folder)?.join(name);
+            let file = builder().create(&path)?;
+            (path, file)
         }
     };
     let mut found = read_all(&file)?;
     let saved = found.iter().map(|record| (record.id, record.version())).collect();
-    let mut database = Database { file, saved, absorbed: Vec::new(), has_unread_neighbour };
+    let mut database =
+        Database { file, stamp: stamp_of(&path)?, path, saved, absorbed: Vec::new(), has_unread_neighbour };
     found.extend(database.absorb(unused, has_unread_neighbour));
     Ok(Step::Opened(database, found))
 }
@@ -159,7 +166,7 @@ fn is_damage(error: &StorageError) -> bool {
     }
 }
 
-/// The integrity check makes redb refuse a damaged file. Without it, redb may panic, which would end the node.
+/// The integrity check makes redb refuse a damaged file. Without it, redb may panic or give wrong records.
 fn builder() -> redb::Builder {
     let mut builder = redb::Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
@@ -178,8 +185,19 @@ fn read_all(file: &redb::Database) -> Result<Vec<Arc<JobRecord>>, Error> {
     Ok(records)
 }
 
+/// A file's inode, length and time of modification.
+type Stamp = (u64, u64, SystemTime);
+
+fn stamp_of(path: &Path) -> io::Result<Stamp> {
+    let metadata = path.metadata()?;
+    Ok((metadata.ino(), metadata.len(), metadata.modified()?))
+}
+
 struct Database {
     file: redb::Database,
+    path: PathBuf,
+    /// How this node's last write left the file.
+    stamp: Stamp,
     /// The version of each record in the file.
     saved: Map<JobId, Version>,
     /// Other nodes' old files, whose records have been read. They stay locked until `file` has those records.
@@ -189,6 +207,10 @@ struct Database {
 }
 
 impl Database {
+    fn is_untouched(&self) -> bool {
+        stamp_of(&self.path).is_ok_and(|stamp| stamp == self.stamp)
+    }
+
     /// Returns the records of those files that can be read. `are_more` says that yet others could not be opened.
     fn absorb(&mut self, files: impl IntoIterator<Item = LockedFile>, are_more: bool) -> Vec<Arc<JobRecord>> {
         let mut found = Vec::new();
@@ -227,6 +249,7 @@ impl Database {
         }
         drop(table);
         transaction.commit()?;
+        self.stamp = stamp_of(&self.path)?;
         self.saved = records.iter().map(|record| (record.id, record.version())).collect();
         Ok(())
     }

@@ -220,6 +220,13 @@ impl Jobs {
         reading
     }
 
+    /// Has the saved copy looked at although no record has changed, because its file may have been deleted or overwritten.
+    fn save_again(&self) {
+        self.saved
+            .send_modify(|saved| *saved = saved.map(|generation| if generation == u64::MAX { generation } else { 0 }));
+        self.recorder.send_modify(|_| {});
+    }
+
     /// Waits until the disk has the table as it is now, or until the disk has proved too slow.
     async fn await_saved(&self) {
         self.save_is_awaited.notify_one();
@@ -334,6 +341,7 @@ async fn is_leaving(context: &Context) -> bool {
 pub(super) async fn leave(context: &Arc<Context>, mut membership: Vec<MemberState>) {
     context.jobs.submitted.end_all().await;
     context.jobs.update(Recorder::publish_news);
+    context.jobs.save_again();
     membership.retain(|member_state| member_state.member.id != context.member.id);
     let push = timeout(TIME_FOR_LAST_PUSH, replication::push_now(context, &membership, None));
     let _ = tokio::join!(push, context.jobs.await_saved());
