@@ -1,11 +1,13 @@
 """A `Queue` gives an item only to a reader that is still there to receive it."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import os
 import sys
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -294,3 +296,16 @@ def test_the_actors_of_an_actor_end_with_it_although_its_thread_waits_for_its_ow
     treadle.get(service.call.remote(serve))
     del service
     assert treadle.get(Keeper.options(resources={"reader": 1}).remote().pid.remote(), timeout=40)
+
+
+def test_a_ticket_is_given_back_once_although_the_queue_is_out_of_reach():
+    def give_back(ticket):
+        calls.append(ticket)
+        (answer := concurrent.futures.Future()).set_exception(treadle.exceptions.ActorUnreachableError("silent"))
+        return SimpleNamespace(future=lambda: answer)
+
+    calls, queue = [], object.__new__(Queue)
+    queue.actor = SimpleNamespace(give_back=SimpleNamespace(remote=give_back))
+    with pytest.raises(KeyboardInterrupt), queue._ticket() as ticket:
+        raise KeyboardInterrupt
+    assert calls == [ticket]

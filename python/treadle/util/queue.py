@@ -9,13 +9,12 @@ import queue
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
-from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any
 
 import treadle
 from treadle import _native
-from treadle.exceptions import ActorUnavailableError, DuplicateAttemptError, RayError
+from treadle.exceptions import DuplicateAttemptError, RayError
 
 __all__ = ["Empty", "Full", "Queue"]
 
@@ -252,15 +251,10 @@ class Queue:
             raise
 
     def _tell(self, method: str, ticket: bytes) -> None:
-        """Calls the actor without waiting, and repeats the call for as long as the actor is only out of reach."""
-
-        def on_answer(answer: Future[None]) -> None:
-            if isinstance(answer.exception(), ActorUnavailableError):
-                self._tell(method, ticket)
-
+        """Calls the actor without waiting. The call stays queued while the actor is out of reach."""
         if (actor := self.actor) is not None:
             with contextlib.suppress(RayError):  # The job has ended.
-                getattr(actor, method).remote(ticket).future().add_done_callback(on_answer)
+                getattr(actor, method).remote(ticket).future()  # This reads any error, so that none is printed.
 
 
 @contextlib.contextmanager
