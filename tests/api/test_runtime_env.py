@@ -67,6 +67,18 @@ def test_a_working_dir_serves_tasks_actors_and_their_children_after_the_original
     assert treadle.get_runtime_context().runtime_env == runtime_env
 
 
+@pytest.mark.parametrize(("sent", "searched"), [("link", "project"), ("project", "link")])
+def test_a_subfolder_is_imported_from_the_copy_although_a_link_leads_to_it(
+    shared_cluster, tmp_path, monkeypatch, sent, searched
+):
+    project = write(tmp_path / "project", {"jobs/neighbour.py": "ANSWER = 'sent'"})
+    (tmp_path / "link").symlink_to(project)
+    monkeypatch.syspath_prepend(tmp_path / searched / "jobs")
+    treadle.init(address=shared_cluster.address, runtime_env={"working_dir": tmp_path / sent})
+    write(project, {"jobs/neighbour.py": "ANSWER = 'edited'"})
+    assert treadle.get(answer_of.remote("neighbour")) == "sent"
+
+
 def test_py_modules_may_be_folders_files_wheels_or_modules(shared_cluster, tmp_path, monkeypatch):
     files = {"pack/__init__.py": "from .inner import ANSWER", "pack/inner.py": "ANSWER = 1", "single.py": "ANSWER = 2"}
     source = write(tmp_path / "source", files | {"imported/__init__.py": "ANSWER = 4"})

@@ -43,6 +43,16 @@ class CodePackage(NamedTuple):
     is_working_dir: bool
     digest: str
     ref: str
+    aliases: tuple[str, ...]  # The other names, through links, by which the process that packed it knows `source`.
+
+    @staticmethod
+    def of(fields: Iterable[Any]) -> CodePackage:
+        return CodePackage._make(tuple(field) if isinstance(field, list) else field for field in fields)
+
+    def part_at(self, path: str) -> str | None:
+        """Returns the rest of `path` if it lies in this `working_dir`."""
+        names = (self.source, *self.aliases) if self.is_working_dir else ()
+        return next((path.removeprefix(name) for name in names if f"{path}/".startswith(f"{name}/")), None)
 
 
 class JobSetup(NamedTuple):
@@ -85,7 +95,7 @@ class JobSetup(NamedTuple):
 
     def _with_tuples_restored(self) -> JobSetup:
         return self._replace(
-            code_packages=[CodePackage(*fields) for fields in self.code_packages],
+            code_packages=list(map(CodePackage.of, self.code_packages)),
             requirements=None if self.requirements is None else Requirements(*self.requirements),
             places=Places(*self.places),
         )
@@ -206,7 +216,7 @@ class JobSetup(NamedTuple):
 
     def _warn_of_unsafe_paths(self, working_dir: CodePackage | None) -> None:
         for path in dict.fromkeys([self.folder, *self.module_path]):
-            is_shipped = working_dir is not None and f"{path}/".startswith(f"{working_dir.source}/")
+            is_shipped = working_dir is not None and working_dir.part_at(path) is not None
             if not is_shipped and os.path.exists(path) and (spot := self.places.weak_spot(path)) is not None:
                 _warn_of_unused(path, spot)
 
@@ -269,8 +279,7 @@ def split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[s
 
 def _copies_of(entries: Iterable[str], package: CodePackage, copy: str) -> list[str]:
     """Returns where those of the driver's folders that lie in a `working_dir` are in its copy."""
-    inside = [entry for entry in entries if package.is_working_dir and f"{entry}/".startswith(f"{package.source}/")]
-    return list(filter(os.path.exists, (copy + entry.removeprefix(package.source) for entry in inside)))
+    return [copy + part for part in map(package.part_at, entries) if part is not None and os.path.exists(copy + part)]
 
 
 def merged_variables(inherited: Mapping[str, str], own: Mapping[str, str]) -> dict[str, str]:

@@ -11,6 +11,7 @@ from __future__ import annotations
 import functools
 import hashlib
 import os
+import sys
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from types import ModuleType
@@ -31,6 +32,7 @@ class PackedArchive(NamedTuple):
     source: Path
     is_working_dir: bool
     archive: bytes
+    aliases: tuple[str, ...] = ()
 
     def ship(self, inherited: Iterable[CodePackage], refs: dict[str, _native.ObjectRef[bytes]]) -> CodePackage:
         """Stores the archive as an object, unless an equal one is inherited or is still stored.
@@ -43,7 +45,7 @@ class PackedArchive(NamedTuple):
             ref = self._stored(digest)
             name = _native.name_of_ref(ref).hex()
             refs[name] = ref
-        return CodePackage(str(self.source), self.is_working_dir, digest, name)
+        return CodePackage(str(self.source), self.is_working_dir, digest, name, self.aliases)
 
     def _stored(self, digest: str) -> _native.ObjectRef[bytes]:
         names = _names_by_digest(_native.identity()["owner_id"])
@@ -68,7 +70,8 @@ def pack(runtime_env: Mapping[str, Any]) -> list[PackedArchive]:
     excludes, packed = runtime_env.get("excludes") or (), []
     if (working_dir := runtime_env.get("working_dir")) is not None:
         path = _locate("working_dir", working_dir)
-        packed.append(PackedArchive(path, True, archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])))
+        archive = archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])
+        packed.append(PackedArchive(path, True, archive, _aliases_of(path)))
     for module in runtime_env.get("py_modules") or ():
         path = _locate("py_modules", _path_of(module) if isinstance(module, ModuleType) else module)
         packed.append(PackedArchive(path, False, archives.pack(path, under=path.name, excludes=excludes)))
@@ -86,6 +89,13 @@ def receive(package: CodePackage, code_cache: CodeCache) -> str:
     except Exception as error:  # The error may come from the disk, the network, or any of the decompressors.
         address = _native.identity()["address"]
         raise RuntimeEnvSetupError(f"The node at {address} cannot unpack {package.source}: {error}") from error
+
+
+def _aliases_of(folder: Path) -> tuple[str, ...]:
+    """Python resolves the links in a script's path and in the current folder, but not in the rest of the module path."""
+    real, entries = os.path.realpath(folder), [Path(os.path.abspath(entry)) for entry in sys.path]
+    above = {str(path) for entry in entries for path in (entry, *entry.parents)}
+    return tuple(sorted({real, *(path for path in above if os.path.realpath(path) == real)} - {str(folder)}))
 
 
 def _path_of(module: ModuleType) -> str:
