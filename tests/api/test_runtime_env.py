@@ -79,6 +79,26 @@ def test_a_subfolder_is_imported_from_the_copy_although_a_link_leads_to_it(
     assert treadle.get(answer_of.remote("neighbour")) == "sent"
 
 
+def test_the_contexts_runtime_env_stands_for_the_files_that_were_sent(shared_cluster, tmp_path):
+    project = write(tmp_path / "project", {"mine.py": "ANSWER = 'sent'", "secret.env": ""})
+    modules = write(tmp_path / "modules", {"other.py": "ANSWER = 'sent'"})
+    runtime_env = {"working_dir": str(project), "py_modules": [str(modules / "other.py")], "excludes": ["*.env"]}
+    treadle.init(address=shared_cluster.address, runtime_env=runtime_env)
+    write(project, {"mine.py": "ANSWER = 'edited'"})
+    write(modules, {"other.py": "ANSWER = 'edited'"})
+
+    @treadle.remote
+    def parent():
+        passed_on = {**treadle.get_runtime_context().runtime_env, "env_vars": {"STAGE": "2"}}
+        answers = [answer_of.options(runtime_env=passed_on).remote(name) for name in ("mine", "other")]
+        has_secret = treadle.remote(runtime_env=passed_on)(lambda: os.path.exists("secret.env"))
+        return treadle.get([*answers, has_secret.remote()])
+
+    assert treadle.get(parent.remote()) == ["sent", "sent", False]
+    assert treadle.get(answer_of.options(runtime_env=runtime_env).remote("mine")) == "edited"
+    assert treadle.get_runtime_context().runtime_env == runtime_env
+
+
 def test_py_modules_may_be_folders_files_wheels_or_modules(shared_cluster, tmp_path, monkeypatch):
     files = {"pack/__init__.py": "from .inner import ANSWER", "pack/inner.py": "ANSWER = 1", "single.py": "ANSWER = 2"}
     source = write(tmp_path / "source", files | {"imported/__init__.py": "ANSWER = 4"})

@@ -44,6 +44,7 @@ class CodePackage(NamedTuple):
     digest: str
     ref: str
     aliases: tuple[str, ...]  # The other names, through links, by which the process that packed it knows `source`.
+    excludes: tuple[str, ...]
 
     @staticmethod
     def of(fields: Iterable[Any]) -> CodePackage:
@@ -53,6 +54,12 @@ class CodePackage(NamedTuple):
         """Returns the rest of `path` if it lies in this `working_dir`."""
         names = (self.source, *self.aliases) if self.is_working_dir else ()
         return next((path.removeprefix(name) for name in names if f"{path}/".startswith(f"{name}/")), None)
+
+
+class ShippedPath(str):
+    """A path from `get_runtime_context().runtime_env`. Like Ray's URI there, it stands for the files that were sent."""
+
+    __slots__ = ()
 
 
 class JobSetup(NamedTuple):
@@ -111,13 +118,15 @@ class JobSetup(NamedTuple):
         return self._replace(**json.loads(encoded))._with_tuples_restored() if encoded else self
 
     def runtime_env(self) -> dict[str, Any]:
+        packages = self.code_packages
         fields: dict[str, Any] = {
             "env_vars": self.env_vars,
-            "working_dir": next((package.source for package in self.code_packages if package.is_working_dir), None),
-            "py_modules": [package.source for package in self.code_packages if not package.is_working_dir],
+            "working_dir": next((ShippedPath(package.source) for package in packages if package.is_working_dir), None),
+            "py_modules": [ShippedPath(package.source) for package in packages if not package.is_working_dir],
+            "excludes": list(dict.fromkeys(pattern for package in packages for pattern in package.excludes)),
         }
         if (wanted := self.requirements) is not None:
-            fields[wanted.field] = {"packages": wanted.lines, f"{wanted.field}_check": wanted.check}
+            fields |= wanted.runtime_env()
         return {name: value for name, value in fields.items() if value}
 
     def check_nodes(self, nodes: Iterable[MemberState]) -> None:

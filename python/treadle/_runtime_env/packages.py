@@ -12,7 +12,7 @@ import functools
 import hashlib
 import os
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 from treadle import _native
 from treadle._runtime_env import archives
 from treadle._runtime_env.code_cache import CodeCache
-from treadle._runtime_env.job_setup import CodePackage
+from treadle._runtime_env.job_setup import CodePackage, ShippedPath
 from treadle.exceptions import RuntimeEnvSetupError, UnsupportedError
 
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
@@ -32,7 +32,8 @@ class PackedArchive(NamedTuple):
     source: Path
     is_working_dir: bool
     archive: bytes
-    aliases: tuple[str, ...] = ()
+    aliases: tuple[str, ...]
+    excludes: tuple[str, ...]
 
     def ship(self, inherited: Iterable[CodePackage], refs: dict[str, _native.ObjectRef[bytes]]) -> CodePackage:
         """Stores the archive as an object, unless an equal one is inherited or is still stored.
@@ -45,7 +46,7 @@ class PackedArchive(NamedTuple):
             ref = self._stored(digest)
             name = _native.name_of_ref(ref).hex()
             refs[name] = ref
-        return CodePackage(str(self.source), self.is_working_dir, digest, name, self.aliases)
+        return CodePackage(str(self.source), self.is_working_dir, digest, name, self.aliases, self.excludes)
 
     def _stored(self, digest: str) -> _native.ObjectRef[bytes]:
         names = _names_by_digest(_native.identity()["owner_id"])
@@ -65,24 +66,37 @@ def _names_by_digest(_owner_id: str) -> dict[str, bytes]:
     return {}
 
 
-def pack(runtime_env: Mapping[str, Any]) -> list[PackedArchive]:
+def pack(runtime_env: Mapping[str, Any], inherited: Sequence[CodePackage]) -> list[PackedArchive]:
     """Packs the code that `runtime_env` names. This needs no cluster, so a mistake is found before one is joined."""
-    excludes, packed = runtime_env.get("excludes") or (), []
-    if (working_dir := runtime_env.get("working_dir")) is not None:
-        path = _locate("working_dir", working_dir)
-        archive = archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])
-        packed.append(PackedArchive(path, True, archive, _aliases_of(path)))
-    for module in runtime_env.get("py_modules") or ():
-        path = _locate("py_modules", _path_of(module) if isinstance(module, ModuleType) else module)
-        packed.append(PackedArchive(path, False, archives.pack(path, under=path.name, excludes=excludes)))
-    return packed
+    excludes = tuple(runtime_env.get("excludes") or ())
+    excludes_more = not {pattern for package in inherited for pattern in package.excludes}.issuperset(excludes)
+
+    def pack_one(given: Any, is_working_dir: bool) -> PackedArchive:
+        for sent in inherited if isinstance(given, ShippedPath) and not excludes_more else ():
+            if (sent.source, sent.is_working_dir) == (given, is_working_dir):
+                return PackedArchive(Path(given), is_working_dir, _archive_of(sent), sent.aliases, sent.excludes)
+        if is_working_dir:
+            path = _locate("working_dir", given)
+            archive = archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])
+            return PackedArchive(path, True, archive, _aliases_of(path), excludes)
+        path = _locate("py_modules", _path_of(given) if isinstance(given, ModuleType) else given)
+        return PackedArchive(path, False, archives.pack(path, under=path.name, excludes=excludes), (), excludes)
+
+    working_dir = runtime_env.get("working_dir")
+    packed = [] if working_dir is None else [pack_one(working_dir, True)]
+    return packed + [pack_one(module, False) for module in runtime_env.get("py_modules") or ()]
+
+
+def _archive_of(package: CodePackage) -> bytes:
+    archive: bytes = _native.get(_native.ref_named(bytes.fromhex(package.ref)))
+    return archive
 
 
 def receive(package: CodePackage, code_cache: CodeCache) -> str:
     """Returns the folder that holds the package's files on this node, and fetches the package first if necessary."""
 
     def unpack(folder: str) -> None:
-        archives.unpack(_native.get(_native.ref_named(bytes.fromhex(package.ref))), folder)
+        archives.unpack(_archive_of(package), folder)
 
     try:
         return code_cache.acquire(package.digest, unpack)
@@ -92,7 +106,7 @@ def receive(package: CodePackage, code_cache: CodeCache) -> str:
 
 
 def _aliases_of(folder: Path) -> tuple[str, ...]:
-    """Python resolves the links in a script's path and in the current folder, but not in the rest of the module path."""
+    """Python resolves the links in a script's path and the current folder, but not in the rest of the module path."""
     real, entries = os.path.realpath(folder), [Path(os.path.abspath(entry)) for entry in sys.path]
     above = {str(path) for entry in entries for path in (entry, *entry.parents)}
     return tuple(sorted({real, *(path for path in above if os.path.realpath(path) == real)} - {str(folder)}))

@@ -39,6 +39,15 @@ class Requirements(NamedTuple):
         check = bool(settings.get(f"{field}_check"))
         return Requirements(field, lines, list(options), check, timeout) if lines else None
 
+    def runtime_env(self) -> dict[str, Any]:
+        """Returns the fields from which `of` would make these requirements again."""
+        settings = {"packages": self.lines, f"{self.field}_check": self.check}
+        if self.options:
+            settings["pip_install_options" if self.field == "pip" else "uv_pip_install_options"] = self.options
+        if self.timeout_seconds == _DEFAULT_TIMEOUT_SECONDS:
+            return {self.field: settings}
+        return {self.field: settings, "config": {"setup_timeout_seconds": self.timeout_seconds}}
+
     def with_local_digest(
         self, working_dir: str | None, env_vars: Mapping[str, str], has_every_node: Callable[[], bool]
     ) -> Requirements:

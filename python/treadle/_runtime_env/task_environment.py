@@ -40,7 +40,8 @@ class PackedRuntimeEnv(NamedTuple):
         if not runtime_env.keys().isdisjoint(["working_dir", "py_modules"]):
             from treadle._runtime_env import packages
 
-            archives = packages.pack(runtime_env)
+            has_job = _native.is_connected() and _native.job_setup() is not None
+            archives = packages.pack(runtime_env, setup_of_this_process().code_packages if has_job else ())
         return PackedRuntimeEnv(dict(runtime_env.get("env_vars") or {}), archives, Requirements.of(runtime_env))
 
     def laid_over(self, setup: JobSetup, refs: dict[str, _native.ObjectRef[bytes]]) -> JobSetup:
