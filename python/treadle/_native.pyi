@@ -487,6 +487,9 @@ class Task:
     def fail_on_this_node(self, error: bytes) -> None:
         """Ends a task that this machine could not prepare for. The error counts only if no other node can run it."""
 
+    def wait_for_environment(self, error: bytes, interruption: bytes) -> None:
+        """Ends an attempt whose shipped code is out of reach. The task runs when that is back, and needs no retry."""
+
     def fail(self, error: BaseException) -> None:
         """Ends the task with an error.
 

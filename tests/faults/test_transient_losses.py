@@ -303,3 +303,51 @@ def test_only_the_pieces_that_have_no_copy_left_are_lost():
         with pytest.raises(ObjectLostError) as raised:
             treadle.wait(pieces, num_returns=60, fetch_local=False)
         assert raised.value.object_refs == lost
+
+
+PAUSED_SENDER = """
+    import contextlib, support
+    from pathlib import Path
+    from support.signals import Gate, Log
+    from support.tasks import Keeper, echo
+
+    folder = Path({folder!r})
+
+    @treadle.remote(resources=dict(first=1), max_retries=0)
+    def submit():
+        Gate(folder / "paused").hold()
+        fresh = dict(resources=dict(fresh=1), num_cpus=0)
+        keeper = Keeper.options(**fresh).remote("actor")
+        refs = [echo.options(max_retries=0, **fresh).remote("task"), keeper.call.remote(lambda items: items[0])]
+        for ref in refs:
+            try:
+                treadle.get(ref)
+            except treadle.exceptions.RayError as error:
+                Log(folder / "told").add(type(error).__name__)
+        Gate(folder / "resumed").hold()
+        return support.eventually(lambda: once_saved(refs))
+
+    def once_saved(refs):
+        with contextlib.suppress(treadle.exceptions.ObjectLostError):
+            return treadle.get(refs)
+
+    (folder / "project").mkdir()
+    treadle.init(address={address!r}, runtime_env=dict(working_dir=folder / "project"))
+    ref = submit.remote()
+    input()
+    say(*treadle.get(ref, timeout=30))
+"""
+
+
+def test_work_without_retries_waits_for_the_working_dir_of_a_paused_driver(tmp_path):
+    with Fleet() as fleet:
+        [first], _ = fleet.start(resources="first=1"), fleet.start(resources="fresh=2")
+        with driver(PAUSED_SENDER.format(address=first.address, folder=str(tmp_path))) as paused:
+            (gate := Gate(tmp_path / "paused")).wait_for()
+            paused.process.send_signal(signal.SIGSTOP)
+            gate.open()
+            eventually(lambda: len(Log(tmp_path / "told").lines()) == 2, PROMISE_S)
+            paused.process.send_signal(signal.SIGCONT)
+            Gate(tmp_path / "resumed").open()
+            paused.resume()
+            assert paused.hear() == "task actor"

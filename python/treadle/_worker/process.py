@@ -67,9 +67,12 @@ class _Worker:
         try:
             resource_variables = self._resource_variables or self._set_up(task.environment)
         except Exception as error:
-            if not _is_fault_of_this_machine(error):
+            if (interruption := errors.interruption_behind(error)) is not None:
+                task.wait_for_environment(errors.encode(task.name, error), interruption)
+            elif _is_fault_of_this_machine(error):
+                task.fail_on_this_node(errors.encode(task.name, error))
+            else:
                 raise
-            task.fail_on_this_node(errors.encode(task.name, error))
             return None
         # This must come before the function is unpickled, which imports the libraries that read these settings.
         resource_variables.set_for(task)

@@ -196,6 +196,8 @@ pub enum Ending {
         error: Blob,
         retryable: bool,
         by: Interruption,
+        /// False if the loss kept this worker from setting up the task's environment.
+        has_started: bool,
     },
     /// The task raised `error` for lack of memory, disk space or packages.
     Hindered {

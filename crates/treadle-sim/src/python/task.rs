@@ -181,7 +181,7 @@ impl Script {
         let Some(stamp) = running.stamp else { return Ending::Unreadable };
         ctx.oracle.stream_ended(id, stamp, running.yielded);
         if let Some(by) = running.uncaught {
-            return Ending::Blocked { error: wire::to_bytes(&id).into(), retryable: false, by };
+            return Ending::Blocked { error: wire::to_bytes(&id).into(), retryable: false, by, has_started: true };
         }
         match (running.call.end, running.actor) {
             (CallEnd::ExitActor, Some(actor)) => {

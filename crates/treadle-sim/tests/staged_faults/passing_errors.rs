@@ -19,7 +19,11 @@ fn a_task_that_waits_out_a_long_backoff_does_not_go_on_failing_its_waiters() {
     for occurrence in 0..4 {
         let worker = cluster.start_attempt(task);
         let by = Interruption { object, cause: Loss::Unreachable, occurrence };
-        cluster.finish(worker, task, Ending::Blocked { error: Default::default(), retryable: false, by });
+        cluster.finish(
+            worker,
+            task,
+            Ending::Blocked { error: Default::default(), retryable: false, by, has_started: true },
+        );
     }
     let driver = cluster.driver;
     assert!(matches!(cluster.owner(driver).status(task), Status::Failed(loss) if loss.is_transient()));
@@ -152,6 +156,10 @@ fn a_task_that_was_interrupted_by_its_owners_silence_tells_its_waiters_if_the_ob
 
     let (task, worker) = cluster.start_task(driver, 1);
     let by = Interruption { object: source.object(0), cause: Loss::OwnerSilent, occurrence: 0 };
-    cluster.finish(worker, task, Ending::Blocked { error: Default::default(), retryable: false, by });
+    cluster.finish(
+        worker,
+        task,
+        Ending::Blocked { error: Default::default(), retryable: false, by, has_started: true },
+    );
     assert!(cluster.get(driver, task.object(0)).unwrap_err().is_transient());
 }

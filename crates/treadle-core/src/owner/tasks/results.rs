@@ -146,8 +146,9 @@ impl Tasks {
             (AttemptResult::Failed { failure, retryable }, _) => {
                 self.retry_or_fail(ctx, objects, placement, id, failure, retryable)
             }
-            (AttemptResult::Interrupted { error, retryable, by }, _) => {
-                if self.park_interrupted_task(ctx, objects, id, *by) {
+            (AttemptResult::Interrupted { error, retryable, by, has_started }, _) => {
+                let may_run_again = task.template.retries > 0 || !has_started;
+                if may_run_again && self.park_interrupted_task(ctx, objects, id, *by) {
                     self.try_again(ctx, objects, placement, id);
                 } else {
                     self.retry_or_fail(ctx, objects, placement, id, Failure::Raised(error), retryable);

@@ -154,8 +154,7 @@ impl Tasks {
         id: RecordId,
         interruption: Interruption,
     ) -> bool {
-        let task = &self.table[id];
-        if task.template.retries == 0 || task.is_cancelled || self.parked.is_repeat(id.serial, interruption) {
+        if self.table[id].is_cancelled || self.parked.is_repeat(id.serial, interruption) {
             return false;
         }
         let loss = lost(interruption.object, interruption.cause);

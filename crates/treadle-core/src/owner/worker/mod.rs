@@ -388,8 +388,8 @@ impl Worker {
         let is_unreadable = matches!(ending, Ending::Unreadable);
         let result = match ending {
             Ending::Returned(output) => succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes),
-            Ending::Blocked { error, retryable, by } if running.may_be_retried => {
-                AttemptResult::Interrupted { error, retryable, by: Box::new(by) }
+            Ending::Blocked { error, retryable, by, has_started } if running.may_be_retried || !has_started => {
+                AttemptResult::Interrupted { error, retryable, by: Box::new(by), has_started }
             }
             Ending::Raised { error, retryable } | Ending::Blocked { error, retryable, .. } => {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }

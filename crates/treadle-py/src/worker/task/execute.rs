@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use treadle_core::owner::{Answer, Backpressure, Ending, Target, UnreadLimits};
 use treadle_core::protocol::task::Kind;
+use treadle_core::protocol::wire;
 
 use super::{Task, ancestry, finish, running};
 use crate::cancellation::interruption;
@@ -205,6 +206,11 @@ impl Task {
 
     fn fail_on_this_node(&self, py: Python<'_>, error: Vec<u8>) -> PyResult<()> {
         finish::end(py, self, Ending::NodeUnfit { error: error.into() })
+    }
+
+    fn wait_for_environment(&self, py: Python<'_>, error: Vec<u8>, interruption: &[u8]) -> PyResult<()> {
+        let by = wire::from_bytes(interruption).map_err(|_| PyTypeError::new_err("That is not an interruption."))?;
+        finish::end(py, self, Ending::Blocked { error: error.into(), retryable: false, by, has_started: false })
     }
 
     fn fail(slf: &Bound<'_, Self>, error: Bound<'_, PyAny>) -> PyResult<()> {

@@ -89,7 +89,7 @@ pub fn with_error(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
             Some((error, _, _, true, _)) => Ending::Duplicate { error: error.into() },
             Some((error, retryable, interruption, _, is_hindered)) => {
                 match interruption.and_then(|it| wire::from_bytes(&it).ok()) {
-                    Some(by) => Ending::Blocked { error: error.into(), retryable, by },
+                    Some(by) => Ending::Blocked { error: error.into(), retryable, by, has_started: true },
                     None if is_hindered => Ending::Hindered { error: error.into(), retryable },
                     None => Ending::Raised { error: error.into(), retryable },
                 }
