@@ -15,7 +15,7 @@ import pytest
 
 import treadle
 from support import MIB, eventually
-from support.processes import driver
+from support.processes import driver, paused
 from support.tasks import echo, on
 from treadle import _daemon, _native
 from treadle._runtime_env import archives
@@ -203,6 +203,29 @@ def test_code_is_kept_while_a_process_uses_it_and_no_longer(tmp_path):
     assert folder.exists()
     code_cache.evict_unused(keep_seconds=0)
     assert not folder.exists()
+
+
+def test_a_folder_is_created_although_its_first_creator_is_paused_and_both_then_use_it(tmp_path):
+    program = f"""
+        import os, pathlib, treadle._runtime_env.code_cache
+
+        def create(folder):
+            os.mkdir(folder)
+            say("creating")
+            input()
+            pathlib.Path(folder, "first").touch()
+            say("its own folder was left alone")
+
+        say(*os.listdir(treadle._runtime_env.code_cache.CodeCache({str(tmp_path)!r}).acquire("digest", create)))
+    """
+    with driver(program) as first:
+        first.hear()
+        with paused(first.process):
+            cache = CodeCache(str(tmp_path))
+            cache.acquire("digest", lambda folder: write(Path(folder), {"second": ""}), time.monotonic() + 20)
+        first.resume()
+        assert [first.hear(), first.hear()] == ["its own folder was left alone", "second"]
+    assert cache.names() == ["digest"]
 
 
 def test_code_is_evicted_in_the_background_once_it_has_long_been_unused(tmp_path):

@@ -5,7 +5,8 @@ which of the unused folders to remove, and when.
 
 Processes coordinate through byte-range locks on one file, which the kernel releases however a process ends. Each digest
 has two bytes. Every process that uses the folder holds a shared lock on the first, and the process that creates the
-folder holds an exclusive lock on the second.
+folder holds an exclusive lock on the second. If that process is paused, those who wait for it go on to a further byte,
+called the next turn, and one of them creates the folder too. The first to finish wins.
 """
 
 from __future__ import annotations
@@ -14,12 +15,16 @@ import contextlib
 import fcntl
 import math
 import os
+import struct
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 
 _LOCKS = "locks"
 _POLL_SECONDS = 0.02
+_BYTES_PER_TURN = 2 << 32
+# This is the kernel's `struct flock`: the mode, whence, the start, the length and the holder's pid.
+_FLOCK = struct.Struct("hhqqi4x")
 
 
 class FolderCache:
@@ -40,25 +45,37 @@ class FolderCache:
         using, folder = _byte_of(digest), os.path.join(self.path, digest)
         _lock(self._locks, fcntl.LOCK_SH, using, deadline)
         self._bytes_in_use.add(using)
-        if os.path.isdir(folder):
-            return folder
-        _lock(self._locks, fcntl.LOCK_EX, using + 1, deadline)
-        try:
-            if not os.path.isdir(folder):
-                self._create(digest, create)
-        finally:
-            fcntl.lockf(self._locks, fcntl.LOCK_UN, 1, using + 1)
+        turn = 0
+        while not os.path.isdir(folder):
+            creating = using + 1 + turn * _BYTES_PER_TURN
+            if _try_lock(self._locks, fcntl.LOCK_EX, creating):
+                try:
+                    if not os.path.isdir(folder):
+                        self._create(digest, create, turn)
+                finally:
+                    fcntl.lockf(self._locks, fcntl.LOCK_UN, 1, creating)
+            elif _is_holder_paused(self._locks, creating):
+                turn += 1
+            elif time.monotonic() >= deadline:
+                raise TimeoutError
+            else:
+                time.sleep(_POLL_SECONDS)
         return folder
 
-    def _create(self, digest: str, create: Callable[[str], None]) -> None:
+    def _create(self, digest: str, create: Callable[[str], None], turn: int) -> None:
+        ending = f"+{turn}" if turn else ""
         for name in self.names():
-            if name.startswith(f"{digest}."):
+            if name.startswith(f"{digest}.") and "".join(name.partition("+")[1:]) == ending:
                 self.remove(name)
         # Each attempt has its own folder, because the children of a process that was killed may still be writing.
-        unfinished = self._unfinished_path(digest)
+        unfinished, folder = self._unfinished_path(digest) + ending, os.path.join(self.path, digest)
         try:
             create(unfinished)
-            os.rename(unfinished, os.path.join(self.path, digest))
+            if not os.path.isdir(folder):  # An empty folder would be replaced while it is in use.
+                os.rename(unfinished, folder)
+        except Exception:
+            if not os.path.isdir(folder):  # Otherwise a process with another turn has won.
+                raise
         finally:
             _remove_tree(unfinished)
 
@@ -130,6 +147,15 @@ def _try_lock(locks: int, mode: int, byte: int) -> bool:
     except OSError:
         return False
     return True
+
+
+def _is_holder_paused(locks: int, byte: int) -> bool:
+    *_, pid = _FLOCK.unpack(fcntl.fcntl(locks, fcntl.F_GETLK, _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, byte, 1, 0)))
+    try:
+        with open(f"/proc/{pid}/stat", "rb") as status:
+            return status.read().rpartition(b")")[2].split()[0] == b"T"
+    except (OSError, IndexError):  # The lock has just been released, or its holder cannot be seen from here.
+        return False
 
 
 def _remove_tree(folder: str) -> None:
