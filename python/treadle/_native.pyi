@@ -258,6 +258,9 @@ def own_ref_if_alive(name: bytes) -> ObjectRef[Any] | None:
 def put(value: _T, second_copy: bool = True) -> ObjectRef[_T]:
     """Returns once the value is saved, or raises if it cannot be. Raises `TypeError` if `value` is itself a ref."""
 
+def put_in_memory(value: bytes) -> ObjectRef[bytes]:
+    """Saves the value in this process's memory, and in no store. Each reader's node asks this process for it."""
+
 @overload
 def get(refs: ObjectRef[_T], timeout: float | None = None) -> _T:
     """Returns the value of a ref or of each ref in a list, and raises as soon as any of them fails.

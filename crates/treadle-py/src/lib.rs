@@ -43,7 +43,7 @@ mod _native {
         completion_queue::CompletionQueue,
         failure::Failure,
         get::get,
-        objects::{cancel, failure_of, group_by_record, is_ready, put},
+        objects::{cancel, failure_of, group_by_record, is_ready, put, put_in_memory},
         observability::{explain, history},
         printed_lines::PrintedLinesReceiver,
         stream::Stream,

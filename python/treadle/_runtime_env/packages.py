@@ -3,7 +3,8 @@
 The process that names them packs each as an archive, and stores it as an ordinary object. The first worker that needs
 the archive on each node fetches it, and unpacks it into the node's code cache.
 
-A job's archives last as long as the job. Any other is freed once no template, task or worker has its environment.
+A job's archives last as long as the job, and its driver keeps their bytes in case every stored copy is lost. Any other
+archive is freed once no template, task or worker has its environment.
 """
 
 from __future__ import annotations
@@ -21,7 +22,7 @@ from treadle import _native
 from treadle._runtime_env import archives
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.job_setup import CodePackage, ShippedPath
-from treadle.exceptions import RuntimeEnvSetupError, UnsupportedError
+from treadle.exceptions import ObjectLostError, OwnerDiedError, RuntimeEnvSetupError, UnsupportedError
 
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
 # A `working_dir` leaves out folders with these names, even if they have no pyvenv.cfg, as Conda's do not.
@@ -35,18 +36,25 @@ class PackedArchive(NamedTuple):
     aliases: tuple[str, ...]
     excludes: tuple[str, ...]
 
-    def ship(self, inherited: Iterable[CodePackage], refs: dict[str, _native.ObjectRef[bytes]]) -> CodePackage:
+    def ship(
+        self, inherited: Iterable[CodePackage], refs: dict[str, _native.ObjectRef[bytes]], is_for_job: bool
+    ) -> CodePackage:
         """Stores the archive as an object, unless an equal one is inherited or is still stored.
 
-        A package only names its object. So unless that is inherited, its ref is added to `refs` under the name.
+        A package only names its objects. So unless those are inherited, their refs are added to `refs` under the names.
         """
+
+        def name_of(ref: _native.ObjectRef[bytes]) -> str:
+            refs[name := _native.name_of_ref(ref).hex()] = ref
+            return name
+
         digest = hashlib.sha256(self.archive).hexdigest()[:32]
-        name = next((package.ref for package in inherited if package.digest == digest), None)
-        if name is None:
-            ref = self._stored(digest)
-            name = _native.name_of_ref(ref).hex()
-            refs[name] = ref
-        return CodePackage(str(self.source), self.is_working_dir, digest, name, self.aliases, self.excludes)
+        if equal := next((package for package in inherited if package.digest == digest), None):
+            name, original = equal.ref, equal.original
+        else:
+            name = name_of(self._stored(digest))
+            original = name_of(_native.put_in_memory(self.archive)) if is_for_job else None
+        return CodePackage(str(self.source), self.is_working_dir, digest, name, self.aliases, self.excludes, original)
 
     def _stored(self, digest: str) -> _native.ObjectRef[bytes]:
         names = _names_by_digest(_native.identity()["owner_id"])
@@ -88,8 +96,16 @@ def pack(runtime_env: Mapping[str, Any], inherited: Sequence[CodePackage]) -> li
 
 
 def _archive_of(package: CodePackage) -> bytes:
-    archive: bytes = _native.get(_native.ref_named(bytes.fromhex(package.ref)))
-    return archive
+    def get(name: str) -> bytes:
+        archive: bytes = _native.get(_native.ref_named(bytes.fromhex(name)))
+        return archive
+
+    try:
+        return get(package.ref)
+    except ObjectLostError as error:
+        if package.original is None or isinstance(error, OwnerDiedError):
+            raise
+    return get(package.original)
 
 
 def receive(package: CodePackage, code_cache: CodeCache) -> str:

@@ -44,13 +44,13 @@ class PackedRuntimeEnv(NamedTuple):
             archives = packages.pack(runtime_env, setup_of_this_process().code_packages if has_job else ())
         return PackedRuntimeEnv(dict(runtime_env.get("env_vars") or {}), archives, Requirements.of(runtime_env))
 
-    def laid_over(self, setup: JobSetup, refs: dict[str, _native.ObjectRef[bytes]]) -> JobSetup:
+    def laid_over(self, setup: JobSetup, refs: dict[str, _native.ObjectRef[bytes]], *, is_for_job: bool) -> JobSetup:
         """Ships the archives, adds their refs to `refs`, and returns `setup` with this `runtime_env` on top."""
         replaced = {archive.is_working_dir for archive in self.archives}
         kept = [package for package in setup.code_packages if package.is_working_dir not in replaced]
         return setup._replace(
             env_vars=merged_variables(setup.env_vars, self.env_vars),
-            code_packages=[*kept, *(archive.ship(setup.code_packages, refs) for archive in self.archives)],
+            code_packages=[*kept, *(archive.ship(setup.code_packages, refs, is_for_job) for archive in self.archives)],
             requirements=self.requirements or setup.requirements,
         )
 
@@ -79,7 +79,7 @@ def template_keywords(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) 
     setup, refs = job.with_environment(_inherited), dict(_inherited_archives)
     if runtime_env:
         packed = PackedRuntimeEnv.of(runtime_env)
-        setup = packed.laid_over(setup, refs)
+        setup = packed.laid_over(setup, refs, is_for_job=False)
         if packed.requirements is not None:
             working_dir = setup.runtime_env().get("working_dir")
             requirements = packed.requirements.with_local_digest(working_dir, setup.env_vars, _has_every_node)

@@ -202,7 +202,7 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
         setup.check_nodes(nodes)
         drift.note_start()
         archives: dict[str, _native.ObjectRef[bytes]] = {}
-        _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes), archives).encode())
+        _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes), archives, is_for_job=True).encode())
         pickle.dumps(archives)  # A ref that is pickled with plain `pickle` keeps its object until the job ends.
         _driver.output_printer = OutputPrinter(setup.log_to_driver)
         if _driver.embedded is None:

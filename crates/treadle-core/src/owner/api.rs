@@ -79,6 +79,12 @@ impl Owner {
         self.objects.put(&mut self.ctx, piece, nested, second_copy)
     }
 
+    /// Saves a value of any size, which has no refs inside, in this process's memory alone. Its id is `next_put_id`'s for
+    /// a value with refs, because it has a record to itself. The caller gets one ref to the object.
+    pub fn put_in_memory(&mut self, piece: Bytes) -> ObjectId {
+        self.objects.put_in_memory(&mut self.ctx, piece)
+    }
+
     /// Has a value that was just put stay in this process's memory if the store has no room for it.
     pub fn make_put_optional(&mut self, object: ObjectId) {
         self.objects.make_put_optional(object.record);

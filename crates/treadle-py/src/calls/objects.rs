@@ -2,6 +2,7 @@
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
+use pyo3::types::PyBytes;
 use treadle_core::Map;
 use treadle_core::owner::{CannotForce, Status};
 
@@ -13,6 +14,12 @@ use crate::session;
 use crate::session::waiting::SlotPolicy;
 use crate::values::encode::Encoded;
 use crate::values::pack;
+
+#[pyfunction]
+pub fn put_in_memory(py: Python<'_>, value: &Bound<'_, PyBytes>) -> PyResult<ObjectRef> {
+    let session = session::connect::current(py)?;
+    pack::put_in_memory(py, &session, Encoded::with_hints(value, &session)?)
+}
 
 #[pyfunction]
 #[pyo3(signature = (value, second_copy = true))]

@@ -95,6 +95,17 @@ pub fn put_for_lineage(py: Python<'_>, session: &Session, value: Encoded) -> PyR
     put_and_then(py, session, value, true, Owner::make_put_optional)
 }
 
+/// Saves a value that has no refs inside in this process's memory, where no loss of nodes can destroy it.
+pub fn put_in_memory(py: Python<'_>, session: &Session, value: Encoded) -> PyResult<ObjectRef> {
+    let mut piece = WrittenPieces::write(py, slice::from_ref(&value), None)?;
+    let object = session.with(|owner| {
+        piece::bind(piece.bytes(), IdHash::of(owner.next_put_id(piece_bytes(&value), true)));
+        owner.put_in_memory(piece.freeze())
+    })?;
+    session.note_new_record();
+    Ok(ObjectRef::adopt(session, object))
+}
+
 fn put_and_then(
     py: Python<'_>,
     session: &Session,

@@ -47,6 +47,14 @@ impl Objects {
         object
     }
 
+    pub fn put_in_memory(&mut self, ctx: &mut Context, piece: Bytes) -> ObjectId {
+        let object = self.next_put_id(ctx, piece.len(), true);
+        ctx.reserve_serials(1);
+        self.table.create(object.record, 1);
+        self.table.set_state(ctx, object.record, RecordState::Pieces(vec![piece]));
+        object
+    }
+
     pub fn make_put_optional(&mut self, id: RecordId) {
         self.puts.make_optional(id);
     }

@@ -1,0 +1,25 @@
+"""A job's shipped code outlives every stored copy of it."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+import treadle
+from support import MIB, ON_RAY, eventually, living_node_ids
+
+if ON_RAY:
+    pytest.skip("treadle_only: Ray keeps a job's code on its head node", allow_module_level=True)
+
+from faultkit import Fleet
+
+
+def test_a_job_with_a_working_dir_goes_on_after_every_node_was_killed(tmp_path):
+    (tmp_path / "table").write_bytes(table := os.urandom(3 * MIB))
+    with Fleet() as fleet:
+        nodes = fleet.start(2)
+        with treadle.init(nodes[0].address, runtime_env={"working_dir": tmp_path}):
+            fleet.kill(*nodes)
+            restarted = [fleet.restart(node) for node in nodes]
+            eventually(lambda: living_node_ids() == {node.node_id for node in restarted})
+            assert treadle.get(treadle.remote(lambda: Path("table").read_bytes()).remote(), timeout=60) == table
