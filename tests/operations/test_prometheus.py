@@ -36,6 +36,11 @@ def test_metrics_carry_no_names_and_have_all_that_the_alerts_use():
     assert set(re.findall(r"treadle_\w+", ALERTS.read_text())) <= {re.match(r"\w+", sample)[0] for sample in samples}
 
 
+def test_prometheus_is_told_to_ask_three_of_four_nodes():
+    up("--nodes=4")
+    assert len(set(re.findall(r"\S+/targets", run("prometheus")))) == 3
+
+
 def test_prometheus_finds_every_node_through_any_and_notices_a_death(tmp_path):
     address = up("--nodes=4")
     config, listen = tmp_path / "prometheus.yml", f"127.0.0.1:{free_ports(1)}"

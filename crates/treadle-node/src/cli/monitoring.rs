@@ -50,7 +50,8 @@ impl Prometheus {
         let token = Scope::Targets.issue(&self.cluster.key()?, u64::MAX);
         say("scrape_configs:\n  - job_name: treadle\n    http_sd_configs:")?;
         // The chosen nodes are far apart in the sorted list, and so on different machines if there are several.
-        for member_state in membership.iter().step_by(membership.len().div_ceil(SOURCES).max(1)) {
+        let count = SOURCES.min(membership.len());
+        for member_state in (0..count).map(|nth| &membership[nth * membership.len() / count]) {
             say(format_args!("      - url: http://{}/targets", member_state.member.http_address()))?;
             say(format_args!(
                 "        refresh_interval: 15s\n        authorization: {{type: Bearer, credentials: {token}}}"
