@@ -2,13 +2,16 @@
 
 import contextlib
 import itertools
+import os
 import re
+import signal
 import time
 
 import pytest
 
 import treadle
 from support import ON_RAY, eventually
+from support.command import ask
 from support.signals import Log
 from support.tasks import Boom, after, echo
 
@@ -16,6 +19,7 @@ if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
 from drills.waiters import pinned
+from faultkit import Fleet
 from support.fleets import connected_fleet
 
 # This is long enough for a node to be suspect, and for a driver to leave it.
@@ -109,3 +113,15 @@ def test_the_timeline_has_a_slice_for_each_attempt_and_says_which_node_is_missin
             assert any(silent.address in title and "does not answer" in title for title in titles), titles
             assert names("X", lambda event: event["name"]) == ["fail_once"] * 2
         eventually(lambda: names("X", lambda event: event["name"]) == ["fail_once"] * 4)
+
+
+def test_a_node_that_leaves_without_a_drain_is_counted_as_lost_and_a_drained_one_is_not():
+    with Fleet() as fleet:
+        kept, drained, interrupted = fleet.start(3)
+        drained.drain()
+        os.kill(interrupted.pid, signal.SIGINT)
+        eventually(lambda: [listed["alive"] for listed in kept.membership()].count(True) == 1)
+        assert kept.metrics()["peers_lost_total"] == 1
+        eventually(lambda: ask("status", "--address", kept.address)["failures"])
+        [failure] = ask("status", "--address", kept.address)["failures"]
+        assert failure["what"] == f"the node at {interrupted.address} died"

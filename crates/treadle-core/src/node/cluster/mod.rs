@@ -317,7 +317,13 @@ impl Cluster {
             }
             _ if !membership.merge(ctx.now(), update.clone(), from) => {}
             GossipUpdate::ReplicasExist => {}
-            GossipUpdate::Node(MemberState { member, status, .. }) => {
+            GossipUpdate::Node(state) => {
+                // The node itself says that it is leaving, and has not finished a drain.
+                if state.status == MemberStatus::Dead && from == Some(state.member.id) && !state.has_drained() {
+                    ctx.record_incident(Incident::NodeDied(state.member.address()));
+                    ctx.counters.peers_lost += 1;
+                }
+                let MemberState { member, status, .. } = state;
                 let has_same_address = (member.port, &member.host) == (ctx.member().port, &ctx.member().host);
                 self.events.push_back(ClusterEvent::MemberChanged { has_same_address });
                 if status == MemberStatus::Dead {
