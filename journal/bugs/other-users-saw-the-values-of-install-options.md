@@ -22,6 +22,10 @@ whatever commands it likes, and `--config-settings-package` must name the packag
 line [to every user or to none](other-users-see-titles-and-settings.md), so only `hidepid` on `/proc` hides these. To refuse
 them would be to refuse every git requirement and every source package.
 
+To give uv a stand-in URL, and git a helper that reads the true one from a variable, was considered but not built. It would hide only
+the HTTP URLs that a job names itself, since `ssh` takes the path as an argument. And uv would then refuse a package that names the
+same repository by its true URL, and would record the stand-in as the origin of what it installs.
+
 ## The cost
 
 `--extra`, `--group`, `--target`, `--no-build-isolation-package`, `--upgrade-package` with a version, a bare package's name

@@ -18,7 +18,8 @@ A filter is now a process that has a pipe for its standard input, or that reads 
 first, so that they let go of its pipe, and the filter then finishes as it would in a terminal. If one still has to be ended at
 the limit, the job says so and fails with status 75.
 
-To fail every job that leaves any process running would be plainer. But jobs leave servers behind, which Ray ends
+**Still open.** A filter that has closed its pipe before the command exits cannot be told from any other process in the
+background. The only rules that cover it are to wait for, or to fail, every job that leaves a process running. But jobs leave servers behind, which Ray ends
 without failing the job, and [the guide](../../docs/sharing.md) says that those get three seconds.
 
 ## The cost
@@ -32,3 +33,4 @@ the later stages see that as the end of their input.
 
 `test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_name` and
 `test_a_job_does_not_succeed_if_its_filter_has_to_be_ended`, in `tests/operations/test_submit.py`.
+`tests/known_issues/loss/submitted_job_ends_a_filter_that_closed_its_pipe.py` shows what is open, and is expected to fail.
