@@ -163,3 +163,24 @@ fn a_task_that_was_interrupted_by_its_owners_silence_tells_its_waiters_if_the_ob
     );
     assert!(cluster.get(driver, task.object(0)).unwrap_err().is_transient());
 }
+
+#[test]
+fn a_task_that_met_a_silent_actor_fails_no_waiter_while_that_actor_is_only_slow_to_start() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let constructor = Template { kind: Kind::Actor, retries: 0, ..cluster.template(1, Returns::Fixed(1)) };
+    let actor = cluster.submit(driver, constructor);
+    cluster.start_attempt(actor);
+    let (task, worker) = cluster.start_task(driver, 2);
+    let by = Interruption { object: actor.object(0), cause: Loss::ActorSilent, occurrence: 0 };
+    let mut ending = Some(Ending::Blocked { error: Default::default(), retryable: false, has_started: true, by });
+    for _ in 0..2 {
+        cluster.cut_off(1);
+        cluster.run_for(seconds(25));
+        ending.take().into_iter().for_each(|ending| cluster.finish(worker, task, ending));
+        assert!(matches!(cluster.owner(driver).status(task), Status::Failed(loss) if loss.is_transient()));
+        cluster.heal();
+        cluster.run_for(seconds(5));
+        assert_eq!(cluster.owner(driver).status(task), Status::Pending);
+    }
+}

@@ -69,6 +69,19 @@ impl Tasks {
         }
     }
 
+    /// Whether a call that was made now would wait for this actor with no error, because it is only being started.
+    pub(super) fn is_actor_starting(&self, ctx: &Context, actor: RecordId) -> bool {
+        self.calls.get(actor).is_some_and(|queue| matches!(queue.next_action(ctx, actor), NextAction::AwaitStart))
+    }
+
+    /// Whether this process knows that the actor, its node or its owner has been given up on.
+    pub(super) fn is_actor_given_up(&self, ctx: &Context, actor: RecordId) -> bool {
+        self.calls.get(actor).is_some_and(|queue| match *queue.actor_state() {
+            ActorState::At { node, .. } if ctx.is_given_up(node) => true,
+            _ => matches!(queue.next_action(ctx, actor), NextAction::Block(_)),
+        })
+    }
+
     pub fn send_calls(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
         for actor in self.calls.take_dirty() {
             let Some(queue) = self.calls.with_unfinished_calls(actor) else { continue };

@@ -200,10 +200,12 @@ impl Tasks {
         if ctx.now() < not_before.min(loss_believed_until) {
             return self.parked.check_again_at_next_tick(serial);
         }
-        if let Some((object, _)) = source.filter(|&source| self.is_still_out_of_reach(ctx, objects, source)) {
-            // The task may have been parked with no loss for its waiters, because the fault seemed to be over.
+        let awaited = source.filter(|&source| self.is_still_out_of_reach(ctx, objects, source));
+        if let Some((object, cause)) = awaited.filter(|(object, _)| !self.is_actor_starting(ctx, object.record)) {
+            // The task's waiters may be told of no loss just now, because the fault seemed to be over.
             let loss = match objects.readability_as_input(ctx, object) {
                 Readability::Failed(loss) => Some(loss),
+                _ if self.is_actor_given_up(ctx, object.record) => Some(lost(object, cause)),
                 _ => objects.lost_parts(object.span()).next().map(|(_, loss)| loss),
             };
             if loss.filter(|loss| loss.is_transient()).is_some_and(|loss| self.parked.restore_loss(serial, loss)) {
@@ -211,8 +213,8 @@ impl Tasks {
             }
             return self.parked.check_again_at_next_tick(serial);
         }
-        if ctx.now() < not_before {
-            // The fault may be over, so the waiters wait out the rest of the backoff with the task.
+        if ctx.now() < not_before || awaited.is_some() {
+            // The fault may be over, so the waiters wait with the task, for its backoff or for its actor's constructor.
             if self.parked.withdraw_loss(serial) {
                 self.advance(ctx, objects, placement, ctx.own_record(serial));
             }

@@ -179,6 +179,10 @@ impl CallQueues {
         })
     }
 
+    pub fn get(&self, actor: RecordId) -> Option<&CallQueue> {
+        self.by_actor.get(&actor)
+    }
+
     pub fn forget(&mut self, actor: RecordId) {
         self.by_actor.remove(&actor);
     }
