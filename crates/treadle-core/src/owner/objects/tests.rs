@@ -3,11 +3,11 @@ use bytes::Bytes;
 use super::state::table::{RecordState, Watcher};
 use super::state::unavailable::DeclaredLoss;
 use super::{ObjectEvent, Objects};
-use crate::owner::samples::{other_worker, sample_record, stored_on};
+use crate::owner::samples::{other_worker, sample_record, stored_on, stored_result};
 use crate::owner::session::Context;
 use crate::owner::types::Status;
 use crate::protocol::failure::{Loss, lost};
-use crate::protocol::ids::{OperationId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, OperationId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{OwnerToNode, OwnerToOwner};
 use crate::protocol::outcome::Outcome;
@@ -41,6 +41,20 @@ fn a_value_keeps_the_refs_inside_it_alive_until_it_is_freed_itself() {
     objects.release(&ctx, outer.span());
     collect_garbage(&mut ctx, &mut objects);
     assert_eq!((objects.len(), objects.bytes_in_memory()), (0, 0));
+}
+
+/// The driver borrows what a worker's lineage names, and may do so after the worker has dropped it.
+#[test]
+fn a_put_that_was_freed_while_it_was_being_stored_stays_freed_although_a_late_borrow_names_it() {
+    let (mut ctx, mut objects) = worker();
+    let put = objects.put(&mut ctx, Bytes::from(vec![0; 1 << 20]), Vec::new(), true);
+    objects.release(&ctx, put.span());
+    collect_garbage(&mut ctx, &mut objects);
+    objects.add_borrows(&ctx, ctx.driver_id(), &[put.span()]);
+    objects.check_invariants();
+    let attempt_id = AttemptId { record: put.record, attempt: Attempt(0) };
+    objects.on_put_ended(&mut ctx, attempt_id, stored_result(stored_on(0, [1, 2]), 0));
+    assert_eq!(objects.status(&ctx, put.record), Status::Failed(lost(put, Loss::Freed)));
 }
 
 #[test]

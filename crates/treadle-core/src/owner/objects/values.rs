@@ -8,7 +8,7 @@ use super::Objects;
 use super::state::borrowed_refs::register_with_result_worker;
 use super::state::nested_refs::UncountedRefs;
 use super::state::puts::MOST_BYTES_IN_MEMORY;
-use super::state::table::RecordState;
+use super::state::table::{Record, RecordState};
 use crate::BUDGET;
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, RecordId, Span};
@@ -79,7 +79,7 @@ impl Objects {
     pub fn on_put_ended(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
         let id = attempt_id.record;
         match self.puts.on_store_ended(&self.table, id) {
-            Some(piece) if matches!(result, AttemptResult::Failed { .. }) && self.table.contains(id) => {
+            Some(piece) if matches!(result, AttemptResult::Failed { .. }) && self.awaits_outcome(id) => {
                 self.resolve(ctx, id, RecordState::Pieces(vec![piece]));
             }
             _ => self.accept_result(ctx, attempt_id, result),
@@ -92,7 +92,7 @@ impl Objects {
             return;
         }
         for (id, piece) in self.puts.take_unstored() {
-            if self.table.contains(id) {
+            if self.awaits_outcome(id) {
                 self.resolve(ctx, id, RecordState::Pieces(vec![piece]));
             }
         }
@@ -149,10 +149,15 @@ impl Objects {
         }
     }
 
+    /// A record that was freed while it was pending is here again, as freed, if a late borrow has named it.
+    fn awaits_outcome(&self, id: RecordId) -> bool {
+        self.get(id).is_some_and(Record::is_pending)
+    }
+
     /// Records what a put or a stream's item was stored as, or why that failed, if its record is still wanted.
     pub fn accept_result(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
         let state = match result {
-            _ if !self.table.contains(attempt_id.record) => return self.discard_result(ctx, attempt_id, result),
+            _ if !self.awaits_outcome(attempt_id.record) => return self.discard_result(ctx, attempt_id, result),
             AttemptResult::Succeeded(output) => self.accept_output(ctx, attempt_id, output),
             AttemptResult::Failed { failure, .. } => RecordState::Failed(Arc::new(failure)),
             result => unreachable!("a value that is being stored cannot end as {result:?}"),

@@ -10,6 +10,7 @@ use bytes::{Bytes, BytesMut};
 use super::table::{ObjectTable, RecordState};
 use crate::Map;
 use crate::owner::session::Context;
+use crate::protocol::failure::{Failure, Loss};
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, RecordId};
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::segment::Segment;
@@ -188,7 +189,12 @@ impl Puts {
     }
 
     pub fn check_invariants(&self, table: &ObjectTable) {
-        let is_resolved = |&id: &RecordId| table.get(id).is_some_and(|record| !record.is_pending());
+        let is_resolved = |&id: &RecordId| {
+            table.get(id).is_some_and(|record| match record.state() {
+                RecordState::Failed(failure) => !matches!(**failure, Failure::Lost { cause: Loss::Freed, .. }),
+                _ => !record.is_pending(),
+            })
+        };
         assert!(!self.storing.keys().any(is_resolved), "a put has an outcome while it is being stored");
     }
 }
