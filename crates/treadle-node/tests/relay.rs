@@ -141,7 +141,7 @@ fn frames_cross_two_nodes_both_ways_at_once_whole_and_in_order() {
     let mut remote = connect_tls(&large.address, &large.key, DRIVER, TIMEOUT).unwrap();
     for (node, driver) in [(&small, &mut local), (&large, &mut remote)] {
         let answer: Frame =
-            driver.request(&Frame::WatchRequest { watching: Vec::new(), is_link_lossy: false }, TIMEOUT).unwrap();
+            driver.request(&Frame::WatchRequest { watching: Vec::new(), lossy_for: None }, TIMEOUT).unwrap();
         assert!(matches!(answer, Frame::HealthReport(_)), "{} answered {answer:?}", node.address);
     }
     let payloads = [10, 9000, 125_000, 3 << 20].map(|len| {

@@ -122,8 +122,8 @@ impl Node {
             (Frame::TestTransfer { lane, echo, .. }, Endpoint::Node(node)) => {
                 cluster.on_test_transfer(node, lane, echo)
             }
-            (Frame::WatchRequest { watching, is_link_lossy }, Endpoint::Owner(owner)) => {
-                cluster.set_link_lossy(ctx, owner, is_link_lossy);
+            (Frame::WatchRequest { watching, lossy_for }, Endpoint::Owner(owner)) => {
+                cluster.set_link_lossy(ctx, owner, lossy_for);
                 cluster.on_watch_request(ctx, owner, watching)
             }
             (Frame::KeepAlive, Endpoint::Owner(_)) => cluster.on_round_trip(ctx, link),

@@ -33,8 +33,8 @@ pub enum Frame {
     OwnerDied { owner: OwnerId, to: Endpoint },
     /// From a process to its node, once in each heartbeat interval while the process depends on any peer: asks the
     /// node's failure detector to watch these endpoints. Answered by `HealthReport`, and also by an `Echo` while a
-    /// remote driver finds that packet loss nearly stops its link.
-    WatchRequest { watching: Vec<Endpoint>, is_link_lossy: bool },
+    /// remote driver finds that packet loss nearly stops its link. `lossy_for` says how long it has, at whichever nodes.
+    WatchRequest { watching: Vec<Endpoint>, lossy_for: Option<Duration> },
     /// From a node to one of its processes, in answer to `WatchRequest`. Endpoints that are not listed are healthy.
     HealthReport(HealthReport),
     /// From a node to one of its processes, unasked, when the last report has become out of date. Unlike

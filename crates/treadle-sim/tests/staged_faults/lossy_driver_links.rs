@@ -132,3 +132,33 @@ fn a_driver_that_has_left_a_lossy_link_reads_a_result_that_is_saved_soon_afterwa
     cluster.heal();
     assert!(matches!(cluster.answer(get), Answer::Pieces(..)), "a needless error");
 }
+
+#[test]
+fn a_worker_is_told_in_time_although_its_driver_moves_from_node_to_node_on_a_lossy_link() {
+    let mut cluster = cluster_with_remote_driver();
+    let driver = cluster.driver;
+    let ((_, worker), (task, _)) = (cluster.start_task(driver, 1), cluster.start_task(driver, 0));
+    cluster.loses = Box::new(move |from, _, frame| from == driver.into() && matches!(frame, Frame::Packet(_)));
+    let get = cluster.start_get(worker, task.object(0));
+    let answer = (1..=5).find_map(|moves| {
+        let answer = trickle(&mut cluster, &get, 1, PROMISED_LIMIT / 5);
+        cluster.move_driver(moves % 2);
+        answer
+    });
+    assert!(is_transient(answer));
+}
+
+#[test]
+fn a_driver_that_moves_from_node_to_node_on_a_lossy_link_is_told_in_time_although_no_report_reaches_it() {
+    let mut cluster = cluster_with_remote_driver();
+    let driver = cluster.driver;
+    let (task, _) = cluster.start_task(driver, 0);
+    cluster.loses = Box::new(move |_, to, _| to == driver.into());
+    let get = cluster.start_get(driver, task.object(0));
+    let answer = (1..=5).find_map(|moves| {
+        let answer = trickle(&mut cluster, &get, 1, PROMISED_LIMIT / 5);
+        cluster.move_driver(moves % 2);
+        answer
+    });
+    assert!(is_transient(answer));
+}

@@ -324,8 +324,8 @@ impl FailureDetector {
         }
     }
 
-    pub fn set_link_lossy(&mut self, now: Time, process: OwnerId, is_lossy: bool) {
-        self.local_processes.set_link_lossy(now, process, is_lossy);
+    pub fn set_link_lossy(&mut self, now: Time, process: OwnerId, lossy_for: Option<Duration>) {
+        self.local_processes.set_link_lossy(now, process, lossy_for);
     }
 
     /// Call this when one of this node's drivers has answered a message that was sent at this time.

@@ -624,9 +624,9 @@ impl Cluster {
         self.peers.detector.round_trip(ctx.now(), endpoint);
     }
 
-    pub fn set_link_lossy(&mut self, ctx: &mut Context, process: OwnerId, is_lossy: bool) {
-        self.peers.detector.set_link_lossy(ctx.now(), process, is_lossy);
-        if is_lossy {
+    pub fn set_link_lossy(&mut self, ctx: &mut Context, process: OwnerId, lossy_for: Option<Duration>) {
+        self.peers.detector.set_link_lossy(ctx.now(), process, lossy_for);
+        if lossy_for.is_some() {
             ctx.send_to_owner(process, NodeToOwner::Echo(ctx.now()));
         }
     }

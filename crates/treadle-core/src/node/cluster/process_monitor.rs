@@ -16,7 +16,9 @@ use crate::Map;
 use crate::protocol::ids::{Endpoint, OwnerId};
 use crate::protocol::member::Health;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{GIVE_UP_AFTER, HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, PROMISED_LIMIT};
+use crate::protocol::timing::{
+    GIVE_UP_AFTER, HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, PROMISED_LIMIT, SUSPECT_AFTER,
+};
 
 /// When this many processes of one node are late together, the machine is more likely starved than they are frozen.
 const SEVERAL: usize = 3;
@@ -54,9 +56,12 @@ impl ProcessMonitor {
         self.processes.entry(owner).or_insert(process);
     }
 
-    pub fn set_link_lossy(&mut self, now: Time, owner: OwnerId, is_lossy: bool) {
+    /// A driver on a lossy link may move every few seconds, so its lag counts from when the loss began. The driver is still
+    /// given time for one echo, since it may have left the loss behind.
+    pub fn set_link_lossy(&mut self, now: Time, owner: OwnerId, lossy_for: Option<Duration>) {
         if let Some(process) = self.processes.get_mut(&owner) {
-            process.echoed_up_to = is_lossy.then(|| process.echoed_up_to.unwrap_or(now));
+            let began_at = lossy_for.map(|duration| now.earlier_by(duration.min(GIVE_UP_AFTER - SUSPECT_AFTER)));
+            process.echoed_up_to = began_at.map(|at| process.echoed_up_to.unwrap_or(at));
         }
     }
 
@@ -132,7 +137,7 @@ impl ProcessMonitor {
 mod tests {
     use super::*;
     use crate::protocol::ids::NodeId;
-    use crate::protocol::timing::{FORGET_AFTER, SUSPECT_AFTER, TICK};
+    use crate::protocol::timing::{FORGET_AFTER, TICK};
 
     /// Runs four workers, of which the first `frozen` answer no ping. Returns when each change in the first came.
     fn changes_in_the_first(frozen: u32, is_idle: bool) -> Vec<(Duration, Health)> {
@@ -171,7 +176,7 @@ mod tests {
         monitor.add(Time(0), driver);
         let mut health_at = |second, lag: Option<u64>| {
             let now = Time(0) + Duration::from_secs(second);
-            monitor.set_link_lossy(now, driver, lag.is_some());
+            monitor.set_link_lossy(now, driver, lag.map(|_| Duration::ZERO));
             if let Some(lag) = lag {
                 monitor.echoed(driver, now.earlier_by(Duration::from_secs(lag)));
             }

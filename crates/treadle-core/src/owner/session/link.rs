@@ -36,6 +36,8 @@ pub(super) struct Link {
     heard_at: Time,
     /// When each of a remote driver's watch requests was sent whose own report has yet to arrive, oldest first.
     round_trips: VecDeque<Time>,
+    /// If an earlier link was lossy and this one has yet to bring a report, when the driver began to wait for one.
+    unreported_since: Option<Time>,
     /// Until this time, the driver's own upload explained why its requests were held up.
     lag_excused_until: Time,
     keep_alive_sent_at: Time,
@@ -62,12 +64,16 @@ impl Link {
     /// Bytes that arrive show that the link is alive, but not that they are recent, since a proxy may have buffered them.
     /// Health reports also overtake other messages, so on a lossy link the node times those, and gives up on the driver.
     pub fn lag(&self, now: Time, is_lossy: bool) -> Lag {
-        match self.round_trips.front().filter(|&&sent_at| now - sent_at >= GIVE_UP_AFTER) {
+        match self.report_awaited_since().filter(|&since| now - since >= GIVE_UP_AFTER) {
             _ if is_lossy && self.is_given_up_on => Lag::Unexplained,
             None => Lag::None,
             Some(_) if !is_lossy && now - self.lag_excused_until < GIVE_UP_AFTER => Lag::BehindUpload,
             Some(_) => Lag::Unexplained,
         }
+    }
+
+    fn report_awaited_since(&self) -> Option<Time> {
+        self.unreported_since.or(self.round_trips.front().copied())
     }
 
     pub fn set_given_up_on(&mut self, is_given_up_on: bool) {
@@ -83,6 +89,7 @@ impl Link {
     /// The node answers every watch request, in order.
     pub fn end_round_trip(&mut self) {
         self.round_trips.pop_front();
+        self.unreported_since = None;
     }
 
     pub fn excuse_lag(&mut self, now: Time) {
@@ -131,9 +138,12 @@ impl Link {
         self.has_said_goodbye = true;
     }
 
-    /// Forgets all that was known of the old link. A dial may have been under way as the driver said goodbye.
-    pub fn on_replaced(&mut self) {
-        *self = Self { has_said_goodbye: self.has_said_goodbye, ..Self::default() };
+    /// Forgets what was known of the old link. A dial may have been under way as the driver said goodbye. Packet loss is most
+    /// likely near the driver, so the lag of a lossy link goes on, but leaves the new one time for a round trip.
+    pub fn on_replaced(&mut self, now: Time, was_lossy: bool) {
+        let earliest = now.earlier_by(GIVE_UP_AFTER - SUSPECT_AFTER);
+        let unreported_since = self.report_awaited_since().filter(|_| was_lossy).map(|since| since.max(earliest));
+        *self = Self { has_said_goodbye: self.has_said_goodbye, unreported_since, ..Self::default() };
     }
 
     /// Returns whether the end of the job is news, and the driver did not ask for it.

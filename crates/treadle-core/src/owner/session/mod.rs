@@ -259,7 +259,7 @@ impl Session {
     }
 
     pub fn on_reattached(&mut self, ctx: &mut Context, node: Arc<Member>) {
-        self.link.on_replaced();
+        self.link.on_replaced(ctx.now, self.packet_loss.is_lossy(ctx.now));
         self.failover.on_attached();
         // Every put is offered again. The new node has reserved no memory for the values that were meant for the old one.
         // Every read is repeated too, and a driver that came back would be sent the answers to its old reads first.
@@ -309,8 +309,8 @@ impl Session {
             if ctx.is_remote {
                 self.link.begin_round_trip(ctx.now);
             }
-            let (watching, is_link_lossy) = (watching.into_iter().collect(), self.packet_loss.is_lossy(ctx.now));
-            ctx.emit(Effect::Send(Frame::WatchRequest { watching, is_link_lossy }));
+            let (watching, lossy_for) = (watching.into_iter().collect(), self.packet_loss.lossy_for(ctx.now));
+            ctx.emit(Effect::Send(Frame::WatchRequest { watching, lossy_for }));
         }
     }
 

@@ -4,6 +4,7 @@
 //! answer. The verdict outlasts a move to another node, since the loss is most likely near the driver.
 
 use std::mem;
+use std::time::Duration;
 
 use crate::protocol::link_quality::DriverLinkSample;
 use crate::protocol::time::Time;
@@ -41,6 +42,10 @@ impl PacketLoss {
 
     pub fn is_lossy(&self, now: Time) -> bool {
         self.current_episode(now).is_some()
+    }
+
+    pub fn lossy_for(&self, now: Time) -> Option<Duration> {
+        self.current_episode(now).map(|(since, _)| now - since)
     }
 
     /// Returns when the link was last seen to be lossy, if it still counts as lossy and had by then been so for `LOSS_DEADLINE`.
