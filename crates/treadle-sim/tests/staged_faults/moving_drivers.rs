@@ -171,3 +171,26 @@ fn a_holder_that_is_first_reported_after_a_long_blackout_does_not_get_a_whole_ne
     assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
     assert!(cluster.now - fault_at < PROMISED_LIMIT);
 }
+
+#[test]
+fn two_short_silences_of_the_holders_are_not_counted_as_one_although_the_driver_moves_during_each() {
+    let mut cluster = Cluster::start(4);
+    let driver = cluster.driver;
+    let template = Template { retries: 0, second_copy: false, ..cluster.template(3, Returns::Fixed(1)) };
+    let task = cluster.submit(driver, template);
+    let worker = cluster.start_attempt(task);
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+    cluster.run_for(seconds(2));
+    cluster.cut_off(3);
+    cluster.run_for(seconds(9));
+    cluster.move_driver(1);
+    cluster.heal();
+    cluster.run_for(seconds(6));
+    cluster.cut_off(3);
+    cluster.move_driver(2);
+    let get = cluster.start_get(driver, task.object(0));
+    cluster.run_for(seconds(9));
+    cluster.heal();
+    let answer = cluster.answer(get);
+    assert!(matches!(answer, Answer::Pieces(..)), "a needless error: {answer:?}");
+}

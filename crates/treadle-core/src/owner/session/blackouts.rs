@@ -35,6 +35,15 @@ impl HealthReportGaps {
         self.recent.push_back(blackout);
     }
 
+    /// The endpoint has been heard since the latest blackout, so any further silence is a new one.
+    pub fn on_recovered(&mut self, endpoint: Endpoint) {
+        self.already_silent.remove(&endpoint);
+    }
+
+    pub fn has_silent_endpoints(&self) -> bool {
+        !self.already_silent.is_empty()
+    }
+
     /// Returns when an endpoint was last good, given when the node says that it was.
     pub fn last_good(&self, endpoint: Endpoint, reported: Time) -> Time {
         // A node that has only just begun to watch an endpoint counts from then, which is soon after the blackout.

@@ -340,6 +340,9 @@ impl ClusterHealth {
     /// A node that reaches a driver at its new node must have learnt of the move, so it can hear as well as send.
     pub(super) fn heard_from(&mut self, endpoint: Endpoint) {
         self.changes.nodes |= matches!(endpoint, Endpoint::Node(node) if self.just_left.remove(&node).is_some());
+        if self.blackouts.has_silent_endpoints() && !self.unhealthy.contains_key(&endpoint) {
+            self.blackouts.on_recovered(endpoint);
+        }
     }
 
     pub(super) fn tick(&mut self, now: Time) {
