@@ -6,7 +6,7 @@ use treadle_core::protocol::failure::{Interruption, Loss};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::link_quality::StallNotice;
 use treadle_core::protocol::message::{Message, OwnerToOwner};
-use treadle_core::protocol::task::{Kind, Returns, Template};
+use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
 use treadle_core::protocol::timing::{GIVE_UP_AFTER, HEARTBEAT_INTERVAL};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
@@ -183,4 +183,18 @@ fn a_task_that_met_a_silent_actor_fails_no_waiter_while_that_actor_is_only_slow_
         cluster.run_for(seconds(5));
         assert_eq!(cluster.owner(driver).status(task), Status::Pending);
     }
+}
+
+#[test]
+fn a_worker_whose_node_is_paused_before_it_has_listed_the_members_waits_for_a_node_that_its_task_is_tied_to() {
+    let mut cluster = Cluster::start(3);
+    let parent = cluster.submit(cluster.driver, Template { retries: 0, ..cluster.template(1, Returns::Fixed(1)) });
+    let worker = cluster.start_attempt(parent);
+    cluster.paused.insert(worker.home.into());
+    let strategy = Strategy::OnNode { node: cluster.node_id(2), soft: false };
+    let task = cluster.submit(worker, Template { strategy, ..cluster.template(2, Returns::Fixed(1)) });
+    cluster.run_for(seconds(9));
+    assert_eq!(cluster.owner(worker).status(task), Status::Pending);
+    cluster.paused.clear();
+    assert_eq!(cluster.start_attempt(task).home, cluster.node_id(2));
 }

@@ -181,6 +181,10 @@ impl Placement {
                 (class.stuck_since, class.has_warned) = (None, false);
                 continue;
             }
+            // A node may be missing only because this process's own node has yet to list it.
+            if !ctx.cluster().has_membership() || ctx.health(ctx.node().id) != Health::Healthy {
+                class.stuck_since = None;
+            }
             let waited = now - *class.stuck_since.get_or_insert(now);
             match judge_stuck_class(ctx, key, class, waited) {
                 InfeasibleAction::Warn(warning) if !class.has_warned => {
