@@ -148,6 +148,11 @@ impl Owner {
         self.objects.get(record)?.outcome()
     }
 
+    /// The finished tasks that this process could run again, its workers' included. The simulator's oracle reads this.
+    pub fn tasks_in_lineage(&self) -> impl Iterator<Item = RecordId> {
+        self.tasks.in_lineage()
+    }
+
     /// Panics if a component's state is inconsistent, either in itself or with the components below it. It may be called
     /// after any poll, and takes time in proportion to the state.
     pub fn check_invariants(&self) {

@@ -239,7 +239,7 @@ impl Oracle {
     }
 
     /// Whether the task, and every task in its lineage, may be run again and is known to give the same bytes. A put or
-    /// another process's object in that lineage must be kept, unless a fault has destroyed it or its task may have
+    /// another process's object in that lineage must be kept, unless a fault has destroyed it or its task has
     /// been dropped to make room. The driver must have the lineage of whatever has an heir.
     fn can_surely_be_recomputed(&self, record: RecordId) -> bool {
         let is_kept = |object: ObjectId| {
@@ -256,8 +256,7 @@ impl Oracle {
             let is_held = |input: &ObjectId| {
                 input.record.owner != id.owner || self.puts.contains_key(input) || !self.is_settled(*input)
             };
-            let is_dropped =
-                (task.has_refs || task.inputs.iter().any(is_held)) && self.may_have_been_dropped_for_room(id);
+            let is_dropped = (task.has_refs || task.inputs.iter().any(is_held)) && self.was_dropped_for_room(id);
             task.is_pure && !is_dropped && is_plain && can_be_placed && is_wanted && self.has_retry_left(id)
         };
         let is_inherited = || {

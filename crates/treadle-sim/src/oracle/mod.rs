@@ -86,8 +86,8 @@ pub struct Oracle {
     acknowledgements: Map<RecordId, Set<OwnerId>>,
     /// The workers in which a task was interrupted although no program had cancelled it.
     interrupted_unasked: Set<OwnerId>,
-    /// When each process was last told by a node that its disk is full.
-    asked_for_room_at: Map<OwnerId, Time>,
+    /// The tasks that a process forgot when a node told it that a disk was full.
+    dropped_for_room: Set<RecordId>,
     borrowers: Map<RecordId, Set<OwnerId>>,
     errors_to_judge: Vec<ErrorSeen>,
     outages: Vec<(Period, Outage)>,

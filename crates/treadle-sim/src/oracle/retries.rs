@@ -96,16 +96,13 @@ impl Oracle {
         self.moments(period).any(|time| self.lacks_a_disk(endpoint, time, |it| matches!(it, Outage::DiskFull(_))))
     }
 
-    pub fn asked_for_room(&mut self, process: OwnerId) {
-        self.asked_for_room_at.insert(process, self.now);
+    pub fn dropped_for_room(&mut self, tasks: impl Iterator<Item = RecordId>) {
+        self.dropped_for_room.extend(tasks);
     }
 
-    /// Whether a keeper of the task has been asked for room since the task first ran, and the disks really lacked some.
-    pub(super) fn may_have_been_dropped_for_room(&self, id: RecordId) -> bool {
-        let first_run = self.tasks.get(&id).and_then(|task| task.runs.first());
-        let keepers = [id.owner].into_iter().chain(self.driver_of(id.owner));
-        let last_asked_at = keepers.filter_map(|keeper| self.asked_for_room_at.get(&keeper)).max();
-        first_run.zip(last_asked_at).is_some_and(|(run, &at)| at >= run.since) && self.may_have_lacked_room()
+    /// Whether this very task gave way on a full disk, and the disks really lacked room.
+    pub(super) fn was_dropped_for_room(&self, id: RecordId) -> bool {
+        self.dropped_for_room.contains(&id) && self.may_have_lacked_room()
     }
 
     /// Whether a replica on some node may ever have found room on no other, because of a full disk.

@@ -1,7 +1,7 @@
 //! Simulates the process around an `Owner`. It is a driver or a worker, with a program on one side and a link to its
 //! node on the other.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -135,10 +135,11 @@ impl World {
         let batch = Self::draw_batch(&mut self.rng, inbox.len());
         for frame in inbox.drain(..batch) {
             self.trace.note(now, format_args!("{id:?} <- {frame:?}"));
-            if asks_for_room(&frame) {
-                self.oracle.asked_for_room(id);
-            }
+            let before: Option<BTreeSet<_>> = asks_for_room(&frame).then(|| owner.tasks_in_lineage().collect());
             owner.handle(local, frame);
+            if let Some(before) = before {
+                self.oracle.dropped_for_room(before.difference(&owner.tasks_in_lineage().collect()).copied());
+            }
         }
         let steps_before = self.oracle.stats.steps;
         let (oracle, rng, trace) = (&mut self.oracle, &mut self.rng, &mut self.trace);

@@ -148,6 +148,10 @@ impl Tasks {
         }
     }
 
+    pub fn in_lineage(&self) -> impl Iterator<Item = RecordId> {
+        self.table.iter().filter(|(_, task)| !task.is_unfinished()).map(|(id, _)| id).chain(self.inherited.tasks())
+    }
+
     pub fn awaits_room_in_lineage(&self) -> bool {
         !self.lineage.stopped_workers.is_empty()
     }

@@ -143,6 +143,10 @@ impl InheritedTasks {
         self.all.len()
     }
 
+    pub fn tasks(&self) -> impl Iterator<Item = RecordId> {
+        self.all.keys().copied().filter(|id| id.item == 0)
+    }
+
     /// The task's own record and its items, in order.
     pub fn records_of(&self, task: RecordId) -> impl DoubleEndedIterator<Item = RecordId> {
         self.all.range(task..=RecordId { item: u32::MAX, ..task }).map(|(id, _)| *id)
