@@ -14,14 +14,18 @@ out of reach only when a transfer to it is tried. The node tries a few at a time
 
 ## The fix
 
-This is still open. The wait ends by itself, and a task that may be retried runs elsewhere meanwhile. To commit sooner would
-save one copy although a second node might have been reached, which the promises do not allow.
+A node that finds its own transfers failing now tests its links to all its other peers at once, if there are no more than 24 of them.
+
+With more peers this is **still open**, since such a node would dial a large cluster whole over a failing network. The wait ends by itself,
+and a task that may be retried runs elsewhere meanwhile. To commit on a sample's evidence would save one copy although a second
+node might have been reached, which the promises do not allow.
 
 ## The cost
 
-None.
+Such a node sends up to 24 more test transfers of 128 KiB each time that it becomes degraded. Its results are saved with one copy sooner,
+about 20 s into the fault.
 
 ## The test
 
-The staged test `a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_many_peers`,
-which is expected to fail.
+The staged test `a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_many_peers`. The one for
+`very_many_peers` is expected to fail.

@@ -1,11 +1,17 @@
 //! A waiter's 30 s are not begun afresh by whatever happens next.
 
-use treadle_core::owner::{Answer, Ending, Step};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use treadle_core::node::Event;
+use treadle_core::owner::{Answer, Ending, Status, Step};
 use treadle_core::protocol::frame::{Frame, Lane, Packet};
 use treadle_core::protocol::ids::{Endpoint, OwnerId};
+use treadle_core::protocol::link_quality::LinkSample;
 use treadle_core::protocol::task::{Returns, Template};
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::{HARMLESS_PAUSE, PROMISED_LIMIT};
+use treadle_core::protocol::timing::{HARMLESS_PAUSE, PROMISED_LIMIT, TICK};
 
 use crate::cluster::{Cluster, Get, LARGE, SMALL, output, seconds};
 
@@ -207,4 +213,36 @@ fn a_small_read_from_an_owner_that_was_suspect_for_a_moment_and_never_answers_it
     cluster.run_for(seconds(5));
     cluster.paused.clear();
     assert_is_told_in_time(&mut cluster, get, fault_at);
+}
+
+#[test]
+fn a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_many_peers() {
+    assert_task_ends_in_time_on_a_node_that_cannot_push(16);
+}
+
+pub fn assert_task_ends_in_time_on_a_node_that_cannot_push(nodes: usize) {
+    let mut cluster = Cluster::start(nodes);
+    cluster.has_heartbeats = true;
+    let (driver, stalled) = (cluster.driver, cluster.node_id(1));
+    let task = cluster.submit(driver, Template { retries: 0, ..cluster.template(1, Returns::Fixed(1)) });
+    let worker = cluster.start_attempt(task);
+    let tried = Rc::new(RefCell::new(BTreeSet::new()));
+    let stuck_links = tried.clone();
+    cluster.loses = Box::new(move |from, to, frame| match to {
+        Endpoint::Node(node) if from == stalled.into() && frame.lane() == Lane::Bulk => {
+            stuck_links.borrow_mut().insert(node);
+            true
+        }
+        _ => false,
+    });
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+    let end = cluster.now + PROMISED_LIMIT;
+    while cluster.now < end {
+        let nodes = tried.borrow().clone();
+        for node in nodes {
+            cluster.tell(stalled, Event::LinkSample { node, lane: Lane::Bulk, sample: LinkSample::stalled(TICK) });
+        }
+        cluster.run_for(TICK);
+    }
+    assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
 }

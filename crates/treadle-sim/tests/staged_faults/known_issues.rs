@@ -1,20 +1,13 @@
 //! One sequence for each kind of failure that the seeds still find. The README's known issues describe them. Each test
 //! is expected to fail, and moves to another file when its bug is fixed.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::rc::Rc;
-
-use treadle_core::node::Event;
-use treadle_core::owner::{Answer, Ending, Status, Step};
-use treadle_core::protocol::frame::{Frame, Lane};
+use treadle_core::owner::{Answer, Ending, Step};
+use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::Endpoint;
-use treadle_core::protocol::link_quality::LinkSample;
-use treadle_core::protocol::task::{Returns, Template};
-use treadle_core::protocol::timing::{PROMISED_LIMIT, TICK};
+use treadle_core::protocol::timing::PROMISED_LIMIT;
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
-use crate::deadlines::assert_is_told_in_time;
+use crate::deadlines::{assert_is_told_in_time, assert_task_ends_in_time_on_a_node_that_cannot_push};
 
 /// Under packet loss one channel can stand still behind a large message, while small ones on other channels pass.
 #[test]
@@ -50,34 +43,11 @@ fn a_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_r
     assert!(matches!(answer, Some(Answer::Failed(..))), "no answer");
 }
 
-/// The node tries its peers one after another, and waits until it has given up on the last.
+/// A node with more peers than it tests at once tries them one after another, and waits until it has given up on the last.
 #[test]
 #[should_panic(expected = "no answer")]
-fn a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_many_peers() {
-    let mut cluster = Cluster::start(16);
-    cluster.has_heartbeats = true;
-    let (driver, stalled) = (cluster.driver, cluster.node_id(1));
-    let task = cluster.submit(driver, Template { retries: 0, ..cluster.template(1, Returns::Fixed(1)) });
-    let worker = cluster.start_attempt(task);
-    let tried = Rc::new(RefCell::new(BTreeSet::new()));
-    let stuck_links = tried.clone();
-    cluster.loses = Box::new(move |from, to, frame| match to {
-        Endpoint::Node(node) if from == stalled.into() && frame.lane() == Lane::Bulk => {
-            stuck_links.borrow_mut().insert(node);
-            true
-        }
-        _ => false,
-    });
-    cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
-    let end = cluster.now + PROMISED_LIMIT;
-    while cluster.now < end {
-        let nodes = tried.borrow().clone();
-        for node in nodes {
-            cluster.tell(stalled, Event::LinkSample { node, lane: Lane::Bulk, sample: LinkSample::stalled(TICK) });
-        }
-        cluster.run_for(TICK);
-    }
-    assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
+fn a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_very_many_peers() {
+    assert_task_ends_in_time_on_a_node_that_cannot_push(40);
 }
 
 /// The reader's node never hears of the move, so it takes two short faults of different nodes for one long silence.

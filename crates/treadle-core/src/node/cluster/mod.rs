@@ -875,9 +875,21 @@ impl Cluster {
                 ctx.counters.times_found_slow += u64::from(is_slow);
                 self.publish_own_status(ctx, MemberStatus::Degraded);
                 self.events.extend(is_slow.then_some(ClusterEvent::FoundSlow));
+                if !is_slow {
+                    self.test_other_links(ctx);
+                }
             }
             (MemberStatus::Degraded, false) => self.publish_own_status(ctx, MemberStatus::Alive),
             _ => {}
+        }
+    }
+
+    /// Heartbeats pass on a link that loses packets, so only a transfer shows that it fails. A commit would otherwise find that
+    /// out for one peer after another, and wait until the last had been given up on.
+    fn test_other_links(&mut self, ctx: &mut Context) {
+        for node in self.peers.healthy_peers_if_few(ctx) {
+            self.watch_over_direct_link(ctx, node);
+            self.send_link_test(LinkTest { node, lane: Lane::Bulk, padding_bytes: TEST_TRANSFER_BYTES, echo: false });
         }
     }
 

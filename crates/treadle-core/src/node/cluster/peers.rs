@@ -254,6 +254,12 @@ impl Peers {
         untried.take(count).collect::<Vec<_>>().into_iter().for_each(|node| self.watch(ctx, node));
     }
 
+    /// Lists the peers whose links are not known to fail, unless there are more of them than a sample may have.
+    pub(super) fn healthy_peers_if_few(&self, ctx: &Context) -> Vec<NodeId> {
+        let healthy = Vec::from_iter(self.membership.others().filter(|&node| self.is_healthy(ctx, node)));
+        if healthy.len() <= ISOLATION_SAMPLE { healthy } else { Vec::new() }
+    }
+
     /// The nodes of one machine fall silent together, so every machine has a turn before any has a second. The nodes
     /// that are watched already come first, which keeps a sample the same from one tick to the next.
     fn in_order_of_probing(&self, ctx: &mut Context, mut nodes: Vec<NodeId>) -> impl Iterator<Item = NodeId> + use<> {
