@@ -240,3 +240,26 @@ def test_daft_replaces_a_silent_worker_and_its_limits_refuse_that_worker_first(r
         print(flotilla.start_ray_workers(["healthy", "silent"]))
     """)
     assert printed == ["killed True", "['refused', ('task', 5)]", "started"]
+
+
+def test_modins_tasks_return_no_address_and_a_partition_still_tells_one(run, tmp_path):
+    partitioning = "implementations/pandas_on_ray/partitioning"
+    task = "import ray\nfrom ray.util import get_node_ip_address\ntask = ray.remote(lambda: get_node_ip_address())"
+    stand_ins = {
+        "common/deferred_execution": task,
+        f"{partitioning}/virtual_partition": task,
+        f"{partitioning}/partition": "import ray\nclass PandasOnRayDataframePartition: list_of_blocks = [ray.put(1)]",
+    }
+    for name, source in stand_ins.items():
+        (module := tmp_path / f"modin/core/execution/ray/{name}.py").parent.mkdir(parents=True, exist_ok=True)
+        module.write_text(source)
+    printed = run("""
+        treadle.install_as_ray()
+        treadle.init(ADDRESS)
+        from modin.core.execution.ray.common import deferred_execution
+        from modin.core.execution.ray.implementations.pandas_on_ray.partitioning import partition, virtual_partition
+
+        print(treadle.get([deferred_execution.task.remote(), virtual_partition.task.remote()]))
+        print(partition.PandasOnRayDataframePartition().ip())
+    """)
+    assert printed == ["['', '']", "127.0.0.1"]

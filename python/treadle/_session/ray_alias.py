@@ -2,7 +2,7 @@
 
 `ray.X` is `treadle.X` wherever Treadle has such a module. `_stub_modules` supplies the parts of Ray outside its Core
 API that Modin and Daft import. Importing any other module of Ray fails. Those two libraries' writers are adapted as
-they are imported, because they are not safe to run twice. So is Daft's way of submitting a task again.
+they are imported, because they are not safe to run twice. So are Daft's retries and Modin's tasks.
 """
 
 from __future__ import annotations
@@ -20,14 +20,14 @@ from typing import Any, NoReturn
 
 import treadle
 from treadle import _native
-from treadle._session import daft_retries, daft_writers, modin_writers
+from treadle._session import daft_retries, daft_writers, modin_addresses, modin_writers
 from treadle.exceptions import UnsupportedError
 
 # Libraries refuse an old Ray, or call it in older ways, so this names a release whose Core API Treadle follows.
 _RAY_VERSION = "2.61.0"
 _DRIVER_MODE, _WORKER_MODE = 0, 1
 # Each function is called with the module of that name, once it has been imported.
-_ADAPTERS = daft_retries.ADAPTERS | daft_writers.ADAPTERS | modin_writers.ADAPTERS
+_ADAPTERS = daft_retries.ADAPTERS | daft_writers.ADAPTERS | modin_addresses.ADAPTERS | modin_writers.ADAPTERS
 
 
 def install() -> None:
