@@ -83,6 +83,11 @@ def test_arrays_and_bags(enabled):
     assert {key: sorted(numbers) for key, numbers in groups} == {key: list(range(key, 100, 3)) for key in range(3)}
 
 
+def test_a_list_may_hold_delayed_values(enabled):
+    found = dd.from_pandas(pd.Series([1, 2, 3]), npartitions=2).isin([dask.delayed(1), 2])
+    assert found.compute().tolist() == [True, True, False]
+
+
 def test_every_kind_of_shuffle_agrees_with_pandas(enabled):
     left, right = sales(), sales(150, seed=1).rename(columns={"row": "other", "note": "label"})
     ours, theirs = dd.from_pandas(left, npartitions=7), dd.from_pandas(right, npartitions=4)

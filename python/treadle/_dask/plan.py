@@ -6,6 +6,7 @@ same number of chunks. So what lies between two shuffles is one task for each pa
 
 from __future__ import annotations
 
+import copy
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
@@ -117,7 +118,7 @@ def _fused(nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], stored: s
 
 
 def _renamed(node: Any, key: Key) -> Any:
-    node = node.copy()
+    node = copy.copy(node)  # Dask's own `copy` fails for its lists and dicts.
     node.key = key
     return node
 
