@@ -243,3 +243,18 @@ def test_the_driver_warns_once_of_each_imported_package_that_differs(cluster, tm
         "weft is 1.0 on the driver but 2.0",
     ]
     assert "'weft==1.0'" in warnings[1]
+
+
+def test_a_folder_that_an_environments_pth_file_names_comes_before_the_nodes_packages(tmp_path):
+    (tmp_path / "pathspec.py").write_text("IS_THE_JOBS = True")
+    program = f"""
+        import pathlib
+        from treadle._runtime_env import installer
+
+        (folder := pathlib.Path(installer._site_folder({str(tmp_path / "environment")!r}))).mkdir(parents=True)
+        (folder / "editable.pth").write_text({str(tmp_path)!r})
+        installer._use({str(tmp_path / "environment")!r})
+        say(hasattr(__import__("pathspec"), "IS_THE_JOBS"))
+    """
+    with driver(program) as worker:
+        assert worker.hear() == "True"

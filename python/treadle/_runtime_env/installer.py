@@ -181,8 +181,13 @@ def _site_folder(environment: str) -> str:
 def _use(environment: str) -> None:
     """Makes this process, and the programs that it starts, use the environment as if it had been activated."""
     installed = package_versions.site_folders(sys.path)
-    sys.path.insert(sys.path.index(installed[0]) if installed else len(sys.path), _site_folder(environment))
-    site.addsitedir(_site_folder(environment))
+    folder = _site_folder(environment)
+    sys.path.insert(sys.path.index(installed[0]) if installed else len(sys.path), folder)
+    before = set(sys.path)
+    site.addsitedir(folder)
+    # The folders that its `.pth` files name, as for an editable package, have been appended behind the node's packages.
+    place = sys.path.index(folder) + 1
+    sys.path[place:] = sorted(sys.path[place:], key=before.__contains__)
     sys.executable = os.path.join(environment, "bin", "python")
     os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), *os.get_exec_path()])
     os.environ["VIRTUAL_ENV"] = environment
