@@ -126,7 +126,8 @@ def test_a_finalizer_may_use_an_executor_during_a_submit(run):
         for number in range(500):
             Garbage(lambda: cleaned.append(executor.submit(abs, -1)))
             executor.submit(abs, number)
-        gc.collect()
+        while len(cleaned) < 500:  # `collect` returns at once while another thread is running finalizers.
+            gc.collect()
 
         class Closing:
             def __reduce__(self):
