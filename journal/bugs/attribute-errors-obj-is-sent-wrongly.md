@@ -21,7 +21,7 @@ always leaves it out. Every slot is sent, hidden or not.
 
 ## The cost
 
-Such an `obj` is pickled twice, once as a trial.
+A value with an `obj` that cannot be pickled is pickled twice. At first [every `obj` was](trial-pickling-ran-reducers-twice.md).
 
 ## The test
 

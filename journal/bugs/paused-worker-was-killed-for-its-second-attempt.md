@@ -14,7 +14,8 @@ victim, and it could hand nothing over.
 
 ## The fix
 
-A task that can run again is chosen before a paused worker that owns records.
+A task that can run again is chosen before a paused worker that owns records. At first that failed beside a large
+actor, which made the second attempt look negligible. A tester of the fixes found that.
 
 ## The cost
 

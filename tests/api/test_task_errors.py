@@ -451,3 +451,23 @@ def test_an_attribute_errors_obj_is_sent_if_it_can_be_and_is_otherwise_left_out(
     assert (type(error), error.args, error.obj) == (UnsetError, ("x",), None)
     _, error = treadle.get(made.remote(lambda: treadle.put(5)))
     assert error.obj.last_error is error and treadle.get(error.obj.held) == 5
+
+
+@pytest.mark.treadle_only("Ray never sends an `obj`")
+@pytest.mark.parametrize("place", ["an exception's obj", "a new class"])
+def test_a_reducer_runs_only_once(place):
+    class Rows:
+        def __init__(self):
+            self.rest = (number for number in range(3))
+
+        def __reduce__(self):
+            return list, (list(self.rest),)
+
+    @treadle.remote
+    def make():
+        if place == "a new class":
+            return treadle.get(treadle.put(type("Table", (), {"obj": Rows()})))
+        (error := NoSettingError("rows")).obj = Rows()
+        return error
+
+    assert treadle.get(make.remote()).obj == [0, 1, 2]

@@ -16,6 +16,7 @@ if ON_RAY:
 
 from support.fleets import connected_fleet
 from treadle.exceptions import ObjectLostError
+from treadle.util.queue import Queue
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 VALUE = bytes(300 * KIB)
@@ -60,7 +61,8 @@ def test_a_short_pause_does_not_fail_a_task_that_fits_only_on_the_paused_node(ga
         assert treadle.get(ref, timeout=60) == 400 * MIB
 
 
-def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second_attempt(gate):
+@pytest.mark.parametrize("actor_mib", [0, 1200])
+def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second_attempt(gate, actor_mib):
     @treadle.remote
     def give(keeper):
         treadle.get(keeper.add.remote([treadle.put(VALUE)]))
@@ -68,11 +70,13 @@ def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second
 
     @treadle.remote
     def large():
-        _held = b"x" * ((250 if gate.arrivals() else 350) * MIB)  # The paused worker is the larger.
+        # The paused worker is the larger, and the second attempt is still small when the limit is reached.
+        _held = [time.sleep(0.03) or b"x" * (5 * MIB) for _ in range(50 if gate.arrivals() else 70)]
         gate.hold()
 
-    with connected_fleet(1, memory="560MiB", cpus=1) as fleet:
+    with connected_fleet(1, memory=f"{actor_mib + 490}MiB", cpus=1) as fleet:
         node, keeper = fleet.members[0], Keeper.remote()
+        treadle.get(keeper.call.remote(lambda items: items.append(b"x" * (actor_mib * MIB))))
         owner = treadle.get(give.remote(keeper))
         ref = large.remote()
         assert gate.wait_for() == [owner]
@@ -167,3 +171,25 @@ def test_a_running_generators_lost_item_is_computed_again_although_the_first_try
         fleet.kill(fleet.members[2])
         assert treadle.get(ref, timeout=60) == VALUE + b"!"
         assert len(log.lines()) == 3
+
+
+@pytest.mark.parametrize("obstacle", ["its input is lost", "it reads a queue"])
+def test_a_running_generator_goes_on_and_its_reader_is_told_if_a_lost_item_cannot_be_repeated(obstacle):
+    @treadle.remote(_generator_backpressure_num_objects=2)
+    def items(source):
+        for _ in range(10):
+            yield bytes(source.get() if isinstance(source, Queue) else len(source))
+
+    with connected_fleet(3, cpus=2) as fleet:
+        first, _, node = fleet.members
+        if obstacle == "its input is lost":
+            source = treadle.remote(copies=1, max_retries=0, **on(node))(lambda: VALUE).remote()
+        else:
+            (source := Queue(actor_options=on(first))).put_nowait_batch([len(VALUE)] * 10)
+        stream = items.options(**on(first)).remote(source)
+        ref = treadle.remote(copies=1, **on(node))(lambda item: item + b"!").remote(next(stream))
+        treadle.wait([ref], fetch_local=False)
+        time.sleep(2)  # The item is freed in this time.
+        fleet.kill(node)
+        assert ref.future().exception(60).is_final
+        assert [treadle.get(item, timeout=30) for item in stream] == [VALUE] * 9

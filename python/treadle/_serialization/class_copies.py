@@ -3,15 +3,17 @@
 Cloudpickle recognises a class that comes back, and assigns all the members of the copy to it. Its methods would then
 use a stale copy of their globals, and its attributes would lose whatever has changed since the class was sent.
 
-A worker does take the members of the copy, because a task's arguments must not depend on which worker runs it.
+A worker does take the members of the copy, because a task's arguments must not depend on which worker runs it. Nor must
+the classes that came with its function, so those are restored if another copy has replaced their members since.
 """
 
 from __future__ import annotations
 
 import functools
+import threading
 import weakref
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Self
 
 from cloudpickle import cloudpickle
 
@@ -19,6 +21,9 @@ from treadle import _native
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
+# Each value stands for the copy whose members a class has now.
+_versions: weakref.WeakKeyDictionary[type, object] = weakref.WeakKeyDictionary()
+_this_thread = threading.local()
 _look_up = cloudpickle._lookup_class_or_track
 
 
@@ -40,7 +45,29 @@ def _make_unless_known(make: Callable[..., type], *arguments: Any) -> type:
 
 def _set_state_of_copy(kind: type, state: Any) -> Any:
     is_own = kind not in _copies and not (_native.is_connected() and _native.identity()["is_worker"])
-    return kind if is_own else cloudpickle._class_setstate(kind, state)
+    if not is_own:
+        cloudpickle._class_setstate(kind, state)
+        _versions[kind] = version = object()
+        if (arrived := getattr(_this_thread, "arrived", None)) is not None:
+            arrived.append((kind, state, version))
+    return kind
+
+
+class ArrivedClasses(list[tuple[type, Any, object]]):
+    """Lists the classes that this thread unpickles inside a `with` block. A call gives them those members again."""
+
+    def __enter__(self) -> Self:
+        _this_thread.arrived = self
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        _this_thread.arrived = None
+
+    def __call__(self) -> None:
+        for kind, state, version in self:
+            if _versions[kind] is not version:
+                cloudpickle._class_setstate(kind, state)
+                _versions[kind] = version
 
 
 # What Treadle's unpickler calls in place of these functions of cloudpickle.

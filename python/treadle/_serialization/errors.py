@@ -159,7 +159,7 @@ class _WithoutInit:
         self._error = error
 
     def __reduce__(self) -> Any:
-        return exception_state.rebuild, (type(self._error), exception_state.state_of(self._error, dumps))
+        return exception_state.rebuild, (type(self._error), exception_state.state_of(self._error))
 
 
 class _WithInit(_WithoutInit):
@@ -178,7 +178,7 @@ class _CutDown(_WithoutInit):
         self._part_bytes, self._most_parts = part_bytes, most_parts
 
     def __reduce__(self) -> tuple[Any, ...]:
-        args, fields, slots = exception_state.state_of(self._error, dumps)
+        args, fields, slots = exception_state.state_of(self._error)
         args = tuple(map(self._reduced, self._few(args, _LEFT_OUT)))
         fields = {name: self._reduced(part) for name, part in self._few(list(fields.items()))}
         slots = {name: self._reduced(part) for name, part in slots.items()}

@@ -7,8 +7,6 @@ other arguments than those that it passes on. It also leaves out the exception's
 from __future__ import annotations
 
 import copyreg
-import threading
-from collections.abc import Callable
 from types import CodeType, FunctionType, MemberDescriptorType
 from typing import Any
 
@@ -21,7 +19,6 @@ _HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 _CONSTRUCTORS = ("__new__", "__init__")
 _UNSET = object()
 _AUTOMATIC_OBJ = vars(AttributeError)["obj"]
-_this_thread = threading.local()
 
 
 def is_needed_for(kind: type) -> bool:
@@ -37,20 +34,17 @@ def is_needed_for(kind: type) -> bool:
     return is_visible and (bool(constructors) or any(vars(base).get("__slots__") for base in bases))
 
 
-def reduce(error: BaseException, dumps: Callable[[object], bytes]) -> tuple[Any, ...]:
+def reduce(error: BaseException, *, with_obj: bool) -> tuple[Any, ...]:
     """The state is set last, because it may refer back to the exception."""
-    state = state_of(error, dumps)
+    state = state_of(error, with_obj=with_obj)
     return _blank, (type(error), *_group_arguments(type(error), state)), state, None, None, _set_state
 
 
-def state_of(error: BaseException, dumps: Callable[[object], bytes]) -> State:
+def state_of(error: BaseException, *, with_obj: bool = True) -> State:
     args, members = _ARGS.__get__(error), _slots_by_name(type(error))
     slots = {name: value for name, member in members.items() if (value := _read(member, error)) is not _UNSET}
-    if members.get("obj") is _AUTOMATIC_OBJ:
-        # Python puts the object that lacked the attribute here, which is often a whole actor.
-        obj = slots["obj"]
-        if not _is_from_constructor(obj, error) or not _can_be_pickled(obj, dumps):
-            del slots["obj"]
+    if members.get("obj") is _AUTOMATIC_OBJ and not (with_obj and _is_from_constructor(slots["obj"], error)):
+        del slots["obj"]  # Python puts the object that lacked the attribute here, which is often a whole actor.
     return args, dict(vars(error)), slots
 
 
@@ -72,19 +66,6 @@ def _is_from_constructor(obj: object, error: BaseException) -> bool:
 def _names_obj(code: CodeType) -> bool:
     """The names of a call's keyword arguments are among the constants, in a tuple or one by one."""
     return any("obj" in names for names in (code.co_names, code.co_consts, *code.co_consts) if type(names) is tuple)
-
-
-def _can_be_pickled(obj: object, dumps: Callable[[object], bytes]) -> bool:
-    if getattr(_this_thread, "is_trying", False):
-        return True  # The object may lead back to its exception, and the outer trial answers for all that it holds.
-    _this_thread.is_trying = True
-    try:
-        dumps(obj)
-    except Exception:  # Pickling runs the class's own code, which may raise anything.
-        return False
-    finally:
-        _this_thread.is_trying = False
-    return True
 
 
 def _read(slot: MemberDescriptorType, error: BaseException) -> Any:

@@ -31,6 +31,7 @@ T = TypeVar("T")
 S = TypeVar("S")
 
 _PROTOCOL = 5
+_HOOKS = ("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs__", "__getnewargs_ex__")
 _SETS = (set, frozenset)
 _NUMPY_MODULES = ("numpy", "numpy.rec")
 # Cloudpickle's reducers for the types that pickle refuses, such as modules and code. Other libraries add to it.
@@ -73,6 +74,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._buffers: list[pickle.PickleBuffer] = []
         # The classes of the objects in the present value, apart from builtin ones and those of the table libraries.
         self._kinds: set[type] = set()
+        self._sends_obj = True
         file = SimpleNamespace(write=self._chunks.append)
         super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
 
@@ -83,7 +85,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         fill the same array for each value, so the buffers of a value that has such a reducer are copied now.
         """
         try:
-            self.dump(value)
+            self._dump_with_obj_if_possible(value)
             if is_one_of_several and self._buffers and any(map(_has_python_reducer, self._kinds)):
                 self._buffers[:] = [pickle.PickleBuffer(bytes(buffer.raw())) for buffer in self._buffers]
             return [b"".join(self._chunks), *self._buffers]
@@ -95,6 +97,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             ) from error
         finally:
             self._forget()
+
+    def _dump_with_obj_if_possible(self, value: object) -> None:
+        """Plain pickle leaves out the `obj` of an `AttributeError`, so that must not make a value unpicklable."""
+        try:
+            self.dump(value)
+        except Exception as error:  # Pickling runs the value's own code, which may raise anything.
+            if _is_too_deep(error) or not any(issubclass(kind, AttributeError) for kind in self._kinds):
+                raise
+            self._forget()
+            self._sends_obj = False
+            try:
+                self.dump(value)
+            finally:
+                self._sends_obj = True
 
     def _forget(self) -> None:
         self.memo: Any = {}  # `clear_memo` would keep the memo at its largest size, and wipe all of it each time.
@@ -124,7 +140,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:
             tables.check_subclass(obj)
         self._kinds.add(kind)
-        return exception_state.reduce(obj, dumps) if exception_state.is_needed_for(kind) else NotImplemented
+        return (
+            exception_state.reduce(obj, with_obj=self._sends_obj)
+            if exception_state.is_needed_for(kind)
+            else NotImplemented
+        )
 
 
 class Copied:
@@ -273,6 +293,11 @@ class _ClassDescriber(_ResultPickler):
         super().__init__(name)
         self.new_classes: list[type] = []
 
+    def _reduce(self, obj: Any) -> Any:
+        if not _is_definition(kind := type(obj)) and _has_foreign_reducer(kind):
+            raise pickle.PicklingError("a reducer may have side effects, so it runs only when the class is sent")
+        return super()._reduce(obj)
+
     def _reduce_definition(self, definition: Any) -> Any:
         if not code.is_new_class(definition):
             return super()._reduce_definition(definition)
@@ -370,9 +395,15 @@ class DefinitionPickler(_Pickler):
 
 def _has_python_reducer(kind: type) -> bool:
     """Whether pickling an instance of this class runs code that a user may have written."""
-    hooks = ("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs__", "__getnewargs_ex__")
     is_registered = kind in serializers or kind in copyreg.dispatch_table
-    return is_registered or any(type(getattr(kind, name, None)) is FunctionType for name in hooks)
+    return is_registered or any(type(getattr(kind, name, None)) is FunctionType for name in _HOOKS)
+
+
+def _has_foreign_reducer(kind: type) -> bool:
+    """Whether pickling an instance of this class runs Python code that is neither Python's own nor Treadle's."""
+    reducers = [copyreg.dispatch_table.get(kind), *(getattr(kind, it, None) for it in _HOOKS)]
+    packages = {str(it.__module__).partition(".")[0] for it in reducers if type(it) is FunctionType}
+    return kind in serializers or bool(packages - sys.stdlib_module_names - {"treadle"})
 
 
 def _with_items_as(convert: Callable[[Any], Any], reduced: Any) -> Any:

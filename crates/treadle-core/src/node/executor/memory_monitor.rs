@@ -225,8 +225,9 @@ fn task_to_blame(worker: &Worker, tasks: &TaskTable) -> Option<AttemptId> {
 /// A pause must lose nothing, so a task that can run again goes before a frozen worker that owns records. That task is
 /// often the second attempt at the frozen worker's own.
 fn choose_victim<'c, 'w>(candidates: &'c [Candidate<'w>]) -> Option<&'c Candidate<'w>> {
-    let unprotected = candidates.iter().filter(|it| !it.worker.is_frozen_with_records());
-    likeliest_cause(unprotected).filter(|it| it.is_retryable).or_else(|| likeliest_cause(candidates.iter()))
+    let cause = likeliest_cause(candidates.iter())?;
+    let substitutes = candidates.iter().filter(|it| it.is_retryable && !it.worker.is_frozen_with_records());
+    likeliest_cause(substitutes).filter(|_| cause.worker.is_frozen_with_records()).or(Some(cause))
 }
 
 /// Jobs have equal shares of the memory that nobody has reserved, so the job that uses most of that memory is the job

@@ -201,8 +201,13 @@ impl Tasks {
         id: RecordId,
         failure: Arc<Failure>,
     ) {
-        if self.table[id].template.kind == Kind::Function && self.may_other_attempt_succeed(ctx, id) {
+        let is_in_flight = |attempt| self.in_flight.contains(AttemptId { record: id, attempt });
+        let is_streaming = self.source_of_stream(id).is_some_and(is_in_flight);
+        if self.table[id].template.kind == Kind::Function && (is_streaming || self.may_other_attempt_succeed(ctx, id)) {
             self.table[id].set_state(TaskState::Placed);
+            if is_streaming {
+                self.forget_missing_items(objects, id);
+            }
             self.set_blocked_by(ctx, objects, id, None);
             self.advance(ctx, objects, placement, id);
         } else {

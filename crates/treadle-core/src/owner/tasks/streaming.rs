@@ -154,10 +154,8 @@ impl Tasks {
             && !self.may_other_attempt_succeed(ctx, id)
             || matches!(result, AttemptResult::Failed { .. } | AttemptResult::Hindered { .. })
                 && self.has_repeated_all(objects, id, yielded.count);
-        let has_failed = matches!(
-            result,
-            AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. } | AttemptResult::Duplicate(_)
-        );
+        let has_failed = matches!(result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. });
+        let is_duplicate = matches!(result, AttemptResult::Duplicate(_));
         let (is_replacement, yields_items) =
             (self.table[id].template.replaces.is_some(), self.table[id].template.returns.yields_items());
         if is_replacement && (has_returned || (has_raised && yields_items)) {
@@ -186,7 +184,10 @@ impl Tasks {
                 self.forget_items_after(objects, id, yielded.count);
                 self.finish(ctx, objects, placement, id, true);
             }
-            Some(_) if (has_returned || has_failed) && self.has_other_source(attempt_id) => {
+            Some(_) if (has_returned || has_raised || is_duplicate) && self.has_other_source(attempt_id) => {
+                self.forget_missing_items(objects, id)
+            }
+            Some(_) if has_failed && self.has_other_source(attempt_id) => {
                 self.repeat_if_items_are_missing(ctx, objects, placement, id)
             }
             Some(stream) if has_returned && yielded != stream.arrived => {
@@ -281,7 +282,18 @@ impl Tasks {
         }
     }
 
-    /// An attempt beside the source has ended. Its failure is not the stream's, but it may have left its work undone.
+    fn missing_items(&self, objects: &Objects, task: RecordId) -> Vec<RecordId> {
+        let is_missing = |&item: &RecordId| objects.unavailable().contains(item) && !self.is_being_computed(item);
+        self.streams.repeatable_items(task).filter(is_missing).collect()
+    }
+
+    /// No attempt beside the source can repeat the items that are wanted. Their reader must hear so, because the source may
+    /// be waiting for that reader.
+    pub(super) fn forget_missing_items(&mut self, objects: &mut Objects, task: RecordId) {
+        self.missing_items(objects, task).into_iter().for_each(|item| self.forget_item(objects, item));
+    }
+
+    /// An attempt beside the source has met a fault. That is not the stream's failure, but it may have left work undone.
     fn repeat_if_items_are_missing(
         &mut self,
         ctx: &mut Context,
@@ -289,8 +301,7 @@ impl Tasks {
         placement: &mut Placement,
         id: RecordId,
     ) {
-        let is_missing = |item| objects.unavailable().contains(item) && !self.is_being_computed(item);
-        if !self.table[id].is_cancelled && self.streams.repeatable_items(id).any(is_missing) {
+        if !self.table[id].is_cancelled && !self.missing_items(objects, id).is_empty() {
             self.parked.back_off_further(ctx.now(), id.serial);
             self.repeat_running_stream(ctx, objects, placement, id);
         }
