@@ -14,8 +14,8 @@ restart waited for the worker.
 
 ## The fix
 
-Once a drain is out of time, such a worker cancels the queued tasks that only draining nodes could run, unless another process needs them.
-A node that is only silent still counts as one that could run them.
+Once a drain is out of time, such a worker cancels the queued tasks that no remaining node could run, unless another process needs them.
+That includes a task for another node of the same machine, which may have left first. A node that is only silent still counts as one that could run them.
 
 ## The cost
 

@@ -268,6 +268,7 @@ def test_a_drain_does_not_wait_for_an_ended_actors_tasks_that_only_its_node_coul
         def submit(items):
             items += [on_card.remote() for _ in range(3)]
             items.append(anywhere.remote(items[-1]))
+            on_card.options(resources={"of a node that has left": 1}).remote()
             anywhere.remote(treadle.remote(num_cpus=0)(lambda: time.sleep(5)).remote())
 
         actor = pinned(Keeper, leaving).remote()

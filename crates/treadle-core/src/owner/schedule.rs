@@ -495,10 +495,10 @@ impl Owner {
         };
         let needed_by_others = with_dependencies(wanted.into_iter().collect());
         let mut needed = with_dependencies(accepted.collect());
-        // A task that only a draining node can run would wait for that node's restart, which waits for this worker.
+        // A task that no staying node can run may be waiting for this machine's restart, which waits for this worker.
         let is_stranded = |task: &Task| {
             (task.template.kind, task.state()) == (Kind::Function, TaskState::Queued)
-                && placement.needs_a_leaving_node(ctx, &task.template)
+                && placement.lacks_a_staying_node(ctx, &task.template)
         };
         needed.retain(|&id| policy != RetirePolicy::OutOfTime || !tasks.get(id).is_some_and(is_stranded));
         needed.extend(needed_by_others);

@@ -117,14 +117,13 @@ impl Placement {
         index
     }
 
-    /// Whether some node could run such a task, but every such node is leaving the cluster.
-    pub fn needs_a_leaving_node(&self, ctx: &Context, template: &Template) -> bool {
+    /// Whether no node that is staying in the cluster could run such a task, however healthy.
+    pub fn lacks_a_staying_node(&self, ctx: &Context, template: &Template) -> bool {
         if !ctx.cluster().has_membership() || self.nodes_for(template).next().is_some() {
             return false;
         }
         let is_leaving = |node| ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain);
-        let feasible = feasible_nodes(ctx, &ClassKey::of(template));
-        !feasible.is_empty() && feasible.iter().all(|&(node, _)| is_leaving(node))
+        feasible_nodes(ctx, &ClassKey::of(template)).iter().all(|&(node, _)| is_leaving(node))
     }
 
     /// Call this when the membership, or the health of a node, has changed.
