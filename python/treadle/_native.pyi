@@ -547,10 +547,11 @@ def current_task() -> Task | None:
 def ancestry() -> list[tuple[str, bytes]]:
     """Returns the attempts on whose behalf this thread is running, outermost first, each after the id of its task."""
 
-def claim_attempt(attempt: bytes) -> bool:
+def claim_attempt(attempt: bytes, is_first_to_ask: bool) -> bool:
     """Has the attempt's owner let no other attempt's result count while this one runs. Returns false if it has lost.
 
-    This waits until the owner answers, or is dead or given up on.
+    A rerun is refused unless it is the first attempt at its task to ask the caller. This waits until the owner answers,
+    or is dead or given up on.
     """
 
 @final

@@ -12,8 +12,9 @@ from types import SimpleNamespace
 import pytest
 
 import treadle
-from support import eventually
+from support import KIB, MIB, eventually
 from support.fleets import connected_fleet
+from support.processes import is_gone
 from support.tasks import Keeper
 from treadle.util.queue import Empty, Queue
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -309,3 +310,97 @@ def test_a_ticket_is_given_back_once_although_the_queue_is_out_of_reach():
     with pytest.raises(KeyboardInterrupt), queue._ticket() as ticket:
         raise KeyboardInterrupt
     assert calls == [ticket]
+
+
+def test_a_tasks_concurrent_reads_are_served_in_order(fleet):
+    @treadle.remote
+    def batch(queue):
+        async def gather():
+            return await asyncio.gather(*(queue.get_async() for _ in range(20)))
+
+        return asyncio.run(gather())
+
+    queue = Queue()
+    for _ in range(10):
+        queue.put_nowait_batch(range(20))
+        assert treadle.get(batch.remote(queue), timeout=30) == list(range(20))
+
+
+def test_the_child_of_an_attempt_that_has_lost_takes_nothing_after_its_task_has_finished(fleet, log, gate):
+    @treadle.remote(num_cpus=0)
+    def read(queue, is_first):
+        if not is_first:
+            gate.hold()
+        try:
+            return list(iter(queue.get, "end"))
+        finally:
+            log.add("read")
+
+    @treadle.remote(retry_exceptions=True)
+    def start(queue):
+        reader = read.remote(queue, is_first := log.add("started") == 1)
+        if is_first:
+            raise ConnectionError
+        return reader
+
+    queue = Queue()
+    reader = treadle.get(start.remote(queue), timeout=30)
+    queue.put_nowait_batch([0, 1, "end"])
+    log.wait_for(3)
+    gate.open()
+    assert treadle.get(reader, timeout=30) == [0, 1]
+
+
+@pytest.mark.parametrize("source", ["a new queue", "the queue that it found empty"])
+def test_a_rerun_takes_items_only_from_a_queue_that_its_task_has_not_asked(fleet, source):
+    def new_queue(_):
+        queue = Queue(actor_options={"resources": {"reader": 0.1}})
+        queue.put(1)
+        return queue
+
+    @treadle.remote(copies=1)
+    def load(service, queue):
+        queue = treadle.get(service.call.remote(new_queue)) if queue is None else queue
+        return (0 if queue.empty() else queue.get()), bytes(300 * KIB)
+
+    service, shared = Keeper.remote(), Queue()
+    treadle.get([service.pid.remote(), shared.actor.empty.remote()])
+    [node] = fleet.start()
+    eventually(lambda: len(treadle.nodes()) == 2)
+    there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
+    ref = load.options(scheduling_strategy=there).remote(service, None if source == "a new queue" else shared)
+    treadle.wait([ref], fetch_local=False)
+    shared.put(1)
+    node.kill()
+    if source == "a new queue":
+        assert treadle.get(ref, timeout=60)[0] == 1
+    else:
+        with pytest.raises(treadle.exceptions.ObjectLostError):
+            treadle.get(ref, timeout=60)
+    assert drained(shared) == [1]
+
+
+def test_a_reader_that_was_killed_for_memory_does_not_go_on_without_its_items(gate, log):
+    @treadle.remote
+    def neighbour():
+        _held = b"x" * (200 * MIB)
+        gate.hold()
+
+    @treadle.remote
+    def collect(queue):
+        items = [queue.get()]
+        if log.add(os.getpid()) == 1:
+            _held = b"x" * (430 * MIB)
+            time.sleep(600)
+        return items + list(iter(queue.get, "end"))
+
+    with treadle.init(address="local", num_cpus=2, _memory=600 * MIB):
+        queue, _other = Queue(), neighbour.remote()
+        queue.put_nowait_batch([0, 1, "end"])
+        gate.wait_for()
+        reading = collect.remote(queue)
+        [pid] = log.wait_for(1)
+        eventually(lambda: is_gone(int(pid)))
+        gate.open()
+        with pytest.raises(treadle.exceptions.DuplicateAttemptError):
+            treadle.get(reading, timeout=30)

@@ -7,6 +7,7 @@ import contextlib
 import os
 import queue
 import time
+import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
@@ -58,6 +59,9 @@ class _QueueActor:
         # The items that were taken and may not have reached their reader, by the reader's ticket.
         self._taken: dict[bytes, tuple[list[Any], _Ancestry]] = {}
         self._takers: dict[str, _Taker] = {}
+        self._first_to_ask: dict[str, bytes] = {}
+        # A reader's later calls must not overtake one that waits for a claim.
+        self._turns: weakref.WeakValueDictionary[object, asyncio.Lock] = weakref.WeakValueDictionary()
         # These attempts need no claim, since another attempt at their tasks makes a queue of its own.
         self._creators = _native.ancestry()
         # The tickets that were settled before their `take` had started, or whose `take` will never arrive.
@@ -65,7 +69,7 @@ class _QueueActor:
         self._note_change()
 
     def qsize(self, reader: _Ancestry | None = None) -> int:
-        self._refuse_if_a_rival_has_taken(reader or [])
+        self._admit(reader or [])
         return len(self._items)
 
     def empty(self) -> bool:
@@ -91,14 +95,19 @@ class _QueueActor:
         return True
 
     async def take(self, ticket: bytes, count: int, reader: _Ancestry) -> list[Any] | None:
+        async with self._turns.setdefault(tuple(reader), asyncio.Lock()):
+            return await self._take_in_turn(ticket, count, reader)
+
+    async def _take_in_turn(self, ticket: bytes, count: int, reader: _Ancestry) -> list[Any] | None:
         unclaimed = [it for it in reader if count and it[0] not in self._takers and it not in self._creators]
         while True:
-            self._refuse_if_a_rival_has_taken(reader)
+            self._admit(reader)
             if ticket in self._void or count > len(self._items):
                 return None
             if not unclaimed:
                 break
-            if not await asyncio.to_thread(_native.claim_attempt, unclaimed.pop(0)[1]):
+            task, attempt = unclaimed.pop(0)
+            if not await asyncio.to_thread(_native.claim_attempt, attempt, self._first_to_ask[task] == attempt):
                 raise DuplicateAttemptError
         items = [self._items.popleft() for _ in range(count)]
         self._taken[ticket] = items, reader
@@ -118,9 +127,11 @@ class _QueueActor:
         else:
             self._void.add(ticket)
 
-    def _refuse_if_a_rival_has_taken(self, reader: _Ancestry) -> None:
-        if any(task in self._takers and self._takers[task].attempt != attempt for task, attempt in reader):
-            raise DuplicateAttemptError
+    def _admit(self, reader: _Ancestry) -> None:
+        for task, attempt in reader:
+            self._first_to_ask.setdefault(task, attempt)
+            if task in self._takers and self._takers[task].attempt != attempt:
+                raise DuplicateAttemptError
 
     def _count_taken(self, reader: _Ancestry, count: int) -> None:
         for task, attempt in reader:

@@ -242,8 +242,8 @@ impl Owner {
 
     /// Asks a task's owner to let no other attempt's result count while this one is in flight. Call this before giving the
     /// attempt something that cannot be given twice. The answer is `Claimed` or `Unanswered`.
-    pub fn claim_attempt(&mut self, attempt_id: AttemptId) -> Step {
-        let question = |operation| OwnerToOwner::ClaimAttempt(operation, attempt_id);
+    pub fn claim_attempt(&mut self, attempt_id: AttemptId, is_first_to_ask: bool) -> Step {
+        let question = |operation| OwnerToOwner::ClaimAttempt { operation, attempt_id, is_first_to_ask };
         Step::Pending(self.ctx.ask_process(attempt_id.record.owner, question))
     }
 

@@ -293,8 +293,8 @@ impl Owner {
                 let children = worker.take_children_left_by(task, force);
                 self.cancel_children(children);
             }
-            ClaimAttempt(operation, attempt_id) => {
-                let is_granted = tasks.claim(ctx, objects, placement, attempt_id);
+            ClaimAttempt { operation, attempt_id, is_first_to_ask } => {
+                let is_granted = tasks.claim(ctx, objects, placement, attempt_id, is_first_to_ask);
                 ctx.send_to_owner(from, AttemptClaimed(operation, is_granted));
             }
             AttemptClaimed(operation, is_granted) => ctx.answer(operation, Answer::Claimed(is_granted)),

@@ -189,6 +189,7 @@ impl Tasks {
         }
         if task.template.kind == Kind::Function {
             self.superseded.add(node, attempt_id);
+            self.losers.add(attempt_id);
         }
         let stop = match task.template.kind {
             Kind::Actor => OwnerToNode::HaltActor { actor: attempt_id.record, epoch: attempt_id.attempt },

@@ -62,6 +62,7 @@ use self::state::in_flight::InFlight;
 use self::state::inherited::InheritedTasks;
 use self::state::input_lists::InputLists;
 use self::state::lineage::Lineage;
+use self::state::losers::Losers;
 use self::state::parked::ParkedTasks;
 use self::state::partitions::Partitions;
 pub use self::state::permit::Permit;
@@ -100,6 +101,7 @@ pub struct Tasks {
     in_flight: InFlight,
     superseded: SupersededAttempts,
     former_workers: FormerWorkers,
+    losers: Losers,
     calls: CallQueues,
     parked: ParkedTasks,
     streams: Streams,
@@ -128,6 +130,7 @@ impl Tasks {
             in_flight: Default::default(),
             superseded: Default::default(),
             former_workers: Default::default(),
+            losers: Default::default(),
             calls: Default::default(),
             parked: Default::default(),
             streams: Default::default(),

@@ -85,6 +85,10 @@ impl Tasks {
         if let Some(result) = self.on_end_of_run(ctx, objects, placement, attempt_id, yielded, result) {
             self.act_on_result(ctx, objects, placement, node, attempt_id, result);
         }
+        let is_undecided = |task: &Task| task.template.kind == Kind::Function && objects[id].is_pending();
+        if (took.is_some() || borrower.is_some()) && self.table.get(id).is_some_and(is_undecided) {
+            self.losers.add(attempt_id);
+        }
     }
 
     /// Accepts an attempt's result, or retries or fails the attempt's task. The attempt was in flight until now.

@@ -146,21 +146,23 @@ impl Tasks {
     }
 
     /// Makes this the only attempt whose result can count while it is in flight. Returns false if it cannot count at all.
-    /// An attempt of a finished task is taken to have won unless it is known to have lost.
+    /// An attempt of a finished task is taken to have won unless it is known to have lost. A rerun can only repeat an
+    /// earlier run, so it must be the first attempt at its task to ask this source.
     pub fn claim(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         attempt_id: AttemptId,
+        is_first_to_ask: bool,
     ) -> bool {
         let id = attempt_id.record;
         let is_pending = objects.get(id).is_some_and(Record::is_pending);
         if !self.in_flight.contains(attempt_id) {
-            return !is_pending && self.superseded.of(id).iter().all(|&(_, other)| other != attempt_id);
+            return !is_pending && !self.losers.contains(attempt_id);
         }
         if !is_pending || self.table[id].template.replaces.is_some() || self.has_other_source(attempt_id) {
-            return false;
+            return is_first_to_ask;
         }
         // The attempts beside a stream's source only repeat its lost items.
         if self.source_of_stream(id) != Some(attempt_id.attempt) {

@@ -188,7 +188,7 @@ fn a_claimed_attempt_has_no_rival_until_it_is_given_up_on() {
         driver.ctx.set_member(1, MemberStatus::Draining);
         let task = driver.submit_function(3, &[]);
         let claim = |Submitter { ctx, objects, placement, tasks }: &mut Submitter, (_, attempt_id)| {
-            tasks.claim(ctx, objects, placement, attempt_id)
+            tasks.claim(ctx, objects, placement, attempt_id, true)
         };
         let first = driver.only_attempt();
         driver.set_health(first.0, Health::Suspect);

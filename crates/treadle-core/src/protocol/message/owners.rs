@@ -81,7 +81,7 @@ pub enum OwnerToOwner {
     CancelChildrenOf { task: RecordId, force: bool },
     /// From any process to a task's owner: asks that no other attempt's result count while this one is in flight. Answered
     /// by `AttemptClaimed`.
-    ClaimAttempt(OperationId, AttemptId),
+    ClaimAttempt { operation: OperationId, attempt_id: AttemptId, is_first_to_ask: bool },
     /// Answers `ClaimAttempt`, with whether the claim was granted.
     AttemptClaimed(OperationId, bool),
 

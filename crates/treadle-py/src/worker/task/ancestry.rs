@@ -26,6 +26,8 @@ const MOST_ANCESTORS: usize = 32;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Ancestor {
     attempt_id: AttemptId,
+    /// A node runs an attempt that was killed for lack of memory again under the same id, in another process.
+    pid: u32,
     /// The gone worker's task that the driver is running again as one of its own.
     replaces: Option<RecordId>,
 }
@@ -46,7 +48,11 @@ fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
             ancestors.remove(MOST_ANCESTORS / 2);
         }
         let attempt_id = AttemptId { record: task.record, attempt: task.attempt };
-        ancestors.push(Ancestor { attempt_id, replaces: task.template.replaces.map(|replaced| replaced.record) });
+        ancestors.push(Ancestor {
+            attempt_id,
+            pid: std::process::id(),
+            replaces: task.template.replaces.map(|replaced| replaced.record),
+        });
     }
     ancestors
 }
@@ -60,15 +66,16 @@ pub fn of_child(py: Python<'_>, parent: Option<RecordId>) -> PyResult<Option<Vec
 
 #[pyfunction]
 pub fn ancestry(py: Python<'_>) -> PyResult<Vec<(String, Bound<'_, PyBytes>)>> {
-    let describe = |Ancestor { attempt_id, replaces }| {
-        (replaces.unwrap_or(attempt_id.record).to_string(), PyBytes::new(py, &wire::to_bytes(&attempt_id)))
+    let describe = |Ancestor { attempt_id, pid, replaces }| {
+        (replaces.unwrap_or(attempt_id.record).to_string(), PyBytes::new(py, &wire::to_bytes(&(attempt_id, pid))))
     };
     Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get)).into_iter().map(describe).collect())
 }
 
 #[pyfunction]
-pub fn claim_attempt(py: Python<'_>, attempt: &[u8]) -> PyResult<bool> {
-    let attempt_id = wire::from_bytes(attempt).map_err(|_| PyValueError::new_err("This does not name an attempt."))?;
-    let answer = session::connect::current(py)?.ask(py, |owner| owner.claim_attempt(attempt_id))?;
+pub fn claim_attempt(py: Python<'_>, attempt: &[u8], is_first_to_ask: bool) -> PyResult<bool> {
+    let (attempt_id, _pid): (AttemptId, u32) =
+        wire::from_bytes(attempt).map_err(|_| PyValueError::new_err("This does not name an attempt."))?;
+    let answer = session::connect::current(py)?.ask(py, |owner| owner.claim_attempt(attempt_id, is_first_to_ask))?;
     Ok(!matches!(answer, Answer::Claimed(false)))
 }

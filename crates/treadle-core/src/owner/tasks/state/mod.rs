@@ -10,6 +10,7 @@ pub mod in_flight;
 pub mod inherited;
 pub mod input_lists;
 pub mod lineage;
+pub mod losers;
 pub mod parked;
 pub mod partitions;
 pub mod permit;
