@@ -239,10 +239,15 @@ def test_an_attempt_that_has_only_waited_can_be_retried(fleet, tmp_path, way):
     assert drained(queue) == []
 
 
-@pytest.mark.parametrize("actor", ["the driver's", "named"])
-def test_a_retry_can_use_a_shared_actor_that_has_read_for_the_last_attempt(fleet, actor):
+@pytest.mark.parametrize("actor", ["the driver's", "named", "the first attempt's"])
+def test_a_retry_can_use_a_shared_actor_to_read(fleet, actor):
     @treadle.remote(max_retries=1, retry_exceptions=True)
     def drain(queue, keeper):
+        if actor == "the first attempt's":
+            keeper.add.remote(Keeper.remote())
+            keeper, *others = treadle.get(keeper.all.remote())
+            assert others
+            return treadle.get(keeper.call.remote(lambda _: queue.get_nowait_batch(2)))
         sys.kept = keeper = keeper or Keeper.options(name="reader", get_if_exists=True).remote()
         items = treadle.get(keeper.call.remote(lambda items: items.append(queue.get()) or items))
         assert len(items) == 2

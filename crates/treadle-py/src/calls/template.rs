@@ -214,7 +214,7 @@ impl Template {
         let session = self.session(py)?;
         // `arguments` keeps the refs that the task needs alive until the task has been submitted.
         let mut arguments = Arguments::encode(&session, args, kwargs)?;
-        let submission = self.submission(py, &session, &mut arguments, self.actor.is_some())?;
+        let submission = self.submission(py, &session, &mut arguments, false)?;
         let task = session.submit(py, submission, || self.check_pending_calls(&session))?;
         match self.prepared.template.returns {
             Returns::Fixed(1) if self.prepared.returns_nothing => {
@@ -278,13 +278,12 @@ impl Template {
         Ok(())
     }
 
-    /// `is_shared` says that the work is that of an actor which other attempts can use too.
     fn submission(
         &self,
         py: Python<'_>,
         session: &Session,
         arguments: &mut Arguments,
-        is_shared: bool,
+        is_named: bool,
     ) -> PyResult<Submission> {
         let mut template = Arc::clone(&self.prepared.template);
         let mut nested = arguments.nested();
@@ -312,7 +311,7 @@ impl Template {
         };
         let parent = if session.is_worker { running::submitting_task(py)? } else { None };
         if session.is_worker
-            && !is_shared
+            && !is_named
             && let Some(ancestry) = ancestry::of_child(py, parent)?
         {
             arguments.set_ancestry(ancestry);

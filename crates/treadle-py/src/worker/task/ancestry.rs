@@ -1,8 +1,9 @@
 //! The attempts on whose behalf code is running. What that code does is wasted if any of them loses to another attempt.
 //!
-//! A function or an unnamed actor descends from the code that submitted it. A call descends from its actor, which may
-//! serve many callers, and a named actor descends from nothing, since every attempt can find it. Only the tasks that may
-//! run twice are listed. The list travels with a task's arguments.
+//! A function or an unnamed actor descends from the code that submitted it. A named actor descends from nothing, since every
+//! attempt can find it. A call descends from the attempts that both its actor and its caller descend from, because an actor
+//! that has been passed on serves others too. Only the tasks that may run twice are listed. The list travels with a task's
+//! arguments.
 
 use std::sync::Mutex;
 
@@ -23,7 +24,7 @@ use crate::sync::lock;
 /// A longer list loses its middle, or the arguments of a chain of nested tasks would grow with the square of its length.
 const MOST_ANCESTORS: usize = 32;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Ancestor {
     attempt_id: AttemptId,
     /// A node runs an attempt that was killed for lack of memory again under the same id, in another process.
@@ -41,8 +42,11 @@ pub(super) fn inherit(task: &Task, encoded: &[u8]) {
 }
 
 fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
-    let Some(task) = task.filter(|task| task.template.kind == Kind::Function) else { return lock(&OF_ACTOR).clone() };
+    let Some(task) = task.filter(|task| task.template.kind != Kind::Actor) else { return lock(&OF_ACTOR).clone() };
     let mut ancestors = lock(&task.ancestors).clone();
+    if task.template.kind == Kind::Method {
+        ancestors.retain(|ancestor| lock(&OF_ACTOR).contains(ancestor));
+    }
     if task.template.may_be_rerun() {
         if ancestors.len() == MOST_ANCESTORS {
             ancestors.remove(MOST_ANCESTORS / 2);

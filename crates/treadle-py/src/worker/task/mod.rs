@@ -43,7 +43,7 @@ pub struct Task {
     started: Mutex<Option<Time>>,
     /// The error with which this attempt ends, whatever its function goes on to do.
     refusal: Mutex<Option<Py<PyAny>>>,
-    /// The attempts that a function descends from, once its arguments have been decoded.
+    /// The attempts that a function or a call's caller descends from, once its arguments have been decoded.
     ancestors: Mutex<Vec<ancestry::Ancestor>>,
     ended: AtomicBool,
 }
