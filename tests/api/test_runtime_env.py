@@ -133,6 +133,25 @@ def test_a_deeper_gitignore_takes_back_what_git_would_and_nothing_else(tmp_path)
     )
 
 
+@pytest.mark.parametrize(
+    ("lines", "sent"),
+    [
+        ("* !*/ !*.csv", "a.csv data/b.csv data/raw/c.csv"),
+        ("* !data/ !data/*.csv", "data/b.csv"),
+        ("data/** !data/**/ !c.*", "a.csv data/raw/c.csv"),
+        ("data/**/* !data/**/", "a.csv"),
+        ("data/**/", "a.csv data/b.csv"),
+        ("[!a].csv /.env", "a.csv data/raw/.env"),
+        (r"[[:lower:]].cs? !\b.csv ![c-d].* [", "data/b.csv data/raw/c.csv data/raw/.env"),
+    ],
+)
+def test_a_gitignore_line_applies_to_a_path_itself_as_in_git(lines, sent, tmp_path):
+    files = dict.fromkeys(["a.csv", "data/b.csv", "data/raw/c.csv", "data/raw/.env"], "")
+    project = write(tmp_path / "in", files | {".gitignore": lines.replace(" ", "\n")})
+    archives.unpack(archives.pack(project, under="", excludes=[]), tmp_path / "out")
+    assert {name for name in files if (tmp_path / "out" / name).exists()} == set(sent.split())
+
+
 def test_what_a_rayignore_names_stays_behind_and_an_empty_folder_is_sent(shared_cluster, tmp_path):
     kept = {".rayignore": "credentials.env", "sub/.rayignore": "*.key", "top.key": ""}
     project = write(

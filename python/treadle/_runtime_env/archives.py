@@ -13,12 +13,9 @@ import stat
 import zipfile
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
-from typing import TYPE_CHECKING, Any
 
+from treadle._runtime_env.ignore_files import IgnoreFile
 from treadle.exceptions import RuntimeEnvSetupError
-
-if TYPE_CHECKING:
-    from pathspec import GitIgnoreSpec
 
 MOST_BYTES = 256 << 20
 MOST_FILES = 50_000
@@ -27,7 +24,7 @@ _IGNORE_FILES = (".gitignore", ".rayignore")
 _LARGEST_NAMED = 3
 
 # Each rule has the name of its source, a folder, and the gitignore patterns that apply under that folder.
-_Rules = Sequence[tuple[str, Path, "GitIgnoreSpec"]]
+_Rules = Sequence[tuple[str, Path, IgnoreFile]]
 
 
 def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
@@ -38,7 +35,7 @@ def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
     """
     try:
         if path.is_dir():
-            found = _walk(path, [("excludes", path, _patterns([*_NEVER_WANTED, *excludes]))], above=())
+            found = _walk(path, [("excludes", path, IgnoreFile([*_NEVER_WANTED, *excludes]))], above=())
             return _zip(path, ((Path(under, file.relative_to(path)).as_posix(), file) for file in found))
         if path.suffix == ".py":
             return _zip(path, [(under, path)])
@@ -63,37 +60,13 @@ def unpack(archive: bytes, folder: str) -> None:
                 target.chmod(_mode(entry.external_attr >> 16))
 
 
-def _patterns(lines: Iterable[str]) -> GitIgnoreSpec:
-    # A worker unpacks code before it has its job's packages, so until then it must import nothing that a job may pin.
-    from pathspec import GitIgnoreSpec
-
-    return GitIgnoreSpec.from_lines(lines)
-
-
-def _is_left_out(path: Path, slash: str, rules: _Rules) -> bool:
-    """As in git, a `!` line overrules the files of the same name in the folders above. It overrules no other source."""
-    overruled = set()
-    for source, base, spec in reversed(rules):
-        relative = path.relative_to(base)
-        if source in overruled or (index := spec.check_file(relative.as_posix() + slash).index) is None:
-            continue
-        if not spec.patterns[index].include:
-            if _names_itself(spec.patterns[index], relative, slash):
-                overruled.add(source)
-        elif source == "excludes" or any(it.include and _names_itself(it, relative, slash) for it in spec.patterns):
-            return True
-    return False
-
-
-def _names_itself(line: Any, path: Path, slash: str) -> bool:
-    """A line that names a folder matches all that is in it too, but the folder has been judged already."""
-    if not line.match_file(path.as_posix() + slash):
-        return False
-    return (
-        line.pattern.rstrip().endswith("**")
-        or line.match_file(path.name + slash)
-        or not line.match_file(f"{path.parent}/")
-    )
+def _is_left_out(path: Path, is_folder: bool, rules: _Rules) -> bool:
+    """As in git, a file overrules those of the same name in the folders above. It overrules no other source."""
+    verdicts = {}
+    for source, base, file in rules:
+        if (verdict := file.leaves_out(path.relative_to(base).as_posix(), is_folder)) is not None:
+            verdicts[source] = verdict
+    return any(verdicts.values())
 
 
 def _walk(folder: Path, rules: _Rules, above: tuple[Path, ...]) -> Iterator[Path]:
@@ -106,15 +79,14 @@ def _walk(folder: Path, rules: _Rules, above: tuple[Path, ...]) -> Iterator[Path
         return
     for ignore in filter(Path.is_file, map(folder.joinpath, _IGNORE_FILES)):
         lines = ignore.read_text("utf-8-sig", errors="replace").splitlines()
-        rules = [*rules, (ignore.name, folder, _patterns(lines))]
+        rules = [*rules, (ignore.name, folder, IgnoreFile(lines))]
     paths = sorted(folder.iterdir())
     if above and not paths:
         yield folder
     for path in paths:
-        slash = "/" if path.is_dir() else ""
-        if _is_left_out(path, slash, rules):
+        if _is_left_out(path, is_folder := path.is_dir(), rules):
             continue
-        if slash:
+        if is_folder:
             yield from _walk(path, rules, (*above, real))
         elif path.is_file():
             yield path
