@@ -270,6 +270,20 @@ def test_a_result_with_two_classes_is_computed_again_although_its_worker_had_bee
         assert ref.future().exception(2 * PROMISE_S) is None
 
 
+def test_a_class_keeps_what_tasks_assign_to_it_although_two_functions_take_turns_in_its_worker():
+    class Model:
+        uses = 0
+
+    def use():
+        Model.uses += 1
+        return Model.uses
+
+    first, second = treadle.remote(lambda: use()), treadle.remote(lambda: +use())
+    with treadle.init(address="local", num_cpus=1):
+        uses = [treadle.get(function.remote()) for function in (first, second) * 3]
+    assert uses[1:] == [1, 2, 3, 4, 5]
+
+
 def test_classes_that_tasks_send_stay_apart_if_they_are_alike_or_come_from_different_attempts():
     @treadle.remote
     class Shelf:

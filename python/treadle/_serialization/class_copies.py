@@ -4,7 +4,8 @@ Cloudpickle recognises a class that comes back, and assigns all the members of t
 use a stale copy of their globals, and its attributes would lose whatever has changed since the class was sent.
 
 A worker does take the members of the copy, because a task's arguments must not depend on which worker runs it. Nor must
-the classes that came with its function, so those are restored if another copy has replaced their members since.
+the classes that came with its function, so those get back each member that another copy has replaced since. What a task
+has assigned stays, since a class may keep something for the worker's later tasks.
 """
 
 from __future__ import annotations
@@ -21,8 +22,8 @@ from treadle import _native
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
-# Each value stands for the copy whose members a class has now.
-_versions: weakref.WeakKeyDictionary[type, object] = weakref.WeakKeyDictionary()
+# These are the ids of the members of each class's latest copy. The members themselves would keep the class alive.
+_latest: weakref.WeakKeyDictionary[type, dict[str, int]] = weakref.WeakKeyDictionary()
 _this_thread = threading.local()
 _look_up = cloudpickle._lookup_class_or_track
 
@@ -47,13 +48,14 @@ def _set_state_of_copy(kind: type, state: Any) -> Any:
     is_own = kind not in _copies and not (_native.is_connected() and _native.identity()["is_worker"])
     if not is_own:
         cloudpickle._class_setstate(kind, state)
-        _versions[kind] = version = object()
+        members = state[0]
+        _latest[kind] = ids = {name: id(member) for name, member in members.items()}
         if (arrived := getattr(_this_thread, "arrived", None)) is not None:
-            arrived.append((kind, state, version))
+            arrived.append((kind, members, ids))
     return kind
 
 
-class ArrivedClasses(list[tuple[type, Any, object]]):
+class ArrivedClasses(list[tuple[type, dict[str, Any], dict[str, int]]]):
     """Lists the classes that this thread unpickles inside a `with` block. A call gives them those members again."""
 
     def __enter__(self) -> Self:
@@ -64,10 +66,12 @@ class ArrivedClasses(list[tuple[type, Any, object]]):
         _this_thread.arrived = None
 
     def __call__(self) -> None:
-        for kind, state, version in self:
-            if _versions[kind] is not version:
-                cloudpickle._class_setstate(kind, state)
-                _versions[kind] = version
+        for kind, members, ids in self:
+            if (latest := _latest[kind]) is not ids:
+                for name, member in vars(kind).copy().items():
+                    if name in members and id(member) == latest.get(name):
+                        setattr(kind, name, members[name])
+                _latest[kind] = ids
 
 
 # What Treadle's unpickler calls in place of these functions of cloudpickle.
