@@ -7,6 +7,7 @@ other arguments than those that it passes on. It also leaves out the exception's
 from __future__ import annotations
 
 import copyreg
+from collections.abc import Callable
 from types import CodeType, FunctionType, MemberDescriptorType
 from typing import Any
 
@@ -34,16 +35,16 @@ def is_needed_for(kind: type) -> bool:
     return is_visible and (bool(constructors) or any(vars(base).get("__slots__") for base in bases))
 
 
-def reduce(error: BaseException, *, with_obj: bool) -> tuple[Any, ...]:
+def reduce(error: BaseException, may_send: Callable[[object], bool]) -> tuple[Any, ...]:
     """The state is set last, because it may refer back to the exception."""
-    state = state_of(error, with_obj=with_obj)
+    state = state_of(error, may_send)
     return _blank, (type(error), *_group_arguments(type(error), state)), state, None, None, _set_state
 
 
-def state_of(error: BaseException, *, with_obj: bool = True) -> State:
+def state_of(error: BaseException, may_send: Callable[[object], bool] = lambda _obj: True) -> State:
     args, members = _ARGS.__get__(error), _slots_by_name(type(error))
     slots = {name: value for name, member in members.items() if (value := _read(member, error)) is not _UNSET}
-    if members.get("obj") is _AUTOMATIC_OBJ and not (with_obj and _is_from_constructor(slots["obj"], error)):
+    if members.get("obj") is _AUTOMATIC_OBJ and not (_is_from_constructor(slots["obj"], error) and may_send(slots["obj"])):
         del slots["obj"]  # Python puts the object that lacked the attribute here, which is often a whole actor.
     return args, dict(vars(error)), slots
 

@@ -74,7 +74,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._buffers: list[pickle.PickleBuffer] = []
         # The classes of the objects in the present value, apart from builtin ones and those of the table libraries.
         self._kinds: set[type] = set()
-        self._sends_obj = True
+        # This is set only while a value that could not be pickled is tried again.
+        self._is_sendable: dict[int, bool] | None = None
         file = SimpleNamespace(write=self._chunks.append)
         super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
 
@@ -106,11 +107,18 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if _is_too_deep(error) or not any(issubclass(kind, AttributeError) for kind in self._kinds):
                 raise
             self._forget()
-            self._sends_obj = False
+            self._is_sendable = {}
             try:
                 self.dump(value)
             finally:
-                self._sends_obj = True
+                self._is_sendable = None
+
+    def _may_send(self, obj: object) -> bool:
+        if self._is_sendable is None:
+            return True
+        if id(obj) not in self._is_sendable:
+            self._is_sendable[id(obj)] = _Trial(out_of_band=True).can_pickle(obj)
+        return self._is_sendable[id(obj)]
 
     def _forget(self) -> None:
         self.memo: Any = {}  # `clear_memo` would keep the memo at its largest size, and wipe all of it each time.
@@ -140,11 +148,21 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:
             tables.check_subclass(obj)
         self._kinds.add(kind)
-        return (
-            exception_state.reduce(obj, with_obj=self._sends_obj)
-            if exception_state.is_needed_for(kind)
-            else NotImplemented
-        )
+        return exception_state.reduce(obj, self._may_send) if exception_state.is_needed_for(kind) else NotImplemented
+
+
+class _Trial(_Pickler):
+    """Tries an exception's `obj`. That of any exception inside it has a trial of its own."""
+
+    def can_pickle(self, obj: object) -> bool:
+        try:
+            self.dump(obj)
+        except Exception:  # Pickling runs the value's own code, which may raise anything.
+            return False
+        return True
+
+    def _may_send(self, obj: object) -> bool:
+        return False
 
 
 class Copied:
