@@ -200,6 +200,10 @@ def makers(row_class):
         words = [f"word {number % 2}" for number in range(count)]
         return [*map(sys.intern, words)] if is_first else words
 
+    def equal_dtypes(is_first):
+        dates = np.arange(3).astype("M8[s]")
+        return dates, dates.view(dates.dtype if is_first else "M8[s]")
+
     def paths(is_first):
         made = {pathlib.Path(f"/data/{number}") for number in NUMBERS}
         assert not is_first or all(path.parts and path <= path for path in made)
@@ -227,6 +231,7 @@ def makers(row_class):
         "remote functions and classes": lambda _: remote_definitions(),
         "a few equal strings": lambda is_first: equal_strings(4, is_first),
         "many equal strings": lambda is_first: equal_strings(1000, is_first),
+        "equal dtypes": equal_dtypes,
         "values under a mask": lambda _: quantiles(),
         "padding": lambda _: padded_records(),
         "long doubles": lambda _: long_doubles(),

@@ -100,7 +100,7 @@ class _Unpickler(pickle.Unpickler):
         return super().find_class(module, name)
 
     def persistent_load(self, value: Any, /) -> Any:
-        """The pickler of results gives a string or a set as its own persistent id."""
+        """The pickler of results gives a string, a set or a dtype as its own persistent id."""
         return value
 
 

@@ -198,7 +198,8 @@ class _ResultPickler(_Pickler):
     def __init__(self, result_name: str = "", out_of_band: bool = True) -> None:
         self.result_name, self._out_of_band = result_name, out_of_band
         self._definitions = self._named = 0
-        self._strings: dict[str, str] = {}
+        # This has the first of each group of equal strings or dtypes.
+        self._firsts: dict[object, object] = {}
         self._sets: dict[int, _OrderedSet] = {}
         self._orderer: Any = None
         # Ordering a set looks at how objects will be pickled. A reducer may have side effects, so it runs only once.
@@ -224,7 +225,7 @@ class _ResultPickler(_Pickler):
     def _forget(self) -> None:
         super()._forget()
         self._definitions = self._named = 0
-        self._strings.clear()
+        self._firsts.clear()
         self._sets.clear()
         self._reductions = {}
         self._begun.clear()
@@ -234,7 +235,7 @@ class _ResultPickler(_Pickler):
         """Makes the next pickle begin with the class that `start` has pickled, and refer to that definition."""
         self.memo = start.memo
         self.globals_ref.update(start.globals_ref)
-        self._strings.update(start._strings)
+        self._firsts.update(start._firsts)
         self._sets.update(start._sets)
         self._reductions.update(start._reductions)
         self._chunks += [*start._chunks[:-1], start._chunks[-1].removesuffix(pickle.STOP) + pickle.POP]
@@ -244,11 +245,14 @@ class _ResultPickler(_Pickler):
         kind = type(obj)
         if kind is str:
             # A pickle records whether two equal strings are one object, which depends on interning and on caches.
-            return self._strings.setdefault(obj, obj)
+            return self._firsts.setdefault(obj, obj)
         if kind is set or kind is frozenset:
             if id(obj) not in self._sets:
                 self._sets[id(obj)] = _OrderedSet(obj, self._orderer.in_order(obj))
             return self._sets[id(obj)]
+        if type(kind) is not type and kind.__module__ == "numpy.dtypes" and obj.kind in "biufcmMOSU":
+            # So it does for dtypes, which pandas takes from its caches. These kinds cannot be changed in place.
+            return None if obj.metadata else self._firsts.setdefault((kind, obj.str, obj.metadata is None), obj)
         return None
 
     def reducer_override(self, obj: Any) -> Any:

@@ -1,0 +1,26 @@
+# A frame with dates was not computed again
+
+## How it showed
+
+A task filtered or sorted a frame that had dates. When both copies were lost, so was the result, for good. With pandas 2,
+which Modin uses, that happened for 15 of 49 operations.
+
+Found by an independent tester of the clients.
+
+## The cause
+
+A pickle records whether two equal dtypes are one object. pandas takes dtypes from caches, so that depended on the worker's
+earlier tasks.
+
+## The fix
+
+A result's pickler writes equal dtypes once, as it does strings. Those of records are left alone, since they can be changed
+in place.
+
+## The cost
+
+One more comparison for each object in a pickled result.
+
+## The test
+
+`test_a_lost_result_is_computed_again_whatever_the_workers_addresses_and_history`, with "equal dtypes".
