@@ -26,8 +26,8 @@ without failing the job, and [the guide](../../docs/sharing.md) says that those 
 
 A job that leaves both a server and a filter ends up to four seconds later. A server that
 [looks like a filter](here-document-keeps-its-job.md) now fails its job after the ten minutes, and one that reads a named pipe
-which no process of the job writes looks like one. If a whole pipeline was left in the background, its first stage is ended, and
-the later stages see that as the end of their input.
+which no process of the job writes looks like one. The first version
+[mistook a pipeline's stages for filters](background-pipeline-committed-a-part.md).
 
 ## The test
 

@@ -56,6 +56,8 @@ class _Descendant(NamedTuple):
     group: int
     root: int
     """The runner's child that this process is, or descends from."""
+    birth: tuple[int, int]
+    """This is greater for a younger process."""
 
 
 def pack(folder: str) -> None:
@@ -183,15 +185,13 @@ def _let_descendants_finish(woken: int, parent_gone: int) -> bool:
     exited_at, was_finishing = time.monotonic(), True
     while _has_children():
         processes = list(_descendants())
-        filters, is_finishing = _find_filters(processes)
+        unwanted, is_finishing = _next_to_end(processes)
         waited = time.monotonic() - exited_at
         # A single look can miss the moment at which one filter's exit ends the next one's input.
         if waited >= _SECONDS_TO_FINISH and not is_finishing and not was_finishing:
-            others = {process.pid for process in processes if process.root not in filters}
-            # Filters that only feed each other would never finish.
-            if not filters or not others:
+            if unwanted == {process.root for process in processes}:
                 return True
-            _end_only(others)
+            _end_only({process.pid for process in processes if process.root in unwanted})
             is_finishing = True
         elif waited >= 60 * _MINUTES_FOR_FILTERS:
             print(
@@ -207,21 +207,31 @@ def _let_descendants_finish(woken: int, parent_gone: int) -> bool:
     return True
 
 
-def _find_filters(processes: list[_Descendant]) -> tuple[set[int], bool]:
-    """Returns the roots whose input is a pipe, and whether any process's input has no writer left in the job.
+def _next_to_end(processes: list[_Descendant]) -> tuple[set[int], bool]:
+    """Returns the roots to end first, and whether any process's input has no writer left in the job.
 
-    A process's inputs are its standard input and the named pipes that it reads.
+    A process's inputs are its standard input and the named pipes that it reads. A filter is a root that has an input.
+    It is started before what writes to it, unlike a later stage of a pipeline, which must end with the stage before it
+    or would take that stage's end for the end of the data.
     """
-    filters, inputs, written = set(), set(), set()
+    inputs, writers = [], dict[tuple[int, int], list[_Descendant]]()
     for process in processes:
         for descriptor, pipe, is_named, is_written in _pipes_of(process.pid):
             if is_written:
-                written.add(pipe)
+                writers.setdefault(pipe, []).append(process)
             elif is_named or descriptor == 0:
-                inputs.add(pipe)
-                if is_named or process.pid == process.root:
-                    filters.add(process.root)
-    return filters, not inputs <= written
+                inputs.append((process, pipe, is_named))
+    births = {process.pid: process.birth for process in processes}
+    filters, feeders = set(), set()
+    for reader, pipe, is_named in inputs:
+        roots = {writer.root for writer in writers.get(pipe, ())}
+        if is_named or (reader.pid == reader.root and all(births[root] >= reader.birth for root in roots)):
+            filters.add(reader.root)
+            feeders |= roots
+    others = {process.root for process in processes} - filters
+    # If only filters are left, and each waits for another, the youngest of those that are waited for gives way.
+    unwanted = others or set(sorted(feeders, key=births.__getitem__)[-1:])
+    return unwanted, any(pipe not in writers for _, pipe, _ in inputs)
 
 
 def _pipes_of(pid: int) -> Iterator[tuple[int, tuple[int, int], bool, bool]]:
@@ -238,17 +248,19 @@ def _pipes_of(pid: int) -> Iterator[tuple[int, tuple[int, int], bool, bool]]:
 def _end_only(pids: set[int]) -> None:
     """Sends these descendants SIGTERM, and SIGKILL if they are still there a few seconds later."""
     kill_at = time.monotonic() + _SECONDS_BEFORE_KILL
-    _signal_each(pids, signal.SIGTERM)
+    _signal_together(pids, signal.SIGTERM)
     while pids and _has_children() and time.monotonic() < kill_at:
         time.sleep(_POLL_SECONDS)
         pids = pids & {process.pid for process in _descendants()}
-    _signal_each(pids & {process.pid for process in _descendants()}, signal.SIGKILL)
+    _signal_together(pids & {process.pid for process in _descendants()}, signal.SIGKILL)
 
 
-def _signal_each(pids: set[int], number: int) -> None:
-    for pid in sorted(pids):
-        with contextlib.suppress(OSError):
-            os.kill(pid, number)
+def _signal_together(pids: set[int], number: int) -> None:
+    """Stops the processes first, so that none can see another's end before it has its own signal."""
+    for each in (signal.SIGSTOP, number, signal.SIGCONT):
+        for pid in pids:
+            with contextlib.suppress(OSError):
+                os.kill(pid, each)
 
 
 def _end_descendants() -> None:
@@ -258,7 +270,7 @@ def _end_descendants() -> None:
     time on a CPU.
     """
     kill_at, groups = time.monotonic() + _SECONDS_BEFORE_KILL, set()
-    for _, group, _ in _descendants() if _has_children() else ():
+    for _, group, *_ in _descendants() if _has_children() else ():
         if group not in groups:
             groups.add(group)
             _signal_group(group, signal.SIGTERM)
@@ -266,7 +278,7 @@ def _end_descendants() -> None:
             break
     while _has_children():
         if time.monotonic() >= kill_at:
-            for _, group, _ in _descendants():
+            for _, group, *_ in _descendants():
                 _signal_group(group, signal.SIGKILL)
         time.sleep(_POLL_SECONDS)
 
@@ -284,19 +296,20 @@ def _has_children() -> bool:
 def _descendants() -> Iterator[_Descendant]:
     """Yields each descendant after its parent. Most pids follow this one's, so those come first."""
     me = os.getpid()
-    roots, unplaced = dict[int, int](), dict[int, list[tuple[int, int, int]]]()
+    roots, unplaced = dict[int, int](), dict[int, list[tuple[int, int, int, int]]]()
     for pid in sorted(map(int, filter(str.isdigit, os.listdir("/proc"))), key=lambda pid: (pid < me, pid)):
         try:
             with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
-                parent, group = map(int, file.read(1024).rpartition(b")")[2].split()[1:3])
-        except (OSError, ValueError):  # The process has exited meanwhile.
+                fields = file.read(1024).rpartition(b")")[2].split()
+            parent, group, started = int(fields[1]), int(fields[2]), int(fields[19])
+        except (OSError, IndexError):  # The process has exited meanwhile.
             continue
-        unplaced.setdefault(parent, []).append((pid, group, parent))
+        unplaced.setdefault(parent, []).append((pid, group, parent, started))
         found = unplaced.pop(parent) if parent == me or parent in roots else []
-        for descendant, its_group, its_parent in found:
+        for descendant, its_group, its_parent, its_start in found:
             roots[descendant] = roots.get(its_parent, descendant)
             found += unplaced.pop(descendant, [])
-            yield _Descendant(descendant, its_group, roots[descendant])
+            yield _Descendant(descendant, its_group, roots[descendant], (its_start, descendant))
 
 
 def _signal_group(group: int, number: int) -> None:

@@ -202,6 +202,8 @@ def test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_na
         "exec > >(tee >(sleep 12; gzip > out.gz) > /dev/null); (trap '' TERM; sleep 600; true) & echo saved",
         "mkfifo pipe; (sleep 5; gzip > out.gz) < pipe & echo saved > pipe",
         "mkfifo pipe; (exec 3< pipe; sleep 5; gzip <&3 > out.gz) & exec > pipe; sleep 600 & echo saved",
+        "exec > >(gzip > out.gz); mkfifo orders; exec 3<> orders; while read; do :; done < orders & echo saved",
+        "mkfifo orders; exec 3<> orders; exec > >(gzip > out.gz); while read; do :; done < orders & echo saved",
     ]
     with contextlib.ExitStack() as stack:
         clients = {}
@@ -211,6 +213,14 @@ def test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_na
         for folder, client in clients.items():
             assert client.wait() == 0
             assert gzip.decompress((folder / "out.gz").read_bytes()) == b"saved\n"
+
+
+@pytest.mark.parametrize("beside", ["", "exec > >(cat > log);"])
+def test_a_pipeline_in_the_background_is_ended_as_a_whole(beside, tmp_path):
+    up()
+    script = f"cd {tmp_path}; {beside} sleep 600 | (cat; touch complete) & sleep 600 | sleep 600 &"
+    run("submit", "--", "bash", "-c", script)
+    assert not (tmp_path / "complete").exists()
 
 
 def test_servers_whose_pipes_would_never_end_are_not_waited_for(tmp_path):

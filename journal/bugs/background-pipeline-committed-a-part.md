@@ -1,0 +1,30 @@
+# A job's background pipeline committed a part of its data
+
+## How it showed
+
+A submitted command left `producer | { gzip > new && mv new out; }` running. Only the producer was ended, so a truncated
+file replaced a good one, and the job succeeded. `sleep infinity | server &` kept its job for ten minutes. And `>(gzip)`
+was ended with nothing written if the server that held its pipe also read a named pipe.
+
+Found by an independent tester of the operator's tools.
+
+## The cause
+
+[The wait for filters](submitted-job-still-ends-some-filters.md) took every reader of a pipe for a filter, and ended
+them all at once if only such readers were left. The first two cases were regressions of that fix.
+
+## The fix
+
+A filter is started before what writes to it, and a pipeline's stage after. So a reader that is younger than a writer of its
+pipe is ended together with that writer, and all are stopped until each has its signal. If only filters are left, the
+youngest that keeps another's input open is ended first.
+
+## The cost
+
+Servers that read named pipes are ended one at a time, a second apart. The order says nothing for a named pipe, whose
+reader is always a filter.
+
+## The test
+
+`test_a_pipeline_in_the_background_is_ended_as_a_whole`, and the last two scripts of
+`test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_name`, in `tests/operations/test_submit.py`.
