@@ -61,8 +61,8 @@ def test_a_short_pause_does_not_fail_a_task_that_fits_only_on_the_paused_node(ga
         assert treadle.get(ref, timeout=60) == 400 * MIB
 
 
-@pytest.mark.parametrize("actor_mib", [0, 1200])
-def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second_attempt(gate, actor_mib):
+@pytest.mark.parametrize(("actor_mib", "limit_mib", "step_mib"), [(0, 560, 350), (0, 490, 5), (1200, 1690, 5)])
+def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second_attempt(gate, actor_mib, limit_mib, step_mib):
     @treadle.remote
     def give(keeper):
         treadle.get(keeper.add.remote([treadle.put(VALUE)]))
@@ -70,11 +70,12 @@ def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second
 
     @treadle.remote
     def large():
-        # The paused worker is the larger, and the second attempt is still small when the limit is reached.
-        _held = [time.sleep(0.03) or b"x" * (5 * MIB) for _ in range(50 if gate.arrivals() else 70)]
+        # The paused worker is the larger. With small steps, the second attempt is still small when the limit is reached.
+        size = 250 if gate.arrivals() else 350
+        _held = [time.sleep(0.03) or b"x" * (min(step_mib, size) * MIB) for _ in range(0, size, step_mib)]
         gate.hold()
 
-    with connected_fleet(1, memory=f"{actor_mib + 490}MiB", cpus=1) as fleet:
+    with connected_fleet(1, memory=f"{limit_mib}MiB", cpus=1) as fleet:
         node, keeper = fleet.members[0], Keeper.remote()
         treadle.get(keeper.call.remote(lambda items: items.append(b"x" * (actor_mib * MIB))))
         owner = treadle.get(give.remote(keeper))
