@@ -457,7 +457,8 @@ def test_an_attribute_errors_obj_is_sent_if_it_can_be_and_is_otherwise_left_out(
 def test_an_obj_that_cannot_be_pickled_does_not_cost_another_error_its_own():
     @treadle.remote
     def make():
-        (error := NoSettingError("lock")).obj = [threading.Lock(), error]
+        error = NoSettingError("lock")
+        error.obj = [threading.Lock(), error]
         return NoSettingError("before"), error, NoSettingError("after")
 
     assert [error.obj for error in treadle.get(make.remote())] == ["before", None, "after"]

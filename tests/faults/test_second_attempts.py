@@ -62,7 +62,9 @@ def test_a_short_pause_does_not_fail_a_task_that_fits_only_on_the_paused_node(ga
 
 
 @pytest.mark.parametrize(("actor_mib", "limit_mib", "step_mib"), [(0, 560, 350), (0, 490, 5), (1200, 1690, 5)])
-def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second_attempt(gate, actor_mib, limit_mib, step_mib):
+def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second_attempt(
+    gate, actor_mib, limit_mib, step_mib
+):
     @treadle.remote
     def give(keeper):
         treadle.get(keeper.add.remote([treadle.put(VALUE)]))
@@ -70,7 +72,7 @@ def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second
 
     @treadle.remote
     def large():
-        # The paused worker is the larger. With small steps, the second attempt is still small when the limit is reached.
+        # The paused worker is the larger. With small steps, the second attempt is still small at the limit.
         size = 250 if gate.arrivals() else 350
         _held = [time.sleep(0.03) or b"x" * (min(step_mib, size) * MIB) for _ in range(0, size, step_mib)]
         gate.hold()

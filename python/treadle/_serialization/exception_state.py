@@ -44,7 +44,9 @@ def reduce(error: BaseException, may_send: Callable[[object], bool]) -> tuple[An
 def state_of(error: BaseException, may_send: Callable[[object], bool] = lambda _obj: True) -> State:
     args, members = _ARGS.__get__(error), _slots_by_name(type(error))
     slots = {name: value for name, member in members.items() if (value := _read(member, error)) is not _UNSET}
-    if members.get("obj") is _AUTOMATIC_OBJ and not (_is_from_constructor(slots["obj"], error) and may_send(slots["obj"])):
+    if members.get("obj") is _AUTOMATIC_OBJ and not (
+        _is_from_constructor(slots["obj"], error) and may_send(slots["obj"])
+    ):
         del slots["obj"]  # Python puts the object that lacked the attribute here, which is often a whole actor.
     return args, dict(vars(error)), slots
 
