@@ -131,6 +131,17 @@ def test_join_waits_for_the_whole_of_an_imap_whether_or_not_it_is_read(job, log)
 
 
 @pytest.mark.differs_from_ray("Ray's imap gives an exception as a result")
+def test_imap_takes_each_item_as_it_was_yielded_although_the_pool_is_busy(pool):
+    def refilled():
+        batch = []
+        for number in range(8):
+            batch[:] = [number]
+            yield batch
+
+    pool.map_async(time.sleep, [0.1] * 16, chunksize=1)
+    assert list(pool.imap(sum, refilled())) == list(range(8))
+
+
 def test_an_imap_that_is_read_after_terminate_raises(job):
     with Pool(2) as pool:
         results = pool.imap(abs, range(40))

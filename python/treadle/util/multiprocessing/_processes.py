@@ -53,6 +53,7 @@ class Chunk:
     unpack: bool  # Whether each item is a list of arguments, as in `starmap`.
     on_done: Callable[[list[Any]], object]
     reader: object  # What waits for the results.
+    saved: treadle.ObjectRef[list[Any]] | None = None  # The items as they were, if they may have changed since.
 
     def failed(self, error: BaseException) -> list[PoolTaskError]:
         return [PoolTaskError(error)] * len(self.items)
@@ -260,7 +261,7 @@ class Processes:
     def _send(self, chunk: Chunk, process: _Process) -> None:
         if process.has_answered and not process.unfinished:
             process.probe = process.actor.__ray_ready__.remote()
-        ref = process.actor.run.remote(chunk.function, chunk.items, chunk.unpack, process.probe)
+        ref = process.actor.run.remote(chunk.function, chunk.saved or chunk.items, chunk.unpack, process.probe)
         when_ready(ref, partial(self._on_ready, chunk, process, process.probe, ref))
         process.chunks_sent += 1
         process.unfinished.append(chunk)

@@ -210,9 +210,16 @@ class _Feed:
                 arrivals.put(None)
                 return
             self._submitted += 1
-        self.processes.submit(
-            Chunk(self._function, items, False, lambda results: arrivals.put((index, results)), arrivals)
-        )
+            chunk = Chunk(self._function, items, False, lambda results: arrivals.put((index, results)), arrivals)
+            try:
+                # The input may change these items to make the next ones. With no job, `put` would start one.
+                chunk.saved = treadle.put(items) if treadle.is_initialized() else None
+            except BaseException as error:
+                chunk.on_done(chunk.failed(error))
+                if isinstance(error, Exception):
+                    return
+                raise
+        self.processes.submit(chunk)
 
 
 class Pool:
