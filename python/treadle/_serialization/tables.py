@@ -53,6 +53,8 @@ def _reduce_pyarrow(value: Any) -> Any:
 
     if type(value) is pa.FixedSizeListType:
         return pa.list_, (value.value_field, value.list_size)  # pyarrow's own pickle loses the field's name.
+    if type(value) is pa.MapType:
+        return pa.map_, (value.key_field, value.item_field, value.keys_sorted)  # It loses this flag too.
     if isinstance(value, pa.ExtensionArray):
         return _wrap_storage, (value.type, value.storage)
     if not isinstance(value, pa.Array):
