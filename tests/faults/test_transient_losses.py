@@ -351,3 +351,28 @@ def test_work_without_retries_waits_for_the_working_dir_of_a_paused_driver(tmp_p
             Gate(tmp_path / "resumed").open()
             paused.resume()
             assert paused.hear() == "task actor"
+
+
+def test_a_timeout_does_not_run_while_the_working_dir_is_fetched(tmp_path):
+    program = """
+        from pathlib import Path
+        from support.signals import Gate
+
+        @treadle.remote(resources=dict(first=1))
+        def submit():
+            Gate(Path({folder!r}, "paused")).hold()
+            return treadle.get(treadle.remote(timeout=3, resources=dict(fresh=1))(lambda: "done").remote())
+
+        Path({folder!r}, "project").mkdir()
+        treadle.init(address={address!r}, runtime_env=dict(working_dir=Path({folder!r}, "project")))
+        say(treadle.get(submit.remote()))
+    """
+    with Fleet() as fleet:
+        [first], _ = fleet.start(resources="first=1"), fleet.start(resources="fresh=1")
+        with driver(program.format(address=first.address, folder=str(tmp_path))) as paused:
+            (gate := Gate(tmp_path / "paused")).wait_for()
+            paused.process.send_signal(signal.SIGSTOP)
+            gate.open()
+            time.sleep(7)
+            paused.process.send_signal(signal.SIGCONT)
+            assert paused.hear() == "done"

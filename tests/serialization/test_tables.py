@@ -128,7 +128,8 @@ NEARLY_EQUAL = {
         pa.DictionaryArray.from_arrays([0], pa.array([[1]], pa.list_(pa.field(name, pa.int8())))) for name in "ab"
     ],
     "arrow maps with sorted keys": [
-        pa.array([[("a", [1])]], pa.map_(pa.string(), pa.list_view(pa.int8()), is_sorted)) for is_sorted in (True, False)
+        pa.array([[("a", [1])]], pa.map_(pa.string(), pa.list_view(pa.int8()), is_sorted))
+        for is_sorted in (True, False)
     ],
     "polars enums": [pl.Series(["a"], dtype=pl.Enum(order)) for order in (["a", "b"], ["b", "a"])],
     "polars zones": [pl.Series([1], dtype=pl.Datetime("us", zone)).to_frame() for zone in (None, "UTC", "Asia/Tokyo")],

@@ -91,6 +91,11 @@ def template_keywords(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) 
     }
 
 
+def has_code(environment: bytes) -> bool:
+    """Whether a worker of this environment needs a `working_dir` or `py_modules`."""
+    return bool(JobSetup.of_this_job().with_environment(environment).code_packages)
+
+
 def _has_every_node() -> bool:
     """Whether the whole cluster is on this process's machine."""
     hosts = {member["host"] for member in _native.membership() if member["status"] != "dead"}

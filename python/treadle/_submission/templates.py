@@ -61,7 +61,10 @@ class Definition:
             keywords = self._inherited_keywords = self._inherited_keywords or task_environment.template_keywords(None)
         # A zygote imports the node's own libraries, under the job's variables.
         if self._imports_libraries and not keywords["environment"] and not keywords["installs_packages"]:
-            return keywords | {"preload": preloading.encode_request(options.get("num_cpus", 1))}
+            keywords = keywords | {"preload": preloading.encode_request(options.get("num_cpus", 1))}
+        # A timeout must not run while the worker fetches and unpacks code, so that is done first, as packages are.
+        if options.get("timeout") is not None and task_environment.has_code(keywords["environment"]):
+            keywords = keywords | {"installs_packages": True}
         return keywords
 
     def _id_in_recursion(self) -> bytes | None:
