@@ -15,7 +15,7 @@ that machine itself.
 ## The fix
 
 If the cluster lists a member with the joining node's address, the node first has its seed dial that member, and refuses to join if
-it answers (`is_address_taken`).
+it answers. [A later fix](clone-joined-while-its-original-was-paused.md) made the rule stricter.
 
 ## The cost
 

@@ -11,7 +11,7 @@ from faultkit import Fleet
 from support import eventually
 from support.command import COMMAND, run
 from support.needs import need
-from support.processes import is_gone
+from support.processes import is_gone, paused
 from support.tasks import Keeper
 from support.tools import running
 
@@ -73,6 +73,18 @@ def test_a_clone_of_a_running_machine_cannot_join(machines):
         assert refused.wait() == 1
         assert "another node of the cluster is running at twin:7400" in refused.stderr.read()
         assert treadle.get(keeper.add.remote("second")) == 2
+    eventually(lambda: machines.states() == ["alive"] * 2)
+
+
+def test_a_clone_cannot_join_while_its_original_is_paused(machines):
+    original, clone = (machines.fleet.network.add_host() for _ in range(2))
+    machines.give_name_to(original)
+    node = machines.start_twin(original)
+    assert node.stdout.readline() == "twin:7400\n"
+    with paused(node):
+        refused = machines.start_twin(clone)
+        assert refused.stdout.readline() == ""
+    assert "does not reach this node there" in refused.stderr.read()
     eventually(lambda: machines.states() == ["alive"] * 2)
 
 

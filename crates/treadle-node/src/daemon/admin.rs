@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use treadle_core::node::Incident;
-use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::{JobOrigin, JobStats};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::report::{DrainReport, NodeReport};
@@ -21,7 +21,6 @@ use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};
 
 const BETWEEN_DRAIN_REPORTS: Duration = Duration::from_secs(1);
-const TIME_TO_ANSWER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -39,8 +38,8 @@ pub enum Request {
     AwaitDeparture,
     /// A request about submitted jobs or the job history. The core loop takes no part in answering it.
     Jobs(JobRequest),
-    /// From a node that is joining: asks whether this other node answers at its address. Answered by `Answers`.
-    Dial(Arc<Member>),
+    /// From a node that is joining: asks which node answers at this address. Answered by `Reached`.
+    Dial(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,7 +52,7 @@ pub enum Reply {
     /// The node has left, and the report lists the work and data that ended with it.
     Left(DrainReport),
     Jobs(JobReply),
-    Answers(bool),
+    Reached(Option<NodeId>),
 }
 
 /// Everything that a node reports about itself.
@@ -86,9 +85,9 @@ pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
                 send(&mut link, &Reply::Jobs(jobs::answer(&context, request).await)).await?;
                 continue;
             }
-            if let Request::Dial(member) = request {
-                let answer = timeout(TIME_TO_ANSWER, dial(&context, &member)).await;
-                send(&mut link, &Reply::Answers(matches!(answer, Ok(Some(_))))).await?;
+            if let Request::Dial(address) = request {
+                let reached = dial(&context, &address).await.map(|(_, node)| node);
+                send(&mut link, &Reply::Reached(reached)).await?;
                 continue;
             }
             if matches!(request, Request::Drain(_) | Request::AwaitDeparture) {
@@ -122,7 +121,7 @@ pub(super) async fn ask_peer(
 ) -> Option<Reply> {
     let mut link = match kept_link.take() {
         Some(link) => link,
-        None => dial(context, peer).await?,
+        None => dial(context, &peer.address()).await.filter(|&(_, node)| node == peer.id)?.0,
     };
     send(&mut link, &request).await?;
     let mut replies = Vec::new();
@@ -133,9 +132,9 @@ pub(super) async fn ask_peer(
     replies.pop()
 }
 
-async fn dial(context: &Context, peer: &Member) -> Option<Link> {
-    let dialled = Box::pin(with_handshake_timeout(context.connector.dial(&peer.address(), &Hello::Admin))).await;
-    dialled.ok().filter(|(_, welcome)| welcome.member.id == peer.id).map(|(link, _)| link)
+async fn dial(context: &Context, address: &str) -> Option<(Link, NodeId)> {
+    let dialled = Box::pin(with_handshake_timeout(context.connector.dial(address, &Hello::Admin))).await;
+    dialled.ok().map(|(link, welcome)| (link, welcome.member.id))
 }
 
 pub(super) async fn send(link: &mut Link, frame: &impl Serialize) -> Option<()> {

@@ -64,6 +64,11 @@ pub enum Error {
          Give this machine a name of its own, or give --advertise its address"
     )]
     AddressTaken(String),
+    #[error(
+        "cannot join: another node of the cluster advertises {0} too, and the cluster does not reach this node there. If this \
+         machine replaces that one, wait until the name leads here. Otherwise give it a name of its own"
+    )]
+    AddressMayBeTaken(String),
     #[error("the node was told to stop before it had joined")]
     Stopped,
     #[error(

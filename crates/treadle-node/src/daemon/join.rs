@@ -113,11 +113,19 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
                 if let Some(hidden) = running.find_map(|it| loopback::hidden_one_of(&context.member, &it.member)) {
                     return Err(Error::HiddenOnLoopback(hidden.address()));
                 }
-                match with_handshake_timeout(is_address_taken(&address, &states, context)).await {
-                    Ok(true) => return Err(Error::AddressTaken(context.member.address())),
-                    Ok(false) => open_link(&address, context).await,
-                    Err(cause) => Err(cause),
+                if states.iter().any(|state| is_namesake(&context.member, state)) {
+                    match with_handshake_timeout(reached_at_own_address(&address, context)).await {
+                        Ok(node) if node == me => {}
+                        Ok(_) => return Err(Error::AddressTaken(context.member.address())),
+                        Err(_) => {
+                            failure = Some(Error::AddressMayBeTaken(context.member.address()));
+                            addresses.extend((Instant::now() <= give_up).then_some(address));
+                            sleep(PAUSE).await;
+                            continue;
+                        }
+                    }
                 }
+                open_link(&address, context).await
             }
             Err(cause) => Err(cause),
         };
@@ -140,20 +148,20 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
     failure.map_or(Ok(None), Err)
 }
 
-/// Whether the node at `seed` finds another of its members at this node's address. Once it has joined, this node takes its own
-/// answer at that address for proof that such a member is dead. But a name may lead to each of two machines from itself.
-async fn is_address_taken(seed: &str, states: &[MemberState], context: &Context) -> Result<bool, treadle_net::Error> {
-    let me = &context.member;
-    let others = states.iter().filter(|state| state.status != MemberStatus::Dead && state.member.id != me.id);
-    for namesake in others.filter(|state| loopback::share_an_address(me, &state.member)) {
-        let (link, welcome) = context.connector.dial(seed, &Hello::Admin).await?;
-        match admin::ask_peer(context, &welcome.member, &mut Some(link), Request::Dial(namesake.member.clone())).await {
-            Some(Reply::Answers(true)) => return Ok(true),
-            Some(Reply::Answers(false)) => {}
-            _ => return Err(treadle_net::Error::Closed),
-        }
+/// Returns the node that the one at `seed` reaches at this node's address.
+///
+/// Once it has joined, this node takes its own answer at that address for proof that any other member which advertises it is
+/// dead. But a name may lead to each of two machines from itself, and the other's silence proves nothing.
+async fn reached_at_own_address(seed: &str, context: &Context) -> Result<NodeId, treadle_net::Error> {
+    let (link, welcome) = context.connector.dial(seed, &Hello::Admin).await?;
+    match admin::ask_peer(context, &welcome.member, &mut Some(link), Request::Dial(context.member.address())).await {
+        Some(Reply::Reached(Some(node))) => Ok(node),
+        _ => Err(treadle_net::Error::Closed),
     }
-    Ok(false)
+}
+
+fn is_namesake(me: &Member, state: &MemberState) -> bool {
+    state.status != MemberStatus::Dead && state.member.id != me.id && loopback::share_an_address(me, &state.member)
 }
 
 fn host_of(address: &str) -> &str {
