@@ -4,6 +4,7 @@ import collections
 import contextlib
 import os
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,9 +13,11 @@ import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY, eventually
+from support.command import COMMAND, submit
 from support.needs import need
 from support.processes import driver, is_gone, paused
 from support.tasks import Keeper, after, stays_pending
+from support.tools import running
 from treadle.exceptions import NodeDiedError, ObjectStoreFullError, RayActorError, RayError
 from treadle.util.queue import Queue
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -113,6 +116,18 @@ def test_a_sigterm_that_a_parent_repeats_counts_once_and_a_later_one_ends_the_dr
             time.sleep(0.002)
         assert stays_pending(task) and leaving.is_running()
         eventually(lambda: not leaving.is_running() or os.kill(leaving.pid, signal.SIGTERM), within_s=20)
+
+
+def test_a_drain_fails_if_its_node_is_interrupted():
+    with connected_fleet(2) as fleet:
+        leaving = fleet.members[1]
+        submit("endless", "sleep 600", "--address", leaving.address)
+        command = [COMMAND, "drain", leaving.address, f"--address={leaving.address}", "--timeout=600"]
+        with running(*command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as draining:
+            assert draining.stdout.readline().startswith("Waiting")
+            os.kill(leaving.pid, signal.SIGINT)
+            assert "Stop no other node" in draining.stdout.read()
+            assert draining.wait() == 1
 
 
 def test_sigterm_spares_a_zygote_that_is_starting(gate, tmp_path, monkeypatch):

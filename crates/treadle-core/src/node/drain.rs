@@ -252,6 +252,7 @@ impl Drain {
             bytes_to_move: replicator.shortfall().to_move,
             last_copy_bytes: replicator.shortfall().last_copies,
             longest_copy: replicator.longest_promising_push(ctx.now()),
+            is_complete: peers.membership().own().has_drained(),
         })
     }
 

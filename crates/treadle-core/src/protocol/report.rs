@@ -126,4 +126,6 @@ pub struct DrainReport {
     pub last_copy_bytes: u64,
     /// How long the oldest copy has been under way to a node that has not refused one. A copy is given up if its link stalls.
     pub longest_copy: Duration,
+    /// The node has left only after everything was handed over and verified.
+    pub is_complete: bool,
 }

@@ -57,18 +57,21 @@ impl Drain {
             Ok(())
         })?;
 
+        let only_copies =
+            (ended.last_copy_bytes > 0).then(|| format!("{} of only copies", ByteSize(ended.last_copy_bytes)));
+        if let Some(lost) = list(only_copies.into_iter().chain(needed_workers(&ended))) {
+            return Err(Error::LostInDrain { address, lost });
+        }
+        if !ended.is_complete {
+            return Err(Error::DrainCutShort(address));
+        }
         if let Some(work) = list(work(&ended)) {
             tell!("warning: the drain ran out of time, and ended {work}. A longer --timeout would have waited.");
         }
         if let Some(results) = undelivered_results(&ended) {
             tell!("warning: the node left with {results}. Any that did not arrive counts as a task that was ended.");
         }
-        let only_copies =
-            (ended.last_copy_bytes > 0).then(|| format!("{} of only copies", ByteSize(ended.last_copy_bytes)));
-        match list(only_copies.into_iter().chain(needed_workers(&ended))) {
-            Some(lost) => Err(Error::LostInDrain { address, lost }),
-            None => say(format_args!("The node at {address} has left.")),
-        }
+        say(format_args!("The node at {address} has left."))
     }
 
     fn connect(&self) -> Result<Admin, Error> {

@@ -79,6 +79,11 @@ pub enum Error {
          `treadle status` shows that no object is short of a copy"
     )]
     DrainUnconfirmed { address: String, cause: treadle_net::Error },
+    #[error(
+        "the node at {0} was made to leave before it had finished draining. Stop no other node until `treadle status` \
+         shows that no object is short of a copy"
+    )]
+    DrainCutShort(String),
     #[error("the node at {address} has left, and {lost} went with it. Jobs that need those will get errors")]
     LostInDrain { address: String, lost: String },
     #[error("the node at {address} cannot read its log: {cause}")]
