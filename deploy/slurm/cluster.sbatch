@@ -22,7 +22,7 @@ treadle key "$TREADLE_KEY_FILE" >/dev/null
 install --mode=600 "$TREADLE_KEY_FILE" "$shared/cluster.key"
 
 # This function runs on each machine. A node takes any free port and prints its address, so clusters can share machines.
-node() {
+run_node() {
     # The history ends with the cluster.
     private=$(mktemp --directory)
     trap 'rm -r "$private"' EXIT
@@ -38,10 +38,11 @@ node() {
     trap : INT TERM # Slurm signals the node too, and this shell must outlast it.
     treadle node "${options[@]}" >"$1/address-$SLURM_NODEID"
 }
-export -f node
+export -f run_node
 # No machine is special once it has joined, so the others carry on when one fails.
 CLUSTER_KEY=$(<"$TREADLE_KEY_FILE") \
-    srun --whole --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL bash -c 'node "$0"' "$shared" &
+    srun --whole --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL bash -c 'export -fn run_node; run_node "$0"' "$shared" &
+unset -f run_node
 
 until (($(find "$shared" -name 'address-*' -size +0 | wc -l) == SLURM_JOB_NUM_NODES)); do
     if ((SECONDS > 120)) || [[ -z $(jobs -rp) ]]; then

@@ -59,6 +59,8 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy as
 where = treadle.remote(lambda: os.environ["SLURMD_NODENAME"])
 refs = [where.options(scheduling_strategy=On(node["NodeID"], False)).remote() for node in treadle.nodes()]
 print("ran on", *sorted(treadle.get(refs)), "with", treadle.cluster_resources()["CPU"])
+functions = lambda: [name for name in os.environ if name.startswith("BASH_FUNC_") and "node" in name]
+print("inherited the functions", functions() + treadle.get(treadle.remote(functions).remote()))
 raise SystemExit(7)
 """
 
@@ -78,6 +80,7 @@ def slurm(folder, *program, meanwhile=":", path=PATH):
 def test_one_sbatch_script_runs_a_program_on_a_whole_cluster_and_leaves_nothing(tmp_path, home):
     assert "ExitCode=7:0" in slurm(tmp_path, "python", "-c", SLURM_PROGRAM)
     assert "ran on m1 m2 m3 with 6.0" in (tmp_path / "job.log").read_text()
+    assert "inherited the functions []" in (tmp_path / "job.log").read_text()
     assert [*tmp_path.glob("treadle-*"), *home.iterdir()] == []
 
 
