@@ -59,7 +59,6 @@ pub(super) use self::peers::Peers;
 use self::scout::Scout;
 use self::speed_monitor::{SPEED_CONTROL_GROUP_SIZE, SpeedMonitor, SpeedMonitorAction};
 use self::transfer_monitor::LinkTest;
-use crate::Set;
 use crate::node::context::Context;
 use crate::node::event::{Effect, JobEvent};
 use crate::node::incident::Incident;
@@ -71,6 +70,7 @@ use crate::protocol::message::{Demand, DriverState, DriverStatus, GossipUpdate, 
 use crate::protocol::speed::Speed;
 use crate::protocol::time::Time;
 use crate::protocol::timing::GIVE_UP_AFTER;
+use crate::{Map, Set};
 
 #[derive(Debug)]
 pub(crate) struct Cluster {
@@ -89,6 +89,8 @@ pub(crate) struct Cluster {
     has_announced_catching_up: bool,
     /// Another node has said that the cluster lists this one as dead.
     was_declared_dead: bool,
+    /// The draining nodes that this node has found dead, and when. The goodbye of one that had finished may still arrive.
+    awaited_goodbyes: Map<NodeId, Time>,
     events: VecDeque<ClusterEvent>,
 }
 
@@ -143,6 +145,7 @@ impl Cluster {
             is_looking_for_cluster: false,
             has_announced_catching_up: false,
             was_declared_dead: false,
+            awaited_goodbyes: Map::default(),
             events,
         }
     }
@@ -320,8 +323,8 @@ impl Cluster {
             GossipUpdate::Node(state) => {
                 // The node itself says that it is leaving, and has not finished a drain.
                 if state.status == MemberStatus::Dead && from == Some(state.member.id) && !state.has_drained() {
-                    ctx.record_incident(Incident::NodeDied(state.member.address()));
-                    ctx.counters.peers_lost += 1;
+                    self.awaited_goodbyes.remove(&state.member.id);
+                    self.record_loss_of(ctx, state.member.id, Incident::NodeDied);
                 }
                 let MemberState { member, status, .. } = state;
                 let has_same_address = (member.port, &member.host) == (ctx.member().port, &ctx.member().host);
@@ -388,7 +391,11 @@ impl Cluster {
     }
 
     pub fn publish_death(&mut self, ctx: &mut Context, node: NodeId) {
-        self.record_loss_of(ctx, node, Incident::NodeDied);
+        match self.peers.status(node) {
+            MemberStatus::Draining => _ = self.awaited_goodbyes.insert(node, ctx.now()),
+            MemberStatus::Expired | MemberStatus::Dead => {}
+            _ => self.record_loss_of(ctx, node, Incident::NodeDied),
+        }
         self.publish_status_of(ctx, node, MemberStatus::Dead);
         if self.lost_neighbours.get(node).is_some() {
             self.mark_dead(ctx, node.into());
@@ -406,12 +413,9 @@ impl Cluster {
         }
     }
 
-    /// The loss of a draining node is no incident. Such a node may be found dead before its goodbye arrives.
     fn record_loss_of(&self, ctx: &mut Context, node: NodeId, incident: fn(String) -> Incident) {
-        let is_unexpected =
-            matches!(self.peers.status(node), MemberStatus::Alive | MemberStatus::Degraded | MemberStatus::Silent);
-        if let Some(member) = self.peers.member(node).filter(|_| is_unexpected) {
-            ctx.record_incident(incident(member.address()));
+        if let Some(state) = self.peers.membership.member_state(node).filter(|state| !state.has_drained()) {
+            ctx.record_incident(incident(state.member.address()));
             ctx.counters.peers_lost += 1;
         }
     }
@@ -474,6 +478,8 @@ impl Cluster {
         ended_drivers.into_iter().for_each(|driver| self.end_job(ctx, JobId { driver }));
         expired_nodes.into_iter().for_each(|node| self.publish_status_of(ctx, node, MemberStatus::Expired));
         self.look_for_lost_neighbours(ctx);
+        let overdue: Vec<_> = self.awaited_goodbyes.extract_if(|_, at| ctx.now() - *at >= GIVE_UP_AFTER).collect();
+        overdue.into_iter().for_each(|(node, _)| self.record_loss_of(ctx, node, Incident::NodeDied));
     }
 
     /// Sends each lost neighbour a probe, so that the shell dials it. A handshake lists the neighbour again. It is then

@@ -54,6 +54,22 @@ fn a_silent_node_is_listed_as_silent_and_is_told_so_but_is_not_dead() {
 }
 
 #[test]
+fn a_draining_node_counts_as_lost_unless_it_says_that_it_has_finished() {
+    let (mut ctx, mut cluster) = cluster_with([1, 2, 3].map(node));
+    let [finished, killed, silent] = [1, 2, 3].map(node);
+    for id in [finished, killed, silent] {
+        cluster.merge(&mut ctx, update(id, MemberState::FIRST_DRAINING_INCARNATION, MemberStatus::Draining), Some(id));
+    }
+    cluster.publish_death(&mut ctx, finished);
+    cluster.publish_death(&mut ctx, killed);
+    cluster.merge(&mut ctx, update(finished, MemberState::FIRST_DRAINED_INCARNATION, MemberStatus::Dead), Some(silent));
+    watch_in_vain(&mut ctx, &mut cluster, silent, GIVE_UP_AFTER);
+    assert_eq!(ctx.take_incidents(), [(Incident::NodeSilent(member(silent).address()), 1)]);
+    cluster.review_silences(&mut ctx, iter::empty());
+    assert_eq!(ctx.take_incidents(), [(Incident::NodeDied(member(killed).address()), 1)]);
+}
+
+#[test]
 fn a_silent_node_is_listed_so_again_if_its_last_announcement_arrives_late() {
     for status in [MemberStatus::Alive, MemberStatus::Draining] {
         let (mut ctx, mut cluster) = cluster_with([1, 2].map(node));
