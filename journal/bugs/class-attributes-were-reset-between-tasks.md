@@ -13,11 +13,12 @@ Found by an independent tester of the fixes.
 
 ## The fix
 
-It puts back only the members that are still those of the other copy. What a task has assigned stays.
+Putting back only the members that no task had assigned was worse. A tester showed a class with one day's rows beside
+another day's name, and so a wrong sum. Nothing is put back now, as in Ray.
 
 ## The cost
 
-None. A list or a dict that a class starts with is still each function's own, and keeps what that function's tasks add.
+The loss that the earlier fix had cured is a known issue again.
 
 ## The test
 

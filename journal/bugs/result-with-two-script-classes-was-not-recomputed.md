@@ -15,14 +15,19 @@ and a pickle records that.
 
 ## The fix
 
-The worker notes the classes that come with a function. Before each task it gives them those members again, if another
-copy has replaced them. What a task sees then depends only on its function, its arguments and what it reads.
+**This is open.** Two fixes were built, and both were undone because they [gave wrong answers with no
+fault](class-attributes-were-reset-between-tasks.md). The first gave a function's classes their members again before each
+task. The second did so only for members that no task had assigned.
+
+A class's attributes, its methods' globals and the state of imported modules may all describe one cache. Putting back any part
+of that can tear it, and only loading the function anew puts back all that is its own. That would drop each cached model
+whenever an argument brings a class. Writing the methods' globals apart, or merging them, would change what a function of
+the result sees when another assigns a global.
 
 ## The cost
 
-One call in Python before each task whose function has classes that travel by value.
+None.
 
 ## The test
 
-`test_a_result_with_two_classes_is_computed_again_although_its_worker_had_been_sent_one_again` in
-`tests/faults/test_repeatable_results.py`.
+`tests/known_issues/loss/result_with_two_script_classes_is_not_recomputed.py`, which is expected to fail.

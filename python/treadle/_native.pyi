@@ -452,11 +452,8 @@ class Task:
     def actor(self) -> ObjectRef[Any]:
         """Returns a weak ref to this constructor's actor. This works after the constructor has ended too."""
 
-    def function(self, classes: Callable[[], object] | None) -> Any:
-        """Returns the function or class, which is cached unless it has captured refs. Pass any error to `fail`.
-
-        If a function is unpickled now and `classes` is true afterwards, that is called before each of its tasks.
-        """
+    def function(self) -> Any:
+        """Returns the function or class, which is cached unless it has captured refs. Pass any error to `fail`."""
 
     def run(self, function: Callable[..., object]) -> None:
         """Runs the whole task on this thread: decodes the arguments, calls `function`, streams its items and finishes.

@@ -51,7 +51,7 @@ class RuntimeContext:
             return None
         if current.actor is not None:
             return f"{current.actor.class_name}.{details_of(task).method if task.kind == 'method' else '__init__'}"
-        function = task.function(None)
+        function = task.function()
         return f"{function.__module__}.{getattr(function, '__name__', type(function).__name__)}"
 
     def get_actor_id(self) -> str | None:

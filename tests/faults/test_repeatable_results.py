@@ -256,31 +256,14 @@ def test_a_lost_result_is_computed_again_whatever_the_workers_addresses_and_hist
         assert [name for name, error in errors.items() if error] == []
 
 
-@pytest.mark.parametrize("between", ["another function", "the same function"])
-def test_a_result_with_two_classes_is_computed_again_although_its_worker_had_been_sent_one_again(between):
-    row_class, box_class = script_class(), type(classes_made_by_the_task()[0])
-
-    def make(_argument=None):
-        return row_class("row"), box_class(1), bytes(300 * KIB)
-
-    with connected_fleet(1) as fleet:
-        [node] = fleet.start(cpus=1)
-        eventually(lambda: len(treadle.nodes()) == 2)
-        there = treadle.remote(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True), copies=1)
-        make = there(make)
-        treadle.get(make.remote())
-        treadle.get((make if between == "the same function" else there(lambda _: None)).remote(row_class("sent")))
-        treadle.wait([ref := make.remote()], fetch_local=False)
-        fleet.kill(node)
-        assert ref.future().exception(2 * PROMISE_S) is None
-
-
 def test_a_class_keeps_what_tasks_assign_to_it_although_two_functions_take_turns_in_its_worker():
     class Model:
-        uses = 0
+        uses, log = 0, []
 
     def use():
         Model.uses += 1
+        Model.log.append("used")
+        assert len(Model.log) == Model.uses
         return Model.uses
 
     first, second = treadle.remote(lambda: use()), treadle.remote(lambda: +use())

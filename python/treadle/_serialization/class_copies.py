@@ -3,18 +3,15 @@
 Cloudpickle recognises a class that comes back, and assigns all the members of the copy to it. Its methods would then
 use a stale copy of their globals, and its attributes would lose whatever has changed since the class was sent.
 
-A worker does take the members of the copy, because a task's arguments must not depend on which worker runs it. Nor must
-the classes that came with its function, so those get back each member that another copy has replaced since. What a task
-has assigned stays, since a class may keep something for the worker's later tasks.
+A worker does take the members of the copy, because a task's arguments must not depend on which worker runs it.
 """
 
 from __future__ import annotations
 
 import functools
-import threading
 import weakref
 from collections.abc import Callable
-from typing import Any, Self
+from typing import Any
 
 from cloudpickle import cloudpickle
 
@@ -22,9 +19,6 @@ from treadle import _native
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
-# These are the ids of the members of each class's latest copy. The members themselves would keep the class alive.
-_latest: weakref.WeakKeyDictionary[type, dict[str, int]] = weakref.WeakKeyDictionary()
-_this_thread = threading.local()
 _look_up = cloudpickle._lookup_class_or_track
 
 
@@ -46,32 +40,7 @@ def _make_unless_known(make: Callable[..., type], *arguments: Any) -> type:
 
 def _set_state_of_copy(kind: type, state: Any) -> Any:
     is_own = kind not in _copies and not (_native.is_connected() and _native.identity()["is_worker"])
-    if not is_own:
-        cloudpickle._class_setstate(kind, state)
-        members = state[0]
-        _latest[kind] = ids = {name: id(member) for name, member in members.items()}
-        if (arrived := getattr(_this_thread, "arrived", None)) is not None:
-            arrived.append((kind, members, ids))
-    return kind
-
-
-class ArrivedClasses(list[tuple[type, dict[str, Any], dict[str, int]]]):
-    """Lists the classes that this thread unpickles inside a `with` block. A call gives them those members again."""
-
-    def __enter__(self) -> Self:
-        _this_thread.arrived = self
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        _this_thread.arrived = None
-
-    def __call__(self) -> None:
-        for kind, members, ids in self:
-            if (latest := _latest[kind]) is not ids:
-                for name, member in vars(kind).copy().items():
-                    if name in members and id(member) == latest.get(name):
-                        setattr(kind, name, members[name])
-                _latest[kind] = ids
+    return kind if is_own else cloudpickle._class_setstate(kind, state)
 
 
 # What Treadle's unpickler calls in place of these functions of cloudpickle.

@@ -13,7 +13,6 @@ from treadle._runtime_env import drift, task_environment
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._serialization import errors
-from treadle._serialization.class_copies import ArrivedClasses
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
@@ -77,8 +76,7 @@ class _Worker:
             return None
         # This must come before the function is unpickled, which imports the libraries that read these settings.
         resource_variables.set_for(task)
-        with ArrivedClasses() as classes:
-            target: Callable[..., object] = task.function(classes)
+        target: Callable[..., object] = task.function()
         if task.kind == "function":
             return generators.adapted(target, details_of(task))
         details: ActorDetails = details_of(task)

@@ -25,8 +25,6 @@ const EVICT_FROM_COUNT: usize = 64;
 struct Loaded {
     source: Weak<Function>,
     object: Py<PyAny>,
-    /// What to call before each task, so that the function's classes are as they came with it.
-    restore_classes: Option<Py<PyAny>>,
 }
 
 static LOADED: LazyLock<Mutex<Map<FunctionId, Loaded>>> = LazyLock::new(Mutex::default);
@@ -42,13 +40,7 @@ fn unpickle<'py>(py: Python<'py>, session: &Session, code: Bytes) -> PyResult<(V
     Ok((code, object))
 }
 
-pub fn restore_classes(py: Python<'_>, function: FunctionId) -> PyResult<()> {
-    let restore = lock(&LOADED).get(&function).and_then(|it| Some(it.restore_classes.as_ref()?.clone_ref(py)));
-    restore.map_or(Ok(()), |restore| interpreter::call(restore.bind(py), (), None).map(drop))
-}
-
-pub fn load(session: &Session, function: &Arc<Function>, classes: &Bound<'_, PyAny>) -> PyResult<Py<PyAny>> {
-    let py = classes.py();
+pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>) -> PyResult<Py<PyAny>> {
     if let Some(loaded) = lock(&LOADED).get(&function.id) {
         return Ok(loaded.object.clone_ref(py));
     }
@@ -64,14 +56,11 @@ pub fn load(session: &Session, function: &Arc<Function>, classes: &Bound<'_, PyA
         return Ok(object);
     }
 
-    let restore_classes = classes.is_truthy()?.then(|| classes.clone().unbind());
     let mut loaded = lock(&LOADED);
     let is_full = loaded.len() >= EVICT_FROM_COUNT;
     let unused: Vec<_> = loaded.extract_if(|_, entry| is_full && entry.source.strong_count() == 0).collect();
-    let replaced = loaded.insert(
-        function.id,
-        Loaded { source: Arc::downgrade(function), object: object.clone_ref(py), restore_classes },
-    );
+    let replaced =
+        loaded.insert(function.id, Loaded { source: Arc::downgrade(function), object: object.clone_ref(py) });
     // Dropping a function can run any Python code, so the lock is released first.
     drop((loaded, unused, replaced));
     Ok(object)

@@ -57,9 +57,6 @@ impl Task {
     /// them that the task did not keep are never registered with their owners.
     fn call<'py>(&self, function: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         let py = function.py();
-        if self.template.kind == Kind::Function {
-            functions::restore_classes(py, self.template.function)?;
-        }
         let (args, kwargs) = self.decode(py)?;
         let body = || {
             let value = function.call(args, kwargs.as_ref())?;
@@ -155,9 +152,9 @@ impl Task {
         }
     }
 
-    fn function(&self, classes: &Bound<'_, PyAny>) -> PyResult<Py<PyAny>> {
+    fn function(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         match &self.target {
-            Target::Function(function) => functions::load(&self.session, function, classes),
+            Target::Function(function) => functions::load(py, &self.session, function),
             Target::Actor(_) => Err(PyTypeError::new_err("A method's task carries no code.")),
         }
     }
