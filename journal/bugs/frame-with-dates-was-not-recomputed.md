@@ -14,8 +14,8 @@ earlier tasks.
 
 ## The fix
 
-A result's pickler writes equal dtypes once, as it does strings. Those of records are left alone, since they can be changed
-in place.
+A result's pickler writes equal dtypes once, as it does strings. Those with fields are left alone, since they can be changed
+in place. At first an integer type with fields was merged with the plain one, which a tester of the fixes found.
 
 ## The cost
 

@@ -251,8 +251,9 @@ class _ResultPickler(_Pickler):
                 self._sets[id(obj)] = _OrderedSet(obj, self._orderer.in_order(obj))
             return self._sets[id(obj)]
         if type(kind) is not type and kind.__module__ == "numpy.dtypes" and obj.kind in "biufcmMOSU":
-            # So it does for dtypes, which pandas takes from its caches. These kinds cannot be changed in place.
-            return None if obj.metadata else self._firsts.setdefault((kind, obj.str, obj.metadata is None), obj)
+            # So it does for dtypes, which pandas takes from its caches. The plain ones cannot be changed in place.
+            is_plain = obj.names is None and not obj.metadata
+            return self._firsts.setdefault((kind, obj.str, obj.metadata is None), obj) if is_plain else None
         return None
 
     def reducer_override(self, obj: Any) -> Any:
