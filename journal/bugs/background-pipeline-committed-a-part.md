@@ -19,6 +19,8 @@ A filter is started before what writes to it, and a pipeline's stage after. So a
 pipe is ended together with that writer, and all are stopped until each has its signal. If only filters are left, the
 youngest that keeps another's input open is ended first.
 
+A later stage of a filter is a filter too. At first it was ended, which a tester of the fixes found.
+
 ## The cost
 
 Servers that read named pipes are ended one at a time, a second apart. The order says nothing for a named pipe, whose
@@ -26,5 +28,5 @@ reader is always a filter.
 
 ## The test
 
-`test_a_pipeline_in_the_background_is_ended_as_a_whole`, and the last two scripts of
+`test_a_pipeline_in_the_background_is_ended_as_a_whole`, and the last three scripts of
 `test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_name`, in `tests/operations/test_submit.py`.

@@ -211,8 +211,8 @@ def _next_to_end(processes: list[_Descendant]) -> tuple[set[int], bool]:
     """Returns the roots to end first, and whether any process's input has no writer left in the job.
 
     A process's inputs are its standard input and the named pipes that it reads. A filter is a root that has an input.
-    It is started before what writes to it, unlike a later stage of a pipeline, which must end with the stage before it
-    or would take that stage's end for the end of the data.
+    It is started before what writes to it, unlike a later stage of a pipeline, which shares the fate of the stage
+    before it, or it would take that stage's end for the end of the data.
     """
     inputs, writers = [], dict[tuple[int, int], list[_Descendant]]()
     for process in processes:
@@ -222,12 +222,13 @@ def _next_to_end(processes: list[_Descendant]) -> tuple[set[int], bool]:
             elif is_named or descriptor == 0:
                 inputs.append((process, pipe, is_named))
     births = {process.pid: process.birth for process in processes}
-    filters, feeders = set(), set()
-    for reader, pipe, is_named in inputs:
+    filters, feeders = set[int](), set[int]()
+    for reader, pipe, is_named in sorted(inputs, key=lambda each: each[0].birth):
         roots = {writer.root for writer in writers.get(pipe, ())}
-        if is_named or (reader.pid == reader.root and all(births[root] >= reader.birth for root in roots)):
+        earlier_stages = {root for root in roots if births[root] < reader.birth}
+        if is_named or (reader.pid == reader.root and earlier_stages <= filters):
             filters.add(reader.root)
-            feeders |= roots
+            feeders |= roots if is_named else roots - earlier_stages
     others = {process.root for process in processes} - filters
     # If only filters are left, and each waits for another, the youngest of those that are waited for gives way.
     unwanted = others or set(sorted(feeders, key=births.__getitem__)[-1:])

@@ -202,6 +202,7 @@ def test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_na
         "exec > >(tee >(sleep 12; gzip > out.gz) > /dev/null); (trap '' TERM; sleep 600; true) & echo saved",
         "mkfifo pipe; (sleep 5; gzip > out.gz) < pipe & echo saved > pipe",
         "mkfifo pipe; (exec 3< pipe; sleep 5; gzip <&3 > out.gz) & exec > pipe; sleep 600 & echo saved",
+        "mkfifo pipe; sort < pipe | gzip > out.gz & exec > pipe; sleep 600 & echo saved",
         "exec > >(gzip > out.gz); mkfifo orders; exec 3<> orders; while read; do :; done < orders & echo saved",
         "mkfifo orders; exec 3<> orders; exec > >(gzip > out.gz); while read; do :; done < orders & echo saved",
     ]
