@@ -105,6 +105,35 @@ fn a_driver_that_stays_at_an_isolated_node_finds_an_unlisted_replica_there() {
 }
 
 #[test]
+fn a_worker_whose_node_was_paused_and_is_then_isolated_finds_an_unlisted_replica_there() {
+    let mut cluster = Cluster::start(4);
+    let parent = cluster.submit(cluster.driver, Template { retries: 0, ..cluster.template(3, Returns::Fixed(1)) });
+    let (owner, own) = (cluster.start_attempt(parent), Endpoint::from(cluster.node_id(3)));
+    // The owner's node stores a replica, but its confirmation is lost, so the replica is pushed to another node too.
+    let object = (0..16).find_map(|_| {
+        cluster.heal();
+        cluster.run_for(seconds(3));
+        let task = cluster.submit(owner, Template { retries: 0, ..cluster.template(1, Returns::Fixed(1)) });
+        let worker = cluster.start_attempt(task);
+        cluster.loses = Box::new(move |from, to, frame| {
+            from == own && (to != owner.into() || matches!(frame, Frame::Packet(it) if it.from == own))
+        });
+        cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+        cluster.run_until(|cluster| (cluster.owner(owner).status(task) != Status::Pending).then_some(()));
+        (cluster.replicas(task.object(0)).len() == 3).then_some(task.object(0))
+    });
+    let object = object.expect("some replica goes to the owner's node first");
+    cluster.paused.insert(own);
+    cluster.run_for_long(seconds(12));
+    cluster.cut_off(3);
+    cluster.paused.clear();
+    for second in 0..GIVE_UP_AFTER.as_secs() * 2 {
+        cluster.run_for(seconds(1));
+        assert_eq!(cluster.owner(owner).status(object.record), Status::Saved, "after {second} s");
+    }
+}
+
+#[test]
 fn a_move_does_not_restart_the_deadline_of_an_input_whose_holder_the_new_node_has_yet_to_watch() {
     let mut cluster = Cluster::start(3);
     let (driver, holder) = (cluster.driver, cluster.node_id(1));

@@ -20,6 +20,7 @@ mod stripes;
 #[cfg(test)]
 mod tests;
 
+use std::mem;
 use std::ops::Range;
 
 use self::holder_reports::HolderReports;
@@ -35,6 +36,7 @@ use crate::protocol::failure::Loss;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{OwnerToNode, OwnerToOwner, RequestId, UnreadablePieces};
+use crate::protocol::time::Time;
 
 #[derive(Debug, Default)]
 pub struct Recovery {
@@ -46,6 +48,8 @@ pub struct Recovery {
     damaged_pieces: DamagedPieces,
     holder_reports: HolderReports,
     search: ReplicaSearch,
+    /// The end of the latest blackout after which the unavailable records were searched for.
+    last_blackout_end: Option<Time>,
     reruns: u64,
 }
 
@@ -259,6 +263,11 @@ impl Recovery {
         }
         self.damaged_pieces.prune(objects);
         self.unreadable.prune(objects);
+        // A blackout has used up some of these records' deadlines, and their holders may not be given up on in time for a search.
+        if mem::replace(&mut self.last_blackout_end, ctx.cluster().last_blackout_end()) != self.last_blackout_end {
+            let judged = objects.unavailable().ids().filter(|&id| objects.judges_replicas_of(ctx, id));
+            judged.for_each(|id| self.search.request(id));
+        }
         self.search.tick(ctx, objects);
     }
 
@@ -318,8 +327,9 @@ impl Recovery {
         }
         let may_rerun = (record.has_task() || tasks.can_stand_in(objects, id)) && !tasks.is_being_computed(id);
         let last_good = self.stripes(ctx, objects, id).last_good();
-        // After a move, the deadline may pass before the new node has given up on the holders, which is too late to search.
-        if health == Health::Suspect && ctx.cluster().has_moved() && !objects.unavailable().contains(id) {
+        // After a move or a pause of the node, the deadline may pass before that node has given up on the holders, which is too
+        // late to search.
+        if health == Health::Suspect && self.last_blackout_end.is_some() && !objects.unavailable().contains(id) {
             self.search.request(id);
         }
         objects.mark_unavailable(now, id, last_good);

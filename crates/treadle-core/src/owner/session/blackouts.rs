@@ -40,6 +40,10 @@ impl HealthReportGaps {
         self.already_silent.remove(&endpoint);
     }
 
+    pub fn last_end(&self) -> Option<Time> {
+        self.recent.back().map(|latest| latest.end)
+    }
+
     pub fn has_silent_endpoints(&self) -> bool {
         !self.already_silent.is_empty()
     }

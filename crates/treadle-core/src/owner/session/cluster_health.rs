@@ -184,8 +184,9 @@ impl ClusterHealth {
         if let Endpoint::Node(node) = endpoint { self.just_left.get(&node).copied() } else { None }
     }
 
-    pub fn has_moved(&self) -> bool {
-        self.has_moved
+    /// When this process last moved, or heard from its node after a silence. It may since date a silence earlier than the node does.
+    pub fn last_blackout_end(&self) -> Option<Time> {
+        self.blackouts.last_end()
     }
 
     pub(super) fn nodes_just_left(&self) -> impl Iterator<Item = NodeId> {

@@ -95,6 +95,10 @@ impl UnavailableRecords {
         self.all.is_empty()
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = RecordId> {
+        self.all.keys().copied()
+    }
+
     pub fn last_good(&self, id: RecordId) -> Option<Time> {
         self.deadlines.last_good(id)
     }
