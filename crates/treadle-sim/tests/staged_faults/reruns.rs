@@ -219,6 +219,21 @@ fn the_driver_does_not_run_a_task_that_its_silent_creator_may_have_dropped_with_
 }
 
 #[test]
+fn the_driver_runs_a_dead_creators_task_that_only_lineage_names_when_its_result_is_read_and_not_before() {
+    for (is_read_by_driver, unread_for) in [(false, 10), (true, 10), (false, 25), (true, 25)] {
+        let mut cluster = Cluster::start(3);
+        let reader = if is_read_by_driver { cluster.driver } else { cluster.start_task(cluster.driver, 2).1 };
+        let (_, [_, first, _], _) = cut_off_a_creator_that_has_left_its_lineage(&mut cluster);
+        destroy(&mut cluster, 1);
+        cluster.run_for(seconds(unread_for));
+        assert!(cluster.try_to_start_an_attempt().is_none(), "its creator may have dropped the task and its arguments");
+        let get = cluster.start_get(reader, first);
+        run_again(&mut cluster, first);
+        assert!(matches!(cluster.answer(get), Answer::Pieces(..)));
+    }
+}
+
+#[test]
 fn a_result_that_only_a_silent_creators_lineage_had_named_is_computed_again_once_it_is_read() {
     for is_read_by_driver in [false, true] {
         let mut cluster = Cluster::start(3);

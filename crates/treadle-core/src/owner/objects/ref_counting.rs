@@ -44,7 +44,8 @@ impl Objects {
 
     /// Some process has a ref to this record that is counted or covered, so its creator has kept what its task needs.
     pub fn mark_wanted(&mut self, id: RecordId) {
-        if self.table.get_mut(id).is_some_and(|record| record.set_dormant(false)) && self.unavailable.contains(id) {
+        let has_woken = self.table.get_mut(id).is_some_and(|record| record.set_dormant(false));
+        if has_woken && (self.owns(id) || self.unavailable.contains(id)) {
             self.unavailable.examine_soon(id);
         }
     }

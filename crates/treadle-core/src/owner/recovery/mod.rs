@@ -311,6 +311,9 @@ impl Recovery {
         }
         if !objects.owns(id) {
             objects.watch_holders_of(id);
+        } else if objects[id].is_dormant() {
+            // Its dead creator may have freed it, with what its task needs. Its deadline begins when somebody wants it.
+            return;
         }
         let Some(health) = self.stripes(ctx, objects, id).worst_health() else { return };
         let search = self.search.result_for(ctx, objects, id, health);

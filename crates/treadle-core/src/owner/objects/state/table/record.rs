@@ -52,8 +52,8 @@ pub(super) struct RareFields {
     pub possibly_freed: RefCounts,
     /// For a borrowed record, its refs belong to a program that has been halted, and so are not registered.
     pub is_abandoned: bool,
-    /// For a record that the driver borrows, it has had only refs that were taken on behalf of workers, and nobody has
-    /// missed a read of it. Those workers wait for no confirmation, so its creator may have freed it.
+    /// For a record that the driver borrows or has inherited, it has had only refs that were taken on behalf of workers, and
+    /// nobody has missed a read of it. Those workers wait for no confirmation, so its creator may have freed it.
     pub is_dormant: bool,
     pub wants_one_replica: bool,
     /// The record has been recomputed, or has released some of the refs inside it, so an heir's copy may be out of date.
