@@ -77,6 +77,8 @@ pub enum Frame {
 pub struct Probe {
     pub from: NodeId,
     pub to: NodeId,
+    /// When the request was sent, on its sender's clock. The reply repeats it.
+    pub asked_at: Time,
     pub body: ProbeBody,
 }
 

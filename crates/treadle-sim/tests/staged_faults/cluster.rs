@@ -233,6 +233,16 @@ impl Cluster {
         }
     }
 
+    /// From now on every frame for this paused node is lost. It wakes after `duration`, and answers those that came before.
+    pub fn wake_deaf_after(&mut self, node: Endpoint, duration: Duration) {
+        let (waiting, others): (VecDeque<_>, _) = self.frames.drain(..).partition(|&(_, to, _)| to == node);
+        self.frames = others;
+        self.loses = Box::new(move |_, to, _| to == node);
+        self.run_for(duration);
+        self.paused.remove(&node);
+        waiting.into_iter().for_each(|(from, to, frame)| self.deliver(from, to, frame));
+    }
+
     /// Runs until `find` has something, which must take less than the promised limit.
     pub fn run_until<T>(&mut self, mut find: impl FnMut(&mut Self) -> Option<T>) -> T {
         let started_at = self.now;

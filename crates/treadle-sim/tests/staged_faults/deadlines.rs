@@ -246,3 +246,20 @@ pub fn assert_task_ends_in_time_on_a_node_that_cannot_push(nodes: usize) {
     }
     assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
 }
+
+#[test]
+fn a_paused_holder_that_wakes_deaf_and_answers_old_probes_does_not_restart_its_silence() {
+    let mut cluster = Cluster::start(3);
+    let (driver, holder) = (cluster.driver, Endpoint::from(cluster.node_id(1)));
+    let first = cluster.submit(driver, Template { second_copy: false, ..cluster.template(1, Returns::Fixed(1)) });
+    let worker = cluster.start_attempt(first);
+    cluster.finish(worker, first, Ending::Returned(output(first, 1, LARGE, &[])));
+    cluster.run_for(seconds(3));
+    let fault_at = cluster.now;
+    cluster.paused.insert(holder);
+    let second = cluster.submit_with_arguments(driver, cluster.template(2, Returns::Fixed(1)), &[first.object(0)], &[]);
+    let get = cluster.start_get(driver, second.object(0));
+    cluster.run_for(seconds(2));
+    cluster.wake_deaf_after(holder, seconds(10));
+    assert_is_told_in_time(&mut cluster, get, fault_at);
+}

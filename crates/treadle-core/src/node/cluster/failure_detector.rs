@@ -7,7 +7,8 @@
 //!
 //! - An endpoint is `GivenUp` exactly `GIVE_UP_AFTER` after its last round trip over the route that messages take.
 //!   Nothing extends that time. Only a round trip counts, so both sides notice a partition in either direction. A
-//!   heartbeat counts as one only while a transfer over that route is making progress.
+//!   heartbeat counts as one only while a transfer over that route is making progress. After a long silence, a single
+//!   burst of answers counts only from when the newest of its probes was sent.
 //! - An endpoint is `Suspect` sooner, which is only a reason to steer work elsewhere. Heartbeats, a relay's heartbeats
 //!   and poor local health all delay suspicion, but never beyond `SUSPECT_AT_THE_LATEST`.
 //! - Silence never makes an endpoint `Dead`. A silent endpoint stays watched until it answers or the caller forgets it.
@@ -60,6 +61,16 @@ struct WatchedNode {
     /// Nothing listened at the node's address when it was last dialled.
     refused: bool,
     unhealthy_at: Option<Time>,
+    /// This is set while all round trips since a long silence have come in one burst.
+    burst: Option<Burst>,
+}
+
+/// A node that wakes from a pause answers the frames that have waited for it, even if it can no longer hear this node.
+#[derive(Clone, Copy, Debug)]
+struct Burst {
+    began_at: Time,
+    /// The latest time at which this node is known to have sent something that was answered.
+    surely_good_at: Time,
 }
 
 /// The relay through which a far node is reached. The relay exchanges heartbeats with the far node, and says that the
@@ -108,7 +119,21 @@ impl WatchedNode {
             probed_at: now,
             refused: false,
             unhealthy_at: None,
+            burst: None,
         }
+    }
+
+    fn take_round_trip(&mut self, now: Time) {
+        self.burst.take_if(|burst| now - burst.began_at > HEARTBEAT_INTERVAL);
+        if now - self.last_good >= SUSPECT_AT_THE_LATEST {
+            self.burst = Some(Burst { began_at: now, surely_good_at: self.last_good });
+        }
+        (self.last_good, self.has_answered, self.refused) = (now, true, false);
+    }
+
+    fn was_good_at(&mut self, time: Time) {
+        self.last_good = self.last_good.max(time);
+        self.burst.iter_mut().for_each(|burst| burst.surely_good_at = burst.surely_good_at.max(time));
     }
 
     fn heard_at(&self) -> Time {
@@ -128,8 +153,13 @@ impl WatchedNode {
         let is_healthy = self.health == Health::Healthy;
         // Worsening local health must not clear a node that is already suspect.
         let suspect_after = if is_healthy { score.suspect_after(score.is_congested) } else { SUSPECT_AFTER };
+        let is_unheard = now - self.heard_at() >= suspect_after;
+        // A node that falls silent again at once has only answered old frames, so its earlier silence goes on.
+        if let Some(burst) = self.burst.take_if(|_| now - self.last_good >= SUSPECT_AT_THE_LATEST || is_unheard) {
+            self.last_good = burst.surely_good_at;
+        }
         let health = match health_after(now - self.last_good) {
-            Health::Healthy if self.refused || now - self.heard_at() >= suspect_after => Health::Suspect,
+            Health::Healthy if self.refused || is_unheard => Health::Suspect,
             health => health,
         };
         if !is_healthy {
@@ -143,7 +173,8 @@ impl WatchedNode {
     fn is_due_a_probe(&self, now: Time, oldest: Time, worst: Health) -> bool {
         let is_beating = self.heartbeat_at.is_some_and(|at| now - at < LATE_AFTER);
         let interval = if is_beating && worst == Health::Healthy { PROBE_EVERY } else { HEARTBEAT_INTERVAL };
-        now - self.probed_at >= interval && now - oldest >= interval.min(LATE_AFTER)
+        let lacks_proof = self.burst.is_some_and(|burst| self.probed_at < burst.began_at);
+        lacks_proof || (now - self.probed_at >= interval && now - oldest >= interval.min(LATE_AFTER))
     }
 }
 
@@ -297,13 +328,10 @@ impl FailureDetector {
 
 /// These methods take in evidence that an endpoint is answering, or is not.
 impl FailureDetector {
-    /// Call this when `endpoint` has answered a probe or acknowledged a packet. A process can do that only through its
-    /// node.
+    /// Call this when `endpoint` has acknowledged a packet. A process can do that only through its node.
     pub fn round_trip(&mut self, now: Time, endpoint: Endpoint) {
         match endpoint {
-            Endpoint::Node(node) => {
-                self.update_node(now, node, |it| (it.last_good, it.has_answered, it.refused) = (now, true, false));
-            }
+            Endpoint::Node(node) => self.update_node(now, node, |watched| watched.take_round_trip(now)),
             Endpoint::Owner(owner) => {
                 if self.local_processes.heard(now, owner) {
                     self.changes.push((endpoint, Health::Healthy));
@@ -311,6 +339,14 @@ impl FailureDetector {
                 self.reported(now, owner, None);
             }
         }
+    }
+
+    /// Call this instead of `round_trip` when a node has answered a probe that was sent at `asked_at`.
+    pub fn probe_answered(&mut self, now: Time, node: NodeId, asked_at: Time) {
+        self.update_node(now, node, |watched| {
+            watched.take_round_trip(now);
+            watched.was_good_at(asked_at.min(now));
+        });
     }
 
     /// Takes a report from the process's node, which says how long the process has been silent, or `None` if it is
@@ -341,7 +377,7 @@ impl FailureDetector {
         let is_direct = |it: &&WatchedNode| it.relay.is_none() && !it.is_on_fallback_path && !it.refused;
         let heartbeat_at = self.nodes.get(&node).filter(is_direct).and_then(|watched| watched.heartbeat_at);
         if let Some(at) = heartbeat_at {
-            self.update_node(now, node, |watched| watched.last_good = watched.last_good.max(at));
+            self.update_node(now, node, |watched| watched.was_good_at(at));
         }
     }
 

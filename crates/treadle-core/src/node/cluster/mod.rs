@@ -487,7 +487,8 @@ impl Cluster {
     fn look_for_lost_neighbours(&mut self, ctx: &mut Context) {
         for node in self.lost_neighbours.nodes().collect::<Vec<_>>() {
             if self.peers.member(node).is_none() {
-                let probe = Probe { from: ctx.me(), to: node, body: ProbeBody::Request(Vec::new()) };
+                let probe =
+                    Probe { from: ctx.me(), to: node, asked_at: ctx.now(), body: ProbeBody::Request(Vec::new()) };
                 ctx.emit(Effect::Send { link: node.into(), frame: Frame::Probes(vec![probe]) });
             } else if self.peers.status(node).is_running() {
                 self.lost_neighbours.forget(node);
@@ -664,15 +665,15 @@ impl Cluster {
     }
 
     /// Takes a probe or a reply that is addressed to this node. Returns the reply to a probe.
-    pub fn on_probe(&mut self, ctx: &mut Context, Probe { from, body, .. }: Probe) -> Option<Probe> {
+    pub fn on_probe(&mut self, ctx: &mut Context, Probe { from, asked_at, body, .. }: Probe) -> Option<Probe> {
         match body {
             ProbeBody::Request(processes) => {
                 let reports =
                     processes.into_iter().filter_map(|owner| Some((owner, self.peers.report_on(ctx, owner)?)));
-                Some(Probe { from: ctx.me(), to: from, body: ProbeBody::Reply(reports.collect()) })
+                Some(Probe { from: ctx.me(), to: from, asked_at, body: ProbeBody::Reply(reports.collect()) })
             }
             ProbeBody::Reply(reports) => {
-                self.on_round_trip(ctx, from.into());
+                self.peers.detector.probe_answered(ctx.now(), from, asked_at);
                 reports.into_iter().for_each(|(owner, report)| self.on_process_report(ctx, from, owner, report));
                 None
             }
@@ -715,7 +716,7 @@ impl Cluster {
         }
         due.probes
             .into_iter()
-            .map(|(to, owners)| Probe { from: ctx.me(), to, body: ProbeBody::Request(owners) })
+            .map(|(to, owners)| Probe { from: ctx.me(), to, asked_at: ctx.now(), body: ProbeBody::Request(owners) })
             .collect()
     }
 

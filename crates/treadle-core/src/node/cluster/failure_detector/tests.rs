@@ -42,7 +42,7 @@ impl Fixture {
             for (node, owners) in detector.tick(now, now, |_| false).probes {
                 self.probes += 1;
                 if self.replying.contains(&node) {
-                    detector.round_trip(now, node.into());
+                    detector.probe_answered(now, node, now);
                     for owner in owners {
                         let frozen_at = self.frozen.filter(|it| it.0 == owner).map(|it| it.1);
                         detector.reported(now, owner, frozen_at.map(|at| now - at));
@@ -203,4 +203,16 @@ fn a_transfer_that_holds_up_the_probes_keeps_a_node_healthy_only_while_the_node_
     assert_eq!(transfer_for(&mut fixture, 4 * GIVE_UP_AFTER), Health::Healthy);
     fixture.sending_heartbeats.clear();
     assert_eq!(transfer_for(&mut fixture, GIVE_UP_AFTER), Health::GivenUp);
+}
+
+#[test]
+fn a_node_that_ends_a_long_silence_is_probed_at_once_so_that_its_next_silence_is_a_new_one() {
+    let (mut fixture, peer) = (Fixture::watching([node(1).into()]), node(1).into());
+    (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
+    fixture.run_for(HARMLESS_PAUSE);
+    fixture.detector.round_trip(fixture.now + TICK / 2, peer);
+    (fixture.sending_heartbeats, fixture.replying) = (vec![node(1)], vec![node(1)]);
+    fixture.run_for(TICK);
+    (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
+    assert_eq!(fixture.time_until(peer, Health::GivenUp), GIVE_UP_AFTER);
 }
