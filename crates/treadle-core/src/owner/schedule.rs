@@ -529,8 +529,9 @@ impl Owner {
 
     /// Asks this process's node about the health of every node and process that some component depends on.
     pub(super) fn send_watch_request(&mut self) {
-        let Self { ctx, session, objects, reads, inheritance, tasks, worker, actors, queries, .. } = self;
+        let Self { ctx, session, objects, reads, inheritance, placement, tasks, worker, actors, queries, .. } = self;
         let mut watching: Set<Endpoint> = objects.in_transit().receivers().collect();
+        watching.extend(placement.has_stuck_tasks().then(|| Endpoint::Node(ctx.node().id)));
         watching
             .extend(objects.holders().chain(reads.watched_nodes()).chain(queries.watched_nodes()).map(Endpoint::Node));
         watching

@@ -7,7 +7,7 @@ use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::link_quality::StallNotice;
 use treadle_core::protocol::message::{Message, OwnerToOwner};
 use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
-use treadle_core::protocol::timing::{GIVE_UP_AFTER, HEARTBEAT_INTERVAL};
+use treadle_core::protocol::timing::{GIVE_UP_AFTER, HEARTBEAT_INTERVAL, TICK};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
@@ -197,4 +197,30 @@ fn a_worker_whose_node_is_paused_before_it_has_listed_the_members_waits_for_a_no
     assert_eq!(cluster.owner(worker).status(task), Status::Pending);
     cluster.paused.clear();
     assert_eq!(cluster.start_attempt(task).home, cluster.node_id(2));
+}
+
+#[test]
+fn a_worker_whose_node_is_paused_or_cut_off_while_another_joins_waits_for_that_node_if_its_task_is_tied_to_it() {
+    let kinds = [(true, true), (true, false), (false, true), (false, false)];
+    for (ticks, (is_paused, is_waiting)) in (0..3).flat_map(|ticks| kinds.map(|kind| (ticks, kind))) {
+        let mut cluster = Cluster::start(2);
+        let parent = cluster.submit(cluster.driver, Template { retries: 0, ..cluster.template(1, Returns::Fixed(1)) });
+        let worker = cluster.start_attempt(parent);
+        let (earlier, other) = cluster.start_task(worker, 0);
+        cluster.finish(other, earlier, Ending::Returned(output(earlier, 1, SMALL, &[])));
+        cluster.run_for(seconds(2) + TICK * ticks);
+        match is_paused {
+            true => _ = cluster.paused.insert(worker.home.into()),
+            false => cluster.cut_off(1),
+        }
+        cluster.start_node(2);
+        let strategy = Strategy::OnNode { node: cluster.node_id(2), soft: false };
+        let task = cluster.submit(worker, Template { strategy, ..cluster.template(2, Returns::Fixed(1)) });
+        _ = is_waiting.then(|| cluster.start_get(worker, task.object(0)));
+        cluster.run_for(seconds(9));
+        assert_eq!(cluster.owner(worker).status(task), Status::Pending);
+        cluster.paused.clear();
+        cluster.heal();
+        assert_eq!(cluster.start_attempt(task).home, cluster.node_id(2));
+    }
 }

@@ -12,11 +12,14 @@ use crate::protocol::labels::LabelSelector;
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::resources::Resources;
 use crate::protocol::task::{Strategy, Template};
+use crate::protocol::timing::{LATE_AFTER, SUSPECT_AFTER};
 
 /// Even tasks that need no resources need a process each.
 const MOST_SLOTS: u64 = 1024;
-/// How long the news of a node that has just joined may take to reach this process.
-const MEMBERSHIP_LAG: Duration = Duration::from_secs(2);
+/// How long the news of a node that has just joined may take to reach this process. A fault that holds it up has by then
+/// made somebody suspect.
+const MEMBERSHIP_LAG: Duration = SUSPECT_AFTER.saturating_add(LATE_AFTER);
+const WARN_AFTER: Duration = Duration::from_secs(1);
 const FORGET_CLASS_AFTER: Duration = Duration::from_secs(30);
 
 /// The nodes that could run such a task if they were healthy, each with how many it could run at once.
@@ -101,7 +104,7 @@ fn judge_stuck_class(ctx: &Context, key: &ClassKey, class: &SchedulingClass, wai
         _ if waited >= MEMBERSHIP_LAG && selects_only_absent_nodes(ctx, &key.label_selector) => InfeasibleAction::Fail(
             format!("every node that {} names is dead, or is not in this cluster", key.label_selector),
         ),
-        _ if class.has_warned || class.is_feasible() || waited < MEMBERSHIP_LAG / 2 => InfeasibleAction::Wait,
+        _ if class.has_warned || class.is_feasible() || waited < WARN_AFTER => InfeasibleAction::Wait,
         _ => InfeasibleAction::Warn(format!(
             "No node has {}, so work that needs it is waiting. Add such a node, or ask for less.",
             needs()
@@ -180,8 +183,8 @@ impl Placement {
                 (class.stuck_since, class.has_warned) = (None, false);
                 continue;
             }
-            // A node may be missing only because this process's own node has yet to list it.
-            if !ctx.cluster().has_membership() || ctx.health(ctx.node().id) != Health::Healthy {
+            // A node may be missing only because this process's own node has yet to hear of it, or to list it.
+            if ctx.cluster().may_lack_members() {
                 class.stuck_since = None;
             }
             let waited = now - *class.stuck_since.get_or_insert(now);
@@ -197,6 +200,11 @@ impl Placement {
                 InfeasibleAction::Wait | InfeasibleAction::Warn(_) => {}
             }
         }
+    }
+
+    /// Whether some queued task has no node to go to.
+    pub fn has_stuck_tasks(&self) -> bool {
+        self.classes.values().any(|class| class.stuck_since.is_some())
     }
 
     /// The serials of the queued tasks for which [`is_tied_to_expired_node`] is true.

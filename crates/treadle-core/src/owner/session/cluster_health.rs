@@ -96,6 +96,14 @@ impl ClusterHealth {
         self.has_membership
     }
 
+    /// Whether a fault that may yet prove harmless could be keeping the news of a node from this process.
+    pub fn may_lack_members(&self) -> bool {
+        let is_suspect_node = |(endpoint, (health, _)): (&Endpoint, &(Health, Time))| {
+            matches!(endpoint, Endpoint::Node(_)) && *health == Health::Suspect
+        };
+        !self.has_membership || self.own_node_health != Health::Healthy || self.unhealthy.iter().any(is_suspect_node)
+    }
+
     /// Every node that this process has heard of, including the dead ones.
     pub fn known_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
         self.member_states.keys().copied()
