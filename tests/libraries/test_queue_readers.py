@@ -193,10 +193,15 @@ def test_an_attempt_that_has_no_items_does_not_win_against_one_that_has(fleet, l
 
 
 @pytest.mark.parametrize("reader", ["a grandchild", "an actor"])
-def test_the_readers_that_two_attempts_have_started_do_not_share_the_items(fleet, log, reader):
+def test_the_readers_that_two_attempts_have_started_do_not_share_the_items(fleet, log, gate, reader):
     def read(queue):
         log.add("reading")
-        return list(iter(queue.get, "end"))
+        try:
+            first = queue.get()
+        finally:
+            log.add("answered")
+        gate.hold()  # The quicker reader could otherwise take every item.
+        return [first, *iter(queue.get, "end")]
 
     @treadle.remote(num_cpus=0)
     def collect(queue):
@@ -211,22 +216,22 @@ def test_the_readers_that_two_attempts_have_started_do_not_share_the_items(fleet
     node.freeze()
     log.wait_for(2)
     node.thaw()
-    for item in [*range(40), "end"]:
-        queue.put(item)
-        time.sleep(0.02)
+    queue.put_nowait_batch([*range(40), "end"])
+    log.wait_for(4)
+    gate.open()
     assert treadle.get(reading, timeout=30) == list(range(40))
 
 
-@pytest.mark.parametrize("way", ["timeout", "async", "given up"])
+@pytest.mark.parametrize("way", ["timeout", "async", "given up", "cancelled"])
 def test_an_attempt_that_has_only_waited_can_be_retried(fleet, tmp_path, way):
     @treadle.remote(max_retries=1)
     def first_item(queue):
         if (crashed := tmp_path / "crashed").exists():
             queue.put("item")
-        elif way == "given up":
+        elif way in ("given up", "cancelled"):
             crashed.touch()
-            with contextlib.suppress(Empty):
-                queue.get(timeout=0.2)
+            with contextlib.suppress(Empty, TimeoutError):
+                queue.get(timeout=0.2) if way == "given up" else asyncio.run(asyncio.wait_for(queue.get_async(), 0.2))
             os._exit(1)
         else:
             crashed.touch()
@@ -409,3 +414,41 @@ def test_a_reader_that_was_killed_for_memory_does_not_go_on_without_its_items(ga
         gate.open()
         with pytest.raises(treadle.exceptions.DuplicateAttemptError):
             treadle.get(reading, timeout=30)
+
+
+@pytest.mark.parametrize("ending", ["an error that is not final", "a cancellation"])
+def test_a_put_that_is_repeated_because_it_had_no_answer_adds_its_item_once(fleet, ending):
+    [host] = fleet.start(resources='{"queue": 1}')
+    queue = Queue(actor_options={"resources": {"queue": 1}})
+    queue.put([0])
+    host.freeze()
+    if ending == "a cancellation":
+        with pytest.raises(TimeoutError):
+            asyncio.run(asyncio.wait_for(queue.put_async([1]), 0.5))
+    else:
+        with pytest.raises(treadle.exceptions.ActorUnreachableError):
+            queue.put([1])
+    host.thaw()
+
+    def put_again():
+        with contextlib.suppress(treadle.exceptions.ActorUnreachableError):
+            queue.put([1])
+            return True
+
+    eventually(put_again)
+    queue.put([1])
+    assert drained(queue) == [[0], [1], [1]]
+
+
+def test_a_later_put_is_not_taken_for_the_repeat_of_one_that_was_given_up(fleet):
+    [host] = fleet.start(resources='{"queue": 1}')
+    queue = Queue(actor_options={"resources": {"queue": 1}})
+    queue.size()
+    host.freeze()
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.wait_for(queue.put_async(0), 0.5))
+    host.thaw()
+    treadle.get(treadle.put(queue)).put(0)
+    queue.put(1)
+    queue.put(0)
+    assert drained(queue) == [0, 0, 1, 0]

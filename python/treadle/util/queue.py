@@ -4,17 +4,21 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import hashlib
 import os
 import queue
+import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
 import treadle
 from treadle import _native
+from treadle._objects.resumable import is_transient
+from treadle._serialization.pickling import dumps
 from treadle.exceptions import DuplicateAttemptError, RayError
 
 __all__ = ["Empty", "Full", "Queue"]
@@ -154,6 +158,58 @@ async def _wait(event: asyncio.Event, timeout: float) -> None:
 _QUEUE_ACTOR = treadle.remote(max_concurrency=_CONCURRENCY)(_QueueActor)
 
 
+class _Offers(threading.local):
+    """Makes one thread's offers. An offer whose caller has stopped waiting stays queued, and may still add its items.
+
+    If the next offer has the same items, it waits for that one and is not sent, so that a put can safely be repeated.
+    """
+
+    def __init__(self) -> None:
+        self._unanswered: dict[bytes, list[Any]] = {}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Offers, ()
+
+    def make(self, send: Callable[[], Any], items: list[Any]) -> bool:
+        if (earlier := self._resume(items)) is not None:
+            with self._waiting_for(earlier, items):
+                if treadle.get(earlier):
+                    return True
+        with self._waiting_for(answer := send(), items):
+            return bool(treadle.get(answer))
+
+    async def make_async(self, send: Callable[[], Any], items: list[Any]) -> bool:
+        if (earlier := self._resume(items)) is not None:
+            with self._waiting_for(earlier, items):
+                if await earlier:
+                    return True
+        with self._waiting_for(answer := send(), items):
+            return bool(await answer)
+
+    def _resume(self, items: list[Any]) -> Any:
+        if self._unanswered and (answers := self._unanswered.get(key := _digest(items))):
+            if len(answers) == 1:
+                del self._unanswered[key]
+            return answers.pop(0)
+        # The caller has moved on, so an equal item that it puts later is a new one.
+        self._unanswered.clear()
+        return None
+
+    @contextlib.contextmanager
+    def _waiting_for(self, answer: Any, items: list[Any]) -> Iterator[None]:
+        try:
+            yield
+        except (RayError, asyncio.CancelledError) as error:
+            if is_transient(error) or isinstance(error, asyncio.CancelledError):
+                self._unanswered.setdefault(_digest(items), []).append(answer)
+                error.add_note("The item may still be added. If you put it again before any other, it is added once.")
+            raise
+
+
+def _digest(items: list[Any]) -> bytes:
+    return hashlib.sha256(dumps(items)).digest()
+
+
 class Queue:
     """A queue with the methods of `queue.Queue`, which can be passed to any task or actor.
 
@@ -162,12 +218,16 @@ class Queue:
 
     Only one attempt at a task is given items, which includes the tasks and the unnamed actors that it starts. If that
     attempt dies or raises, a retry that reads the queue fails with `DuplicateAttemptError`, because it would miss the
-    items that are gone.
+    items that are gone. A task that runs twice puts its items twice, so give it `max_retries=0` if that matters.
+
+    If a put is cancelled, or raises an error that is not final, its item may still be added. If the thread's next put
+    with this `Queue` object has the same item, that item is added only once.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
         self.maxsize = maxsize
         self.actor: Any = _QUEUE_ACTOR.options(**(actor_options or {})).remote(maxsize)
+        self._offers = _Offers()
 
     def __len__(self) -> int:
         return self.qsize()
@@ -188,12 +248,12 @@ class Queue:
     def put(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         """Adds an item. Raises `Full` if there is no room within `timeout` seconds, or at once if not `block`."""
         deadline = _Deadline(block, timeout, Full("The queue is full."))
-        while not treadle.get(self.actor.offer.remote(item)):
+        while not self._offers.make(lambda: self.actor.offer.remote(item), [item]):
             treadle.get(self.actor.wait_for_room.remote(deadline.time_left()))
 
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         deadline = _Deadline(block, timeout, Full("The queue is full."))
-        while not await self.actor.offer.remote(item):
+        while not await self._offers.make_async(lambda: self.actor.offer.remote(item), [item]):
             await self.actor.wait_for_room.remote(deadline.time_left())
 
     def put_nowait(self, item: Any) -> None:
@@ -202,7 +262,7 @@ class Queue:
     def put_nowait_batch(self, items: Iterable[Any]) -> None:
         """Adds all the items in order, or else adds none and raises `Full`."""
         batch = list(items)
-        if not treadle.get(self.actor.offer_batch.remote(batch)):
+        if not self._offers.make(lambda: self.actor.offer_batch.remote(batch), batch):
             raise Full(f"{len(batch)} more items do not fit in the queue, which holds at most {self.maxsize}.")
 
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
