@@ -13,7 +13,8 @@ Every call of an unnamed actor [counted as the work of the attempt that had made
 
 ## The fix
 
-A call counts as an attempt's work only if its caller descends from that attempt too.
+A call counts as an attempt's work only if its caller descends from that attempt too. That
+[lost items](queue-was-split-by-calls-from-outside.md), so a call now counts unless its caller descends from a rival.
 
 ## The cost
 

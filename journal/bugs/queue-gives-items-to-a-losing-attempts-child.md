@@ -18,7 +18,7 @@ arguments, the attempts that it descends from. Before a reader has its first ite
 The owner refuses an attempt that has lost. Otherwise it abandons the attempt's rivals, and starts no other until that attempt
 ends or is given up on. The queue still refuses a retry if an earlier attempt has taken items.
 
-A call descends only from what both its actor and its caller do, and a named actor from nothing, because a retry must be able to
+A call does not descend from an attempt whose rival has made it, and a named actor descends from nothing, because a retry must be able to
 use a shared actor. The attempts that made the queue are not claimed, since their rivals have queues of their own.
 
 Having a queue's pickle carry the attempt was tried first. It made results with a queue inside differ between runs.

@@ -7,6 +7,7 @@ import os
 import sys
 import threading
 import time
+from queue import SimpleQueue
 from types import SimpleNamespace
 
 import pytest
@@ -147,12 +148,15 @@ def test_a_retry_does_not_pass_over_the_items_that_its_task_has_lost(fleet, tmp_
     assert drained(queue) == [1, "end"]
 
 
-def start_beside_the_queue(fleet, task, queue):
+def start_beside_the_queue(fleet, task, queue, earlier_task=None):
     """Starts the task on a new node, from which it may move to either of two others."""
     queue.size()
     fleet.start()
     [node] = fleet.start()
     eventually(lambda: len(treadle.nodes()) == 3)
+    for member in fleet.members if earlier_task else ():
+        there = NodeAffinitySchedulingStrategy(member.node_id, soft=False)
+        treadle.get(treadle.remote(num_cpus=0, scheduling_strategy=there)(earlier_task).remote())
     return node, task.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True)).remote(queue)
 
 
@@ -192,7 +196,7 @@ def test_an_attempt_that_has_no_items_does_not_win_against_one_that_has(fleet, l
     assert treadle.get(polling, timeout=30) == [1]
 
 
-@pytest.mark.parametrize("reader", ["a grandchild", "an actor"])
+@pytest.mark.parametrize("reader", ["a grandchild", "an actor", "an actor that another calls", "a kept thread's"])
 def test_the_readers_that_two_attempts_have_started_do_not_share_the_items(fleet, log, gate, reader):
     def read(queue):
         log.add("reading")
@@ -207,11 +211,28 @@ def test_the_readers_that_two_attempts_have_started_do_not_share_the_items(fleet
     def collect(queue):
         if reader == "an actor":
             return treadle.get(Keeper.options(resources={"reader": 0.1}).remote().call.remote(lambda _: read(queue)))
+        if reader == "an actor that another calls":
+            actor = Keeper.options(resources={"reader": 0.1}).remote()
+            return treadle.get(treadle.get(shared.call.remote(lambda _: actor.call.remote(lambda _: read(queue)))))
         child = treadle.remote(num_cpus=0, max_retries=0, resources={"reader": 0.1})
+        if reader == "a kept thread's":
+            keep_a_thread()
+            sys.orders.put(lambda: child(read).remote(queue))
+            return treadle.get(sys.answers.get())
         return treadle.get(child(lambda: treadle.get(child(read).remote(queue))).remote())
 
-    queue = Queue()
-    node, reading = start_beside_the_queue(fleet, collect, queue)
+    def keep_a_thread():
+        def serve():
+            while True:
+                sys.answers.put(sys.orders.get()())
+
+        if not hasattr(sys, "orders"):
+            sys.orders, sys.answers = SimpleQueue(), SimpleQueue()
+            threading.Thread(target=serve, daemon=True).start()
+
+    queue, shared = Queue(), Keeper.remote()
+    treadle.get(shared.pid.remote())
+    node, reading = start_beside_the_queue(fleet, collect, queue, keep_a_thread if "thread" in reader else None)
     log.wait_for(1)
     node.freeze()
     log.wait_for(2)

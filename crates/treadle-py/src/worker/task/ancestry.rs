@@ -1,10 +1,11 @@
 //! The attempts on whose behalf code is running. What that code does is wasted if any of them loses to another attempt.
 //!
 //! A function or an unnamed actor descends from the code that submitted it. A named actor descends from nothing, since every
-//! attempt can find it. A call descends from the attempts that both its actor and its caller descend from, because an actor
-//! that has been passed on serves others too. Only the tasks that may run twice are listed. The list travels with a task's
-//! arguments.
+//! attempt can find it. A call descends from what its actor does, except for an attempt whose rival has made the call. What
+//! any thread submits descends from the running task, since a needless refusal is better than work that is silently split. Only
+//! the tasks that may run twice are listed. The list travels with a task's arguments.
 
+use std::mem;
 use std::sync::Mutex;
 
 use pyo3::exceptions::PyValueError;
@@ -33,6 +34,12 @@ pub(super) struct Ancestor {
     replaces: Option<RecordId>,
 }
 
+impl Ancestor {
+    fn task(&self) -> RecordId {
+        self.replaces.unwrap_or(self.attempt_id.record)
+    }
+}
+
 /// The ancestors of the actor that this worker hosts. This is locked only while the GIL is held.
 static OF_ACTOR: Mutex<Vec<Ancestor>> = Mutex::new(Vec::new());
 
@@ -45,7 +52,8 @@ fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
     let Some(task) = task.filter(|task| task.template.kind != Kind::Actor) else { return lock(&OF_ACTOR).clone() };
     let mut ancestors = lock(&task.ancestors).clone();
     if task.template.kind == Kind::Method {
-        ancestors.retain(|ancestor| lock(&OF_ACTOR).contains(ancestor));
+        let of_caller = mem::replace(&mut ancestors, lock(&OF_ACTOR).clone());
+        ancestors.retain(|ancestor| of_caller.iter().all(|other| other == ancestor || other.task() != ancestor.task()));
     }
     if task.template.may_be_rerun() {
         if ancestors.len() == MOST_ANCESTORS {
@@ -61,18 +69,15 @@ fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
     ancestors
 }
 
-/// Encodes the ancestors of a task that this thread submits for `parent`, if there are any.
-pub fn of_child(py: Python<'_>, parent: Option<RecordId>) -> PyResult<Option<Vec<u8>>> {
-    let task = current_task(py)?;
-    let ancestors = ancestors_of(task.as_ref().map(Py::get).filter(|task| Some(task.record) == parent));
+/// Encodes the ancestors of a task that this thread submits, if there are any.
+pub fn of_child(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
+    let ancestors = ancestors_of(current_task(py)?.as_ref().map(Py::get));
     Ok((!ancestors.is_empty()).then(|| wire::to_bytes(&ancestors)))
 }
 
 #[pyfunction]
 pub fn ancestry(py: Python<'_>) -> PyResult<Vec<(String, Bound<'_, PyBytes>)>> {
-    let describe = |Ancestor { attempt_id, pid, replaces }| {
-        (replaces.unwrap_or(attempt_id.record).to_string(), PyBytes::new(py, &wire::to_bytes(&(attempt_id, pid))))
-    };
+    let describe = |it: Ancestor| (it.task().to_string(), PyBytes::new(py, &wire::to_bytes(&(it.attempt_id, it.pid))));
     Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get)).into_iter().map(describe).collect())
 }
 
