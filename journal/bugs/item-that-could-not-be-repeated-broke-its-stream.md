@@ -14,12 +14,12 @@ one that ended was repeated however it had ended.
 
 ## The fix
 
-If the attempt cannot start, returns, is refused by a queue or raises an exception that may not be retried, the wanted
+If the attempt cannot start, returns, or is refused by a queue that the source has read, the wanted
 items are given up, as for a stream that has ended. The source goes on.
 
 ## The cost
 
-An item is lost for good if its repetition fails only because the source holds a name or a lock.
+An exception at first gave the items up too, which [lost some of them needlessly](item-was-lost-while-its-generator-held-a-name.md).
 
 ## The test
 

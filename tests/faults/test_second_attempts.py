@@ -196,3 +196,62 @@ def test_a_running_generator_goes_on_and_its_reader_is_told_if_a_lost_item_canno
         fleet.kill(node)
         assert ref.future().exception(60).is_final
         assert [treadle.get(item, timeout=30) for item in stream] == [VALUE] * 9
+
+
+def lose_the_first_item(fleet, stream):
+    """Returns a lost result that was made from the stream's first item, which has been freed."""
+    ref = treadle.remote(copies=1, **on(fleet.members[2]))(lambda item: item + b"!").remote(next(stream))
+    treadle.wait([ref], fetch_local=False)
+    time.sleep(2)  # The item is freed in this time.
+    fleet.kill(fleet.members[2])
+    return ref
+
+
+@pytest.mark.parametrize("obstacle", ["a name", "a queue of its own"])
+def test_an_item_that_cannot_be_repeated_beside_its_running_generator_is_computed_afterwards(gate, log, obstacle):
+    def new_queue(_):
+        (queue := Queue(actor_options=home)).put(1)
+        return queue
+
+    @treadle.remote
+    def items(service):
+        try:
+            if obstacle == "a name":
+                _keeper = Keeper.options(name="keeper", **home).remote()
+            else:
+                treadle.get(service.call.remote(new_queue)).get()
+        finally:
+            log.add()
+        yield VALUE
+        gate.hold()
+
+    with connected_fleet(3, cpus=2) as fleet:
+        home = on(fleet.members[0])
+        service = Keeper.options(**home).remote()
+        ref = lose_the_first_item(fleet, stream := items.options(**home).remote(service))
+        log.wait_for(2)
+        time.sleep(1)  # The owner hears of the failure in this time.
+        gate.open()
+        assert get_patiently(ref) == VALUE + b"!"
+        assert list(stream) == []
+
+
+def test_the_repetition_of_an_item_takes_nothing_from_a_queue_that_its_generator_has_yet_to_read(gate, log):
+    @treadle.remote
+    def items(queue):
+        is_first = log.add() == 1
+        yield VALUE
+        if is_first:
+            gate.hold()
+        try:
+            yield from queue.get_nowait_batch(3)
+        finally:
+            log.add()
+
+    with connected_fleet(3, cpus=2) as fleet:
+        (queue := Queue(actor_options=on(fleet.members[0]))).put_nowait_batch(range(3))
+        ref = lose_the_first_item(fleet, stream := items.options(**on(fleet.members[0])).remote(queue))
+        assert get_patiently(ref) == VALUE + b"!"
+        log.wait_for(3)
+        gate.open()
+        assert treadle.get(list(stream), timeout=30) == [0, 1, 2]

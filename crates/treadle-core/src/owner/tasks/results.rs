@@ -46,6 +46,9 @@ impl Tasks {
             AttemptResult::Hindered { error, retryable } if !self.is_wanted_rerun(objects, id) => {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }
             }
+            AttemptResult::Duplicate(error) if self.in_flight.get(attempt_id).is_some_and(|it| it.is_held_back) => {
+                AttemptResult::Failed { failure: Failure::Raised(error), retryable: true }
+            }
             result => result,
         };
         let after = matches!(result, AttemptResult::InputMissing(_)).then_some(id.serial);

@@ -161,7 +161,12 @@ impl Tasks {
         if !self.in_flight.contains(attempt_id) {
             return !is_pending && !self.losers.contains(attempt_id);
         }
-        if !is_pending || self.table[id].template.replaces.is_some() || self.has_other_source(attempt_id) {
+        // The stream's source may yet come to ask, and only its items can count.
+        if self.has_other_source(attempt_id) {
+            self.in_flight.note_refusal(attempt_id, is_first_to_ask);
+            return false;
+        }
+        if !is_pending || self.table[id].template.replaces.is_some() {
             return is_first_to_ask;
         }
         // The attempts beside a stream's source only repeat its lost items.

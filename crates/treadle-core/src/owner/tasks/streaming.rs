@@ -184,7 +184,7 @@ impl Tasks {
                 self.forget_items_after(objects, id, yielded.count);
                 self.finish(ctx, objects, placement, id, true);
             }
-            Some(_) if (has_returned || has_raised || is_duplicate) && self.has_other_source(attempt_id) => {
+            Some(_) if (has_returned || is_duplicate) && self.has_other_source(attempt_id) => {
                 self.forget_missing_items(objects, id)
             }
             Some(_) if has_failed && self.has_other_source(attempt_id) => {
@@ -293,7 +293,8 @@ impl Tasks {
         self.missing_items(objects, task).into_iter().for_each(|item| self.forget_item(objects, item));
     }
 
-    /// An attempt beside the source has met a fault. That is not the stream's failure, but it may have left work undone.
+    /// An attempt beside the source has failed, perhaps only because the source holds a name or a lock. That is not the
+    /// stream's failure, but it may have left work undone.
     fn repeat_if_items_are_missing(
         &mut self,
         ctx: &mut Context,
