@@ -526,6 +526,9 @@ def serve(
 def announce_last_calls() -> None:
     """Tells the creator of this worker's actor that the actor may call others as it ends."""
 
+def keep_named_actors() -> None:
+    """Has the named actors of this worker's ending actor wait for their turns to end, even if their handles go."""
+
 def exit_actor() -> None:
     """Ends this worker's actor for good, from any thread. `serve` returns once the running calls have ended."""
 

@@ -235,3 +235,29 @@ def test_a_jobs_end_waits_out_a_short_pause(tmp_path, paused):
         treadle.shutdown()
         thaw.join()
         assert path.read_text() == "data"
+
+
+@pytest.mark.parametrize("finder", ["the actor that is ending", "a sibling that it calls"])
+def test_a_last_call_finds_a_name_whose_only_handle_was_an_attribute_of_the_creator(job, tmp_path, finder):
+    def write(_=None):
+        treadle.get(treadle.get_actor("writer").add.remote("data"))
+
+    @treadle.remote(num_cpus=0)
+    class Producer:
+        def connect(self, relay):
+            self.relay = relay
+            return os.getpid()
+
+        def __ray_shutdown__(self):
+            time.sleep(0.3)
+            treadle.get(self.relay.call.remote(write)) if self.relay else write()
+
+    def employ(items):
+        items += [writer := Sink.options(name="writer").remote(), producer := Producer.remote()]
+        relay = Keeper.remote() if finder == "a sibling that it calls" else None
+        calls = [writer.connect.remote(path=tmp_path / "output"), producer.connect.remote(relay)]
+        return [os.getpid(), *treadle.get(calls + ([relay.pid.remote()] if relay else []))]
+
+    pids = treadle.get(Keeper.remote().call.remote(employ))
+    eventually(lambda: all(map(is_gone, pids)))
+    assert (tmp_path / "output").read_text() == "data"

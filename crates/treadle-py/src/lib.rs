@@ -66,7 +66,7 @@ mod _native {
     #[pymodule_export]
     use crate::worker::{
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
-        serve::{announce_last_calls, exit_actor, hand_over, serve, set_concurrency},
+        serve::{announce_last_calls, exit_actor, hand_over, keep_named_actors, serve, set_concurrency},
         task::{Task, ancestry::ancestry, ancestry::claim_attempt, running::Submitter, running::current_task},
         zeroed_arrays::zero_new_arrays,
     };

@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from treadle import _native
 from treadle._submission.actor_interface import BUILT_IN, is_method
 from treadle._submission.templates import CallDetails, details_of
 from treadle._worker import generators
@@ -49,8 +50,11 @@ class ActorHost:
     def close(self) -> None:
         """Calls the actor's `__ray_shutdown__`, if it has one. The worker calls this when the actor ends normally."""
         instance, self._instance, self._methods = self._instance, None, {}
-        if clean_up := getattr(instance, "__ray_shutdown__", None):
-            self._clean_up(clean_up)
+        try:
+            if clean_up := getattr(instance, "__ray_shutdown__", None):
+                self._clean_up(clean_up)
+        finally:
+            _native.keep_named_actors()
 
     def _clean_up(self, method: Callable[[], object]) -> None:
         method()

@@ -318,7 +318,7 @@ impl Owner {
     /// if the driver is lost.
     pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
         let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
-        let operation = actors.resolve_name(ctx, objects, name, claim, worker.is_retiring_at_once());
+        let operation = actors.resolve_name(ctx, objects, name, claim, worker.name_seeker());
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         Step::Pending(operation)
     }
@@ -432,6 +432,13 @@ impl Owner {
     /// The actor that this worker hosts, if any, may call others as it ends.
     pub fn announce_last_calls(&mut self) {
         self.worker.announce_last_calls(&mut self.ctx);
+    }
+
+    /// Call this as the actor that this worker hosts is about to be dropped.
+    pub fn keep_named_actors(&mut self) {
+        if self.worker.is_retiring_at_once() {
+            self.actors.keep_named_actors(&mut self.ctx, &mut self.objects);
+        }
     }
 
     /// Answers `Effect::WindDown`. No user code may run after this call.

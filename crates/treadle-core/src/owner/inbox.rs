@@ -306,10 +306,10 @@ impl Owner {
                 restart.into_iter().for_each(|request| ctx.send_to_owner(from, KillHeard { actor, request }));
             }
             KillHeard { actor, request } => tasks.on_kill_heard(actor, request),
-            ResolveActorName { operation, name, claim, is_ending } => {
+            ResolveActorName { operation, name, claim, seeker } => {
                 ctx.send_to_owner(
                     from,
-                    ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim, is_ending) },
+                    ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim, seeker) },
                 );
             }
             ActorNameResolved { operation, existing } => {

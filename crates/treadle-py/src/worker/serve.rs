@@ -63,6 +63,13 @@ pub fn announce_last_calls(py: Python<'_>) -> PyResult<()> {
 }
 
 #[pyfunction]
+pub fn keep_named_actors() {
+    if let Some(session) = session::connect::existing() {
+        _ = session.with(Owner::keep_named_actors);
+    }
+}
+
+#[pyfunction]
 pub fn exit_actor() -> PyResult<()> {
     if let Some(session) = session::connect::existing().filter(|session| session.is_worker) {
         session.with(Owner::exit_actor)?;

@@ -46,6 +46,15 @@ impl Actors {
         self.all.entry(id).and_modify(|actor| actor.may_make_last_calls = true);
     }
 
+    /// This worker's actor is about to let go of its handles. Its named actors must still wait for their turns, since a last
+    /// call may look them up.
+    pub fn keep_named_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        for id in Vec::from_iter(self.living().filter(|id| self.expects_last_calls && self.all[id].is_named)) {
+            objects.add_refs(ctx, &[id.span(0..1)]);
+            self.let_name_lapse(ctx, id);
+        }
+    }
+
     /// Ends those of these actors whose turn has come. Returns whether this process must stay, and call this again.
     pub fn end_with_their_creator(
         &mut self,

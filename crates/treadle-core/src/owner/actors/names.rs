@@ -11,7 +11,7 @@ use crate::owner::types::{Answer, Step};
 use crate::protocol::failure::{Loss, lost};
 use crate::protocol::ids::{OperationId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{NamedActor, OwnerToOwner};
+use crate::protocol::message::{NameSeeker, NamedActor, OwnerToOwner};
 use crate::{Map, Set};
 
 /// Only a driver's registry has entries. Each of the two maps is the inverse of the other.
@@ -19,7 +19,7 @@ use crate::{Map, Set};
 pub(super) struct NameRegistry {
     actors: Map<String, NamedActor>,
     names: Map<RecordId, String>,
-    /// The actors that only wait for their turn to end. Their names are free to all but the actors that are ending too.
+    /// The actors that only wait for their turn to end. `NameSeeker` says who can still find them.
     lapsed: Set<RecordId>,
 }
 
@@ -50,9 +50,17 @@ impl NameRequests {
 /// These methods run in the driver, which keeps the registry of names and answers requests about it.
 impl Actors {
     /// Returns the actor that has the name. If none has, the name is given to `claim`.
-    pub fn look_up_or_claim(&mut self, name: String, claim: Option<NamedActor>, is_ending: bool) -> Option<NamedActor> {
+    pub fn look_up_or_claim(
+        &mut self,
+        name: String,
+        claim: Option<NamedActor>,
+        seeker: NameSeeker,
+    ) -> Option<NamedActor> {
         let listed = self.registry.actors.get(&name);
-        let existing = listed.filter(|named| is_ending || !self.registry.lapsed.contains(&named.actor)).cloned();
+        let finds_lapsed =
+            |actor: RecordId| seeker.is_ending || (claim.is_none() && seeker.creator == Some(actor.owner));
+        let existing =
+            listed.filter(|named| finds_lapsed(named.actor) || !self.registry.lapsed.contains(&named.actor)).cloned();
         if let Some(claim) = claim.filter(|_| existing.is_none()) {
             if let Some(lapsed) = listed {
                 self.remove_name(lapsed.actor);
@@ -94,14 +102,14 @@ impl Actors {
         objects: &mut Objects,
         name: String,
         claim: Option<NamedActor>,
-        is_ending: bool,
+        seeker: NameSeeker,
     ) -> OperationId {
         let (operation, claimant) = (ctx.open_operation(), claim.as_ref().map(|claim| claim.actor));
         if let Some(actor) = claimant {
             self.register(objects, actor, true);
         }
         self.name_requests.unanswered.insert(operation, claimant);
-        ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ResolveActorName { operation, name, claim, is_ending });
+        ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ResolveActorName { operation, name, claim, seeker });
         operation
     }
 

@@ -33,8 +33,8 @@ use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NestedRefs, OutputBody, OwnerToNode, OwnerToOwner,
-    ReadMiss, RetirePolicy, TaskOutput,
+    AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NameSeeker, NestedRefs, OutputBody, OwnerToNode,
+    OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
 };
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
@@ -71,6 +71,8 @@ pub struct Worker {
     last_to_keep_refs: Option<AttemptId>,
     /// The actor that this worker hosts, if another worker created it and has not been told that it may make last calls.
     unannounced_actor: Option<RecordId>,
+    /// The process that created the actor which this worker hosts.
+    creator: Option<OwnerId>,
     tasks_started: u64,
     last_started_at: Time,
     retirement: Retirement,
@@ -291,7 +293,7 @@ impl Worker {
         }
         let (template, restarted) = (batch.template.clone(), batch.restarted);
         if template.kind == Kind::Actor && !task.owner.is_driver() {
-            self.unannounced_actor = Some(task);
+            (self.unannounced_actor, self.creator) = (Some(task), Some(task.owner));
         }
         let running = RunningTask {
             kind: template.kind,
@@ -587,6 +589,10 @@ impl Worker {
     /// Whether the worker is to exit as soon as it is idle, and so must not wait for a tick.
     pub fn is_retiring_at_once(&self) -> bool {
         self.retirement.refuses_tasks() && self.retirement.policy().is_some()
+    }
+
+    pub fn name_seeker(&self) -> NameSeeker {
+        NameSeeker { is_ending: self.is_retiring_at_once(), creator: self.creator }
     }
 
     pub fn has_program_stopped(&self) -> bool {

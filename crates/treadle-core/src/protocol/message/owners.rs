@@ -95,8 +95,8 @@ pub enum OwnerToOwner {
     /// From an actor's owner, in answer to `KillActor`: says that no later `ActorState` names the killed instance.
     KillHeard { actor: RecordId, request: RequestId },
     /// From any process to the job's driver, which keeps the actors' names: looks a name up, and takes it for `claim`
-    /// if it is free. Answered by `ActorNameResolved`. Only an actor that `is_ending` finds a name that has lapsed.
-    ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor>, is_ending: bool },
+    /// if it is free. Answered by `ActorNameResolved`.
+    ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor>, seeker: NameSeeker },
     /// From the driver, in answer to `ResolveActorName`: gives the actor that already had the name, if there is one.
     ActorNameResolved { operation: OperationId, existing: Option<NamedActor> },
     /// From a process that has found an actor by its name to the actor's owner, after the `AddBorrows` of its handle.
@@ -149,6 +149,15 @@ pub struct NamedActor {
     /// The details that Python needs in order to make a handle. They leave out the ref itself, because a name does not
     /// keep an actor alive.
     pub description: Blob,
+}
+
+/// A process that asks for a name. One that has lapsed is found only by an actor that is ending, and by a look-up in one of
+/// its holder's siblings, which may be serving a last call.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NameSeeker {
+    pub is_ending: bool,
+    /// The worker that created the actor which asks.
+    pub creator: Option<OwnerId>,
 }
 
 /// Asks whether the record `inside` keeps an actor alive. It is the record `about`, or is somewhere inside that one.
