@@ -526,3 +526,26 @@ def test_a_recursive_cancellation_reaches_the_children_of_an_attempt_that_has_en
     treadle.cancel(ref, recursive=True, force=force)
     with pytest.raises((treadle.exceptions.TaskCancelledError, treadle.exceptions.WorkerCrashedError)):
         treadle.get(child, timeout=20)
+
+
+@pytest.mark.treadle_only("Ray forgets the children of an attempt that has ended")
+def test_force_reaches_the_children_of_an_ended_attempt_after_a_gentle_cancellation(job, gate, log):
+    def hold_stubbornly():
+        while True:
+            with contextlib.suppress(KeyboardInterrupt):
+                gate.hold()
+
+    @treadle.remote(num_cpus=0, max_retries=1, retry_exceptions=True)
+    def parent():
+        if log.add() == 1:
+            treadle.remote(num_cpus=0)(hold_stubbornly).remote()
+            gate.wait_for()
+            raise ValueError
+        hold_stubbornly()
+
+    ref = parent.remote()
+    child, _ = gate.wait_for(2)
+    treadle.cancel(ref, recursive=True)
+    eventually(lambda: gate.arrivals().count(child) > 1)
+    treadle.cancel(ref, recursive=True, force=True)
+    eventually(lambda: is_gone(child))

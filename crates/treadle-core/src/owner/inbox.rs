@@ -290,7 +290,7 @@ impl Owner {
             RecordDelayed { record, delayed_for } => objects.on_borrowed_record_delayed(ctx, record, delayed_for),
             Cancel { record, force, children } => _ = tasks.cancel(ctx, objects, placement, record, force, children),
             CancelChildrenOf { task, force } => {
-                let children = worker.take_children_left_by(task, force);
+                let children = worker.children_left_by(task, force);
                 self.cancel_children(children);
             }
             ClaimAttempt { operation, attempt_id, is_first_to_ask } => {

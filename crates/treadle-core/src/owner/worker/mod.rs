@@ -240,8 +240,8 @@ impl Worker {
         ChildrenToCancel::AllByForce(running.children.clone())
     }
 
-    pub fn take_children_left_by(&mut self, task: RecordId, force: bool) -> ChildrenToCancel {
-        let children = self.left_children.remove(&task).unwrap_or_default();
+    pub fn children_left_by(&self, task: RecordId, force: bool) -> ChildrenToCancel {
+        let children = self.left_children.get(&task).cloned().unwrap_or_default();
         if force { ChildrenToCancel::AllByForce(children) } else { ChildrenToCancel::All(children) }
     }
 

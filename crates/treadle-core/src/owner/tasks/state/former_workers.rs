@@ -8,28 +8,28 @@ use crate::{Map, Set};
 #[derive(Debug, Default)]
 pub struct FormerWorkers(Map<RecordId, Children>);
 
-#[derive(Debug)]
-enum Children {
-    In(Set<OwnerId>),
+#[derive(Debug, Default)]
+struct Children {
+    workers: Set<OwnerId>,
     /// The task has been cancelled with its children, which includes those of an attempt whose report is on its way.
-    Cancelled {
-        force: bool,
-    },
+    are_cancelled: bool,
+    force: bool,
 }
 
 impl FormerWorkers {
     pub fn add(&mut self, ctx: &mut Context, task: RecordId, worker: OwnerId) {
-        match self.0.entry(task).or_insert_with(|| Children::In(Set::default())) {
-            Children::In(workers) => _ = workers.insert(worker),
-            &mut Children::Cancelled { force } => {
-                ctx.send_to_owner(worker, OwnerToOwner::CancelChildrenOf { task, force })
-            }
+        let children = self.0.entry(task).or_default();
+        children.workers.insert(worker);
+        if children.are_cancelled {
+            ctx.send_to_owner(worker, OwnerToOwner::CancelChildrenOf { task, force: children.force });
         }
     }
 
     pub fn cancel_children(&mut self, ctx: &mut Context, task: RecordId, force: bool) {
-        if let Some(Children::In(workers)) = self.0.insert(task, Children::Cancelled { force }) {
-            workers.into_iter().for_each(|worker| self.add(ctx, task, worker));
+        let children = self.0.entry(task).or_default();
+        (children.are_cancelled, children.force) = (true, children.force || force);
+        for &worker in &children.workers {
+            ctx.send_to_owner(worker, OwnerToOwner::CancelChildrenOf { task, force });
         }
     }
 
