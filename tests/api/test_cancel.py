@@ -549,3 +549,30 @@ def test_force_reaches_the_children_of_an_ended_attempt_after_a_gentle_cancellat
     eventually(lambda: gate.arrivals().count(child) > 1)
     treadle.cancel(ref, recursive=True, force=True)
     eventually(lambda: is_gone(child))
+
+
+@pytest.mark.treadle_only("Ray does not follow a callback")
+def test_what_a_futures_callback_submits_is_a_child_of_the_task_that_added_it(job, gate, log):
+    @treadle.remote(resources={"a": 0.01})
+    def parent(keeper):
+        def submit(_):
+            treadle.get(keeper.add.remote([after.options(num_cpus=0).remote(gate, "finished")]))
+
+        # This runs the task again until it meets a thread for callbacks that an earlier run has left.
+        future = treadle.remote(num_cpus=0, resources={"b": 0.01})(lambda: time.sleep(0.2)).remote().future()
+        if vars(sys).setdefault("first_run", {}).setdefault(gate.path, future) is future:
+            return future.result()
+        future.add_done_callback(submit)
+        log.add()
+        gate.hold()
+
+    keeper = Keeper.remote()
+    ref = parent.remote(keeper)
+    while not log.lines():
+        if treadle.wait([ref], timeout=0.1)[0]:
+            treadle.get(ref)
+            ref = parent.remote(keeper)
+    [[child]] = eventually(lambda: treadle.get(keeper.all.remote()))
+    treadle.cancel(ref, recursive=True)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(child, timeout=20)

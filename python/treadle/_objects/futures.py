@@ -37,6 +37,16 @@ class Future(concurrent.futures.Future[T]):
         if self.done():
             self._let_go()
 
+    def add_done_callback(self, fn: Callable[[concurrent.futures.Future[T]], object]) -> None:
+        """What the callback submits is a child of the task that has added it, whichever task started its thread."""
+        submitter = _native.Submitter()
+
+        def call(future: concurrent.futures.Future[T]) -> None:
+            with submitter:
+                fn(future)
+
+        super().add_done_callback(call)
+
     def cancel(self) -> bool:
         if not super().cancel():
             return False

@@ -1,6 +1,6 @@
 //! Tracks which task each thread is running, and raises the interruption in a task that has been cancelled.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -15,8 +15,8 @@ use crate::{hooks, interpreter, session, threads};
 
 thread_local! {
     static RUNNING: RefCell<Option<Py<Task>>> = const { RefCell::new(None) };
-    /// The task that has given a thread pool the work that this thread is doing.
-    static WORKS_FOR: Cell<Option<RecordId>> = const { Cell::new(None) };
+    /// The tasks that have given this thread its work, through a thread pool or as a future's callback, innermost last.
+    static WORKS_FOR: RefCell<Vec<Option<RecordId>>> = const { RefCell::new(Vec::new()) };
 }
 
 /// The main thread's task, which also counts as the task of any thread that it starts. This is locked only while the
@@ -33,10 +33,11 @@ pub fn note_leftover_threads(py: Python<'_>, task: RecordId) {
 }
 
 /// The task on whose behalf this thread submits. What a leftover thread submits is not cancelled with a later task,
-/// unless that task has given it the work through a thread pool.
+/// unless that task has given it the work through a thread pool or a future.
 pub fn submitting_task(py: Python<'_>) -> PyResult<Option<RecordId>> {
     let left_by = || lock(&LEFTOVER_THREADS).get(&rustix::thread::gettid().as_raw_nonzero().get()).copied();
-    match RUNNING.with_borrow(Option::is_none).then(|| WORKS_FOR.get().or_else(left_by)).flatten() {
+    let given_by = || WORKS_FOR.with_borrow(|tasks| *tasks.last()?);
+    match RUNNING.with_borrow(Option::is_none).then(|| given_by().or_else(left_by)).flatten() {
         Some(task) => Ok(Some(task)),
         None => Ok(current_task(py)?.map(|task| task.get().record())),
     }
@@ -55,11 +56,11 @@ impl Submitter {
     }
 
     fn __enter__(&self) {
-        WORKS_FOR.set(self.0);
+        WORKS_FOR.with_borrow_mut(|tasks| tasks.push(self.0));
     }
 
     fn __exit__(&self, _kind: Bound<'_, PyAny>, _error: Bound<'_, PyAny>, _traceback: Bound<'_, PyAny>) {
-        WORKS_FOR.set(None);
+        WORKS_FOR.with_borrow_mut(Vec::pop);
     }
 }
 
