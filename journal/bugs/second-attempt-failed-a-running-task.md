@@ -18,15 +18,14 @@ node that was suspect did not count as one on which the task could fit.
 A lack of memory, an unfit node and an attempt that cannot start now wait for an attempt in flight too, and so does the
 exception of a generator that has not yielded. A suspect node counts as large enough.
 
-**This is still open for `num_returns="dynamic"`.** Its exception arrives as the last item of an attempt that has
-succeeded, and the owner cannot tell that from a value.
+With `num_returns="dynamic"` the exception arrives as the last item of an attempt that has succeeded. That attempt's
+report now says so, and it waits in the same way.
 
 ## The cost
 
 Such an error comes up to 15 s later while the first attempt is silent. A task that fits only on a suspect node may be
-killed on small ones several times meanwhile.
+killed on small ones several times meanwhile. An attempt's report is one byte longer.
 
 ## The test
 
 The four tests of short pauses in `tests/faults/test_second_attempts.py`.
-`tests/known_issues/promise/short_pause_fails_a_dynamic_generator.py` shows what is open.

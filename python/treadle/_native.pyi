@@ -484,6 +484,9 @@ class Task:
         Drop the arguments first, so that the refs among them need not be registered with their owners.
         """
 
+    def note_error_item(self) -> None:
+        """Says that the last item will be an exception, so that the result waits for any other attempt in flight."""
+
     def refuse(self, error: BaseException) -> None:
         """Lets the attempt run on, but has it fail with `error` in place of its next item, its result or its error."""
 

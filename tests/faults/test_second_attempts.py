@@ -93,8 +93,9 @@ def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second
         assert treadle.get(keeper.call.remote(lambda items: treadle.get(items[-1][0])), timeout=60) == VALUE
 
 
-def test_a_short_pause_does_not_fail_a_generator_that_creates_a_named_actor(gate, log):
-    @treadle.remote
+@pytest.mark.parametrize("returns", ["streaming", "dynamic"])
+def test_a_short_pause_does_not_fail_a_generator_that_creates_a_named_actor(gate, log, returns):
+    @treadle.remote(num_returns=returns)
     def items():
         try:
             _keeper = Keeper.options(name="keeper", num_cpus=0).remote()
@@ -111,7 +112,8 @@ def test_a_short_pause_does_not_fail_a_generator_that_creates_a_named_actor(gate
         treadle.wait([stream], timeout=1)
         fleet.members[2].thaw()
         gate.open()
-        assert treadle.get(list(stream), timeout=60) == [0, 1, 2]
+        refs = treadle.get(stream, timeout=60) if returns == "dynamic" else stream
+        assert treadle.get(list(refs), timeout=60) == [0, 1, 2]
 
 
 def test_a_short_pause_does_not_fail_a_running_task_whose_input_has_since_been_lost(gate):

@@ -74,6 +74,7 @@ def _with_error_as_last_item(
             or (task.restarted and is_a_lack(error))
         ):
             raise
+        task.note_error_item()
         yield _Raising(errors.encode(task.name, error))
 
 

@@ -424,6 +424,11 @@ impl Owner {
         self.worker.set_blocked(&mut self.ctx, is_blocked);
     }
 
+    /// A running task with dynamic returns has raised an exception, which will be its last item.
+    pub fn note_error_item(&mut self, task: RecordId) {
+        self.worker.note_error_item(task);
+    }
+
     /// Ends the actor that this worker hosts, for good. No more calls start, and the calls that are running may finish.
     pub fn exit_actor(&mut self) {
         self.worker.exit_actor(&mut self.ctx);

@@ -25,10 +25,10 @@ impl Tasks {
         node: NodeId,
         report: AttemptReport,
     ) {
-        let AttemptReport { attempt_id, result, took, borrower, calls_kept, .. } = report;
+        let AttemptReport { attempt_id, result, took, borrower, calls_kept, ends_in_error, .. } = report;
         let id = attempt_id.record;
         if let Some(worker) = borrower
-            && !(matches!(result, AttemptResult::Succeeded(_)) && self.in_flight.contains(attempt_id))
+            && !(matches!(result, AttemptResult::Succeeded(_)) && !ends_in_error && self.in_flight.contains(attempt_id))
             && self.table.get(id).is_some_and(Task::is_unfinished)
         {
             self.former_workers.add(ctx, id, worker);
@@ -85,7 +85,10 @@ impl Tasks {
         if let Some((actor, dropped)) = self.table[id].target.actor().zip(dropped) {
             self.take_back_calls(ctx, objects, placement, actor, dropped);
         }
-        if let Some(result) = self.on_end_of_run(ctx, objects, placement, attempt_id, yielded, result) {
+        if ends_in_error && objects[id].is_pending() && self.may_other_attempt_succeed(ctx, id) {
+            self.discard_held_items(ctx, objects, attempt_id);
+            objects.discard_result(ctx, attempt_id, result);
+        } else if let Some(result) = self.on_end_of_run(ctx, objects, placement, attempt_id, yielded, result) {
             self.act_on_result(ctx, objects, placement, node, attempt_id, result);
         }
         let is_undecided = |task: &Task| task.template.kind == Kind::Function && objects[id].is_pending();

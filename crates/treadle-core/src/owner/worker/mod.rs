@@ -93,6 +93,7 @@ struct RunningTask {
     may_be_retried: bool,
     may_be_passed: bool,
     yielded_items: u32,
+    ends_in_error: bool,
     /// The largest value that the caller takes into its own memory.
     inline_bytes: u32,
     /// The input of which no good replica was found, after a checksum had failed.
@@ -305,6 +306,7 @@ impl Worker {
             may_be_retried: template.retries > 0,
             may_be_passed: template.may_be_passed,
             yielded_items: 0,
+            ends_in_error: false,
             inline_bytes: batch.inline_bytes,
             unreadable_input: None,
             position: self.tasks_started,
@@ -339,6 +341,10 @@ impl Worker {
         }
         children.push(child);
         if *cancels_children { ChildrenToCancel::All(vec![child]) } else { ChildrenToCancel::None }
+    }
+
+    pub fn note_error_item(&mut self, task: RecordId) {
+        self.running.entry(task).and_modify(|running| running.ends_in_error = true);
     }
 
     pub fn next_yield_id(&self, task: RecordId) -> Option<RecordId> {
@@ -414,7 +420,9 @@ impl Worker {
         let is_named = objects.start_registering_new_refs() || running.kind == Kind::Actor || has_left_children;
         let borrower = is_named.then_some(ctx.id());
         self.last_to_keep_refs = borrower.map(|_| attempt_id).or(self.last_to_keep_refs);
-        let report = AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept };
+        let RunningTask { ends_in_error, .. } = running;
+        let report =
+            AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept, ends_in_error };
         self.announce_first_record(ctx);
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
         if has_exited {

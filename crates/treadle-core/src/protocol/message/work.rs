@@ -109,12 +109,14 @@ pub struct AttemptReport {
     /// have been dropped, apart from these, on which the node will still report. If the result is `InputMissing`, the
     /// calls that were sent before this one are kept too.
     pub calls_kept: Option<Box<[AttemptId]>>,
+    /// Whether the task has dynamic returns, and its last item is an exception. Such an attempt is reported as a success.
+    pub ends_in_error: bool,
 }
 
 impl AttemptReport {
     /// Returns a report for an attempt that no worker reported on.
     pub fn new(attempt_id: AttemptId, result: AttemptResult) -> Self {
-        Self { attempt_id, result, took: None, at: None, borrower: None, calls_kept: None }
+        Self { attempt_id, result, took: None, at: None, borrower: None, calls_kept: None, ends_in_error: false }
     }
 
     pub(crate) fn inline_bytes(&self) -> usize {

@@ -200,6 +200,10 @@ impl Task {
         finish::with_value(slf, value)
     }
 
+    fn note_error_item(&self) -> PyResult<()> {
+        Ok(self.session.with(|owner| owner.note_error_item(self.record))?)
+    }
+
     fn refuse(&self, error: Py<PyAny>) {
         lock(&self.refusal).get_or_insert(error);
     }
