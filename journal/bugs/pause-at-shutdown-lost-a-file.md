@@ -19,7 +19,7 @@ The driver asks again until the node or the creator answers or is given up on, a
 
 `shutdown` takes up to about 15 s if a node on which one of the job's actors has ended, or on which a worker has created actors, has
 just fallen silent. So `test_a_jobs_end_does_not_wait_in_turn_for_each_former_creator_on_a_lost_machine` now calls `shutdown` once
-the machine has been given up on, with the same limit.
+the machine has been given up on, with the same limit, and also at once, with a limit of 20 s.
 
 ## The test
 

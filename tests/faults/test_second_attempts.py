@@ -322,3 +322,35 @@ def test_a_retry_that_expects_its_name_to_be_taken_finds_the_actor_of_the_last_a
 
     with connected_fleet(1):
         assert treadle.get(count.remote(), timeout=30) == "shared"
+
+
+def test_a_recursive_cancellation_reaches_the_child_of_a_parked_task(log):
+    @treadle.remote
+    def parent(refs):
+        try:
+            treadle.remote(lambda line: log.add(line)).remote(refs[0])
+            treadle.get(refs[0])
+        finally:
+            log.add("ended")
+
+    def lend(items):
+        items.append(treadle.put("published"))
+        treadle.get(client.add.remote(items))
+        return os.getpid()
+
+    def cancel(items):
+        treadle.cancel(items[1], recursive=True)
+        with pytest.raises(treadle.exceptions.TaskCancelledError):
+            treadle.get(items[1], timeout=10)
+
+    with connected_fleet(1, cpus=2) as fleet:
+        node, source, client = fleet.members[0], Keeper.remote(), Keeper.remote()
+        node.freeze_worker(treadle.get(source.call.remote(lend)))
+        client.call.remote(lambda items: items.append(parent.remote(items[0])))
+        eventually(log.lines, within_s=40)
+        time.sleep(1)  # The task is parked in this time.
+        treadle.get(client.call.remote(cancel))
+        time.sleep(1)
+        node.thaw()
+        time.sleep(6)  # A child that was missed starts in this time.
+        assert log.lines() == ["ended"]

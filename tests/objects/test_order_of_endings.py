@@ -194,7 +194,8 @@ def test_a_jobs_end_does_not_wait_for_actors_that_are_made_after_it_began(tmp_pa
         assert time_shutdown() < PROMPTLY
 
 
-def test_a_jobs_end_does_not_wait_in_turn_for_each_former_creator_on_a_lost_machine(gate):
+@pytest.mark.parametrize("when", ["at once", "once the machine is given up on"])
+def test_a_jobs_end_does_not_wait_in_turn_for_each_former_creator_on_a_lost_machine(gate, when):
     with connected_fleet(3, networked=True) as fleet:
         _, creators, host = fleet.members
         helper = pinned(Keeper, host)
@@ -210,9 +211,12 @@ def test_a_jobs_end_does_not_wait_in_turn_for_each_former_creator_on_a_lost_mach
         gate.open()
         treadle.get(tasks)
         fleet.power_off(creators.host)
-        # Until the machine is given up on, it may only be paused.
-        eventually(lambda: creators.node_id not in living_node_ids(), within_s=40)
-        assert time_shutdown() < PROMPTLY
+        if when == "at once":
+            # For 15 s the machine may only be paused. Waiting for each creator in turn would take 24 s.
+            assert time_shutdown() < 20
+        else:
+            eventually(lambda: creators.node_id not in living_node_ids(), within_s=40)
+            assert time_shutdown() < PROMPTLY
 
 
 @pytest.mark.parametrize("paused", ["the coordinator's node", "the creator"])
