@@ -12,7 +12,7 @@ The driver asks about ending actors by way of each creator. It did not watch the
 
 ## The fix
 
-Once it has begun to ask, the driver watches all the creators. A question whose creator is not healthy goes straight to the
+Once it has begun to ask, the driver watches all the creators. A question whose creator is given up on goes straight to the
 node, even if it has been sent to that creator already. A creator likewise watches the holders that it waits for.
 
 ## The cost

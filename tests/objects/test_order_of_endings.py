@@ -219,8 +219,8 @@ def test_a_jobs_end_does_not_wait_in_turn_for_each_former_creator_on_a_lost_mach
             assert time_shutdown() < PROMPTLY
 
 
-@pytest.mark.parametrize("paused", ["the coordinator's node", "the creator"])
-def test_a_jobs_end_waits_out_a_short_pause(tmp_path, paused):
+@pytest.mark.parametrize(("paused", "seconds"), [("the coordinator's node", 5), ("the creator", 5), ("the creator", 9)])
+def test_a_jobs_end_waits_out_a_short_pause(tmp_path, paused, seconds):
     def employ(_):
         writer = pinned(Stage, home).remote()
         treadle.get(writer.connect.remote(path=path, items="data"))
@@ -232,7 +232,7 @@ def test_a_jobs_end_waits_out_a_short_pause(tmp_path, paused):
         creator = pinned(Keeper, other).remote()
         writer, pid = treadle.get([creator.call.remote(employ), creator.pid.remote()])
         other.freeze_worker(pid) if writer else other.freeze()
-        (thaw := threading.Timer(5, other.thaw)).start()
+        (thaw := threading.Timer(seconds, other.thaw)).start()
         if not writer:
             del creator
         del writer

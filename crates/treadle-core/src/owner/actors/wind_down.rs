@@ -82,9 +82,10 @@ impl WindDownQuestions {
 
     fn due_question(&self, ctx: &Context) -> Option<Question> {
         let is_out_of_reach = |process: OwnerId| ctx.health(process) != Health::Healthy;
+        // A creator that is only suspect may have yet to stop an actor, which its node cannot know.
         match self.unsent {
             Some(question) => self.awaited.iter().copied().all(is_out_of_reach).then_some(question),
-            None => self.sent.filter(|question| is_out_of_reach(question.creator)),
+            None => self.sent.filter(|question| ctx.health(question.creator) >= Health::GivenUp),
         }
     }
 }
@@ -102,7 +103,7 @@ impl Actors {
         let Some(question @ Question { operation, node, creator }) = self.wind_down.due_question(ctx) else { return };
         self.wind_down.unsent = None;
         let is_last_turn = self.wind_down.is_last_turn;
-        self.wind_down.sent = (creator != ctx.id() && ctx.health(creator) == Health::Healthy).then_some(question);
+        self.wind_down.sent = (creator != ctx.id() && ctx.health(creator) < Health::GivenUp).then_some(question);
         if self.wind_down.sent.is_some() {
             return ctx.send_to_owner(creator, OwnerToOwner::AskIfWindingDown { operation, node, is_last_turn });
         }
