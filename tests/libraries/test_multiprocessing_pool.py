@@ -130,7 +130,7 @@ def test_join_waits_for_the_whole_of_an_imap_whether_or_not_it_is_read(job, log)
     assert len(log.lines()) == 50 and list(results) == list(range(40))
 
 
-@pytest.mark.differs_from_ray("Ray's imap gives an exception as a result")
+@pytest.mark.treadle_only("this follows the standard library")
 def test_imap_takes_each_item_as_it_was_yielded_although_the_pool_is_busy(pool):
     def refilled():
         batch = []
@@ -142,6 +142,7 @@ def test_imap_takes_each_item_as_it_was_yielded_although_the_pool_is_busy(pool):
     assert list(pool.imap(sum, refilled())) == list(range(8))
 
 
+@pytest.mark.differs_from_ray("Ray's imap gives an exception as a result")
 def test_an_imap_that_is_read_after_terminate_raises(job):
     with Pool(2) as pool:
         results = pool.imap(abs, range(40))
