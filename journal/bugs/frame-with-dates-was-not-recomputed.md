@@ -16,11 +16,13 @@ earlier tasks.
 
 A result's pickler writes equal dtypes once, as it does strings. Those with fields are left alone, since they can be changed
 in place. At first an integer type with fields was merged with the plain one, which a tester of the fixes found.
+That tester also found that the schema of a frame, which is pickled apart, needed the same.
 
 ## The cost
 
-One more comparison for each object in a pickled result.
+One more comparison for each object in a pickled result, and a call in Python for each in a frame's schema.
 
 ## The test
 
-`test_a_lost_result_is_computed_again_whatever_the_workers_addresses_and_history`, with "equal dtypes".
+`test_a_lost_result_is_computed_again_whatever_the_workers_addresses_and_history`, with "equal dtypes" and "a frame with
+equal dtypes".

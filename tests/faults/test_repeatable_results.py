@@ -204,6 +204,12 @@ def makers(row_class):
         dates = np.arange(3).astype("M8[s]")
         return dates, dates.view(dates.dtype if is_first else "M8[s]")
 
+    def frame_with_dates(is_first):
+        import pandas as pd
+
+        dates, same = equal_dtypes(is_first)
+        return pd.Series(dates, pd.Index(same, copy=False), copy=False)
+
     def paths(is_first):
         made = {pathlib.Path(f"/data/{number}") for number in NUMBERS}
         assert not is_first or all(path.parts and path <= path for path in made)
@@ -232,6 +238,7 @@ def makers(row_class):
         "a few equal strings": lambda is_first: equal_strings(4, is_first),
         "many equal strings": lambda is_first: equal_strings(1000, is_first),
         "equal dtypes": equal_dtypes,
+        "a frame with equal dtypes": frame_with_dates,
         "values under a mask": lambda _: quantiles(),
         "padding": lambda _: padded_records(),
         "long doubles": lambda _: long_doubles(),

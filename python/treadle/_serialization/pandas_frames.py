@@ -20,7 +20,7 @@ import numpy as np
 import pandas as pd
 
 from treadle import _native
-from treadle._serialization import file_views, pickling
+from treadle._serialization import file_views, imports, pickling
 
 _IS_SUPPORTED = pd.__version__.startswith(("3.0.", "3.1."))
 # Columns of these kinds of object are pickled block by block. Other objects might refer to each other, or to the frame
@@ -60,7 +60,7 @@ def split(frame: Any) -> list[Any] | None:
         ]
     except _DeclinedError:
         return None
-    return [pickling.dumps((name, axes, blocks)), *items]
+    return [pickling.dump_schema((name, axes, blocks)), *items]
 
 
 def _plain_name(name: object) -> object:
@@ -165,7 +165,7 @@ def assemble(schema: bytes, *items: Any) -> Any:
             f"This frame was made with another release of pandas, and cannot be read with {pd.__version__}. "
             "Install the same pandas for the driver and on every node."
         )
-    (name, axis_layouts, block_layouts), unread = pickle.loads(schema), iter(items)
+    (name, axis_layouts, block_layouts), unread = imports.loads(schema), iter(items)
     axes, blocks = [_read_index(layout, unread) for layout in axis_layouts], []
     for layout, places in block_layouts:
         values = _read_values(layout, unread)

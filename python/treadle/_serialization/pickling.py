@@ -250,11 +250,7 @@ class _ResultPickler(_Pickler):
             if id(obj) not in self._sets:
                 self._sets[id(obj)] = _OrderedSet(obj, self._orderer.in_order(obj))
             return self._sets[id(obj)]
-        if type(kind) is not type and kind.__module__ == "numpy.dtypes" and obj.kind in "biufcmMOSU":
-            # So it does for dtypes, which pandas takes from its caches. The plain ones cannot be changed in place.
-            is_plain = obj.names is None and not obj.metadata
-            return self._firsts.setdefault((kind, obj.str, obj.metadata is None), obj) if is_plain else None
-        return None
+        return _first_equal_dtype(obj, self._firsts) if type(kind) is not type else None
 
     def reducer_override(self, obj: Any) -> Any:
         kind: Any = type(obj)
@@ -307,6 +303,33 @@ class _ResultPickler(_Pickler):
         reduced = super().reducer_override(definition)
         code.remove_history(reduced)
         return code.without_folder(definition, reduced) if type(definition) is FunctionType else reduced
+
+
+def _first_equal_dtype(obj: Any, firsts: dict[object, object]) -> object:
+    """Returns None unless this is a dtype of NumPy's that cannot be changed in place.
+
+    A pickle records whether two equal dtypes are one object, and pandas takes them from its caches.
+    """
+    if type(obj).__module__ != "numpy.dtypes" or obj.kind not in "biufcmMOSU" or obj.names is not None or obj.metadata:
+        return None
+    return firsts.setdefault((type(obj), obj.str, obj.metadata is None), obj)
+
+
+class _SchemaPickler(_Pickler):
+    def __init__(self) -> None:
+        self._firsts: dict[object, object] = {}
+        super().__init__(out_of_band=False)
+
+    def persistent_id(self, obj: Any) -> object:
+        if type(obj) is str:
+            return self._firsts.setdefault(obj, obj)
+        return _first_equal_dtype(obj, self._firsts) if type(type(obj)) is not type else None
+
+
+def dump_schema(schema: object) -> bytes:
+    """Returns a pickle for `imports.loads`, which does not say whether equal strings or dtypes were one object."""
+    pickled: bytes = _SchemaPickler().parts(schema)[0]
+    return pickled
 
 
 class _ClassDescriber(_ResultPickler):
