@@ -32,8 +32,7 @@ struct Installation {
 impl Installations {
     pub fn is_needed_by(&self, task: &Task) -> bool {
         let environment = &task.batch.template.environment;
-        environment.installs_packages
-            && self.finished.get(&task.job).is_none_or(|finished| !finished.contains(&environment.settings))
+        environment.installs_packages && !self.has_finished(task.job, &environment.settings)
     }
 
     /// Returns the worker that is already installing the packages which this task needs.
@@ -74,6 +73,15 @@ impl Installations {
             finished.push(settings);
         }
         waiting
+    }
+
+    /// Call this when an environment's last worker has gone, since its files may then be evicted.
+    pub fn forget(&mut self, job: JobId, settings: &Blob) {
+        self.finished.get_mut(&job).into_iter().for_each(|finished| finished.retain(|it| it != settings));
+    }
+
+    pub fn has_finished(&self, job: JobId, settings: &Blob) -> bool {
+        self.finished.get(&job).is_some_and(|finished| finished.contains(settings))
     }
 
     pub fn remove_job(&mut self, job: JobId) {

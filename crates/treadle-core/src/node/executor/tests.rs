@@ -398,6 +398,18 @@ fn tasks_that_wait_for_packages_share_one_installer_and_take_no_slot() {
 }
 
 #[test]
+fn an_environment_is_installed_again_once_its_last_worker_has_gone() {
+    let mut fixture = Fixture::new();
+    fixture.submit(in_environment("a", true), 0..1);
+    fixture.poll();
+    fixture.executor.on_packages_installed(&mut fixture.ctx, fixture.installers[0], Ok(()));
+    assert_eq!(fixture.poll(), [0]);
+    fixture.executor.on_worker_exited(&mut fixture.ctx, fixture.installers[0], "signal 9");
+    fixture.submit(in_environment("a", true), 1..2);
+    assert_eq!((fixture.poll(), fixture.installers.len()), (vec![], 2));
+}
+
+#[test]
 fn every_end_of_an_installation_ends_its_waiting_tasks() {
     type Ending = fn(&mut Executor, &mut Context, OwnerId);
     type Check = fn(&AttemptResult) -> bool;

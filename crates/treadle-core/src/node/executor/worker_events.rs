@@ -516,6 +516,11 @@ impl Executor {
     /// workers.
     pub fn on_worker_exited(&mut self, ctx: &mut Context, id: OwnerId, reason: &str) {
         let Some(mut worker) = self.workers.remove(id) else { return };
+        if self.installations.has_finished(worker.job, &worker.environment)
+            && !self.workers.iter().any(|(_, it)| it.job == worker.job && it.environment == worker.environment)
+        {
+            self.installations.forget(worker.job, &worker.environment);
+        }
         self.ended_actors.stop_awaiting(id);
         self.scheduler.release_slot(id);
         worker
