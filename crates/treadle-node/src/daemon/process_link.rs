@@ -71,7 +71,7 @@ impl ProcessLink {
     async fn carry(mut self, exit: Pin<&mut impl Future<Output = String>>) -> LinkEnd {
         let ending = self.move_frames(exit).await;
         if !self.owner.is_driver()
-            && let Some(fingerprint) = self.link_io.last_word()
+            && let Some(fingerprint) = self.link_io.last_word().filter(|&word| word != 0)
         {
             self.inbox.send(Event::LastStarted(self.owner, fingerprint)).await;
         }

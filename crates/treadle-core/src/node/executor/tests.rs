@@ -257,6 +257,20 @@ fn a_large_result_is_reported_only_after_its_commit() {
 }
 
 #[test]
+fn a_task_spends_no_retry_on_a_worker_that_died_before_it_began_that_task() {
+    let mut fixture = Fixture::new();
+    fixture.submit(needing_cpus(1), 0..1);
+    fixture.poll();
+    fixture.report(0, succeeded(1));
+    fixture.submit(needing_cpus(1), 1..2);
+    assert_eq!(fixture.poll(), [1]);
+    let worker = fixture.worker_of(1);
+    fixture.executor.on_last_started(worker, attempt(0).fingerprint());
+    fixture.executor.on_worker_exited(&mut fixture.ctx, worker, "signal 9");
+    assert_eq!((fixture.poll(), fixture.results.len()), (vec![1], 1));
+}
+
+#[test]
 fn a_crash_among_brief_tasks_blames_none_of_them_until_one_crashes_alone() {
     let mut fixture = Fixture::new();
     fixture.submit(Batch { estimate: BRIEF, ..needing_cpus(2) }, 0..3);

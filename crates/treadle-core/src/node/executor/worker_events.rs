@@ -586,7 +586,10 @@ impl Executor {
         // has.
         let is_batch = sent.len() > 1 && sent.iter().any(|&attempt_id| self.tasks[attempt_id].batch.is_brief());
         let last_started = sent.iter().position(|attempt_id| Some(attempt_id.fingerprint()) == worker.last_started);
-        let started = last_started.map_or(usize::from(!is_batch), |position| position + 1);
+        // A worker that names some other task died before it began these. A task that must not run twice fails anyway.
+        let has_begun_none = worker.last_started.is_some()
+            && sent.first().is_some_and(|&attempt_id| self.tasks[attempt_id].may_be_rerun_here());
+        let started = last_started.map_or(usize::from(!is_batch && !has_begun_none), |position| position + 1);
         self.jobs.record_runs_cut_short(ctx, worker.job, id, self.tasks.begun(&sent, started.checked_sub(1)));
         let crashed = if worker.killed_to_stop.is_none() { started } else { 0 };
         for (position, attempt_id) in sent.into_iter().enumerate() {
