@@ -21,6 +21,7 @@ That tester also found that the schema of a frame, which is pickled apart, neede
 ## The cost
 
 One more comparison for each object in a pickled result, and a call in Python for each in a frame's schema.
+A frame of four columns takes 42 microseconds to take apart, and not 22, and 48 to assemble, and not 38.
 
 ## The test
 

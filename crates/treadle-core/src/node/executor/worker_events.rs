@@ -516,7 +516,9 @@ impl Executor {
     /// workers.
     pub fn on_worker_exited(&mut self, ctx: &mut Context, id: OwnerId, reason: &str) {
         let Some(mut worker) = self.workers.remove(id) else { return };
-        if self.installations.has_finished(worker.job, &worker.environment)
+        // An installer that was never given a task does not count, or its tasks could lose their turn again and again.
+        if worker.has_been_used()
+            && self.installations.has_finished(worker.job, &worker.environment)
             && !self.workers.iter().any(|(_, it)| it.job == worker.job && it.environment == worker.environment)
         {
             self.installations.forget(worker.job, &worker.environment);

@@ -175,6 +175,10 @@ impl Worker {
         self.has_dependents && !self.is_frozen
     }
 
+    pub fn has_been_used(&self) -> bool {
+        self.gpus.is_some()
+    }
+
     fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
         self.environment == template.environment.settings
             && self.gpus.as_ref().is_none_or(|seen| seen == gpus)
