@@ -207,8 +207,9 @@ def makers(row_class):
     def frame_with_dates(is_first):
         import pandas as pd
 
-        dates, same = equal_dtypes(is_first)
-        return pd.Series(dates, pd.Index(same, copy=False), copy=False)
+        series = pd.Series(np.arange(3).astype("M8[s]"))
+        series.index = series.array if is_first else np.arange(3).astype("M8[s]")
+        return series
 
     def paths(is_first):
         made = {pathlib.Path(f"/data/{number}") for number in NUMBERS}
