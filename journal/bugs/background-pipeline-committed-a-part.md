@@ -19,12 +19,13 @@ A filter is started before what writes to it, and a pipeline's stage after. So a
 pipe is ended together with that writer, and all are stopped until each has its signal. If only filters are left, the
 youngest that keeps another's input open is ended first.
 
-A later stage of a filter is a filter too. At first it was ended, which a tester of the fixes found.
+A later stage of a filter is a filter too. At first it was ended, which a tester of the fixes found. It is ended only
+with the stage before it. The reader of a named pipe is always spared, since the command may have written to it too. If an older
+process whose output is that pipe has to be ended, the job fails with status 75.
 
 ## The cost
 
-Servers that read named pipes are ended one at a time, a second apart. The order says nothing for a named pipe, whose
-reader is always a filter.
+Servers that read named pipes are ended one at a time, a second apart.
 
 ## The test
 

@@ -182,15 +182,22 @@ def _let_descendants_finish(woken: int, parent_gone: int) -> bool:
     A shell exits without waiting for a filter such as `>(gzip > file)`, which may have much left to write. Any other
     process may be what keeps a filter's input from ending, so the others are ended first.
     """
-    exited_at, was_finishing = time.monotonic(), True
+    exited_at, was_finishing, is_complete = time.monotonic(), True, True
     while _has_children():
         processes = list(_descendants())
-        unwanted, is_finishing = _next_to_end(processes)
+        unwanted, is_finishing, cuts_input_short = _plan_ending(processes)
         waited = time.monotonic() - exited_at
         # A single look can miss the moment at which one filter's exit ends the next one's input.
         if waited >= _SECONDS_TO_FINISH and not is_finishing and not was_finishing:
             if unwanted == {process.root for process in processes}:
-                return True
+                break
+            if cuts_input_short and is_complete:
+                is_complete = False
+                print(
+                    "treadle: the job's output may be incomplete, because a process that wrote to a named pipe still "
+                    "ran after the command's exit, and was ended. Make the command wait for it",
+                    file=sys.stderr,
+                )
             _end_only({process.pid for process in processes if process.root in unwanted})
             is_finishing = True
         elif waited >= 60 * _MINUTES_FOR_FILTERS:
@@ -204,35 +211,52 @@ def _let_descendants_finish(woken: int, parent_gone: int) -> bool:
         was_finishing = is_finishing
         if _has_children() and not _sleep_while_wanted(woken, parent_gone, seconds=0.5):
             return False
-    return True
+    return is_complete
 
 
-def _next_to_end(processes: list[_Descendant]) -> tuple[set[int], bool]:
-    """Returns the roots to end first, and whether any process's input has no writer left in the job.
+class _Plan(NamedTuple):
+    unwanted: set[int]
+    """The roots to end first."""
+    is_finishing: bool
+    """Whether some process's input has no writer left in the job."""
+    cuts_input_short: bool
+    """Whether what is spared may be a pipeline's later stage, joined to an unwanted one by a named pipe."""
 
-    A process's inputs are its standard input and the named pipes that it reads. A filter is a root that has an input.
+
+def _plan_ending(processes: list[_Descendant]) -> _Plan:
+    """A filter is a root that reads a pipe, as its standard input or by name.
+
     It is started before what writes to it, unlike a later stage of a pipeline, which shares the fate of the stage
     before it, or it would take that stage's end for the end of the data.
     """
-    inputs, writers = [], dict[tuple[int, int], list[_Descendant]]()
-    for process in processes:
+    inputs, writers = [], dict[tuple[int, int], dict[int, bool]]()
+    for process in sorted(processes, key=lambda process: process.birth):
         for descriptor, pipe, is_named, is_written in _pipes_of(process.pid):
             if is_written:
-                writers.setdefault(pipe, []).append(process)
+                is_output = writers.setdefault(pipe, {})
+                is_output[process.root] = is_output.get(process.root, False) or descriptor == 1
             elif is_named or descriptor == 0:
                 inputs.append((process, pipe, is_named))
     births = {process.pid: process.birth for process in processes}
-    filters, feeders = set[int](), set[int]()
-    for reader, pipe, is_named in sorted(inputs, key=lambda each: each[0].birth):
-        roots = {writer.root for writer in writers.get(pipe, ())}
-        earlier_stages = {root for root in roots if births[root] < reader.birth}
-        if is_named or (reader.pid == reader.root and earlier_stages <= filters):
+    filters, feeders, producers, stages = set[int](), set[int](), set[int](), dict[int, set[int]]()
+    for reader, pipe, is_named in inputs:
+        roots = writers.get(pipe, {})
+        earlier = {root for root in roots if births[root] < births[reader.root]}
+        if is_named:
             filters.add(reader.root)
-            feeders |= roots if is_named else roots - earlier_stages
+            feeders.update(roots)
+            producers.update(root for root in earlier if roots[root])
+        elif reader.pid == reader.root and earlier <= filters:
+            filters.add(reader.root)
+            feeders.update(roots.keys() - earlier)
+            stages[reader.root] = earlier
     others = {process.root for process in processes} - filters
     # If only filters are left, and each waits for another, the youngest of those that are waited for gives way.
     unwanted = others or set(sorted(feeders, key=births.__getitem__)[-1:])
-    return unwanted, any(pipe not in writers for _, pipe, _ in inputs)
+    for stage, earlier in stages.items():
+        if earlier & unwanted:
+            unwanted.add(stage)
+    return _Plan(unwanted, any(pipe not in writers for _, pipe, _ in inputs), bool(producers & unwanted))
 
 
 def _pipes_of(pid: int) -> Iterator[tuple[int, tuple[int, int], bool, bool]]:

@@ -216,12 +216,20 @@ def test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_na
             assert gzip.decompress((folder / "out.gz").read_bytes()) == b"saved\n"
 
 
-@pytest.mark.parametrize("beside", ["", "exec > >(cat > log);"])
-def test_a_pipeline_in_the_background_is_ended_as_a_whole(beside, tmp_path):
+@pytest.mark.parametrize(
+    "first", ["sleep 600", "exec > >(cat > log); sleep 600", "mkfifo orders; exec 3<> orders; sleep 600 < orders"]
+)
+def test_a_pipeline_in_the_background_is_ended_as_a_whole(first, tmp_path):
     up()
-    script = f"cd {tmp_path}; {beside} sleep 600 | (cat; touch complete) & sleep 600 | sleep 600 &"
+    script = f"cd {tmp_path}; {first} | (cat; touch complete) 3>&- & sleep 600 | sleep 600 &"
     run("submit", "--", "bash", "-c", script)
     assert not (tmp_path / "complete").exists()
+
+
+def test_a_job_does_not_succeed_if_a_producer_that_writes_to_a_named_pipe_has_to_be_ended(tmp_path):
+    up()
+    ended = attempt("submit", "--", "bash", "-c", f"cd {tmp_path}; mkfifo data; sleep 600 > data & cat < data &")
+    assert ended.returncode == 75
 
 
 def test_servers_whose_pipes_would_never_end_are_not_waited_for(tmp_path):
