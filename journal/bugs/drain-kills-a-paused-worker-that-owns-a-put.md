@@ -14,11 +14,11 @@ none. A record that the main thread makes between tasks is not announced until t
 
 ## The fix
 
-That fix was undone. A drain waits for every frozen worker.
+That fix was undone. A drain waits for every frozen worker that owns something.
 
 ## The cost
 
-The frozen idle worker's bug is open again.
+The frozen idle worker's bug was open again, until nodes came to know of every record in time.
 
 ## The test
 

@@ -583,3 +583,23 @@ def test_a_drain_waits_for_a_frozen_worker_that_made_a_put_between_its_tasks():
             leaving.thaw()
         eventually(lambda: not leaving.is_running(), within_s=60)
         assert published(keeper) == VALUES
+
+
+def test_a_drain_ends_the_frozen_workers_that_own_nothing(gate):
+    def use_a_put_and_drop_it():
+        treadle.get(treadle.put(VALUES[2]))
+        return os.getpid()
+
+    with connected_fleet(1) as fleet:
+        [leaving] = fleet.start(cpus=3, resources="leaving=3")
+        there = run.options(resources={"leaving": 1})
+        actor = pinned(Keeper, leaving).remote()
+        busy = there.remote(lambda: gate.hold())
+        pids = [treadle.get(actor.pid.remote()), *gate.wait_for(1), treadle.get(there.remote(use_a_put_and_drop_it))]
+        eventually(lambda: not fleet.total("stored_parts"))
+        for pid in pids:
+            leaving.freeze_worker(pid)
+        assert drain(leaving, "--timeout=0").returncode == 0
+        for ref in [busy, actor.pid.remote()]:
+            with pytest.raises(RayError):
+                treadle.get(ref, timeout=30)

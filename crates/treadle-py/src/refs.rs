@@ -223,6 +223,10 @@ fn keep_alive(reference: &Bound<'_, ObjectRef>) -> PyResult<ClusterId> {
     let collect = |collected: &mut Vec<_>| collected.push(reference.clone().unbind());
     if COLLECTED.with_borrow_mut(|collected| collected.as_mut().map(collect)).is_none() {
         session.with(|owner| owner.mark_escaped(object))?;
+        // The ref may now reach another process in any way, so a worker's node must first hear that the worker is needed.
+        if session.is_worker {
+            session.flush();
+        }
     }
     Ok(session.cluster)
 }

@@ -4,7 +4,8 @@
 //! out of time. The node leaves when each worker has handed over what it owns and has exited, and every replica that the
 //! node holds is also on nodes that are staying. As the last step, those nodes verify their replicas against their
 //! checksums, and the history's replicas confirm that they have this node's job records. The waits for workers and for
-//! replicas have no time limit. The node keeps its own replicas to the end, and goes on serving reads from them.
+//! replicas have no time limit. The node keeps its own replicas to the end, and goes on serving reads from them. A
+//! worker that stays frozen beyond the drain's time is killed, but only if it has nothing to hand over.
 //!
 //! This component only decides when the node may leave. The replicator makes the copies, so a drain needs no owner to
 //! be awake. A new condition for leaving belongs in [`Drain::tick`].
@@ -32,6 +33,8 @@ pub(crate) struct Drain {
     submitted_jobs: usize,
     /// The work that was stopped when the drain ran out of time.
     stopped_work: Option<Work>,
+    /// The frozen workers that were killed because they had nothing to hand over.
+    killed_workers: Set<OwnerId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -137,6 +140,13 @@ impl Drain {
             executor.stop_all_work(ctx);
             ctx.emit(Effect::EndSubmittedJobs);
         }
+        if is_out_of_time {
+            let frozen =
+                executor.workers_without_estate().filter(|&it| cluster.peers().health(ctx, it) == Health::GivenUp);
+            for worker in frozen.filter(|&it| self.killed_workers.insert(it)).collect::<Vec<_>>() {
+                executor.kill_in_place_of_halt(ctx, worker);
+            }
+        }
         // A command that was accepted just before the drain began may be counted only now.
         if let Some(work) = self.stopped_work.as_mut().filter(|work| self.submitted_jobs > work.submitted_jobs) {
             work.submitted_jobs = self.submitted_jobs;
@@ -168,6 +178,12 @@ impl Drain {
         if is_verified || (draining.is_shutdown && has_no_target) {
             self.leave(ctx, cluster, executor);
         }
+    }
+
+    /// Whether this worker's frames must be dropped. It may thaw just before its kill, and nobody may then learn of a record
+    /// that it makes.
+    pub fn has_killed(&self, worker: OwnerId) -> bool {
+        !self.killed_workers.is_empty() && self.killed_workers.contains(&worker)
     }
 
     pub fn on_co_holder_leaving(

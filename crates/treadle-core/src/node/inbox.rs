@@ -21,6 +21,7 @@ impl Node {
     pub(super) fn on_event(&mut self, event: Event) {
         let Self { ctx, cluster, store, reader, replicator, executor, drain, .. } = self;
         match event {
+            Event::Frame { link: Endpoint::Owner(worker), .. } if drain.has_killed(worker) => {}
             Event::Frame { link, frame } => self.on_frame(link, frame),
             Event::HandshakeCompleted(member) => cluster.on_handshake_completed(ctx, member),
             Event::JoinThrough(member) => cluster.join_through(ctx, member),
@@ -139,6 +140,7 @@ impl Node {
             (Frame::FinalReport(report), Endpoint::Owner(driver)) => {
                 ctx.emit(Effect::Job { job: JobId { driver }, event: JobEvent::Reported(report) });
             }
+            (Frame::HasEstate(has_any), Endpoint::Owner(worker)) => self.executor.on_worker_has_estate(worker, has_any),
             (Frame::Goodbye, Endpoint::Owner(owner)) => self.on_exited(owner, "it shut down"),
             (Frame::Goodbye, Endpoint::Node(node)) => {
                 if cluster.on_declared_dead(ctx, node) {

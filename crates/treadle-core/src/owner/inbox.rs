@@ -52,6 +52,7 @@ impl Owner {
             | Frame::SourceRouted(_)
             | Frame::Probes(_)
             | Frame::FinalReport(_)
+            | Frame::HasEstate(_)
             | Frame::TestTransfer { .. } => debug_assert!(false, "a node sent an owner {frame:?}"),
         }
         self.session.on_sign_of_life(&mut self.ctx, is_answer);

@@ -63,6 +63,8 @@ steps! {
         Dependents,
         HandBack,
         Warnings,
+        /// This comes after every step that can make or free a record.
+        Estate,
         /// This comes last, because it uses whatever credit the other steps have left.
         Notifications,
     }
@@ -275,6 +277,12 @@ impl Owner {
                     printing.print_warning(ctx, warning);
                 }
             }
+            Flush::Estate if ctx.is_driver() => {}
+            Flush::Estate => {
+                let has_any =
+                    objects.may_be_relied_on() || inheritance.needs_ticks(objects) || tasks.has_news_of_lineage();
+                worker.announce_estate(ctx, has_any || !tasks.superseded().is_empty());
+            }
             Flush::Notifications => objects.send_notifications(ctx),
         }
     }
@@ -298,7 +306,7 @@ impl Owner {
             Flush::HandBack => worker.hand_back_at(ctx),
             Flush::Notifications => now_if(objects.can_send_notifications(ctx)),
             // No later step of a poll gives these steps more to do.
-            Flush::Exit | Flush::Warnings => None,
+            Flush::Exit | Flush::Warnings | Flush::Estate => None,
         }
     }
 

@@ -70,6 +70,9 @@ pub enum Frame {
     TestTransfer { lane: Lane, echo: bool, padding: Blob },
     /// From one node to another: all of the failure detector's probes and replies that are due to cross this link.
     Probes(Vec<Probe>),
+    /// From a worker to its node, whenever the answer changes: says whether anything could be lost with the worker. It is
+    /// not a message on a channel, because it must reach the node before any packet can tell of a new record.
+    HasEstate(bool),
 }
 
 /// A failure detector's probe, or the reply to one. A node forwards a probe that is addressed to another node.

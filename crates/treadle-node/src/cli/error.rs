@@ -70,7 +70,7 @@ pub enum Error {
     #[error(
         "the node at {address} cannot leave, because it has {workers}. It goes on draining, and will leave once the \
          tasks and actors that those workers created have ended, their values have found room, and their driver \
-         answers. A worker that is paused counts too, since it may own a future: resume it. To leave without them, stop \
+         answers. If one of those workers is paused, resume it. To leave without them, stop \
          their job, or send the node SIGINT"
     )]
     StillNeeded { address: String, workers: String },

@@ -346,6 +346,17 @@ impl Executor {
         }
     }
 
+    /// The workers that have nothing to hand over.
+    pub fn workers_without_estate(&self) -> impl Iterator<Item = OwnerId> {
+        self.workers.iter().filter(|(_, worker)| worker.is_attached && !worker.has_estate).map(|(id, _)| id)
+    }
+
+    /// Kills a worker that cannot be halted. Its tasks and its actor end as they would after a halt.
+    pub fn kill_in_place_of_halt(&mut self, ctx: &mut Context, id: OwnerId) {
+        self.on_program_stopped(ctx, id);
+        self.workers.kill(ctx, id);
+    }
+
     /// The number of attached workers that have no task and host no actor.
     pub fn idle_worker_count(&self) -> usize {
         let is_idle = |(id, worker): &(OwnerId, &Worker)| {

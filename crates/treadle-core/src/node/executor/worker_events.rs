@@ -240,6 +240,10 @@ impl Executor {
         self.workers.note_owns_records(worker);
     }
 
+    pub fn on_worker_has_estate(&mut self, worker: OwnerId, has_any: bool) {
+        self.workers.set_has_estate(worker, has_any);
+    }
+
     pub fn on_worker_has_dependents(&mut self, worker: OwnerId, has_any: bool) {
         self.workers.set_has_dependents(worker, has_any);
         self.scheduler.mark_dirty();

@@ -82,6 +82,8 @@ pub(super) struct Worker {
     pub stopping: Option<Stopping>,
     /// The worker has created a record, or has a thread that may. That would be lost if the worker were killed to stop some later task.
     owns_records: bool,
+    /// Something could be lost with the worker now. Unlike `owns_records`, this is known before any other process can know it.
+    pub has_estate: bool,
     /// The worker's earlier tasks have left unfinished tasks or living actors, which it cannot hand over.
     has_dependents: bool,
     /// The fingerprint of the last attempt that the worker started. It is known only once the worker's link has ended.
@@ -143,6 +145,7 @@ impl Worker {
             is_killed_by_kernel: false,
             stopping: None,
             owns_records: false,
+            has_estate: false,
             has_dependents: false,
             last_started: None,
             is_blocked: false,
@@ -397,6 +400,10 @@ impl WorkerPool {
         let worker = self.workers.get_mut(&id).filter(|worker| worker.actor.is_none())?;
         worker.is_blocked = is_blocked;
         Some(worker)
+    }
+
+    pub fn set_has_estate(&mut self, id: OwnerId, has_any: bool) {
+        self.workers.entry(id).and_modify(|worker| worker.has_estate = has_any);
     }
 
     pub fn note_owns_records(&mut self, id: OwnerId) {

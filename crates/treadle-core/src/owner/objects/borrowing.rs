@@ -194,6 +194,11 @@ impl Objects {
         !self.borrowers.is_empty() || !self.in_transit.is_empty() || !self.escaped.is_empty()
     }
 
+    /// Whether this process owns a record, keeps one alive for others, or has yet to hear that the driver has what it sent.
+    pub fn may_be_relied_on(&self) -> bool {
+        self.len() > self.borrowed_record_count() || self.has_lent_any() || self.borrowed.awaits_other_confirmations()
+    }
+
     /// The owned records to which other processes may have refs, registered or not. `in_arguments` lists the refs in the
     /// arguments of unfinished tasks. Nothing lists the refs inside an attempt's inputs, so all refs inside values stand
     /// in for those. An actor's weak handles do not count.

@@ -30,6 +30,7 @@ use super::session::Context;
 use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimits};
 use crate::Map;
 use crate::protocol::failure::Failure;
+use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
@@ -61,6 +62,8 @@ pub struct Worker {
     is_occupied: bool,
     /// The node has been told that this worker has created a record, or has a thread that may.
     owns_records: bool,
+    /// The node was last told that something could be lost with this worker.
+    has_estate: bool,
     /// The node was last told that this worker has unfinished tasks or living actors.
     has_dependents: bool,
     /// A function has left a thread behind, whose tasks and actors are dependents from the start.
@@ -187,6 +190,13 @@ impl Worker {
     /// count until then, unless they may be a leftover thread's.
     pub fn has_news_of_dependents(&self, has_any: bool) -> bool {
         self.has_dependents != has_any && (self.has_dependents || self.has_leftover_thread)
+    }
+
+    /// Call this before any packet leaves, with whether anything could be lost with this process.
+    pub fn announce_estate(&mut self, ctx: &mut Context, has_any: bool) {
+        if std::mem::replace(&mut self.has_estate, has_any) != has_any {
+            ctx.emit(Effect::Send(Frame::HasEstate(has_any)));
+        }
     }
 
     pub fn announce_last_calls(&mut self, ctx: &mut Context) {

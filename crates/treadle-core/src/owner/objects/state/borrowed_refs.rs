@@ -120,6 +120,10 @@ impl BorrowedRefs {
         self.other_unconfirmed.insert(confirmed);
     }
 
+    pub fn awaits_other_confirmations(&self) -> bool {
+        !self.other_unconfirmed.is_empty()
+    }
+
     pub fn confirm(&mut self, id: RequestId) {
         self.unconfirmed.remove(&id);
         self.other_unconfirmed.remove(&id);
