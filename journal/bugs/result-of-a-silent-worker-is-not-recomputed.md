@@ -1,4 +1,4 @@
-# A result is not computed again while its creator is only silent
+# A result was not computed again while its creator was only silent
 
 ## How it showed
 
@@ -18,18 +18,24 @@ Once the creator has been given up on, the driver runs a replacement without own
 and those who ask it. No standby record names them, so a creator that comes back simply has them deleted as orphans, and a
 reader that then misses them asks that creator.
 
-**The rest is open.** The driver does this only for a record that it has a ref to, that has no refs inside, and
-whose task's inputs it keeps. To make a freed input again it would have to own that input. If it only borrowed it, a creator
-that came back would call it freed, the replacement would fail, and the driver would forget a task that it may need later.
+At first the driver did this only for a record that it had a ref to, that had no refs inside, and whose task's inputs it kept.
+It now keeps a provisional record (`owner/objects/provisional.rs`) for an input that the creator has freed, and for a result that
+only another process reads. It does not register those with the creator, and it cancels the tasks that read them as soon as the
+creator is back or dead. The refs inside a result are those of the first result, since the digest is the same, so they need no new count.
+
+A run in a silent creator's place may fail only because of the silence. So its failure never makes the driver forget the task.
+
+The same work showed that a dead creator's chain was lost for good if some process that was no heir had a ref to one of its
+inputs. The driver then had that input's record as a borrower, and did not make it again. It now takes that record over too.
 
 ## The cost
 
-A task can run once more during a partition, and again if its creator then dies. The new copies stay until the creator is back
-or is known to be dead.
+A task can run once more during a partition, and again if its creator then dies, even if it has failed meanwhile. The new copies of
+a returned result stay until the creator is back or is known to be dead.
 
 ## The test
 
 `test_a_returned_result_is_computed_again_while_its_creators_machine_is_silent`,
+`test_the_end_of_a_returned_chain_is_computed_again_while_its_creators_machine_is_silent`,
 `test_returned_items_are_computed_again_while_their_creators_machine_is_silent`, and `staged_faults/reruns.rs` for a creator
-that comes back. The rest is shown by
-`tests/known_issues/hang/result_of_a_silent_worker_is_not_recomputed.py`, which is expected to fail.
+that comes back or dies, a reader that is a worker, and refs inside.

@@ -299,6 +299,16 @@ def test_a_returned_result_is_computed_again_while_its_creators_machine_is_silen
         assert get_eventually(build.remote([result])) == noise(noise(7))
 
 
+def test_the_end_of_a_returned_chain_is_computed_again_while_its_creators_machine_is_silent():
+    with connected_fleet(3, networked=True) as fleet:
+        doomed = fleet.members[2]
+        there = preferring(doomed)
+        [result] = treadle.get(pinned(treadle.remote(lambda: [there.remote(there.remote(7))]), doomed).remote())
+        treadle.wait([result], fetch_local=False)
+        fleet.power_off(doomed.host)
+        assert get_eventually(result) == noise(noise(7))
+
+
 @pytest.mark.parametrize("count", [3, None])
 def test_returned_items_are_computed_again_while_their_creators_machine_is_silent(count):
     @treadle.remote(copies=1, num_cpus=0, _generator_backpressure_num_objects=2)

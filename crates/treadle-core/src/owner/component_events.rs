@@ -101,6 +101,7 @@ impl Owner {
 
     /// The session has recorded that some nodes or processes have become healthy, silent or dead.
     pub(super) fn on_health_changes(&mut self, changes: HealthChanges) {
+        self.tasks.review_stand_ins(&mut self.ctx, &mut self.objects, &mut self.placement);
         if changes.nodes {
             self.placement.update_candidates(&mut self.ctx);
             self.tasks.on_node_health_changed(&mut self.ctx, &mut self.objects, &mut self.placement);

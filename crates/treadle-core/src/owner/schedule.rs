@@ -373,7 +373,10 @@ impl Owner {
             Periodic::SchedulingClasses => placement.tick_classes(ctx),
             Periodic::Demand => placement.tick_demand(ctx, objects, tasks.unfinished_count()),
             Periodic::Functions => tasks.forget_unused_functions(ctx),
-            Periodic::Lineage => tasks.tick_lineage(ctx, objects),
+            Periodic::Lineage => {
+                tasks.review_stand_ins(ctx, objects, placement);
+                tasks.tick_lineage(ctx, objects);
+            }
             Periodic::SupersededAttempts => tasks.expire_superseded_attempts(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Loans => actors.review_loans(ctx, objects),

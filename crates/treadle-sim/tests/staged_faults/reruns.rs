@@ -422,3 +422,114 @@ fn a_small_result_that_was_stored_for_an_heir_is_computed_again() {
     cluster.finish(worker, task, Ending::Returned(output(child, 2, SMALL, &[])));
     assert_eq!(cluster.get(cluster.driver, child.object(1)), Ok(()));
 }
+
+/// Returns a worker on machine 1 that has returned the end of a chain of three tasks, with the task that it ran and the
+/// chain's results. All of those have their only replicas on that machine, and the worker has a ref only to the first.
+fn return_the_end_of_a_chain(cluster: &mut Cluster, caller: OwnerId) -> (OwnerId, RecordId, [ObjectId; 3]) {
+    let (parent, creator) = cluster.start_task(caller, 1);
+    cluster.owner(creator).set_blocked(true);
+    let first = run_task(cluster, creator, 1, &[], &[]);
+    let second = run_task(cluster, creator, 1, &[first], &[]);
+    let third = run_task(cluster, creator, 1, &[second], &[]);
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[third])));
+    [second, third].iter().for_each(|object| cluster.owner(creator).release(object.span()));
+    cluster.run_for(seconds(1));
+    (creator, parent, [first, second, third])
+}
+
+#[test]
+fn a_chain_is_computed_again_while_its_creator_is_silent_and_only_its_end_is_kept() {
+    for is_returned_to_driver in [true, false] {
+        let mut cluster = Cluster::start(3);
+        let caller = if is_returned_to_driver { cluster.driver } else { cluster.start_task(cluster.driver, 2).1 };
+        let (creator, parent, chain @ [first, second, third]) = return_the_end_of_a_chain(&mut cluster, caller);
+        cluster.owner(creator).release(first.span());
+        cluster.run_for(seconds(1));
+        cluster.cut_off(1);
+        assert!(cluster.get(caller, third).is_err_and(|failure| failure.is_transient()));
+        cluster.owner(caller).release(third.span());
+        chain.into_iter().for_each(|object| run_again(&mut cluster, object));
+        cluster.run_for(seconds(1));
+        read(&mut cluster, caller, third);
+        assert_eq!([first, second].map(|object| cluster.replicas(object)), [[], []]);
+
+        cluster.heal();
+        cluster.run_for(seconds(5));
+        read(&mut cluster, caller, third);
+        cluster.owner(caller).release(parent.span(0..1));
+        cluster.run_for(seconds(60));
+        assert_eq!(cluster.replicas(third), []);
+        assert_eq!(cluster.owner(cluster.driver).census().borrowed_records, 0);
+    }
+}
+
+#[test]
+fn a_chain_can_still_be_computed_again_however_a_run_in_its_silent_creators_place_has_ended() {
+    for (has_failed, comes_back) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::start(3);
+        let driver = cluster.driver;
+        let (_, _, chain) = return_the_end_of_a_chain(&mut cluster, driver);
+        cluster.cut_off(1);
+        run_again(&mut cluster, chain[0]);
+        let (worker, Assignment { task, .. }) = cluster.start_next_attempt();
+        if has_failed {
+            cluster.finish(worker, task, Ending::Raised { error: vec![0].into(), retryable: false });
+        }
+        if comes_back {
+            cluster.heal();
+            cluster.run_for(seconds(5));
+            read(&mut cluster, driver, chain[2]);
+        }
+        destroy(&mut cluster, 1);
+        if !has_failed {
+            cluster.finish(worker, task, Ending::Returned(output(chain[1].record, 1, LARGE, &[])));
+        }
+        while let Some((worker, Assignment { task, template, .. })) = cluster.try_to_start_an_attempt() {
+            let record = template.replaces.expect("only replacements are left").record;
+            cluster.finish(worker, task, Ending::Returned(output(record, 1, LARGE, &[])));
+        }
+        read(&mut cluster, driver, chain[2]);
+    }
+}
+
+#[test]
+fn a_dead_creators_chain_is_computed_again_although_a_process_that_is_no_heir_has_a_ref_to_its_start() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let (_, borrower) = cluster.start_task(driver, 2);
+    let (_, _, chain) = return_the_end_of_a_chain(&mut cluster, driver);
+    for process in [driver, borrower] {
+        cluster.owner(process).acquire(&[chain[0].span()], Default::default());
+    }
+    cluster.run_for(seconds(1));
+    destroy(&mut cluster, 1);
+    chain.into_iter().for_each(|object| run_again(&mut cluster, object));
+    read(&mut cluster, driver, chain[2]);
+}
+
+#[test]
+fn a_result_with_a_ref_inside_is_computed_again_while_its_creator_is_silent() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    let (parent, creator) = cluster.start_task(driver, 1);
+    let inside = cluster.put(driver, SMALL);
+    cluster.owner(creator).acquire(&[inside.span()], Default::default());
+    let template = Template { second_copy: false, ..cluster.template(1, Returns::Fixed(1)) };
+    let child = cluster.submit_with_arguments(creator, template, &[], &[inside]);
+    let finish = |cluster: &mut Cluster, worker, task| {
+        cluster.owner(worker).acquire(&[inside.span()], Default::default());
+        cluster.finish(worker, task, Ending::Returned(output(child, 1, LARGE, &[inside])));
+        cluster.owner(worker).release(inside.span());
+        cluster.run_for(seconds(1));
+    };
+    let worker = cluster.start_attempt(child);
+    finish(&mut cluster, worker, child);
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(0)])));
+    cluster.run_for(seconds(1));
+
+    cluster.cut_off(1);
+    let (worker, Assignment { task, .. }) = cluster.start_next_attempt();
+    finish(&mut cluster, worker, task);
+    read(&mut cluster, driver, child.object(0));
+    assert_eq!(cluster.owner(worker).census().borrowed_records, 0);
+}

@@ -74,7 +74,8 @@ impl Objects {
     /// Whether this process decides that a record's replicas are out of reach. The record's owner does, and so does the
     /// driver while it stands in for a creator that has been given up on.
     pub fn judges_replicas_of(&self, ctx: &Context, id: RecordId) -> bool {
-        let is_heir = || self.get(id).is_some_and(|it| it.locations().is_some() && driver_stands_in_for(ctx, it));
+        let has_replicas = |it: &Record| it.locations().is_some() || it.is_freed();
+        let is_heir = || self.get(id).is_some_and(|it| has_replicas(it) && driver_stands_in_for(ctx, it));
         self.owns(id) || (ctx.is_driver() && ctx.health(id.owner) == Health::GivenUp && is_heir())
     }
 }
@@ -206,9 +207,19 @@ impl Objects {
         }
     }
 
-    /// Makes the driver the owner of a record that a dead worker had freed, and that a rerun wants again. The caller adds
-    /// a ref to it.
+    /// Whether nothing of a dead worker's record can be read, and no standby record is about to change that.
+    pub fn has_died_with_its_creator(&self, id: RecordId) -> bool {
+        let is_left = |record: &Record| self.owns(id) || record.is_in_memory() || self.standby.get(id).is_some();
+        !self.get(id).is_some_and(is_left)
+    }
+
+    /// Makes the driver the owner of a record that a dead worker had freed or had given to no heir, and that a rerun wants
+    /// again. The caller adds a ref to it.
     pub fn inherit_as_freed(&mut self, ctx: &mut Context, id: RecordId) {
+        if self.contains(id) {
+            self.borrowed.on_removed(id, id.owner);
+            self.unavailable.remove(id);
+        }
         self.table.take_ownership(id);
         self.table.set_state(ctx, id, RecordState::Freed);
         self.table.unpin(id);
@@ -330,7 +341,8 @@ impl Objects {
     /// the driver may have released the record by then and will not say so.
     fn retry_if_locate_is_stale(&mut self, ctx: &mut Context, id: RecordId) {
         let has_heir = self.table[id].heir() == HeirStatus::Known;
-        if !has_heir || !self.unavailable.contains(id) || self.judges_replicas_of(ctx, id) {
+        if !has_heir || !self.unavailable.contains(id) || self.judges_replicas_of(ctx, id) || self.table[id].is_freed()
+        {
             return;
         }
         let partial_causes = self.unavailable.lost_parts(id.span(0..u32::MAX)).map(|(_, cause)| cause);

@@ -19,12 +19,14 @@
 //! - `hints`: what travels with a ref.
 //! - `losses`: records that are unavailable, lost, delayed or blocked.
 //! - `heirs`: standby records, and turning to the driver when a record's creator does not answer.
+//! - `provisional`: the records that the driver answers for only while their creator is silent.
 
 mod actors_inside;
 mod borrowing;
 mod heirs;
 mod hints;
 mod losses;
+mod provisional;
 mod readiness;
 mod ref_counting;
 mod state;
@@ -56,10 +58,10 @@ use self::state::unavailable::UnavailableRecords;
 pub use self::state::unavailable::{DeclaredLoss, Recheck};
 use self::state::unread_errors::UnreadErrors;
 pub use self::values::inline_limit;
-use crate::Set;
-use crate::protocol::ids::{InputListId, NodeId, ObjectId, OwnerId, RecordId};
+use crate::protocol::ids::{InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::message::ActorQuestion;
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 /// What this component needs a higher one to act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +102,8 @@ pub struct Objects {
     blocked: BlockedRecords,
     delayed: DelayedRecords,
     standby: StandbyRecords,
+    /// The driver's provisional records, each with the refs that it keeps for other processes' reads.
+    provisional: Map<RecordId, Option<Span>>,
     lookups: DriverLookups,
     unread_errors: UnreadErrors,
     /// Python's cycle collector is not run again before this time.
@@ -127,6 +131,7 @@ impl Objects {
             blocked: Default::default(),
             delayed: Default::default(),
             standby: Default::default(),
+            provisional: Default::default(),
             lookups: Default::default(),
             unread_errors: Default::default(),
             next_cycle_collection_at: Time(0),
@@ -246,6 +251,7 @@ impl Objects {
         self.blocked.check_invariants(&self.table);
         self.delayed.check_invariants(&self.table);
         self.standby.check_invariants();
+        assert!(self.provisional.keys().all(|&id| self.contains(id)), "a record that was removed is still provisional");
     }
 }
 

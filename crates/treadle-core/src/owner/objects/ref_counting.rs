@@ -253,6 +253,7 @@ impl Objects {
     }
 
     fn remove(&mut self, id: RecordId) {
+        self.forget_provisional(id);
         self.blocked.unblock(id);
         self.delayed.set(id, None);
         if self.table.remove(id) {

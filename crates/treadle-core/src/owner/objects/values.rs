@@ -219,14 +219,18 @@ impl Objects {
         !self.owns(id) && self.judges_replicas_of(ctx, id) && self.unavailable.contains(id)
     }
 
-    /// Lets the readers of a borrowed record have what a replacement has made, which has no refs inside.
+    /// Lets the readers of a borrowed record have what a replacement has made. Any refs inside it are those of the first
+    /// result, which its creator keeps alive.
     pub fn accept_output_for_silent_creator(
         &mut self,
         ctx: &mut Context,
         id: RecordId,
         attempt_id: AttemptId,
-        output: TaskOutput,
+        mut output: TaskOutput,
     ) {
+        if let Some(nested) = output.nested.take() {
+            ctx.send_to_owner(nested.worker, OwnerToOwner::UnpinResultRefs(attempt_id));
+        }
         let outcome = match self.accept_output_as(ctx, id, attempt_id, output) {
             RecordState::Stored(locations) => Outcome::Stored(locations),
             RecordState::Value(piece) => Outcome::Value(piece.into()),

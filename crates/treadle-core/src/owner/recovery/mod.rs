@@ -97,6 +97,9 @@ impl Recovery {
         if objects.is_piece_freed(object) {
             ctx.send_to_owner(from, OwnerToOwner::PieceFreed(object));
         }
+        if tasks.can_stand_in(objects, id) {
+            objects.stand_in_for_reader(ctx, id);
+        }
         if objects.judges_replicas_of(ctx, id) {
             self.on_read_missed(ctx, objects, placement, tasks, id);
         } else if creator_is_healthy && objects.borrowers().of(id).any(|borrower| borrower == from) {

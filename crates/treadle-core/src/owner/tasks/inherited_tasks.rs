@@ -5,7 +5,8 @@
 //! node stores it as theirs. A result is accepted only if it has the first result's digest, as after any rerun.
 //!
 //! The driver also runs a replacement while the worker is only silent. The worker still owns the record then, so the result
-//! only serves readers meanwhile. No standby record names it, and a worker that comes back has it deleted as an orphan.
+//! only serves readers meanwhile. No standby record names it, and a worker that comes back has it deleted as an orphan. Such a
+//! *stand-in* may fail only because of the silence, so its failure never makes the driver forget a task.
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::types::{Bequest, Submission, Target};
 use crate::protocol::ids::{AttemptId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::member::Health;
 use crate::protocol::message::{AttemptResult, ChildPolicy, LineageEntry, SavedTask, TaskOutput};
 use crate::protocol::task::{Kind, Template};
 use crate::{Map, Set};
@@ -199,9 +201,9 @@ pub(super) fn needs_rerun(objects: &Objects, id: RecordId) -> bool {
     objects.owns(id) && (objects.unavailable().contains(id) || objects[id].lacks_wanted_pieces())
 }
 
-/// Whether a replacement has yet to make this record, or this item of a silent creator.
+/// Whether a replacement has yet to make this record.
 fn is_awaited(ctx: &Context, objects: &Objects, id: RecordId) -> bool {
-    needs_rerun(objects, id) || (id.item > 0 && objects.is_unavailable_with_silent_creator(ctx, id))
+    needs_rerun(objects, id) || objects.is_unavailable_with_silent_creator(ctx, id)
 }
 
 /// These methods run in the driver, and run replacements.
@@ -213,19 +215,33 @@ impl Tasks {
 
     /// Whether this task is a replacement, and all that it could make would be discarded.
     pub(super) fn is_needless_replacement(&self, ctx: &Context, objects: &Objects, id: RecordId) -> bool {
-        let is_wanted = |it| needs_rerun(objects, it) || objects.is_unavailable_with_silent_creator(ctx, it);
+        let is_wanted = |it| is_awaited(ctx, objects, it);
         self.table[id].template.replaces.is_some_and(|it| !self.inherited.records_of(it.record).any(is_wanted))
     }
 
-    /// Whether the driver can make this record again although its creator, which is silent, still owns it. The driver can
-    /// neither make that creator's freed objects again, nor count the refs inside its records. And the creator may have
-    /// dropped the task of a record that nobody has asked for, with the objects that the task's arguments name.
+    /// Whether the driver can make this record again although its creator, which is silent, still owns it. That creator may
+    /// have dropped the task of a record that nobody has asked for, with the objects that the task's arguments name.
     pub fn can_stand_in(&self, objects: &Objects, id: RecordId) -> bool {
-        let is_plain = objects.standby().get(id).is_some_and(|saved| saved.nested.is_empty());
-        self.inherited.get(id).filter(|_| is_plain && !objects[id].is_dormant()).is_some_and(|(task, _)| {
-            let is_item_or_only_result = id.item > 0 || !task.template.returns.yields_items();
-            is_item_or_only_result && task.held.len() == task.inputs.len() + task.nested.len()
-        })
+        let is_item_or_only_result = |(task, _): (&SavedTask, _)| id.item > 0 || !task.template.returns.yields_items();
+        self.inherited.get(id).is_some_and(is_item_or_only_result)
+            && !objects.owns(id)
+            && !objects.get(id).is_some_and(Record::is_dormant)
+            && !self.inherited.has_stand_in_failed(id)
+    }
+
+    /// Cancels the stand-ins that read provisional records, once the creator of those records is back or dead.
+    pub fn review_stand_ins(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+        self.inherited.forget_failed_stand_ins(|creator| ctx.health(creator) != Health::GivenUp);
+        let ended = objects.end_provisional_records(ctx);
+        if ended.is_empty() {
+            return;
+        }
+        let reads_any = |task: &Task| self.inputs(task).any(|input| ended.contains(&input.record));
+        let replacements = self.unfinished().filter(|(_, task)| task.template.replaces.is_some() && reads_any(task));
+        for id in replacements.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.table[id].is_cancelled = true;
+            self.fail_as_cancelled(ctx, objects, placement, id);
+        }
     }
 
     pub(super) fn submit_replacement(
@@ -242,16 +258,23 @@ impl Tasks {
         };
         let SavedTask { id: record, template, arguments, inputs, nested, .. } = saved;
         let spans: Vec<Span> = inputs.iter().map(|input| input.span()).collect();
-        for input in inputs.iter().filter(|input| input.record.owner == record.owner) {
-            if !objects.contains(input.record) {
-                objects.inherit_as_freed(ctx, input.record);
-                self.on_record_inherited(objects, input.record);
+        let is_stand_in = !ctx.is_dead(record.owner);
+        for &span in &spans {
+            let id = span.record;
+            let can_be_made = id.owner == record.owner && (!objects.contains(id) || self.inherited.get(id).is_some());
+            if can_be_made && is_stand_in {
+                objects.add_ref_for_stand_in(ctx, span);
+                continue;
             }
+            if can_be_made && objects.has_died_with_its_creator(id) {
+                objects.inherit_as_freed(ctx, id);
+                self.on_record_inherited(objects, id);
+            }
+            objects.add_refs_for_rerun(ctx, &[span]);
         }
-        objects.add_refs_for_rerun(ctx, &spans);
         inputs.iter().for_each(|&input| objects.recompute_if_freed(ctx.now(), input));
 
-        let replaces = Some(AttemptId { record, attempt: self.inherited.begin_rerun(record) });
+        let replaces = Some(AttemptId { record, attempt: self.inherited.begin_rerun(record, is_stand_in) });
         let (template, serial) =
             (Arc::new(Template { replaces, ..Template::clone(&template) }), ctx.reserve_serials(1));
         let (id, pieces, target) =
@@ -260,6 +283,8 @@ impl Tasks {
             Submission { template, target, arguments: arguments.0, inputs, put_bytes: 0, nested, parent: None };
         objects.create(id, pieces);
         self.submit(ctx, objects, placement, id, submission, 0);
+        // Another task may be using the same list, which then still takes the freed inputs to be ready.
+        self.get(id).and_then(Task::input_list).into_iter().for_each(|list| self.input_lists.restart_walk(list));
         objects.release(ctx, id.span(0..pieces));
         objects.release_all(ctx, &spans);
     }
@@ -277,7 +302,7 @@ impl Tasks {
         if is_same && needs_rerun(objects, record) {
             objects.accept_recomputed_output(ctx, record, attempt_id, output);
             objects.examine_soon(record);
-        } else if is_same && output.nested.is_none() && objects.is_unavailable_with_silent_creator(ctx, record) {
+        } else if is_same && objects.is_unavailable_with_silent_creator(ctx, record) {
             objects.accept_output_for_silent_creator(ctx, record, attempt_id, output);
         } else {
             objects.discard_output(ctx, record, attempt_id, output);
@@ -289,6 +314,9 @@ impl Tasks {
     }
 
     fn forget_inherited_result(&mut self, ctx: &Context, objects: &mut Objects, record: RecordId) {
+        if self.inherited.is_standing_in(record.task()) {
+            return self.inherited.note_failed_stand_in(record);
+        }
         lose_hope(objects, record);
         objects.release_all(ctx, &self.inherited.forget_result(record));
     }
@@ -357,8 +385,13 @@ impl Tasks {
         task: RecordId,
         is_repeatable: bool,
     ) {
+        let was_stand_in = self.inherited.is_standing_in(task);
         self.inherited.end_rerun(task);
-        if !is_repeatable {
+        if !is_repeatable && was_stand_in {
+            Vec::from_iter(self.inherited.records_of(task))
+                .into_iter()
+                .for_each(|it| self.inherited.note_failed_stand_in(it));
+        } else if !is_repeatable {
             self.give_up_on_inherited(ctx, objects, task);
         }
         for record in self.inherited.records_of(task).filter(|&it| is_awaited(ctx, objects, it)).collect::<Vec<_>>() {

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
-use crate::Map;
 use crate::protocol::ids::{Attempt, FunctionId, OwnerId, RecordId, Span};
 use crate::protocol::message::SavedTask;
 use crate::protocol::task::Function;
+use crate::{Map, Set};
 
 /// The results of inherited tasks are stored under attempt numbers from this one on. No worker's attempt had such a number.
 const LOWEST_ATTEMPT: u32 = 1 << 30;
@@ -24,6 +24,8 @@ pub struct InheritedTasks {
     functions: Map<FunctionId, (Arc<Function>, usize)>,
     bytes: usize,
     reruns_begun: u32,
+    /// The records that a run in their silent creator's place has failed to repeat. None is tried again during that silence.
+    failed_stand_ins: Set<RecordId>,
 }
 
 #[derive(Debug, Default)]
@@ -40,6 +42,8 @@ struct Inherited {
     readers: usize,
     has_ended: bool,
     is_running: bool,
+    /// Whether the latest run began while the creator was only silent.
+    is_stand_in: bool,
 }
 
 /// These methods take in what workers send, and drop what nobody needs.
@@ -179,10 +183,26 @@ impl InheritedTasks {
     }
 
     /// Returns the first of the attempt numbers under which this rerun's results may be stored.
-    pub fn begin_rerun(&mut self, task: RecordId) -> Attempt {
-        self.all.entry(task).and_modify(|it| it.is_running = true);
+    pub fn begin_rerun(&mut self, task: RecordId, is_stand_in: bool) -> Attempt {
+        self.all.entry(task).and_modify(|it| (it.is_running, it.is_stand_in) = (true, is_stand_in));
         self.reruns_begun = (self.reruns_begun + 1) % (LOWEST_ATTEMPT / ATTEMPTS_OF_ONE_RERUN);
         Attempt(LOWEST_ATTEMPT + self.reruns_begun * ATTEMPTS_OF_ONE_RERUN)
+    }
+
+    pub fn is_standing_in(&self, task: RecordId) -> bool {
+        self.all.get(&task).is_some_and(|it| it.is_running && it.is_stand_in)
+    }
+
+    pub fn note_failed_stand_in(&mut self, id: RecordId) {
+        self.failed_stand_ins.insert(id);
+    }
+
+    pub fn has_stand_in_failed(&self, id: RecordId) -> bool {
+        self.failed_stand_ins.contains(&id)
+    }
+
+    pub fn forget_failed_stand_ins(&mut self, is_silence_over: impl Fn(OwnerId) -> bool) {
+        self.failed_stand_ins.retain(|id| !is_silence_over(id.owner));
     }
 
     pub fn end_rerun(&mut self, task: RecordId) {

@@ -233,6 +233,10 @@ impl ObjectTable {
         self.replicas.delete(ctx, id, locations);
     }
 
+    pub fn delete_replicas_at_next_tick(&mut self, id: RecordId, locations: Arc<ReplicaLocations>) {
+        self.replicas.delete_at_next_tick(id, locations);
+    }
+
     pub fn make_deletions_due(&mut self) {
         self.replicas.make_deletions_due();
     }

@@ -50,7 +50,7 @@ pub(super) struct RareFields {
     pub registered: RefCounts,
     /// For another process's record, the objects that a rerun has taken refs to when this process had none.
     pub possibly_freed: RefCounts,
-    /// For a borrowed record, its refs belong to a program that has been halted, and so are not registered.
+    /// For a borrowed record, its refs are not registered, since they are provisional or belong to a program that has been halted.
     pub is_abandoned: bool,
     /// For a record that the driver borrows or has inherited, it has had only refs that were taken on behalf of workers, and
     /// nobody has missed a read of it. Those workers wait for no confirmation, so its creator may have freed it.
@@ -259,6 +259,10 @@ impl Record {
 
     pub fn is_living_actor(&self) -> bool {
         self.rare_is(|rare| rare.is_living_actor)
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.rare_is(|rare| rare.is_abandoned)
     }
 
     pub fn is_dormant(&self) -> bool {

@@ -80,6 +80,10 @@ impl OwnedReplicas {
         }
     }
 
+    pub(super) fn delete_at_next_tick(&mut self, id: RecordId, locations: Arc<ReplicaLocations>) {
+        self.deletions_for_next_tick.push((locations.attempt_id(id), locations));
+    }
+
     pub(super) fn make_deletions_due(&mut self) {
         self.due_deletions.append(&mut self.deletions_for_next_tick);
     }
