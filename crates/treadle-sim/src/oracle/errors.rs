@@ -155,8 +155,10 @@ impl Oracle {
     fn found_no_room(&self, object: ObjectId) -> bool {
         if let Some(put) = self.puts.get(&object) {
             let until = self.failed_at(object.record).unwrap_or(self.now);
+            // A worker may be younger than the period, but its node is not.
+            let owner = object.record.owner;
             return self.had_too_little_room(
-                object.record.owner.into(),
+                if owner.is_driver() { owner.into() } else { owner.home.into() },
                 Period { from: put.at.earlier_by(HEALING_TIME), until },
             );
         }
