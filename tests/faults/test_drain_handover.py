@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -603,3 +604,32 @@ def test_a_drain_ends_the_frozen_workers_that_own_nothing(gate):
         for ref in [busy, actor.pid.remote()]:
             with pytest.raises(RayError):
                 treadle.get(ref, timeout=30)
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_the_unread_items_of_an_ended_actors_stream_are_not_kept(gate, log, is_drained):
+    def generate():
+        yield from [VALUES[1] * 4] * 50
+        log.add()
+        gate.hold()
+
+    def read_one_item(_):
+        sys.stream = paced.remote()
+        slow.remote(next(sys.stream))
+
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        paced = pinned(treadle.remote(num_cpus=0, _generator_backpressure_num_objects=2)(generate), staying)
+        slow = pinned(treadle.remote(num_cpus=0)(lambda _: gate.hold()), staying)
+        reader = pinned(Keeper, leaving).remote()
+        treadle.get(reader.call.remote(read_one_item))
+        with ThreadPoolExecutor() as threads:
+            try:
+                if is_drained:
+                    threads.submit(drain, leaving, "--timeout=0")
+                else:
+                    del reader
+                eventually(log.lines)
+                eventually(lambda: fleet.total("stored_parts", [staying]) <= 1)
+            finally:
+                gate.open()

@@ -9,7 +9,7 @@
 
 use super::Owner;
 use super::inheritance::Estate;
-use super::objects::{Objects, Record};
+use super::objects::Objects;
 use super::tasks::{Task, TaskState, Tasks};
 use super::types::Effect;
 use super::worker::OwnTasks;
@@ -451,7 +451,7 @@ impl Owner {
     pub(super) fn exit_if_ready(&mut self) {
         let Some(policy) = self.worker.retire_policy() else { return };
         if self.worker.has_program_stopped() {
-            self.tasks.release_generators(&mut self.ctx);
+            self.tasks.abandon_streams(&mut self.ctx, &mut self.objects);
         }
         let are_any_awaited = match policy {
             RetirePolicy::WhenIdle if self.worker.children_of_halted_tasks().next().is_none() => {
@@ -496,8 +496,6 @@ impl Owner {
         let processes = actors.processes();
         let reachable = tasks.reachable_records(objects, &processes, &children);
         wanted.retain(|&id| !actors.is_alive(id) || (policy == RetirePolicy::OutOfTime && reachable.contains(&id)));
-        // Whoever has an item that has been yielded does not need the rest of its stream, which may have no end.
-        wanted.retain(|&id| id.item == 0 || objects.get(id).is_some_and(Record::is_pending));
         // A rerun may wait for ever, and the driver will start its own once it has inherited the result.
         let is_rerun = |id: RecordId| tasks.is_wanted_rerun(objects, id.task());
         let with_dependencies = |mut roots: Vec<RecordId>| {

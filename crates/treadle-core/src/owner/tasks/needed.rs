@@ -2,7 +2,7 @@
 
 use super::Tasks;
 use super::state::table::Task;
-use crate::owner::objects::Objects;
+use crate::owner::objects::{Objects, Record};
 use crate::protocol::ids::{OwnerId, RecordId, Span};
 use crate::{Map, Set};
 
@@ -91,7 +91,9 @@ impl Tasks {
         processes: &Map<RecordId, OwnerId>,
         mut to_visit: Vec<RecordId>,
     ) -> Set<RecordId> {
-        let unfinished = |id: RecordId| self.get(id.task()).filter(|task| task.is_unfinished());
+        // Whoever has an item that has been yielded does not need the rest of its stream, which may have no end.
+        let needs_task = |id: RecordId| id.item == 0 || objects.get(id).is_some_and(Record::is_pending);
+        let unfinished = |id: RecordId| self.get(id.task()).filter(|task| task.is_unfinished() && needs_task(id));
         to_visit.retain(|&id| unfinished(id).is_some());
         let mut found = Set::default();
         while let Some(id) = to_visit.pop() {
@@ -100,8 +102,9 @@ impl Tasks {
             }
             let inside = objects.get(id).into_iter().flat_map(|it| it.nested_refs()).flat_map(|(_, spans)| spans);
             let borrowed = processes.get(&id).into_iter().flat_map(|&process| objects.borrowers().spans_of(process));
-            to_visit.extend(inside.copied().chain(borrowed).map(|span| span.record).chain([id.task()]));
+            to_visit.extend(inside.copied().chain(borrowed).map(|span| span.record));
             if let Some(task) = unfinished(id) {
+                to_visit.push(id.task());
                 to_visit.extend(self.arguments_of(task).map(|span| span.record).chain(task.target.actor()));
             }
         }

@@ -35,6 +35,9 @@ impl Tasks {
                 let loss = objects.blocked_by(task).cloned();
                 objects.set_blocked_by(ctx, id, loss.as_ref());
             }
+        } else if stream.is_abandoned {
+            // A thread has outlasted its program, and is told that the item has been freed.
+            objects.add_refs(ctx, &[id.span(0..1)]);
         }
         id.object(0)
     }
@@ -52,16 +55,17 @@ impl Tasks {
         self.streams.get(task.serial).is_some_and(|stream| stream.is_paced && !stream.is_closed)
     }
 
-    /// The program has stopped, and will neither read nor drop its streams. So their generators must not wait for it.
-    pub fn release_generators(&mut self, ctx: &mut Context) {
-        self.streams.release_all_subscribers(ctx);
+    /// The program has stopped, and will neither read nor drop its streams. So their generators must not wait for it,
+    /// and their further items must not be kept.
+    pub fn abandon_streams(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.streams.abandon_all(ctx).into_iter().for_each(|item| objects.release(ctx, item.span(0..1)));
     }
 
     /// Releases the items that the caller has not taken.
     pub fn close_stream(&mut self, ctx: &mut Context, objects: &mut Objects, task: RecordId) {
-        if let Some(Stream { taken, arrived, .. }) = self.streams.close(ctx, task.serial) {
-            (taken + 1..=arrived.count).for_each(|item| objects.release(ctx, RecordId { item, ..task }.span(0..1)));
-        }
+        let kept = self.streams.get(task.serial).into_iter().flat_map(|stream| stream.kept_items(task));
+        kept.for_each(|item| objects.release(ctx, item.span(0..1)));
+        self.streams.close(ctx, task.serial);
     }
 }
 
@@ -114,7 +118,7 @@ impl Tasks {
             return self.fail_if_no_attempt_is_left(ctx, objects, placement, id.task());
         }
         self.streams.accept_item(id.serial, item.attempt, digest);
-        if id.item > stream.taken && !stream.is_closed {
+        if id.item > stream.taken && stream.keeps_items() {
             objects.create(id, 1);
         }
         self.save_item(ctx, objects, item, result);

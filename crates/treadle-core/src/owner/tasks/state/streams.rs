@@ -22,7 +22,7 @@ pub struct Streams {
     held: Map<AttemptId, Vec<AttemptResult>>,
 }
 
-/// The stream has one ref to each item that has arrived and has not been taken.
+/// The stream has one ref to each item that has arrived and has not been taken, unless it is closed or abandoned.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stream {
     pub arrived: Yielded,
@@ -34,6 +34,8 @@ pub struct Stream {
     pub read: u32,
     pub has_ended: bool,
     pub is_closed: bool,
+    /// The program has stopped, so the stream keeps no item that has not been taken.
+    pub is_abandoned: bool,
     /// Whether the generator has asked to hear of reads, as one with backpressure does when it starts.
     pub is_paced: bool,
     /// Whether the generator is an actor's method, whose unread items count against the actor even after it has ended.
@@ -44,7 +46,19 @@ impl Stream {
     /// Whether a generator may have to wait for reads. Once a function's stream has ended, any attempt that is still
     /// running is a superseded one, which must be free to finish.
     fn applies_backpressure(self) -> bool {
-        !self.is_closed && (self.is_call || !self.has_ended)
+        self.keeps_items() && (self.is_call || !self.has_ended)
+    }
+
+    /// Whether the items that have not been taken are kept.
+    pub fn keeps_items(self) -> bool {
+        !self.is_closed && !self.is_abandoned
+    }
+
+    /// The items to which the stream has a ref.
+    pub fn kept_items(self, task: RecordId) -> impl Iterator<Item = RecordId> {
+        (self.taken + 1..=self.arrived.count)
+            .filter(move |_| self.keeps_items())
+            .map(move |item| RecordId { item, ..task })
     }
 
     /// The items that have been taken and have yet to arrive.
@@ -71,9 +85,19 @@ impl Streams {
         self.update(serial, |it| (it.arrived, it.source) = (it.arrived.followed_by(digest), Some(source)))
     }
 
-    pub fn close(&mut self, ctx: &mut Context, serial: u64) -> Option<Stream> {
+    pub fn close(&mut self, ctx: &mut Context, serial: u64) {
         self.release_subscribers(ctx, serial);
-        self.update(serial, |stream| stream.is_closed = true)
+        self.update(serial, |stream| stream.is_closed = true);
+    }
+
+    /// Returns the items to release.
+    pub fn abandon_all(&mut self, ctx: &mut Context) -> Vec<RecordId> {
+        for serial in self.subscribers.keys().copied().collect::<Vec<_>>() {
+            self.release_subscribers(ctx, serial);
+        }
+        let kept = self.all.iter().flat_map(|(&serial, stream)| stream.kept_items(ctx.own_record(serial))).collect();
+        self.all.values_mut().for_each(|stream| stream.is_abandoned = true);
+        kept
     }
 
     /// Returns `None` if the stream had ended before.
@@ -150,20 +174,13 @@ impl Streams {
 /// These methods report how many items have been read, to the generators that have backpressure.
 impl Streams {
     pub fn subscribe(&mut self, ctx: &mut Context, worker: OwnerId, serial: u64) {
-        let Some(stream) = self.get(serial).filter(|stream| stream.applies_backpressure()) else {
+        let Some(stream) = self.update(serial, |it| it.is_paced = true).filter(|it| it.applies_backpressure()) else {
             return send_read_count(ctx, worker, serial, u32::MAX);
         };
-        self.update(serial, |stream| stream.is_paced = true);
         let subscribers = self.subscribers.entry(serial).or_default();
         subscribers.retain(|&other| other != worker && !ctx.is_dead(other));
         subscribers.push(worker);
         send_read_count(ctx, worker, serial, stream.read);
-    }
-
-    pub fn release_all_subscribers(&mut self, ctx: &mut Context) {
-        for serial in self.subscribers.keys().copied().collect::<Vec<_>>() {
-            self.release_subscribers(ctx, serial);
-        }
     }
 
     /// Counts an item that the program has read, and returns whether any worker wants to be told of that.
