@@ -275,26 +275,6 @@ def test_a_drain_does_not_wait_for_an_endless_generator_for_the_sake_of_an_item_
         assert published(keeper) == [VALUES[1]]
 
 
-def test_a_drain_does_not_wait_for_an_ended_actors_tasks_that_only_its_node_could_run(gate, log):
-    with connected_fleet(1) as fleet:
-        [leaving] = fleet.start(resources="card=1")
-        on_card = treadle.remote(num_cpus=0, resources={"card": 1})(lambda: gate.hold())
-        anywhere = treadle.remote(num_cpus=0)(lambda *_: log.add())
-
-        def submit(items):
-            items += [on_card.remote() for _ in range(3)]
-            items.append(anywhere.remote(items[-1]))
-            on_card.options(resources={"of a node that has left": 1}).remote()
-            anywhere.remote(treadle.remote(num_cpus=0)(lambda: time.sleep(5)).remote())
-
-        actor = pinned(Keeper, leaving).remote()
-        treadle.get(actor.call.remote(submit))
-        gate.wait_for(1)
-        assert drain(leaving, "--timeout=0").returncode == 0
-        # The tasks that other nodes could run were waited for.
-        assert len(log.lines()) == 1
-
-
 def test_a_drain_waits_for_a_returned_task_that_only_its_node_could_run_until_another_node_can(gate):
     with connected_fleet(1) as fleet:
         [leaving] = fleet.start(resources="card=1")
@@ -633,3 +613,23 @@ def test_the_unread_items_of_an_ended_actors_stream_are_not_kept(gate, log, is_d
                 eventually(lambda: fleet.total("stored_parts", [staying]) <= 1)
             finally:
                 gate.open()
+
+
+@pytest.mark.parametrize("needs", [{"card": 1}, {}])
+def test_a_drain_keeps_an_ended_actors_tasks_for_a_node_that_is_restarting_or_has_no_cpus(gate, log, needs):
+    with Fleet() as fleet:
+        [home], [leaving] = fleet.start(cpus=0, resources="home=1"), fleet.start()
+        [with_card] = fleet.start(cpus=0, resources="card=1")
+        with treadle.init(home.address):
+            earlier = treadle.remote(num_cpus=0, resources={"home": 1})(lambda: gate.hold())
+            later = treadle.remote(num_cpus=0, resources=needs)(lambda _: log.add())
+            actor = pinned(Keeper, leaving).remote()
+            treadle.get(actor.call.remote(lambda _: later.remote(earlier.remote()) and None))
+            fleet.kill(with_card)
+            eventually(lambda: sum(node["Alive"] for node in treadle.nodes()) == 2)
+            with draining_past_its_timeout(fleet, leaving):
+                gate.open()
+                if needs:
+                    time.sleep(3)
+                    fleet.restart(with_card)
+            assert len(log.lines()) == 1

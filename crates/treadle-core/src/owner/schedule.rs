@@ -10,7 +10,7 @@
 use super::Owner;
 use super::inheritance::Estate;
 use super::objects::Objects;
-use super::tasks::{Task, TaskState, Tasks};
+use super::tasks::Tasks;
 use super::types::Effect;
 use super::worker::OwnTasks;
 use crate::protocol::ids::{Endpoint, RecordId};
@@ -498,19 +498,8 @@ impl Owner {
         wanted.retain(|&id| !actors.is_alive(id) || (policy == RetirePolicy::OutOfTime && reachable.contains(&id)));
         // A rerun may wait for ever, and the driver will start its own once it has inherited the result.
         let is_rerun = |id: RecordId| tasks.is_wanted_rerun(objects, id.task());
-        let with_dependencies = |mut roots: Vec<RecordId>| {
-            roots.retain(|&id| !is_rerun(id));
-            tasks.with_dependencies(objects, &processes, roots)
-        };
-        let needed_by_others = with_dependencies(wanted.into_iter().collect());
-        let mut needed = with_dependencies(accepted.collect());
-        // A task that no staying node can run may be waiting for this machine's restart, which waits for this worker.
-        let is_stranded = |task: &Task| {
-            (task.template.kind, task.state()) == (Kind::Function, TaskState::Queued)
-                && placement.lacks_a_staying_node(ctx, &task.template)
-        };
-        needed.retain(|&id| policy != RetirePolicy::OutOfTime || !tasks.get(id).is_some_and(is_stranded));
-        needed.extend(needed_by_others);
+        let roots = wanted.into_iter().chain(accepted).filter(|&id| !is_rerun(id)).collect();
+        let needed = tasks.with_dependencies(objects, &processes, roots);
         let unfinished = tasks.unfinished().map(|(id, task)| (id, task.template.kind, task.is_cancelled));
         let (awaited, unneeded): (Vec<_>, Vec<_>) = unfinished.partition(|(id, ..)| needed.contains(id));
         let mut ending = Vec::new();
@@ -519,6 +508,10 @@ impl Owner {
                 Kind::Actor if policy == RetirePolicy::WhenIdle => ending.push(id),
                 Kind::Actor => actors.on_last_handle_dropped(ctx, objects, placement, tasks, id),
                 Kind::Function if !is_cancelled => {
+                    if let Some(task) = tasks.get(id).filter(|_| tasks.runs_on_demand(id) && !children.contains(&id)) {
+                        let name = &task.template.name;
+                        ctx.warn(format!("The generator {name}() is stopped, because its reader has been ended."));
+                    }
                     _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Unwanted);
                 }
                 Kind::Function | Kind::Method => {}

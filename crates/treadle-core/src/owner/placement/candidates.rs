@@ -11,7 +11,7 @@ use crate::protocol::ids::NodeId;
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::resources::Resources;
-use crate::protocol::task::{Strategy, Template};
+use crate::protocol::task::Strategy;
 use crate::protocol::timing::{LATE_AFTER, SUSPECT_AFTER};
 
 /// Even tasks that need no resources need a process each.
@@ -35,6 +35,9 @@ fn feasible_nodes(ctx: &Context, ClassKey { resources, strategy, label_selector 
         |member: &&Arc<Member>| member.resources.fits(resources) > 0 && ctx.health(member.id) != Health::Dead;
     let mut feasible: Vec<_> = ctx.cluster().members().filter(is_feasible).collect();
     feasible.retain(|member| label_selector.rank(|| member.all_labels()).is_some());
+    let stays_with_cpus = |member: &&Arc<Member>| {
+        member.resources.cpu > 0 && !ctx.cluster().member_state(member.id).is_some_and(MemberState::has_begun_to_drain)
+    };
     match *strategy {
         Strategy::OnNode { node, soft }
             if !soft || (ctx.is_usable(node) && feasible.iter().any(|it| it.id == node)) =>
@@ -43,7 +46,7 @@ fn feasible_nodes(ctx: &Context, ClassKey { resources, strategy, label_selector 
         }
         _ if !label_selector.is_empty() => {}
         // A node with no CPUs was started that way in order to keep off it the work that does not ask for that node.
-        _ if *resources == Resources::default() && feasible.iter().any(|member| member.resources.cpu > 0) => {
+        _ if *resources == Resources::default() && feasible.iter().any(stays_with_cpus) => {
             feasible.retain(|member| member.resources.cpu > 0);
         }
         _ => {}
@@ -118,15 +121,6 @@ impl Placement {
         let (index, _) = self.classes.insert_full(key, SchedulingClass::default());
         self.update_candidates_of(ctx, index);
         index
-    }
-
-    /// Whether no node that is staying in the cluster could run such a task, however healthy.
-    pub fn lacks_a_staying_node(&self, ctx: &Context, template: &Template) -> bool {
-        if !ctx.cluster().has_membership() || self.nodes_for(template).next().is_some() {
-            return false;
-        }
-        let is_leaving = |node| ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain);
-        feasible_nodes(ctx, &ClassKey::of(template)).iter().all(|&(node, _)| is_leaving(node))
     }
 
     /// Call this when the membership, or the health of a node, has changed.
