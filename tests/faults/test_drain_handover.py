@@ -633,3 +633,17 @@ def test_a_drain_keeps_an_ended_actors_tasks_for_a_node_that_is_restarting_or_ha
                     time.sleep(3)
                     fleet.restart(with_card)
             assert len(log.lines()) == 1
+
+
+def test_a_node_that_was_cut_off_hears_that_a_short_job_has_ended_although_the_jobs_node_has_left():
+    with Fleet(networked=True) as fleet:
+        home, witness, cut = fleet.start(3)
+        with treadle.init(home.address):
+            blob = treadle.remote(lambda: VALUES[2])
+            refs = [pinned(blob, node).remote() for node in (witness, cut)]
+            treadle.wait(refs, num_returns=2, fetch_local=False)
+            fleet.cut_off(cut)
+        time.sleep(1)
+        home.drain()
+        fleet.heal()
+        eventually(lambda: not fleet.total("stored_parts", [witness, cut]))

@@ -580,8 +580,10 @@ impl Cluster {
 
     pub fn on_exited(&mut self, ctx: &mut Context, owner: OwnerId) {
         self.peers.processes.remove_started_worker(owner);
-        if self.peers.membership.driver(owner).is_some() {
-            self.merge(ctx, GossipUpdate::Driver(DriverState::ended(owner, DriverStatus::Ended)), None);
+        // Any node may have the job's replicas, and one that is cut off now may find this node gone when it asks.
+        let is_news = owner.is_driver() && !ctx.is_dead(owner) && self.peers.membership.others().next().is_some();
+        if is_news || self.peers.membership.driver(owner).is_some() {
+            self.end_job(ctx, JobId { driver: owner });
         }
         self.mark_dead(ctx, owner.into());
     }
