@@ -94,6 +94,25 @@ def test_a_task_that_reads_a_lost_result_lends_the_only_cpu_to_its_rerun(gate):
         assert treadle.get(reader, timeout=60) == noise(1)
 
 
+def test_a_task_that_asks_again_for_a_result_that_is_reported_lost_lends_the_only_cpu_to_its_rerun(gate):
+    @treadle.remote(max_retries=0)
+    def read(refs):
+        gate.hold()
+        return get_eventually(refs[0])
+
+    with connected_fleet(2, cpus=1) as fleet:
+        home, doomed = fleet.members
+        result = preferring(doomed).options(num_cpus=1).remote(1)
+        treadle.wait([result], fetch_local=False)
+        reader = preferring(home, read).remote([result])
+        gate.wait_for(1)
+        fleet.kill(doomed)
+        with pytest.raises(ObjectLostError):
+            treadle.get(result)
+        gate.open()
+        assert treadle.get(reader, timeout=60) == noise(1)
+
+
 def test_an_actors_handle_among_the_arguments_does_not_keep_the_others_from_being_kept():
     with connected_fleet(3) as fleet:
         progress = pinned(Keeper, fleet.members[0]).remote()

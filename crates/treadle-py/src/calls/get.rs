@@ -182,6 +182,9 @@ impl<'py, 's> GetCall<'py, 's> {
             Some(Answer::Pieces(pieces, outage)) => Ok((pieces, outage)),
             Some(Answer::Failed(object, failure)) => {
                 self.session.with(|owner| owner.mark_error_read(&failure))?;
+                if failure.is_transient() {
+                    self.session.lend_slot_to_rerun(self.py)?;
+                }
                 Err(Failure::new(object, &failure).into_error(self.py))
             }
             Some(answer) => unreachable!("a get was answered with {answer:?}"),

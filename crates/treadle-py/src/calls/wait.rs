@@ -62,6 +62,9 @@ pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64
             until_ready_in_chunks(py, &session, &spans, needed, deadline)?
         };
         if !lost.is_empty() {
+            if lost[0].1.is_transient() {
+                session.lend_slot_to_rerun(py)?;
+            }
             return Err(lost_error(&items, &lost)?);
         }
         ready = first_ready(&session, &spans, needed)?;
