@@ -24,8 +24,8 @@ drain has halted releases every borrow that it does not keep for another process
 ## The cost
 
 A constructor that has refs among its arguments costs one more exchange of messages. Living actors of two different
-owners that hold each other's handles are a cycle of refs, which lasts until the job ends with or without a drain. The drain then
-fails, and its node stays up.
+owners that hold each other's handles are a cycle of refs, which lasts until the job ends unless
+[a drain halts both owners](drain-waits-for-actors-that-hold-each-other.md).
 
 ## The test
 

@@ -1,4 +1,4 @@
-# A drain waits for actors that only hold each other
+# A drain waited for actors that only hold each other
 
 ## How it showed
 
@@ -14,13 +14,15 @@ Each worker stays for an actor whose handle another owner's actor has borrowed. 
 
 ## The fix
 
-This bug is open, and no fix was built. It needs the owners to trace their refs together, while handles are in transit between
-them. A mistake there would kill an actor that is needed, which is worse than the wait.
+A halted worker that waits only for its actors asks the processes that have their handles whether those are idle, and who needs
+those in turn (`owner/actors/cycles.rs`). Only another halted worker, or an actor with no call, no task and no ref in transit, answers.
+If two rounds in a row find nobody else and no new borrow, the worker ends its actors.
 
 ## The cost
 
-None.
+The protocol has the new messages `AskIfIdle` and `IsIdle`, which such a worker exchanges every 2 s. Each link of the cycle adds a round to the drain.
 
 ## The test
 
-`tests/known_issues/hang/drain_waits_for_actors_that_hold_each_other.py`, which is expected to fail.
+`test_a_drain_waits_for_two_workers_actors_that_hold_each_other_only_while_another_process_needs_one`, and
+`actors_are_unneeded_only_after_two_rounds_with_no_busy_process_and_no_new_borrow`.

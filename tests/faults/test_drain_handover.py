@@ -647,3 +647,30 @@ def test_a_node_that_was_cut_off_hears_that_a_short_job_has_ended_although_the_j
         home.drain()
         fleet.heal()
         eventually(lambda: not fleet.total("stored_parts", [witness, cut]))
+
+
+@pytest.mark.parametrize("is_needed", [False, True])
+def test_a_drain_waits_for_two_workers_actors_that_hold_each_other_only_while_another_process_needs_one(is_needed):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper_class, there = pinned(Keeper, staying), pinned(run, leaving)
+        outsider = keeper_class.remote()
+
+        def work():
+            first = keeper_class.remote()
+            second = treadle.get(there.remote(lambda item: keeper_class.remote(item), first))
+            treadle.get(first.add.remote(second))
+            treadle.get(outsider.add.remote(first if is_needed else second.pid.remote()))
+            time.sleep(600)
+
+        there.remote(work)
+        eventually(lambda: treadle.get(outsider.call.remote(len)))
+        if not is_needed:
+            assert drain(leaving, "--timeout=0").returncode == 0
+            return
+        with draining_past_its_timeout(fleet, leaving):
+            time.sleep(12)  # A search for a cycle would end in this time.
+            treadle.get(
+                outsider.call.remote(lambda items: treadle.get(treadle.get(items[0].all.remote())[0].pid.remote()))
+            )
+            treadle.get(outsider.call.remote(list.clear))

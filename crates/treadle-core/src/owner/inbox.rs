@@ -330,6 +330,12 @@ impl Owner {
             }
             SendReleases => actors.wind_down_mut().on_asked_for_releases(from),
             ReleasesSent => actors.wind_down_mut().on_releases_sent(from),
+            AskIfIdle(round) => {
+                if let Some(answer) = self.as_idle_process() {
+                    self.ctx.send_to_owner(from, IsIdle(round, answer));
+                }
+            }
+            IsIdle(round, answer) => actors.cycle_search().on_answer(from, round, answer),
 
             SubscribeToReads(task) => tasks.on_subscribe_to_reads(ctx, from, task),
             ItemsRead { task, count } => worker.on_items_read(ctx, task, count),

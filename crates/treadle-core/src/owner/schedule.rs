@@ -15,7 +15,7 @@ use super::types::Effect;
 use super::worker::OwnTasks;
 use crate::protocol::ids::{Endpoint, RecordId};
 use crate::protocol::member::MemberState;
-use crate::protocol::message::{ChildPolicy, RetirePolicy};
+use crate::protocol::message::{ChildPolicy, IdleProcess, RetirePolicy};
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 use crate::protocol::timing::TICK;
@@ -453,6 +453,9 @@ impl Owner {
         if self.worker.has_program_stopped() {
             self.tasks.abandon_streams(&mut self.ctx, &mut self.objects);
         }
+        if policy == RetirePolicy::OutOfTime {
+            self.end_actors_if_only_a_cycle_needs_them();
+        }
         let are_any_awaited = match policy {
             RetirePolicy::WhenIdle if self.worker.children_of_halted_tasks().next().is_none() => {
                 let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
@@ -477,6 +480,34 @@ impl Owner {
         let are_any_unfinished = tasks.unfinished_count() > 0 || awaits_superseded;
         let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited };
         worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| estate(objects, tasks));
+    }
+
+    /// Describes this process if it is a halted worker or an idle actor, and waits for nothing but its own actors.
+    pub(super) fn as_idle_process(&self) -> Option<IdleProcess> {
+        let Self { objects, tasks, worker, actors, .. } = self;
+        let is_halted = worker.has_program_stopped() && worker.retire_policy() == Some(RetirePolicy::OutOfTime);
+        let creator = if is_halted { None } else { Some(worker.creator_of_idle_actor()?) };
+        let is_idle = tasks.unfinished_count() <= actors.living().count()
+            && objects.in_transit().is_empty()
+            && !objects.has_uncounted_nested_refs()
+            && !objects.may_lead_to_a_handle(objects.escaped().collect());
+        let mut needed_by = Vec::from_iter(objects.borrowers_that_may_have_handles().chain(creator));
+        needed_by.sort_unstable();
+        is_idle.then(|| IdleProcess { needed_by, borrows_added: objects.borrowers().times_added() })
+    }
+
+    fn end_actors_if_only_a_cycle_needs_them(&mut self) {
+        let is_waiting = self.worker.has_program_stopped() && self.actors.living().next().is_some();
+        if !is_waiting || !self.actors.cycle_search().is_round_due(self.ctx.now()) {
+            return;
+        }
+        let own_answer = self.as_idle_process();
+        let Self { ctx, objects, placement, tasks, actors, .. } = self;
+        if actors.cycle_search().next_round(ctx, own_answer) {
+            for id in Vec::from_iter(actors.living()) {
+                actors.on_last_handle_dropped(ctx, objects, placement, tasks, id);
+            }
+        }
     }
 
     /// Ends the actors, and the children of halted tasks, that no other process needs. Returns whether the worker must

@@ -14,8 +14,9 @@
 //! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `loans` finds the
 //! actors that should lend their resources. `names` is the driver's registry of names, together with every process's
 //! requests to it. `end_order` ends an actor's own actors in turn, and `wind_down` lets a driver wait for the actors that have
-//! yet to finish their files.
+//! yet to finish their files. `cycles` finds the actors that only halted workers and their actors need.
 
+mod cycles;
 mod end_order;
 mod isolation;
 mod leases;
@@ -26,6 +27,7 @@ mod names;
 mod tests;
 mod wind_down;
 
+use self::cycles::CycleSearch;
 use self::end_order::EndedProcesses;
 use self::isolation::Isolation;
 use self::leases::Leases;
@@ -52,6 +54,7 @@ pub struct Actors {
     /// Whether any of this process's actors, living or not, has said that it may make last calls.
     expects_last_calls: bool,
     wind_down: WindDownQuestions,
+    cycle_search: CycleSearch,
 }
 
 #[derive(Debug)]
@@ -124,6 +127,10 @@ impl Actors {
 
     pub fn wind_down_mut(&mut self) -> &mut WindDownQuestions {
         &mut self.wind_down
+    }
+
+    pub fn cycle_search(&mut self) -> &mut CycleSearch {
+        &mut self.cycle_search
     }
 
     /// The endpoints whose health would show whether the silence of an actor's node is this process's own fault.

@@ -161,6 +161,25 @@ impl Objects {
         self.release_all(ctx, &removed);
     }
 
+    /// The borrowers whose refs lead to one of this process's actors, or to another process's object, which may be a handle.
+    pub fn borrowers_that_may_have_handles(&self) -> impl Iterator<Item = OwnerId> {
+        self.borrowers.iter().filter(|&borrower| self.may_lead_to_a_handle(self.borrowers.spans_of(borrower).collect()))
+    }
+
+    pub fn may_lead_to_a_handle(&self, mut to_visit: Vec<Span>) -> bool {
+        let mut seen = Set::default();
+        while let Some(span) = to_visit.pop() {
+            let Some(record) = self.get(span.record).filter(|_| self.owns(span.record)) else { return true };
+            if record.is_living_actor() && span.first().index == 0 {
+                return true;
+            }
+            if seen.insert(span.record) {
+                to_visit.extend(record.nested_refs().iter().flat_map(|(_, spans)| spans));
+            }
+        }
+        false
+    }
+
     pub fn has_expired_borrows(&self) -> bool {
         self.borrowers.has_expired_borrows()
     }

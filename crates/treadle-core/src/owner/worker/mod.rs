@@ -634,6 +634,11 @@ impl Worker {
         self.retirement.has_program_stopped()
     }
 
+    /// If this worker hosts another worker's actor, and has no call to run, returns that other worker.
+    pub fn creator_of_idle_actor(&self) -> Option<OwnerId> {
+        self.creator.filter(|_| self.running.is_empty() && self.queue.is_empty())
+    }
+
     /// The tasks that were submitted by the tasks which a halt, or the death of their owner, has stopped.
     pub fn children_of_halted_tasks(&self) -> impl Iterator<Item = RecordId> {
         let halted = self.running.values().filter(|_| self.retirement.has_program_stopped());

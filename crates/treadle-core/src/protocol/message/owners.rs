@@ -126,6 +126,10 @@ pub enum OwnerToOwner {
     SendReleases,
     /// Answers `SendReleases`, after the `RemoveBorrows` of every ref that the sender had dropped by then.
     ReleasesSent,
+    /// From a halted worker to a process that may need its actors. Answered by `IsIdle`, or not at all if the process is busy.
+    AskIfIdle(RequestId),
+    /// Answers `AskIfIdle`.
+    IsIdle(RequestId, IdleProcess),
 
     /// From a worker that runs a generator with backpressure to the task's owner. Answered by `ItemsRead`, at once and
     /// whenever the number changes.
@@ -199,4 +203,12 @@ impl RecordBlock {
         let wanted = (0..64).filter(|&bit| self.bits >> bit & 1 == 1 && is_wanted(id_at(bit)));
         Self { key, bits: wanted.map(|bit| 1 << bit).sum() }
     }
+}
+
+/// What a halted worker or an idle actor says of itself. It will use no handle, unless one of these processes makes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdleProcess {
+    pub needed_by: Vec<OwnerId>,
+    /// How often another process has registered borrows with this one.
+    pub borrows_added: u64,
 }

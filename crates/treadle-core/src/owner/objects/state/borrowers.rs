@@ -17,6 +17,7 @@ pub struct Borrowers {
     all: Map<OwnerId, Borrower>,
     /// The borrows of processes that are dead or long silent, and that have yet to be released.
     expired: Vec<hash_map::IntoIter<RecordId, RefCounts>>,
+    times_added: u64,
 }
 
 #[derive(Debug, Default)]
@@ -59,7 +60,12 @@ impl Borrowers {
         self.all.iter().filter(|(id, _)| ctx.health(**id) >= Health::GivenUp).map(|(_, borrower)| &borrower.borrows)
     }
 
+    pub fn times_added(&self) -> u64 {
+        self.times_added
+    }
+
     pub fn add(&mut self, borrower: OwnerId, spans: &[Span]) {
+        self.times_added += 1;
         let borrows = &mut self.all.entry(borrower).or_default().borrows;
         spans.iter().for_each(|span| borrows.entry(span.record).or_default().add(span.indices()));
     }
