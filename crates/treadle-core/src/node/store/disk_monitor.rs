@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use crate::node::event::{IoError, IoJobId};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, RETRY_SPILL_AFTER};
+use crate::protocol::timing::{
+    DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, LOSS_DEADLINE, RETRY_SPILL_AFTER,
+};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -105,9 +107,9 @@ impl DiskMonitor {
         self.read_progress_at >= time && !self.are_reads_failing
     }
 
-    /// Returns whether reads are running that will show whether the disk works, however long they take.
-    pub fn may_yet_be_read(&self) -> bool {
-        !self.are_reads_failing && !self.reads.is_empty()
+    /// Returns whether reads are running that are worth waiting for, to learn whether the disk works.
+    pub fn may_yet_be_read(&self, now: Time) -> bool {
+        !self.are_reads_failing && self.reads.values().min().is_some_and(|&at| now - at < LOSS_DEADLINE)
     }
 
     pub fn note_probe(&mut self, now: Time) {

@@ -126,8 +126,8 @@ impl SpillManager {
     /// full too, and its results then need their lineage, so the disk must have been read since the need arose.
     pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor) -> bool {
         let now = ctx.now();
-        // The time that a slow disk takes to answer does not count against the keepers. A stalled disk means a wait.
-        if disk.may_yet_be_read() {
+        // The time that a slow disk takes to answer does not count against the keepers.
+        if disk.may_yet_be_read(now) {
             self.in_need.values_mut().filter(|since| !disk.has_been_read_since(**since)).for_each(|since| *since = now);
         }
         self.in_need.retain(|_, since| now - *since < 2 * OWNERS_MAKE_ROOM_WITHIN);

@@ -302,8 +302,10 @@ fn an_answer_to_a_replica_report_spares_a_part_that_was_stored_after_the_report(
 }
 
 #[test]
-fn a_replica_in_need_waits_for_a_slow_disk_to_answer_and_costs_no_lineage_if_its_reads_fail() {
-    for (seconds, fails) in [(4, false), (60, false), (4, true), (60, true)] {
+fn a_replica_in_need_waits_for_a_slow_disk_to_answer_and_costs_no_lineage_if_its_reads_fail_or_hang() {
+    for (seconds, fails, hangs) in
+        [(4, false, false), (18, false, false), (4, true, false), (18, true, false), (25, false, true)]
+    {
         let (mut fixture, _) = Fixture::loading_from_disk();
         let (mut reads, mut refused) = (Vec::new(), 0);
         wait(&mut fixture.ctx, TICK);
@@ -327,8 +329,10 @@ fn a_replica_in_need_waits_for_a_slow_disk_to_answer_and_costs_no_lineage_if_its
         while fixture.ctx.now() < until {
             assert!(!step(&mut fixture, &mut reads));
         }
-        fixture.finish(std::mem::take(&mut reads), if fails { Err(IoError::Transient) } else { Ok(Bytes::new()) });
-        let was_asked = (0..20).any(|_| step(&mut fixture, &mut reads));
-        assert_eq!((was_asked, refused > 0), (!fails, fails));
+        if !hangs {
+            fixture.finish(std::mem::take(&mut reads), if fails { Err(IoError::Transient) } else { Ok(Bytes::new()) });
+        }
+        let was_asked = (0..if fails { 20 } else { 1 }).any(|_| step(&mut fixture, &mut reads));
+        assert_eq!((was_asked, refused > 0), (!fails && !hangs, fails || hangs));
     }
 }
