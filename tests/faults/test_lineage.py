@@ -710,3 +710,15 @@ def test_a_result_is_computed_again_from_a_dropped_put_with_many_refs_inside(by_
         in_a_worker = pinned(treadle.remote(max_calls=1)(submit), home)
         [ref] = treadle.get(in_a_worker.remote(task)) if by_a_worker else submit(task)
         assert get_after_killing(fleet, doomed, ref) == noise(sum(range(100)))
+
+
+def test_a_result_inside_its_own_argument_by_way_of_an_ended_actors_put_is_freed():
+    with connected_fleet(1) as fleet:
+        keeper = Keeper.remote()
+        pending = treadle.remote(num_cpus=0)(lambda it: eventually(lambda: treadle.get(it.all.remote()))).remote(keeper)
+        result = treadle.remote(lambda _: noise(1)).remote([pending])
+        treadle.wait([result], fetch_local=False)
+        keeper.call.remote(lambda items, inside=[result]: items.append(treadle.put(inside)))  # noqa: B006
+        treadle.wait([pending])
+        del keeper, pending, result
+        eventually(lambda: not fleet.total("stored_parts"), within_s=60)

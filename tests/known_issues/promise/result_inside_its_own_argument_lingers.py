@@ -1,5 +1,5 @@
 """A task is given a ref to a pending object, and an actor then passes that task's result into the object, inside a `put`
-of the actor's own. Once the program has dropped both, the result must be freed within a minute. With `--control` the actor
+of the actor's own. The actor lives on. Once it and the program have dropped both, the result must be freed within a minute. With `--control` the actor
 passes on something else.
 """
 
@@ -19,7 +19,8 @@ with connected_fleet(1) as fleet:
     passed_on = [None if "--control" in sys.argv else result]
     keeper.call.remote(lambda items, inside=passed_on: items.append(treadle.put(inside)))
     treadle.wait([pending])
-    del keeper, pending, result, passed_on
+    treadle.get(keeper.call.remote(list.clear))
+    del pending, result, passed_on
     deadline = time.monotonic() + 60
     while (left := fleet.total("stored_parts")) and time.monotonic() < deadline:
         time.sleep(1)

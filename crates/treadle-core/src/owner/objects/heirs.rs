@@ -247,6 +247,7 @@ impl Objects {
             self.add_refs(ctx, &spans);
             self.table[id].add_nested_refs(index, spans);
         }
+        self.note_inherited_cycle_candidate(ctx, id);
         self.mark_available(ctx, id);
         self.unavailable.examine_soon(id);
         self.table.fire_watchers(id);

@@ -197,6 +197,13 @@ impl Objects {
         }
     }
 
+    /// Notes an inherited record that has one of the driver's own refs inside, since nothing orders those two.
+    pub(super) fn note_inherited_cycle_candidate(&mut self, ctx: &Context, id: RecordId) {
+        if self.table[id].nested_refs().iter().flat_map(|(_, spans)| spans).any(|span| span.record.owner == ctx.id()) {
+            self.cycle_candidates.push_back(id);
+        }
+    }
+
     pub fn cycle_candidate_count(&self) -> usize {
         self.cycle_candidates.len()
     }
