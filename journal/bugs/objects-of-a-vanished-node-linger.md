@@ -15,9 +15,14 @@ had inherited nothing.
 
 ## The fix
 
-**Still open.** No fix has been tried. The driver cannot simply delete the copies, because a creator that is only
-partitioned may still hold the ref, or may have lent it. To delete safely, the driver would need the creator's earlier word that only
-the driver borrows the object, and a promise to lend it no further. That is a transfer of ownership while the creator lives.
+**Still open, and no fix can be complete.** Take two runs. In one, the creator drops its ref and its machine dies before any message
+has left. In the other it keeps the ref, and is only cut off. Everybody else sees the same in both, and deleting the copies would lose
+a saved object in the second.
+
+A partial fix was worked out, for a creator that has said in time that only the driver has the ref. That word is void as soon as the ref
+leaves the driver, which it can do unseen, inside any value that a task is given. So the driver would have to follow the refs inside
+every argument, or the creator would have to withdraw its word before it confirms any borrow. It was not built, because a slip in either
+deletes saved data, and it would only free some room sooner.
 
 ## The cost
 

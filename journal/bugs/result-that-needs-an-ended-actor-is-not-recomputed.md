@@ -34,6 +34,10 @@ ended, those bytes exist only where they have been copied to. A design that coul
 result, and the same case arises when that copy is destroyed too. Treadle cannot tell such an actor from one that answers with a
 constant, except by running its constructor and its calls again, which `max_restarts=0` and `max_task_retries=0` forbid.
 
+**What is still open.** That argument does not cover an actor that has both restarts and retries, as a tester of the fixes pointed
+out. Such an actor could be started again for the rerun. But its owner has told every caller that it is dead for good, has freed its name and
+its constructor's arguments, and may itself have gone, so that was not built.
+
 **What was not built.** Small answers could be recorded with the task, and replayed. That is a further copy of what the actor has said,
 as it would be of a file that a task has read and that has since been deleted. It would have to be bounded, since a task may fetch
 new weights in each of a million steps, so it would only move the limit. A program can ask for exactly this: an answer that is passed as an
@@ -47,3 +51,4 @@ None.
 
 `test_only_a_task_that_must_call_an_ended_actor_again_cannot_be_computed_again` shows the final error, and that nothing else is lost: neither a result
 with two copies, nor one whose actor lives, nor one whose task was given the answer.
+`tests/known_issues/loss/result_that_needs_an_ended_actor_is_not_recomputed.py`, which is expected to fail, shows the open case.

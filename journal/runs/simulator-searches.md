@@ -179,7 +179,7 @@ failures, by the last seven digits of their seeds, which all begin with 503.
 | 1001458, 1003176, 1003311, 1005161, 4004350 | [A get that also waited for a task found a loss late.](../bugs/get-finds-a-loss-late-beside-a-slow-task.md) | Open, staged |
 | 0003594 | [A node tried its peers one by one for a second replica.](../bugs/node-tries-its-peers-one-by-one-for-a-second-replica.md) | Open, staged |
 | 4002356, 4003237, 4003248, 4007370 | An error that was not final came 1 to 8 s after a driver's move, with a silence dated from before that move. In all but 4002356 the new node was losing packets, and the oracle expects a driver to leave such a node at once. That one came 1 s after the end of a long pause, which the promises allow. | Open, and [4003248 is staged](../bugs/two-faults-around-a-drivers-move-count-as-one.md) |
-| 4002229 | [A rerun was given the handle of an actor that had ended.](../bugs/result-that-needs-an-ended-actor-is-not-recomputed.md) | Allowed by the promises |
+| 4002229 | [A rerun was given the handle of an actor that had ended.](../bugs/result-that-needs-an-ended-actor-is-not-recomputed.md) | Allowed by the promises, unless the actor has restarts |
 | 0009073 | A rerun was given a ref that had been freed. Weak refs may have fixed that. A staged sequence with a pending ref passed even at a090b6d7, so it proves nothing. | Open, no test |
 | 0000481, 1005223 | The oracle took an interrupted task to be waiting for a child of its ended run. In truth no node could run it. | Oracle corrected |
 | 1001220, 4007361 | A task was blocked in a `get` on a node that its owner could not reach, and no other node could run it. The oracle demands an error, although the promises set no limit on such a wait. | Oracle unchanged |
