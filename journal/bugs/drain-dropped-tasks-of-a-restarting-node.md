@@ -5,7 +5,7 @@
 An actor had queued tasks for the only node with a GPU, which crashed and was back after 5 s. A drain of another node ended the actor
 meanwhile. The tasks never ran, and nothing said so. Tasks that needed nothing were dropped too, if the remaining node had no CPUs.
 
-Found by an independent tester of the fixes.
+Found by an independent tester of the fixes. A tester of the core showed that a finished task's children were dropped too.
 
 ## The cause
 

@@ -718,7 +718,7 @@ def test_a_result_inside_its_own_argument_by_way_of_an_ended_actors_put_is_freed
         pending = treadle.remote(num_cpus=0)(lambda it: eventually(lambda: treadle.get(it.all.remote()))).remote(keeper)
         result = treadle.remote(lambda _: noise(1)).remote([pending])
         treadle.wait([result], fetch_local=False)
-        keeper.call.remote(lambda items, inside=[result]: items.append(treadle.put(inside)))  # noqa: B006
+        keeper.call.remote(lambda items, inside=[result]: items.append(treadle.put(inside)))
         treadle.wait([pending])
         del keeper, pending, result
         eventually(lambda: not fleet.total("stored_parts"), within_s=60)
