@@ -178,7 +178,7 @@ impl Owner {
             ReplicaReport { reported_up_to, replicas } => {
                 recovery.on_replica_report(ctx, objects, (tasks, inheritance), (node, reported_up_to), replicas);
             }
-            ReplicaLost { attempt_id, indices } => recovery.on_replica_lost(objects, node, attempt_id, indices),
+            ReplicaLost { attempt_id, indices } => recovery.on_replica_lost(ctx, objects, node, attempt_id, indices),
             DamagedPieces { attempt_id, pieces } => recovery.on_damaged_pieces(objects, node, attempt_id, pieces),
             Unreadable(reports) => recovery.on_unreadable(ctx, objects, node, reports),
             CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),

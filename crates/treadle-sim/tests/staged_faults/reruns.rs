@@ -189,6 +189,32 @@ fn what_the_driver_has_made_in_place_of_a_silent_creator_gives_way_when_that_cre
     assert_eq!(cluster.replicas(child), []);
 }
 
+#[test]
+fn the_driver_runs_a_silent_creators_task_again_if_the_only_replica_within_reach_is_damaged_or_unreadable() {
+    for is_damaged in [true, false] {
+        let mut cluster = Cluster::with_stores_of(2, LARGE as u64 / 2);
+        let driver = cluster.driver;
+        let (parent, creator) = cluster.start_task(driver, 1);
+        let (child, worker) = cluster.start_task(creator, 1);
+        cluster.finish(worker, child, Ending::Returned(output(child, 1, LARGE, &[])));
+        cluster.run_for(seconds(1));
+        cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(0)])));
+        cluster.start_node(2);
+        cluster.run_for(seconds(5));
+
+        cluster.kill_node(cluster.node_id(1));
+        match is_damaged {
+            true => cluster.damage_files(),
+            false => cluster.node_with_stalled_reads = Some(cluster.node_id(0)),
+        }
+        cluster.run_for(seconds(20));
+        assert!(cluster.get(driver, child.object(0)).is_err_and(|failure| failure.is_transient()));
+        run_again(&mut cluster, child.object(0));
+        cluster.run_for(seconds(1));
+        read(&mut cluster, driver, child.object(0));
+    }
+}
+
 /// Returns a worker that is cut off, its put, the result of a task that has a ref to that put, and the result of a task
 /// that has a ref to that result. The driver has been left both tasks, and its borrows have not reached the worker.
 fn cut_off_a_creator_that_has_left_its_lineage(cluster: &mut Cluster) -> (OwnerId, [ObjectId; 3], RecordId) {

@@ -400,7 +400,9 @@ impl Store {
         if self.parts.gaps(attempt_id, indices.clone()).next().is_some() {
             self.report_damage(ctx, owner, attempt_id);
         } else {
-            ctx.send_to_owner(owner, NodeToOwner::ReplicaLost { attempt_id, indices });
+            for process in self.worker_jobs.possible_judges(ctx, attempt_id) {
+                ctx.send_to_owner(process, NodeToOwner::ReplicaLost { attempt_id, indices: indices.clone() });
+            }
         }
     }
 

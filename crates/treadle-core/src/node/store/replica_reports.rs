@@ -84,9 +84,11 @@ impl ReplicaReporter {
     ) {
         let mut current = Map::<(OwnerId, AttemptId), (Vec<Range<u32>>, Time)>::default();
         for (attempt_id, pieces, since) in unreadable {
-            let entry = current.entry((jobs.responsible_for(ctx, attempt_id), attempt_id)).or_default();
-            entry.0.push(pieces);
-            entry.1 = entry.1.max(since);
+            for process in jobs.possible_judges(ctx, attempt_id) {
+                let entry = current.entry((process, attempt_id)).or_default();
+                entry.0.push(pieces.clone());
+                entry.1 = entry.1.max(since);
+            }
         }
         let (mut told, mut news) = (mem::take(&mut self.told_unreadable), Map::<OwnerId, Vec<_>>::default());
         let mut tell = |(owner, attempt_id), pieces, since| {

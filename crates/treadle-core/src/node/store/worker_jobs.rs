@@ -28,6 +28,14 @@ impl WorkerJobs {
         if ctx.is_dead(creator) { self.job_of(creator).map_or(creator, |job| job.driver) } else { creator }
     }
 
+    /// The responsible process, and the job's driver if that is another. The driver stands in for a creator that is silent, so
+    /// it too must hear that a replica cannot be read.
+    pub fn possible_judges(&self, ctx: &Context, attempt_id: AttemptId) -> impl Iterator<Item = OwnerId> + use<> {
+        let owner = self.responsible_for(ctx, attempt_id);
+        let driver = self.job_of(attempt_id.record.owner).map(|job| job.driver).filter(|&driver| driver != owner);
+        [owner].into_iter().chain(driver)
+    }
+
     /// Forgets a job that has ended, and returns the job's workers.
     pub fn remove_job(&mut self, job: JobId) -> Vec<OwnerId> {
         self.0.extract_if(|_, its_job| *its_job == job).map(|(worker, _)| worker).collect()

@@ -140,7 +140,20 @@ impl Recovery {
         }
     }
 
-    pub fn on_replica_lost(&mut self, objects: &mut Objects, node: NodeId, attempt_id: AttemptId, indices: Range<u32>) {
+    pub fn on_replica_lost(
+        &mut self,
+        ctx: &Context,
+        objects: &mut Objects,
+        node: NodeId,
+        attempt_id: AttemptId,
+        indices: Range<u32>,
+    ) {
+        // A creator that answers judges its own replicas. Only it knows which pieces are missing because it has freed them.
+        let id = attempt_id.record;
+        let may_be_freed = || objects.get(id).is_some_and(|record| record.is_possibly_freed(indices.clone()));
+        if !objects.owns(id) && !ctx.is_dead(id.owner) && (ctx.health(id.owner) < Health::GivenUp || may_be_freed()) {
+            return;
+        }
         self.holder_reports.on_replica_lost(objects, node, attempt_id, indices);
     }
 
