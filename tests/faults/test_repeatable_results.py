@@ -448,13 +448,13 @@ def test_classes_that_tasks_make_under_one_name_stay_apart():
     assert [each._fields for each in (a, b, c, d, e, f)] == [(letter,) for letter in "abcdef"]
 
 
-@pytest.mark.usefixtures("job")
 def test_dtypes_that_differ_only_in_their_fields_or_metadata_stay_apart(job):
     dtypes = [np.dtype("u2"), np.dtype(("u2", "u1,u1")), np.dtype("u2", metadata={"unit": "m"})]
     returned = treadle.get(treadle.remote(lambda: dtypes).remote())
     assert [(each.names, each.metadata) for each in returned] == [(each.names, each.metadata) for each in dtypes]
 
 
+@pytest.mark.usefixtures("job")
 def test_values_with_padding_come_back_equal():
     def make():
         dtype = np.dtype([("flag", "i1"), ("pair", np.clongdouble, 2), ("inner", "i1,f8")], align=True)
