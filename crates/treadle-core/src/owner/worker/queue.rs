@@ -21,6 +21,8 @@ const BATCH_RESULTS_FROM_CALLS: usize = 8;
 pub(super) struct TaskQueue {
     functions: Map<FunctionId, Arc<Function>>,
     tasks: VecDeque<(Arc<Batch>, Target, Execution)>,
+    /// At least this many tasks at the front are of one concurrency group, and so are passed over together.
+    alike_at_front: usize,
     /// No call to this worker's actor may start after this time, which is on the machine's clock.
     lease_until: Time,
     /// The callers whose calls are dropped, each with how many of its calls must be sent again that the node has yet to
@@ -66,13 +68,27 @@ impl TaskQueue {
         has_room: impl Fn(&Template) -> bool,
         is_running: impl Fn(RecordId) -> bool,
     ) -> Option<(Arc<Batch>, Target, Execution)> {
-        let position = self.tasks.iter().position(|(batch, ..)| has_room(&batch.template))?;
+        let position = self.first_with_room(has_room)?;
         let (batch, _, execution) = &self.tasks[position];
         if (batch.call.is_some() && now >= self.lease_until) || is_running(execution.attempt_id.record) {
             return None;
         }
         self.has_reordered |= position > 0;
+        self.alike_at_front = self.alike_at_front.saturating_sub(usize::from(position == 0));
         self.tasks.remove(position)
+    }
+
+    /// Whether there is room must depend only on a task's concurrency group.
+    fn first_with_room(&mut self, has_room: impl Fn(&Template) -> bool) -> Option<usize> {
+        let first = &self.tasks.front()?.0.template;
+        if has_room(first) {
+            return Some(0);
+        }
+        let rest = self.tasks.range(self.alike_at_front..);
+        self.alike_at_front +=
+            rest.take_while(|(it, ..)| it.template.concurrency_group == first.concurrency_group).count();
+        let position = self.tasks.range(self.alike_at_front..).position(|(batch, ..)| has_room(&batch.template))?;
+        Some(self.alike_at_front + position)
     }
 
     pub fn has_reordered(&self) -> bool {
@@ -98,6 +114,7 @@ impl TaskQueue {
     /// Returns whether the attempt was queued.
     pub fn remove(&mut self, attempt_id: AttemptId) -> bool {
         let position = self.tasks.iter().position(|(.., queued)| queued.attempt_id == attempt_id);
+        self.alike_at_front = 0;
         position.and_then(|position| self.tasks.remove(position)).is_some()
     }
 
@@ -121,17 +138,20 @@ impl TaskQueue {
 
     /// Returns every queued task to the node, with this result.
     pub fn hand_back(&mut self, ctx: &mut Context, result: AttemptResult) {
+        self.alike_at_front = 0;
         for (.., execution) in self.tasks.drain(..) {
             ctx.send_to_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(execution.attempt_id, result.clone())));
         }
     }
 
     pub fn clear(&mut self) {
+        self.alike_at_front = 0;
         self.tasks.clear();
     }
 
     pub fn suspend_calls(&mut self, caller: OwnerId) {
         *self.suspended_callers.entry(caller).or_default() += 1;
+        self.alike_at_front = 0;
         self.tasks.retain(|(.., queued)| queued.attempt_id.record.owner != caller);
     }
 
