@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -27,6 +28,28 @@ const MOST_UNTAKEN_SAMPLES: usize = 4;
 const HANDSHAKE_ROUND_TRIPS: u32 = 4;
 
 pub(crate) type Samples = mpsc::Receiver<DriverLinkSample>;
+
+static IS_EXITING: AtomicBool = AtomicBool::new(false);
+static THREADS_SEEDING: AtomicUsize = AtomicUsize::new(0);
+
+/// Lets no further TLS link be opened. Call this before the C library's destructors run, because the TLS library aborts the
+/// process if a thread draws its first random bytes after its own destructor.
+pub fn stop_dialling() {
+    IS_EXITING.store(true, Ordering::SeqCst);
+    // A forked child may have inherited the count of a thread that it lacks.
+    let deadline = Instant::now() + Duration::from_secs(1);
+    while THREADS_SEEDING.load(Ordering::SeqCst) > 0 && Instant::now() < deadline {
+        thread::yield_now();
+    }
+}
+
+/// Draws this thread's first random bytes, and returns false if it is too late for that.
+fn seed_this_thread() -> bool {
+    THREADS_SEEDING.fetch_add(1, Ordering::SeqCst);
+    let is_seeded = !IS_EXITING.load(Ordering::SeqCst) && aws_lc_rs::rand::fill(&mut [0]).is_ok();
+    THREADS_SEEDING.fetch_sub(1, Ordering::SeqCst);
+    is_seeded
+}
 
 /// Dials the node and starts the thread. The thread ends, and closes the Unix socket, when either side closes or the
 /// TLS link breaks.
@@ -59,7 +82,9 @@ pub(crate) fn open(
         }
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    thread::Builder::new().name("treadle-bridge".into()).spawn(move || runtime.block_on(bridge))?;
+    thread::Builder::new()
+        .name("treadle-bridge".into())
+        .spawn(move || seed_this_thread().then(|| runtime.block_on(bridge)))?;
     Ok((near, outcome.recv().map_err(|_| Error::Closed)??, samples))
 }
 

@@ -25,6 +25,7 @@ pub mod token;
 pub mod trust;
 mod version;
 
+pub use bridge::stop_dialling;
 pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_unix, connect_with_key};
 pub use error::{Error, Result};
 pub use handshake::{Hello, Welcome};

@@ -148,4 +148,5 @@ pub fn finish_with_exit_status(status: i32) {
 
 extern "C" fn at_exit(status: c_int, _: *mut c_void) {
     finish_with_exit_status(status);
+    treadle_net::stop_dialling();
 }
