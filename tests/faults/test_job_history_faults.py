@@ -301,3 +301,14 @@ def test_a_node_that_a_driver_has_left_does_not_log_its_job_as_lost(monkeypatch)
         eventually(lambda: not first.workers())
         log = eventually(lambda: "job succeeded" in (log := run("logs", "--job=nightly")) and log)
         assert "job lost" not in log
+
+
+def test_a_cluster_with_a_silent_node_can_be_stopped_if_its_history_is_on_a_lasting_disk():
+    with Fleet() as fleet:
+        silent, lasting = fleet.start(2, history_dir=fleet.folder / "history")
+        silent.freeze()
+        run_jobs(lasting)
+        os.kill(lasting.pid, signal.SIGTERM)
+        eventually(lambda: not lasting.is_running(), WITHIN_S)
+        fleet.kill(silent)
+        assert_remembers_jobs(fleet.restart(lasting, seeds=None))

@@ -168,14 +168,15 @@ impl Drain {
             replicator.confirm_job_records(ctx);
         }
         draining.ready_since = is_ready.then(|| draining.ready_since.unwrap_or(ctx.now()));
-        let is_verified = draining.ready_since.is_some_and(|since| {
-            replicator.have_co_holders_verified(ctx, cluster.peers(), since)
-                && replicator.are_job_records_copied(ctx, cluster.peers(), since)
-        });
+        let since =
+            draining.ready_since.filter(|&since| replicator.have_co_holders_verified(ctx, cluster.peers(), since));
+        let is_verified = since.is_some_and(|since| replicator.are_job_records_copied(ctx, cluster.peers(), since));
         if is_verified {
             cluster.publish_end_of_drain(ctx);
         }
-        if is_verified || (draining.is_shutdown && has_no_target) {
+        // The job history, unlike a replica, is read again after a restart, so it need not wait for a silent node.
+        let has_only_history = since.is_some() && replicator.may_job_records_stay_on_disk(cluster.peers());
+        if is_verified || (draining.is_shutdown && (has_no_target || has_only_history)) {
             self.leave(ctx, cluster, executor);
         }
     }

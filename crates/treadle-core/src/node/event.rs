@@ -139,6 +139,8 @@ pub struct JobRecordCopies {
     pub complete_at: Map<NodeId, Time>,
     /// The shell is still waiting for its disk, which may have records that no other node has.
     pub is_reading_disk: bool,
+    /// The records as they are now have been saved in a folder that is meant to outlive the node.
+    pub is_on_lasting_disk: bool,
 }
 
 #[derive(Debug)]

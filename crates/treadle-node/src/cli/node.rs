@@ -159,6 +159,7 @@ impl Node {
             spill: folder.join(folder::SPILL),
             logs: folder.to_owned(),
             history: self.history_dir(folder),
+            is_history_lasting: options.history_dir.is_some(),
             submitted: folder.join(folder::SUBMITTED),
             python: python.ok_or_else(|| Error::NoPython(options.python.clone()))?,
             environment,

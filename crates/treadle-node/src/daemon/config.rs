@@ -35,6 +35,8 @@ pub struct Config {
     /// The folder in which the daemon saves the job history, if it saves it at all. The daemon creates this folder when
     /// it first has a job to record.
     pub history: Option<PathBuf>,
+    /// That folder was chosen to outlive the node. One inside the node's own folder may be a container's scratch space.
+    pub is_history_lasting: bool,
     /// The folder in which each submitted job gets a subfolder for its files.
     pub submitted: PathBuf,
     pub python: PathBuf,

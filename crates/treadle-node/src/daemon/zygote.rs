@@ -279,6 +279,7 @@ pub(super) mod tests {
             socket,
             spill,
             history: None,
+            is_history_lasting: false,
             submitted: folder.into(),
             python,
             environment,

@@ -38,6 +38,11 @@ impl JobRecords {
         (!self.copies.is_reading_disk || is_cluster_ending) && self.are_copied(ctx, peers, since)
     }
 
+    /// Returns whether no running node could take the records, and this node's successor will find them on its disk.
+    pub fn may_stay_on_disk(&self, peers: &Peers) -> bool {
+        self.copies.is_on_lasting_disk && !peers.membership().others().any(|node| peers.status(node).is_running())
+    }
+
     /// Returns whether each of the history's replicas has every record that this node had at `since`.
     pub fn are_copied(&self, ctx: &Context, peers: &Peers, since: Time) -> bool {
         let Some(changed_at) = self.copies.changed_at else { return true };
@@ -71,7 +76,7 @@ mod tests {
             records.on_report(
                 &ctx,
                 cluster.peers_mut(),
-                JobRecordCopies { changed_at: Some(changed_at), complete_at, is_reading_disk: false },
+                JobRecordCopies { changed_at: Some(changed_at), complete_at, ..Default::default() },
             );
             assert_eq!(records.are_copied(&ctx, cluster.peers(), ctx.now()), expected);
         }

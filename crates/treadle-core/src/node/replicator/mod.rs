@@ -510,6 +510,10 @@ impl Replicator {
         self.job_records.are_handed_over(ctx, peers, since)
     }
 
+    pub fn may_job_records_stay_on_disk(&self, peers: &Peers) -> bool {
+        self.job_records.may_stay_on_disk(peers)
+    }
+
     /// A node catches up whenever it joins a cluster that has stored a replica, because the machine that it replaces
     /// may have vanished too recently to be listed as lost. A new cluster is not asked anything, so that a thousand
     /// nodes can start together without each talking to all the others.

@@ -36,7 +36,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
 
-pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
+pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>) -> Option<()> {
     let (jobs, mut recorder) = (&context.jobs, context.jobs.recorder.subscribe());
     let (mut database, mut is_failing) = (None, false);
     loop {
@@ -61,6 +61,9 @@ pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
                 jobs.has_read_disk.store(has_read_all, Ordering::Release);
                 jobs.on_disk_answered();
                 jobs.saved.send_replace(Some(generation));
+                if is_lasting {
+                    jobs.on_saved_to_lasting_disk(generation);
+                }
                 let _ = timeout(PAUSE_AFTER_WRITE, jobs.save_is_awaited.notified()).await;
                 if has_read_all {
                     recorder.changed().await.ok()?;

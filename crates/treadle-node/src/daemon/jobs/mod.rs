@@ -143,7 +143,7 @@ impl Jobs {
 
     pub fn start(config: &Config, context: &Arc<Context>) {
         if let Some(folder) = &config.history {
-            tokio::spawn(database::keep_saved(folder.clone(), context.clone()));
+            tokio::spawn(database::keep_saved(folder.clone(), config.is_history_lasting, context.clone()));
         }
         tokio::spawn(replication::keep_replicated(context.clone()));
         tokio::spawn(checkpoint_active_jobs(context.clone()));
@@ -161,6 +161,13 @@ impl Jobs {
     /// Notes that the disk has answered, with its records or with an error. Its records must be in the table by now.
     fn on_disk_answered(&self) {
         self.copies.send_if_modified(|copies| std::mem::take(&mut copies.is_reading_disk));
+    }
+
+    fn on_saved_to_lasting_disk(&self, generation: u64) {
+        let recorder = self.recorder.borrow();
+        if recorder.table().generation() == generation {
+            self.copies.send_modify(|copies| copies.is_on_lasting_disk = true);
+        }
     }
 
     /// Waits until the records on the disk have been read, or until the disk has proved too slow.
@@ -207,7 +214,8 @@ impl Jobs {
             milestones = recorder.take_milestones();
             let has_changed = recorder.table().generation() != generation;
             if has_changed {
-                self.copies.send_modify(|copies| copies.changed_at = Some(treadle_net::now()));
+                self.copies
+                    .send_modify(|it| (it.changed_at, it.is_on_lasting_disk) = (Some(treadle_net::now()), false));
             }
             has_changed
         });
