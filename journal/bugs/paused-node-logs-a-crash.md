@@ -14,13 +14,13 @@ before it can hear of the move. The gossip about a driver that has ended does no
 
 ## The fix
 
-**This is open**, and nothing was built. Logging no crash just after a stall would need a timer, and would hide real crashes. The
-driver would have to leave word on its old link as it moves, which needs a new frame.
+A node that has to presume a driver's end first asks the history's replicas, and logs nothing if another node has written a later
+version of the record (`log_unless_driver_had_moved`). Word left on the old link would not have got past a full socket or a partition.
 
 ## The cost
 
-None.
+The line about a crash comes a round trip later, or up to 4 s if a replica does not answer.
 
 ## The test
 
-`tests/known_issues/promise/paused_node_logs_a_crash.py` shows the bug.
+`test_a_node_that_wakes_after_its_driver_has_moved_and_exited_does_not_log_a_crash`, in `tests/faults/test_job_history_faults.py`.

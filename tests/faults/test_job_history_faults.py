@@ -312,3 +312,25 @@ def test_a_cluster_with_a_silent_node_can_be_stopped_if_its_history_is_on_a_last
         eventually(lambda: not lasting.is_running(), WITHIN_S)
         fleet.kill(silent)
         assert_remembers_jobs(fleet.restart(lasting, seeds=None))
+
+
+def test_a_node_that_wakes_after_its_driver_has_moved_and_exited_does_not_log_a_crash():
+    with Fleet() as fleet:
+        [first], [second] = fleet.start(resources="first=1"), fleet.start(resources="second=1")
+        program = f"""
+            treadle.init({first.address!r})
+            for where in "first", "second":
+                say(treadle.get(treadle.remote(resources={{where: 1}})(lambda: 1).remote()))
+                input()
+        """
+        with driver(program, os.environ | {"TREADLE_JOB_NAME": "nightly"}) as nightly:
+            nightly.hear()
+            eventually(lambda: history_at(second) == {"nightly": "running"})
+            first.freeze()
+            nightly.process.communicate("\n\n")
+            assert nightly.process.returncode == 0
+        time.sleep(2)
+        first.thaw()
+        time.sleep(5)
+        log = run("logs", "--job=nightly", "--address", second.address)
+        assert "job succeeded" in log and "job lost" not in log and "job failed" not in log

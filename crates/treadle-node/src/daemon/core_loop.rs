@@ -225,7 +225,7 @@ impl CoreLoop {
             Effect::KillWorker(worker) => self.zygotes.kill(worker),
             Effect::Io { id, job } => self.io_pool.start(id, job),
             Effect::Delete(file) => self.io_pool.delete(file),
-            Effect::Job { job, event } => self.context.jobs.on_event(job, event),
+            Effect::Job { job, event } => jobs::Jobs::on_event(&self.context, job, event),
             Effect::EndSubmittedJobs => self.context.jobs.end_commands(),
             Effect::ConfirmJobRecords => self.context.jobs.confirm_copies(),
             Effect::JobHistory { from, message } => {

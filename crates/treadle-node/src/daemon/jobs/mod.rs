@@ -175,17 +175,22 @@ impl Jobs {
         let _ = timeout(LONGEST_WAIT_FOR_DISK, self.saved.subscribe().wait_for(Option::is_some)).await;
     }
 
-    pub fn on_event(&self, job: JobId, event: JobEvent) {
+    pub fn on_event(context: &Arc<Context>, job: JobId, event: JobEvent) {
+        let jobs = &context.jobs;
         match event {
-            JobEvent::Reported(report) => self.update(|recorder| recorder.on_driver_report(now_ms(), job, *report)),
-            JobEvent::DriverMovedOn { moves } => self.update(|recorder| recorder.on_driver_moved_on(job, moves)),
-            JobEvent::Ended { was_stopped } => {
-                if was_stopped {
-                    let listed_id = self.recorder.borrow().active().find(|it| it.id == job).map(JobRecord::listed_id);
-                    self.submitted.stop(listed_id.unwrap_or(job));
-                }
-                self.update(|recorder| recorder.on_driver_ended(now_ms(), job, was_stopped));
+            JobEvent::Reported(report) => jobs.update(|recorder| recorder.on_driver_report(now_ms(), job, *report)),
+            JobEvent::DriverMovedOn { moves } => jobs.update(|recorder| recorder.on_driver_moved_on(job, moves)),
+            JobEvent::Ended { was_stopped: true } => {
+                let listed_id = jobs.recorder.borrow().active().find(|it| it.id == job).map(JobRecord::listed_id);
+                jobs.submitted.stop(listed_id.unwrap_or(job));
+                jobs.update(|recorder| recorder.on_driver_ended(now_ms(), job, true));
             }
+            JobEvent::Ended { was_stopped: false } => jobs.update(|recorder| {
+                recorder.on_driver_ended(now_ms(), job, false);
+                for presumed_end in recorder.take_milestones() {
+                    tokio::spawn(log_unless_driver_had_moved(context.clone(), presumed_end));
+                }
+            }),
         }
     }
 
@@ -305,7 +310,7 @@ pub(super) async fn take_last_report(mut link: Link, context: Arc<Context>, job:
     while reports.is_empty() {
         timeout(GIVE_UP_AFTER, poll_fn(|cx| link.poll_receive(cx, &mut reports))).await.ok()?.ok()?;
     }
-    context.jobs.on_event(job, JobEvent::Reported(reports.pop()?));
+    Jobs::on_event(&context, job, JobEvent::Reported(reports.pop()?));
     context.inbox.send(Event::DriverLeft(job.driver)).await;
     let receipt = match timeout(TIME_TO_COPY, await_second_copy(&context)).await {
         _ if is_leaving(&context).await => Receipt::Leaving,
@@ -369,6 +374,19 @@ async fn checkpoint_active_jobs(context: Arc<Context>) -> Option<()> {
             stop_if_revived(&context, job).await;
         }
     }
+}
+
+/// A node that was paused or cut off may see a driver's end before it hears that the driver had moved to another node, which
+/// then got the driver's last report. The history's replicas know better.
+async fn log_unless_driver_had_moved(context: Arc<Context>, presumed_end: Milestone) {
+    if let Milestone::StateChanged(own) = &presumed_end {
+        let membership = context.inbox.membership().await.unwrap_or_default();
+        let (records, _) = read_from_replicas(&context, &membership, Query::Job(own.id)).await;
+        if records.iter().any(|record| record.id == own.id && record.moves > own.moves) {
+            return;
+        }
+    }
+    log(presumed_end);
 }
 
 fn log(milestone: Milestone) {
