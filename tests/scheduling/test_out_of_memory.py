@@ -467,3 +467,28 @@ def test_a_small_task_that_never_ends_does_not_hold_up_the_retry_of_one_of_a_cro
     crowd_may_end.open()
     assert treadle.get(crowd, timeout=30) == [200 * MIB] * 5
     assert not treadle.wait([endless], timeout=0)[0]
+
+
+@enforced
+def test_a_killed_task_moves_to_an_idle_node_if_its_competitor_never_ends(tmp_path: Path):
+    from faultkit import Fleet
+
+    never, grow, finish = (Gate(tmp_path / name) for name in ("never", "grow", "finish"))
+
+    @treadle.remote
+    def grow_when_told() -> int:
+        grow.hold()
+        kept = b"x" * (250 * MIB)
+        finish.hold()
+        return len(kept)
+
+    with Fleet(cpus=2, memory="400MiB") as fleet, treadle.init(fleet.start()[0].address):
+        _endless = hold.options(max_retries=0).remote(200 * MIB, never)
+        victim = grow_when_told.remote()
+        never.wait_for()
+        [pid] = grow.wait_for()
+        fleet.start()
+        grow.open()
+        eventually(lambda: is_gone(pid))
+        finish.open()
+        assert treadle.get(victim, timeout=20) == 250 * MIB
