@@ -29,8 +29,10 @@ pub enum Event {
     JoinThrough(Arc<Member>),
     /// Nothing listens at that node's address. A firewall can also refuse a connection, so this is no proof of death.
     Refused(NodeId),
-    /// A different node answers at that node's address, or the address is loopback and nothing answers there.
+    /// That node's address is its own socket on this machine's loopback, and it does not answer there.
     ProvedDead(NodeId),
+    /// Another node that advertises the same address answers there.
+    Replaced { node: NodeId, by: NodeId },
     /// A node dialled this node's address but wanted a different node, so no link was made.
     MisdirectedDial { caller: Arc<Member>, wanted: NodeId },
     /// These nodes answered a heartbeat after these round trips, and their core loops are making progress.

@@ -27,6 +27,7 @@ impl Node {
             Event::JoinThrough(member) => cluster.join_through(ctx, member),
             Event::Refused(node) => cluster.on_connection_refused(ctx, node),
             Event::ProvedDead(node) => cluster.publish_death(ctx, node),
+            Event::Replaced { node, by } => cluster.on_replaced(ctx, node, by),
             Event::MisdirectedDial { caller, wanted } => cluster.on_misdirected_dial(caller, wanted),
             Event::Heartbeats(round_trips) => cluster.on_heartbeats(ctx, round_trips),
             Event::StallNotice(node, notice) => cluster.on_stall_notice(ctx, node, notice),

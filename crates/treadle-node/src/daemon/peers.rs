@@ -225,7 +225,7 @@ impl Dialler {
                 // An attacker on the path can redirect a connection to another node. So the answer proves a death only
                 // if the node that answered advertises the same address.
                 Ok((_, welcome)) if loopback::share_an_address(&welcome.member, &self.member) => {
-                    inbox.send(Event::ProvedDead(node)).await;
+                    inbox.send(Event::Replaced { node, by: welcome.member.id }).await;
                 }
                 Ok(_) => inbox.send(refusal()).await,
                 Err(error) if error.is_refused() || error.is_mismatch() => inbox.send(refusal()).await,

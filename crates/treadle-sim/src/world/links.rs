@@ -284,7 +284,7 @@ impl World {
                 waiting.into_iter().for_each(|frame| self.send(wire.from, wire.to, frame));
             }
             Some(successor) => {
-                self.tell(caller, Event::ProvedDead(wanted));
+                self.tell(caller, Event::Replaced { node: wanted, by: successor });
                 let caller = self.daemons[&caller].member.clone();
                 self.tell_at_once(successor, Event::MisdirectedDial { caller, wanted });
             }

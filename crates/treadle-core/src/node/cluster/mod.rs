@@ -390,6 +390,11 @@ impl Cluster {
         }
     }
 
+    /// A name may still lead to a machine that was itself replaced while it was cut off. Its answer proves nothing.
+    pub fn on_replaced(&mut self, ctx: &mut Context, node: NodeId, by: NodeId) {
+        if ctx.is_dead(by) { self.on_connection_refused(ctx, node) } else { self.publish_death(ctx, node) }
+    }
+
     pub fn publish_death(&mut self, ctx: &mut Context, node: NodeId) {
         match self.peers.status(node) {
             MemberStatus::Draining => _ = self.awaited_goodbyes.insert(node, ctx.now()),

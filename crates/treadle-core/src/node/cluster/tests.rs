@@ -54,6 +54,14 @@ fn a_silent_node_is_listed_as_silent_and_is_told_so_but_is_not_dead() {
 }
 
 #[test]
+fn a_dead_node_that_answers_at_its_successors_address_proves_nothing() {
+    let (mut ctx, mut cluster) = cluster_with([1, 2].map(node));
+    cluster.on_replaced(&mut ctx, node(1), node(2));
+    cluster.on_replaced(&mut ctx, node(2), node(1));
+    assert_eq!([1, 2].map(|nth| cluster.peers().status(node(nth))), [MemberStatus::Dead, MemberStatus::Alive]);
+}
+
+#[test]
 fn a_draining_node_counts_as_lost_unless_it_says_that_it_has_finished() {
     let (mut ctx, mut cluster) = cluster_with([1, 2, 3].map(node));
     let [finished, killed, silent] = [1, 2, 3].map(node);
