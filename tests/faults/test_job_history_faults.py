@@ -334,3 +334,29 @@ def test_a_node_that_wakes_after_its_driver_has_moved_and_exited_does_not_log_a_
         time.sleep(5)
         log = run("logs", "--job=nightly", "--address", second.address)
         assert "job succeeded" in log and "job lost" not in log and "job failed" not in log
+
+
+def test_a_submitted_job_is_stopped_although_its_driver_hears_of_that_before_its_node(tmp_path):
+    need(networked=True)
+    (tmp_path / "program.py").write_text(
+        "import pathlib, time, treadle\n"
+        "nap = treadle.remote(num_cpus=0, scheduling_strategy='SPREAD')(lambda: time.sleep(1))\n"
+        "while True:\n"
+        "    treadle.get([nap.remote() for _ in range(3)])\n"
+        "    pathlib.Path('started').touch()\n"
+    )
+    with Fleet(networked=True) as fleet:
+        home, other, _ = fleet.start(3)
+        job = submit(
+            "nightly", f"cd {tmp_path}; python program.py; sleep 0.5; touch published", "--address", home.address
+        )
+        eventually((tmp_path / "started").exists)
+        time.sleep(5)
+        fleet.cut_off(home)
+        heal_at = time.monotonic() + 8
+        run("stop", job, "--address", other.address)
+        time.sleep(max(0, heal_at - time.monotonic()))
+        fleet.heal()
+        eventually(lambda: past_job(job, "--address", home.address)["outcome"] not in ("running", "lost"), WITHIN_S)
+        time.sleep(5)
+        assert outcome(job, other) == "stopped" and not (tmp_path / "published").exists()

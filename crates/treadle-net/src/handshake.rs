@@ -49,6 +49,10 @@ pub enum Hello {
     ExitingDriver {
         job: JobId,
     },
+    /// A driver that has heard that its job was stopped, to the node that runs the job's command. The node ends that command.
+    StoppedDriver {
+        submission: JobId,
+    },
 }
 
 /// The identity of the node that answered. If the caller is a driver or a worker, `owner` is the caller's id.

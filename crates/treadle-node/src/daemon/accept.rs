@@ -111,6 +111,9 @@ impl Acceptor {
         {
             return Err(Error::Closed);
         }
+        if let Hello::StoppedDriver { submission } = hello {
+            self.context.jobs.stop_command(submission);
+        }
         let owner_identity = self.owner_identity(&hello);
         let welcome = Welcome { member: us.clone(), owner: owner_identity.map(|(owner, _)| owner) };
         let link = Box::new(caller.welcome(&welcome).await?);
@@ -143,7 +146,7 @@ impl Acceptor {
             Hello::Driver { returning } => Some(returning.unwrap_or_else(new_driver)),
             Hello::DriverOfIsolatedNode { returning, .. } | Hello::SearchingDriver { returning, .. } => Some(returning),
             Hello::Worker { number } => Some((OwnerId { home, number }, 0)),
-            Hello::Node { .. } | Hello::Admin | Hello::ExitingDriver { .. } => None,
+            Hello::Node { .. } | Hello::Admin | Hello::ExitingDriver { .. } | Hello::StoppedDriver { .. } => None,
         }
     }
 }

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 use treadle_core::owner::Effect;
 use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::GIVE_UP_AFTER;
+use treadle_net::Hello;
 use treadle_net::framing::Received;
 
 use super::Session;
@@ -44,7 +46,7 @@ impl Session {
         }
     }
 
-    /// Polls the owner and carries out its effects. This never blocks on the link.
+    /// Polls the owner and carries out its effects. This never blocks on the link, but may once when the job is stopped.
     pub fn flush(&self) {
         let (started, mut due) = (clock::now(), self.poll_once());
         while due.is_some_and(|due| due <= clock::now()) && clock::now() - started < POLL_FOR {
@@ -105,6 +107,7 @@ impl Session {
                 Effect::CollectGarbage => interpreter::collect_garbage_in_background(),
                 Effect::Halt => halt::halt(),
                 Effect::Stopped => {
+                    self.pass_stop_on_to_command();
                     self.stopped.store(true, Ordering::SeqCst);
                     self.wake_everyone();
                 }
@@ -125,6 +128,18 @@ impl Session {
             self.last_active.store(clock::now().0, Ordering::Relaxed);
         }
         if more_drops || is_last_poll_next { Some(now) } else { due }
+    }
+
+    /// A driver can hear of a stop before the node that runs its submitted command does. If it raised at once, the command
+    /// would go on to its next step, and its own status would be recorded. So this waits until that node knows.
+    fn pass_stop_on_to_command(&self) -> Option<()> {
+        let (submission, address) = {
+            let owner = &self.state.lock().owner;
+            let submission = owner.job()?.origin.submission?;
+            (submission, owner.known_members().find(|member| member.id == submission.driver.home)?.address())
+        };
+        let hello = Hello::StoppedDriver { submission };
+        treadle_net::connect_with_key(&address, self.failover.as_ref()?.key(), hello, GIVE_UP_AFTER).ok().map(drop)
     }
 
     /// Reads the frames that have arrived, and hands them to the owner. The caller must flush afterwards.

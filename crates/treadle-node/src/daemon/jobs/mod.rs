@@ -136,6 +136,10 @@ impl Jobs {
         self.review_replicas();
     }
 
+    pub fn stop_command(&self, job: JobId) {
+        self.submitted.stop(job);
+    }
+
     /// Begins to end this node's commands, because the node is leaving.
     pub fn end_commands(&self) {
         self.submitted.interrupt_all();
