@@ -123,7 +123,9 @@ def _enter_folder(scratch: str, archive: bytes, submission: Submission) -> dict[
         )
     try:
         os.chdir(folder if spot is None else scratch)
-    except OSError:
+    except OSError as error:
+        if isinstance(error, PermissionError):
+            print(f"treadle: not running in {folder}, as the node may not enter it. Use --working-dir", file=sys.stderr)
         os.makedirs(scratch)
         os.chdir(scratch)
     return {"PWD": os.getcwd()}
@@ -351,4 +353,6 @@ if __name__ == "__main__":
             line = sys.stdin.buffer.readline()
             if not line.endswith(b"\n"):  # The job was stopped before it had arrived.
                 sys.exit(_SIGNAL_BASE + signal.SIGTERM)
-            sys.exit(run(scratch, Submission(**json.loads(line))))
+            fields = json.loads(line)
+            fields["client_folder"] = os.fsdecode(bytes(fields["client_folder"]))
+            sys.exit(run(scratch, Submission(**fields)))

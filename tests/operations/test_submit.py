@@ -4,6 +4,7 @@ import contextlib
 import getpass
 import gzip
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -254,3 +255,11 @@ def test_stop_ends_a_filter_that_has_outlived_the_command():
         pid = int(client.stdout.readline())
         run("stop", "filter")
         assert is_gone(pid) and client.wait() == 143
+
+
+def test_a_command_runs_in_a_current_folder_whose_name_is_not_text(tmp_path, monkeypatch):
+    up()
+    (folder := tmp_path / os.fsdecode(b"caf\xe9")).mkdir()
+    monkeypatch.chdir(folder)
+    run("submit", "--", "touch", "result")
+    assert (folder / "result").exists()

@@ -61,7 +61,7 @@ impl Submit {
             user: user_name(),
             command: self.command,
             working_dir: working_dir.unwrap_or_default().into(),
-            client_folder: env::current_dir().unwrap_or_default().display().to_string(),
+            client_folder: env::current_dir().unwrap_or_default().into_os_string().into_encoded_bytes(),
             client_folder_identity: trust::identity(Path::new(".")),
             client_user: trust::this_user(),
             is_followed: !self.no_wait,

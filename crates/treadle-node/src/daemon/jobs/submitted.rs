@@ -61,7 +61,7 @@ pub struct Submission {
     /// A zip archive of the folder in which to run the command. It is empty if no folder is shipped.
     pub working_dir: Blob,
     /// The client's current folder. Without an archive, the command runs there if the node's machine has that folder.
-    pub client_folder: String,
+    pub client_folder: Vec<u8>,
     /// What [`treadle_net::trust`] says of that folder and of the client's user, on the client's machine.
     pub client_folder_identity: Option<String>,
     pub client_user: Option<String>,
