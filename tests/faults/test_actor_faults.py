@@ -391,3 +391,23 @@ def test_an_actor_that_crashes_just_after_a_brief_constructor_is_restarted(clust
             treadle.get(actor.ping.remote(), timeout=30)
         eventually(lambda: len(log.lines()) == 2)
         log.path.unlink()
+
+
+def test_a_call_waits_for_a_restart_although_the_actors_creator_is_paused_for_a_few_seconds():
+    def create(kept):
+        kept.append(Keeper.options(max_restarts=-1, max_task_retries=-1, resources={"service": 1}).remote())
+        return kept[0], os.getpid()
+
+    with connected_fleet(1, cpus=2) as fleet:
+        home, [first] = fleet.members[0], fleet.start(resources="service=1")
+        creator = pinned(Keeper, home).remote()
+        service, pid = treadle.get(creator.call.remote(create))
+        assert treadle.get(service.add.remote("first")) == 1
+        fleet.start(resources="service=1")
+        home.freeze_worker(pid)
+        fleet.kill(first)
+        answer = service.add.remote("second")
+        with pytest.raises(treadle.exceptions.GetTimeoutError):
+            treadle.get(answer, timeout=7)
+        home.thaw()
+        assert treadle.get(answer, timeout=30) == 1

@@ -325,6 +325,9 @@ pub const ENDED_ACTOR_AWAITED_FOR: Duration = WIND_DOWN_LIMIT.saturating_mul(2);
 pub const LAST_TURN_LIMIT: Duration = Duration::from_secs(10);
 /// How long answers, or news from the actor's owner, are waited for once an actor is not where it was.
 pub const LATE_ANSWERS_WITHIN: Duration = Duration::from_secs(4);
+/// How long that news is waited for if the actor's node is proved dead, which can be at once. The owner may be paused just then.
+pub const NEWS_AFTER_A_DEATH_WITHIN: Duration = HARMLESS_PAUSE.saturating_add(SUSPECT_AFTER);
+const _: () = assert!(fit_within(&[GIVE_UP_AFTER, NEWS_AFTER_A_DEATH_WITHIN, TICK], PROMISED_LIMIT));
 /// How long an actor may run after its node asked for a lease that was then granted.
 pub const LEASE: Duration = Duration::from_secs(13);
 // A lease outlasts a harmless pause, and has run out by the time that its node is given up on.

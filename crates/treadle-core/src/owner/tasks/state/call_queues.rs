@@ -15,7 +15,7 @@ use crate::protocol::member::Health;
 use crate::protocol::message::{ActorState, OwnerToOwner, RequestId};
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
-use crate::protocol::timing::LATE_ANSWERS_WITHIN;
+use crate::protocol::timing::{LATE_ANSWERS_WITHIN, NEWS_AFTER_A_DEATH_WITHIN};
 use crate::{BUDGET, Map, Set};
 
 /// An async actor's calls may wait for each other, so this limit is far more than a round trip needs. Like the next, it is
@@ -410,7 +410,9 @@ impl CallQueue {
             (ActorState::Unavailable(loss), _) => NextAction::Block(loss.clone()),
             (ActorState::Starting, _) => NextAction::AwaitStart,
             (&ActorState::At { node, .. }, _) if ctx.health(node) >= Health::GivenUp => {
-                let has_waited = self.interrupted_at.is_some_and(|at| ctx.now() - at >= LATE_ANSWERS_WITHIN);
+                let limit =
+                    if ctx.health(node) == Health::Dead { NEWS_AFTER_A_DEATH_WITHIN } else { LATE_ANSWERS_WITHIN };
+                let has_waited = self.interrupted_at.is_some_and(|at| ctx.now() - at >= limit);
                 if has_waited { block(Loss::ActorSilent) } else { NextAction::AwaitNews }
             }
             (ActorState::At { .. }, _) if self.unanswered_kill.is_some() => NextAction::AwaitNews,
