@@ -18,8 +18,7 @@ The driver also keeps the job's archives in its memory. A worker that cannot get
 ## The cost
 
 A driver's memory grows by the size of its job's archives, which is at most 256 MiB each. They count towards the 512 MiB
-of small values that it keeps. The archives of a task's own `runtime_env` are not kept in this way, and so can be lost
-like any `put`.
+of small values that it keeps. The archives of a task's own `runtime_env` had [a fix of their own](function-was-dead-after-a-restart.md).
 
 ## The test
 

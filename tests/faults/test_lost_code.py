@@ -23,3 +23,16 @@ def test_a_job_with_a_working_dir_goes_on_after_every_node_was_killed(tmp_path):
             restarted = [fleet.restart(node) for node in nodes]
             eventually(lambda: living_node_ids() == {node.node_id for node in restarted})
             assert treadle.get(treadle.remote(lambda: Path("table").read_bytes()).remote(), timeout=60) == table
+
+
+def test_a_function_with_a_working_dir_can_be_called_after_every_node_was_killed(tmp_path):
+    (tmp_path / "table").write_bytes(table := os.urandom(3 * MIB))
+    read = treadle.remote(runtime_env={"working_dir": tmp_path})(lambda: Path("table").read_bytes())
+    with Fleet() as fleet:
+        nodes = fleet.start(2)
+        with treadle.init(nodes[0].address):
+            assert treadle.get(read.remote()) == table
+            fleet.kill(*nodes)
+            restarted = [fleet.restart(node) for node in nodes]
+            eventually(lambda: living_node_ids() == {node.node_id for node in restarted})
+            assert treadle.get(read.remote(), timeout=60) == table

@@ -45,7 +45,7 @@ class CodePackage(NamedTuple):
     ref: str
     aliases: tuple[str, ...]  # The other names, through links, by which the process that packed it knows `source`.
     excludes: tuple[str, ...]
-    original: str | None  # For a job's package, this names the same archive in the driver's memory.
+    original: str | None  # This names the same archive in the driver's memory, if it is there.
 
     @staticmethod
     def of(fields: Iterable[Any]) -> CodePackage:

@@ -3,8 +3,8 @@
 The process that names them packs each as an archive, and stores it as an ordinary object. The first worker that needs
 the archive on each node fetches it, and unpacks it into the node's code cache.
 
-A job's archives last as long as the job, and its driver keeps their bytes in case every stored copy is lost. Any other
-archive is freed once no template, task or worker has its environment.
+A job's archives last as long as the job. Any other is freed once no template, task or worker has its environment.
+A driver also keeps the bytes of the archives that it has packed, in case every stored copy is lost.
 """
 
 from __future__ import annotations
@@ -13,7 +13,7 @@ import functools
 import hashlib
 import os
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -27,6 +27,8 @@ from treadle.exceptions import ObjectLostError, OwnerDiedError, RuntimeEnvSetupE
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
 # A `working_dir` leaves out folders with these names, even if they have no pyvenv.cfg, as Conda's do not.
 _VIRTUAL_ENVS = (".venv/", "venv/")
+# A driver's memory cannot spill, so beyond this it keeps only its job's archives.
+_MOST_ORIGINAL_BYTES = 512 << 20
 
 
 class PackedArchive(NamedTuple):
@@ -52,26 +54,47 @@ class PackedArchive(NamedTuple):
         if equal := next((package for package in inherited if package.digest == digest), None):
             name, original = equal.ref, equal.original
         else:
-            name = name_of(self._stored(digest))
-            original = name_of(_native.put_in_memory(self.archive)) if is_for_job else None
+            stored, originals = _shipped_by(_native.identity()["owner_id"])
+            name = name_of(stored.find(digest) or stored.add(digest, self.archive))
+            kept = originals.find(digest)
+            has_room = originals.size() + len(self.archive) <= _MOST_ORIGINAL_BYTES
+            if kept is None and (is_for_job or (has_room and not _native.identity()["is_worker"])):
+                kept = originals.add(digest, self.archive)
+            original = None if kept is None else name_of(kept)
         return CodePackage(str(self.source), self.is_working_dir, digest, name, self.aliases, self.excludes, original)
 
-    def _stored(self, digest: str) -> _native.ObjectRef[bytes]:
-        names = _names_by_digest(_native.identity()["owner_id"])
-        if (name := names.get(digest)) and (alive := _native.own_ref_if_alive(name)) is not None:
-            return alive
-        for other, name in list(names.items()):
-            if _native.own_ref_if_alive(name) is None:
-                names.pop(other, None)
-        ref = _native.put(self.archive)
-        names[digest] = _native.name_of_ref(ref)
+
+class _Shipped:
+    """The archives that this process has saved in one way, by their digests. It keeps none of them alive."""
+
+    def __init__(self, put: Callable[[bytes], _native.ObjectRef[bytes]]) -> None:
+        self._put = put
+        self._names_and_sizes: dict[str, tuple[bytes, int]] = {}
+
+    def find(self, digest: str) -> _native.ObjectRef[bytes] | None:
+        known = self._names_and_sizes.get(digest)
+        return None if known is None else _native.own_ref_if_alive(known[0])
+
+    def add(self, digest: str, archive: bytes) -> _native.ObjectRef[bytes]:
+        self._forget_dead()
+        ref = self._put(archive)
+        self._names_and_sizes[digest] = _native.name_of_ref(ref), len(archive)
         return ref
+
+    def size(self) -> int:
+        self._forget_dead()
+        return sum(size for _, size in list(self._names_and_sizes.values()))
+
+    def _forget_dead(self) -> None:
+        for digest in list(self._names_and_sizes):
+            if self.find(digest) is None:
+                self._names_and_sizes.pop(digest, None)
 
 
 @functools.lru_cache(maxsize=1)
-def _names_by_digest(_owner_id: str) -> dict[str, bytes]:
-    """Returns the archives that the current session has stored. Each session has a new owner, and starts with none."""
-    return {}
+def _shipped_by(_owner_id: str) -> tuple[_Shipped, _Shipped]:
+    """Returns the archives in the stores, and those in memory. Each session has a new owner, and starts with none."""
+    return _Shipped(_native.put), _Shipped(_native.put_in_memory)
 
 
 def pack(runtime_env: Mapping[str, Any], inherited: Sequence[CodePackage]) -> list[PackedArchive]:

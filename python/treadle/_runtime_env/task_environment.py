@@ -66,7 +66,7 @@ def adopt(environment: bytes) -> None:
 
 
 def _archive_names(setup: JobSetup) -> set[str]:
-    return {package.ref for package in setup.code_packages}
+    return {name for package in setup.code_packages for name in (package.ref, package.original) if name is not None}
 
 
 def setup_of_this_process() -> JobSetup:
