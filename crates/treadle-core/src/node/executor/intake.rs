@@ -225,7 +225,16 @@ impl Executor {
     }
 
     pub fn crash_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt) {
-        self.actors.worker_of(actor, epoch).into_iter().for_each(|worker| self.workers.kill(ctx, worker));
+        if let Some(worker) = self.actors.worker_of(actor, epoch) {
+            return self.workers.kill(ctx, worker);
+        }
+        // The code of an actor that is already exiting is stopped, but its process still hands over what it owns.
+        let exiting =
+            self.workers.iter().filter(|&(id, it)| it.actor == Some(actor) && !self.actors.is_hosted_by(actor, id));
+        for worker in exiting.map(|(id, _)| id).collect::<Vec<_>>() {
+            ctx.send_to_owner(worker, NodeToOwner::Halt);
+            self.ended_actors.stop_awaiting(worker);
+        }
     }
 
     /// Lets the actor in this worker exit in good order. If there is a `reason`, the actor's owner is told it.
