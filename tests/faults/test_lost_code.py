@@ -1,6 +1,9 @@
 """A job's shipped code outlives every stored copy of it."""
 
+import contextlib
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -36,3 +39,20 @@ def test_a_function_with_a_working_dir_can_be_called_after_every_node_was_killed
             restarted = [fleet.restart(node) for node in nodes]
             eventually(lambda: living_node_ids() == {node.node_id for node in restarted})
             assert treadle.get(read.remote(), timeout=60) == table
+
+
+def test_a_node_restarts_while_its_predecessors_processes_still_change_the_code_folder():
+    def unpack_for_a_second(folder):
+        until = time.monotonic() + 1
+        while time.monotonic() < until:
+            with contextlib.suppress(FileNotFoundError):
+                (folder / "unfinished" / os.urandom(8).hex()).touch()
+
+    with Fleet() as fleet, ThreadPoolExecutor() as pool:
+        [node] = fleet.start()
+        (folder := node.folder / "treadle-code").mkdir(exist_ok=True)
+        (folder / "unfinished").mkdir()
+        fleet.kill(node)
+        pool.submit(unpack_for_a_second, folder)
+        time.sleep(0.3)
+        assert fleet.restart(node, seeds=None).is_running()

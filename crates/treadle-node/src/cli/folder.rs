@@ -2,8 +2,9 @@
 //! that folder, the key is in a second one, inside the state folder.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use treadle_net::discovery::{Home, private_folder};
 use treadle_node::logs::Log;
@@ -26,6 +27,8 @@ pub const HISTORY: &str = "job-history";
 pub const MARK: &str = "TREADLE_NODE_DIR";
 
 const PREFIX: &str = "node-";
+const KEEP_REMOVING_FOR: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(20);
 
 /// An exclusive lock on a folder, held by its node or by the command that cleans up after the node. Dropping the lock
 /// removes the node's files.
@@ -49,7 +52,7 @@ impl Folder {
         folder.keeps_logs = has_logs;
         // An earlier node may have lost power before the code that it unpacked had reached the disk.
         for code in [CODE, SUBMITTED].map(|name| folder.path.join(name)).iter().filter(|path| path.exists()) {
-            fs::remove_dir_all(code).map_err(Error::file(code))?;
+            remove_leftovers(code).map_err(Error::file(code))?;
         }
         Ok(folder)
     }
@@ -102,6 +105,20 @@ impl Drop for Folder {
             if error.kind() != io::ErrorKind::NotFound {
                 tell!("warning: cannot clear {}: {error}", self.path.display());
             }
+        }
+    }
+}
+
+/// The processes of a node that has just been killed may still be unpacking files in the folder, or removing them.
+fn remove_leftovers(folder: &Path) -> io::Result<()> {
+    let give_up = Instant::now() + KEEP_REMOVING_FOR;
+    loop {
+        match fs::remove_dir_all(folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty && Instant::now() < give_up => {
+                thread::sleep(PAUSE)
+            }
+            outcome => return outcome,
         }
     }
 }
