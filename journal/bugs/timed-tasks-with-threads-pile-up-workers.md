@@ -18,6 +18,9 @@ worker. The surplus ones are retired, and each waits 20 s for its threads. Only 
 finishing a file. Starting no worker while many are retiring could wait for ever, since the node cannot tell a worker that waits for
 its threads from one that stays for the tasks that it has submitted. A worker would have to say which it is.
 
+Even then, a limit of 20 workers that each wait 20 s would allow one such task a second, so the 150 tasks would take over two
+minutes. That was judged worse than the bug. Sharing would be harmless only for a timeout that is longer than the wait for threads.
+
 ## The cost
 
 None.
