@@ -3,7 +3,7 @@
 ## How it showed
 
 A deterministic generator had a named helper. A result that was made from its first item was lost while it ran. The repetition
-raised `ActorAlreadyExistsError`, and the loss became final.
+raised `ActorAlreadyExistsError`, and the loss became final. So it did after one `MemoryError` in the repetition.
 
 Found by an independent tester of the fixes.
 

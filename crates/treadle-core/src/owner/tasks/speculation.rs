@@ -213,7 +213,7 @@ impl Tasks {
         if self.table[id].template.kind == Kind::Function && (is_streaming || self.may_other_attempt_succeed(ctx, id)) {
             self.table[id].set_state(TaskState::Placed);
             if is_streaming {
-                self.forget_missing_items(objects, id);
+                self.forget_missing_items(objects, id, 0);
             }
             self.set_blocked_by(ctx, objects, id, None);
             self.advance(ctx, objects, placement, id);

@@ -189,7 +189,7 @@ impl Tasks {
                 self.finish(ctx, objects, placement, id, true);
             }
             Some(_) if (has_returned || is_duplicate) && self.has_other_source(attempt_id) => {
-                self.forget_missing_items(objects, id)
+                self.forget_missing_items(objects, id, yielded.count)
             }
             Some(_) if has_failed && self.has_other_source(attempt_id) => {
                 self.repeat_if_items_are_missing(ctx, objects, placement, id)
@@ -291,10 +291,12 @@ impl Tasks {
         self.streams.repeatable_items(task).filter(is_missing).collect()
     }
 
-    /// No attempt beside the source can repeat the items that are wanted. Their reader must hear so, because the source may
-    /// be waiting for that reader.
-    pub(super) fn forget_missing_items(&mut self, objects: &mut Objects, task: RecordId) {
-        self.missing_items(objects, task).into_iter().for_each(|item| self.forget_item(objects, item));
+    /// No attempt beside the source can get beyond the first `repeated` items. The reader of a later one must hear so, because
+    /// the source may be waiting for that reader.
+    pub(super) fn forget_missing_items(&mut self, objects: &mut Objects, task: RecordId, repeated: u32) {
+        for id in self.missing_items(objects, task).into_iter().filter(|id| id.item > repeated) {
+            self.forget_item(objects, id);
+        }
     }
 
     /// An attempt beside the source has failed, perhaps only because the source holds a name or a lock. That is not the

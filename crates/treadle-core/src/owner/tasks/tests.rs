@@ -404,3 +404,24 @@ fn the_search_for_actors_does_not_follow_a_long_chain_of_refs_to_its_end() {
     }
     assert_eq!([10, 999].map(|length| as_held(&objects, chain[length]).is_weak()), [false, true]);
 }
+
+#[test]
+fn an_item_that_goes_out_of_reach_after_a_repetition_has_passed_it_can_still_be_computed_again() {
+    let mut driver = Submitter::new();
+    let template = Template { returns: Returns::Stream, ..Template::clone(&sample_template(Kind::Function, 1)) };
+    let task = driver.submit(sample_submission(Arc::new(template), Vec::new()));
+    let item = RecordId { item: 1, ..task };
+    let yield_item = |driver: &mut Submitter| {
+        let (node, attempt_id) = driver.only_attempt();
+        let result = stored_result(stored_on(attempt_id.attempt.0, [2, 3]), 7);
+        driver.report((node, AttemptId { record: item, ..attempt_id }), result);
+        (node, attempt_id)
+    };
+    yield_item(&mut driver);
+    let Submitter { ctx, objects, placement, tasks } = &mut driver;
+    tasks.repeat_running_stream(ctx, objects, placement, task);
+    let repetition = yield_item(&mut driver);
+    driver.objects.mark_unavailable(driver.ctx.now(), item, driver.ctx.now());
+    driver.report(repetition, inline_result("the end"));
+    assert!(driver.objects[item].has_task());
+}
