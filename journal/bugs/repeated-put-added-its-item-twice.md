@@ -22,8 +22,8 @@ progress through a queue.
 
 ## The cost
 
-Such a put and the next one pickle their items twice, and any refs inside those are kept until the job ends. A repeat still
-adds the item twice if its pickle differs, or if another coroutine of that thread has put something else in between.
+Each put [pickles its item a second time](put-was-taken-for-a-repeat.md) and hashes that. A repeat still adds the item twice if
+its pickle differs or needs Python code, or if another coroutine of that thread has put something else in between.
 
 ## The test
 

@@ -473,3 +473,52 @@ def test_a_later_put_is_not_taken_for_the_repeat_of_one_that_was_given_up(fleet)
     queue.put(1)
     queue.put(0)
     assert drained(queue) == [0, 0, 1, 0]
+
+
+def test_a_put_is_no_repeat_if_its_item_has_changed_since_an_unanswered_put_sent_it(fleet):
+    async def report():
+        reporter = asyncio.create_task(queue.put_async(state))
+        await asyncio.sleep(0.1)
+        state["done"] = True
+        reporter.cancel()
+        await asyncio.wait([reporter])
+
+    [host] = fleet.start(resources='{"queue": 1}')
+    queue, state = Queue(actor_options={"resources": {"queue": 1}}), {"done": False}
+    queue.size()
+    host.freeze()
+    asyncio.run(report())
+    host.thaw()
+    queue.put(state)
+    assert drained(queue) == [{"done": False}, {"done": True}]
+
+
+def test_a_put_is_sent_again_if_the_unanswered_one_has_been_cancelled(fleet, log):
+    @treadle.remote
+    class Sender:
+        def __init__(self, queue):
+            self.queue = queue
+
+        async def send(self):
+            asyncio.get_running_loop().call_soon(log.add)
+            await self.queue.put_async("tick")
+
+    queue = Queue(actor_options={"resources": {"queue": 1}})
+    sender = Sender.remote(queue)
+    first = sender.send.remote()
+    log.wait_for(1)
+    treadle.cancel(first)
+    treadle.wait([first], timeout=30)
+    fleet.start(resources='{"queue": 1}')
+    treadle.get(sender.send.remote(), timeout=30)
+    assert drained(queue) == ["tick"]
+
+
+def test_a_put_runs_its_items_reducer_once(fleet):
+    class Item:
+        def __reduce__(self):
+            return int, (next(numbers),)
+
+    queue, numbers = Queue(), iter(range(2))
+    queue.put(Item())
+    assert drained(queue) == [0]

@@ -87,7 +87,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """
         try:
             self._dump_with_obj_if_possible(value)
-            if is_one_of_several and self._buffers and any(map(_has_python_reducer, self._kinds)):
+            if is_one_of_several and self._buffers and any(map(has_python_reducer, self._kinds)):
                 self._buffers[:] = [pickle.PickleBuffer(bytes(buffer.raw())) for buffer in self._buffers]
             return [b"".join(self._chunks), *self._buffers]
         except (TypeError, pickle.PicklingError) as error:
@@ -439,7 +439,7 @@ class DefinitionPickler(_Pickler):
         return reduced
 
 
-def _has_python_reducer(kind: type) -> bool:
+def has_python_reducer(kind: type) -> bool:
     """Whether pickling an instance of this class runs code that a user may have written."""
     is_registered = kind in serializers or kind in copyreg.dispatch_table
     return is_registered or any(type(getattr(kind, name, None)) is FunctionType for name in _HOOKS)

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import hashlib
 import os
 import queue
 import threading
@@ -18,7 +17,7 @@ from typing import Any
 import treadle
 from treadle import _native
 from treadle._objects.resumable import is_transient
-from treadle._serialization.pickling import dumps
+from treadle._serialization.fingerprints import fingerprint
 from treadle.exceptions import DuplicateAttemptError, RayError
 
 __all__ = ["Empty", "Full", "Queue"]
@@ -171,23 +170,24 @@ class _Offers(threading.local):
         return _Offers, ()
 
     def make(self, send: Callable[[], Any], items: list[Any]) -> bool:
-        if (earlier := self._resume(items)) is not None:
-            with self._waiting_for(earlier, items):
+        if (earlier := self._resume(key := fingerprint(items))) is not None:
+            with self._waiting_for(earlier, key, is_resumed=True):
                 if treadle.get(earlier):
                     return True
-        with self._waiting_for(answer := send(), items):
+        with self._waiting_for(answer := send(), key):
             return bool(treadle.get(answer))
 
     async def make_async(self, send: Callable[[], Any], items: list[Any]) -> bool:
-        if (earlier := self._resume(items)) is not None:
-            with self._waiting_for(earlier, items):
+        if (earlier := self._resume(key := fingerprint(items))) is not None:
+            with self._waiting_for(earlier, key, is_resumed=True):
                 if await earlier:
                     return True
-        with self._waiting_for(answer := send(), items):
+            key = fingerprint(items)  # Another coroutine may have changed the items meanwhile.
+        with self._waiting_for(answer := send(), key):
             return bool(await answer)
 
-    def _resume(self, items: list[Any]) -> Any:
-        if self._unanswered and (answers := self._unanswered.get(key := _digest(items))):
+    def _resume(self, key: bytes | None) -> Any:
+        if key is not None and (answers := self._unanswered.get(key)):
             if len(answers) == 1:
                 del self._unanswered[key]
             return answers.pop(0)
@@ -196,18 +196,22 @@ class _Offers(threading.local):
         return None
 
     @contextlib.contextmanager
-    def _waiting_for(self, answer: Any, items: list[Any]) -> Iterator[None]:
+    def _waiting_for(self, answer: Any, key: bytes | None, *, is_resumed: bool = False) -> Iterator[None]:
+        """The final error of an offer that has been resumed is not this caller's, who makes a new offer."""
         try:
             yield
         except (RayError, asyncio.CancelledError) as error:
             if is_transient(error) or isinstance(error, asyncio.CancelledError):
-                self._unanswered.setdefault(_digest(items), []).append(answer)
-                error.add_note("The item may still be added. If you put it again before any other, it is added once.")
+                if key is None:
+                    error.add_note("The item may still be added. If you put it again, it may be added twice.")
+                else:
+                    self._unanswered.setdefault(key, []).append(answer)
+                    error.add_note(
+                        "The item may still be added. If you put it again before any other, it is added once."
+                    )
+            elif is_resumed:
+                return
             raise
-
-
-def _digest(items: list[Any]) -> bytes:
-    return hashlib.sha256(dumps(items)).digest()
 
 
 class Queue:
@@ -221,7 +225,8 @@ class Queue:
     items that are gone. A task that runs twice puts its items twice, so give it `max_retries=0` if that matters.
 
     If a put is cancelled, or raises an error that is not final, its item may still be added. If the thread's next put
-    with this `Queue` object has the same item, that item is added only once.
+    with this `Queue` object has the same item, that item is added only once, unless pickling it runs Python code, as
+    for a pandas frame or a named tuple. The error has a note that says which.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
