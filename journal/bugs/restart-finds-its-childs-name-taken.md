@@ -1,4 +1,4 @@
-# A restarted actor found its child's name taken
+# A restarted actor finds its child's name taken
 
 ## How it showed
 
@@ -14,21 +14,18 @@ A name is freed when its actor's owner is proved dead, but the owner is replaced
 
 ## The fix
 
-The driver keeps, with each name, the attempts and the instances on whose behalf it was taken. If an attempt fails with the error about
-a name, even one from a subtask or from a child's constructor, its report says which of its rivals has the name. If that rival has lost,
-the owner frees its names and makes another attempt, which spends no retry or restart.
+**This is still open.** A new start now waits while the name's owner is silent, as it does for any transient loss. That is enough for
+an actor whose node was only paused. A task fails if its old attempt is still running afterwards, and both wait for a lost machine.
 
-The names are not freed on the silence itself. A program that catches the error, or that passes `get_if_exists`, means to share
-the old actor, and would silently get a new one without its state.
+Giving the name to the new attempt was built (92f54787) and undone. The driver kept the attempts on whose behalf each name was taken,
+and freed a loser's names when its rival failed for want of one. But an attempt that loses runs on after a pause. It found the new actor
+by name and added its own numbers, so a sum was silently wrong. Refusing the loser's look-ups would not be enough, since a shared actor can
+look the name up for it, and a program may use the name as a lock. Waiting for the loser to end could wait for ever.
 
 ## The cost
 
-The task or the constructor runs once more, a second later. An old actor that is still alive after a heal has no name, and code of
-the lost attempt that looks the name up finds the new one. A method of a restarted actor that takes such a name is not run again.
-What an actor with restarts submits is about 25 bytes longer. An attempt's report, and a claim of a name, have one more field, and
-there is one new message.
+None.
 
 ## The test
 
-`test_a_new_start_takes_the_names_that_a_start_which_was_given_up_on_has_taken` and
-`test_a_retry_that_expects_its_name_to_be_taken_finds_the_actor_of_the_last_attempt` in `tests/faults/test_second_attempts.py`.
+`tests/known_issues/promise/restart_finds_its_childs_name_taken.py`.

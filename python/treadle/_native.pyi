@@ -392,10 +392,10 @@ class Template:
         name: str | None = None,
         description: bytes = ...,
         get_if_exists: bool = False,
-    ) -> tuple[ObjectRef[Any], tuple[bytes, bytes] | None]:
+    ) -> tuple[ObjectRef[Any], bytes | None]:
         """Creates an actor, and returns its ref and `None`. The actor ends when its last ref and call are gone.
 
-        If `name` is taken, this creates nothing, and returns the holder's ref, with its description and its makers.
+        If `name` is taken, this creates nothing, and returns a ref to the actor that has it, and its description.
         With `get_if_exists`, it first waits for that actor's owner, even a paused one, to say that the actor lives.
         """
 
@@ -486,9 +486,6 @@ class Task:
 
     def note_error_item(self) -> None:
         """Says that the last item will be an exception, so that the result waits for any other attempt in flight."""
-
-    def note_taken_name(self, makers: bytes) -> None:
-        """Says that the attempt fails for want of a name. If a losing attempt has that, the task is run again."""
 
     def refuse(self, error: BaseException) -> None:
         """Lets the attempt run on, but has it fail with `error` in place of its next item, its result or its error."""

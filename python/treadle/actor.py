@@ -88,8 +88,10 @@ class ActorClass(Submitter[Target_co, Out_co]):
             actor, existing = template.create_actor(args, kwargs, key, interface, bool(options.get("get_if_exists")))
             if existing is not None and not options.get("get_if_exists"):
                 del actor  # The error's traceback would keep the actor alive.
-                raise _name_taken(name, makers=existing[1])
-            return ActorHandle(actor, existing[0] if existing else interface)
+                raise ActorAlreadyExistsError(
+                    f"The actor name '{name}' is already taken. Choose another, or pass get_if_exists=True."
+                )
+            return ActorHandle(actor, existing or interface)
 
         lifecycle.reset_at_shutdown(self)
         return create
@@ -130,14 +132,6 @@ class ActorClass(Submitter[Target_co, Out_co]):
 
     def __repr__(self) -> str:
         return f"ActorClass({self._name})"
-
-
-def _name_taken(name: str | None, makers: bytes) -> ActorAlreadyExistsError:
-    error = ActorAlreadyExistsError(
-        f"The actor name '{name}' is already taken. Choose another, or pass get_if_exists=True."
-    )
-    error._name_makers = makers
-    return error
 
 
 @overload

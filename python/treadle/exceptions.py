@@ -24,8 +24,6 @@ class RayError(Exception):
 
     # The non-final loss that caused this error, if one did. A task that fails with such an error spends no retry.
     _interruption: bytes | None = None
-    # If this error is about a name that is taken, the attempts on whose behalf it was taken.
-    _name_makers: bytes | None = None
 
 
 TreadleError = RayError

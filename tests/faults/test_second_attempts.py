@@ -2,7 +2,6 @@
 
 import os
 import signal
-import sys
 import time
 
 import psutil
@@ -258,70 +257,6 @@ def test_the_repetition_of_an_item_takes_nothing_from_a_queue_that_its_generator
         log.wait_for(3)
         gate.open()
         assert treadle.get(list(stream), timeout=30) == [0, 1, 2]
-
-
-@pytest.mark.parametrize("creator", ["a task", "a dynamic generator", "a subtask", "an actor", "an actor's actor"])
-def test_a_new_start_takes_the_names_that_a_start_which_was_given_up_on_has_taken(gate, log, creator):
-    def create_named():
-        sys.helpers = [Keeper.options(name=name, **home).remote() for name in "ab"]
-        return treadle.get([helper.pid.remote() for helper in sys.helpers])
-
-    class Creator:
-        def __init__(self):
-            self.pids = create_named()
-
-        def all(self):
-            return self.pids
-
-    def start():
-        if creator == "a subtask":
-            pids = treadle.get(treadle.remote(num_cpus=0, **home)(create_named).remote())
-        elif creator == "an actor's actor":
-            sys.child = treadle.remote(**home)(Creator).remote()
-            pids = treadle.get(sys.child.all.remote())
-        else:
-            pids = create_named()
-        if log.add(treadle.get_runtime_context().get_node_id()) == 1 and "actor" not in creator:
-            gate.hold()
-        return pids
-
-    class Parent(Creator):
-        def __init__(self):
-            self.pids = start()
-
-    def items():
-        yield start()
-
-    with connected_fleet(3, cpus=2) as fleet:
-        home, node = on(fleet.members[0]), fleet.members[2]
-        if "actor" in creator:
-            parent = treadle.remote(max_restarts=1, **on(node))(Parent).remote()
-            treadle.get(parent.all.remote())
-        elif creator == "a dynamic generator":
-            ref = treadle.remote(max_retries=1, num_returns="dynamic", **on(node))(items).remote()
-        else:
-            ref = treadle.remote(max_retries=1, **on(node))(start).remote()
-        assert log.wait_for(1) == [node.node_id]
-        node.freeze()
-        eventually(lambda: len(log.lines()) == 2, within_s=60)
-        result = get_patiently(parent.all.remote() if "actor" in creator else ref)
-        pids = treadle.get(list(result))[0] if creator == "a dynamic generator" else result
-        node.thaw()
-        gate.open()
-        assert treadle.get([treadle.get_actor(name).pid.remote() for name in "ab"], timeout=30) == pids
-
-
-def test_a_retry_that_expects_its_name_to_be_taken_finds_the_actor_of_the_last_attempt():
-    @treadle.remote(max_retries=1, retry_exceptions=[KeyError])
-    def count():
-        try:
-            sys.keeper = keeper = Keeper.options(name="keeper").remote()
-        except ValueError:
-            keeper = treadle.get_actor("keeper")
-        return {2: "shared"}[treadle.get(keeper.add.remote(1))]
-
-    with connected_fleet(1):
-        assert treadle.get(count.remote(), timeout=30) == "shared"
 
 
 def test_a_recursive_cancellation_reaches_the_child_of_a_parked_task(log):

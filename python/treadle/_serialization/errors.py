@@ -101,14 +101,6 @@ def interruption_behind(error: BaseException) -> bytes | None:
     return None
 
 
-def name_makers_behind(error: BaseException | None) -> bytes | None:
-    """Returns the makers of the actor whose name this error is about, even if a subtask or a constructor raised it."""
-    if not isinstance(error, RayError):
-        return None
-    is_wrapper = isinstance(error, RayTaskError | exceptions.ActorDiedError)
-    return error._name_makers or (name_makers_behind(vars(error).get("cause")) if is_wrapper else None)
-
-
 def _format(error: BaseException) -> str:
     """Formats the traceback, without the leading frames that belong to Treadle itself."""
     frames = error.__traceback__

@@ -75,8 +75,6 @@ def _with_error_as_last_item(
         ):
             raise
         task.note_error_item()
-        if makers := errors.name_makers_behind(error):
-            task.note_taken_name(makers)
         yield _Raising(errors.encode(task.name, error))
 
 

@@ -156,8 +156,6 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
         return None
     if isinstance(error, SystemExit):
         _crash(error)
-    if makers := errors.name_makers_behind(error):
-        task.note_taken_name(makers)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
     is_duplicate = task.kind == "function" and type(error) is DuplicateAttemptError
     return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate, is_a_lack(error)

@@ -429,11 +429,6 @@ impl Owner {
         self.worker.note_error_item(task);
     }
 
-    /// A running task is about to fail because a name is taken, by an actor that has these `makers`.
-    pub fn note_taken_name(&mut self, task: RecordId, makers: &[AttemptId]) {
-        self.worker.note_taken_name(task, makers);
-    }
-
     /// Ends the actor that this worker hosts, for good. No more calls start, and the calls that are running may finish.
     pub fn exit_actor(&mut self) {
         self.worker.exit_actor(&mut self.ctx);

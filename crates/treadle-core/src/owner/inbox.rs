@@ -319,7 +319,6 @@ impl Owner {
             AskIfActorLives(operation, actor) => ctx.send_to_owner(from, ActorLives(operation, actors.is_alive(actor))),
             ActorLives(operation, does_live) => ctx.answer(operation, Answer::ActorLives(does_live)),
             RemoveActorName(actor) => actors.remove_name(actor),
-            RemoveNamesTakenFor(attempt_id) => actors.remove_names_taken_for(attempt_id),
             ActorNameLapsed(actor) => actors.on_name_lapsed(actor),
             MayMakeLastCalls(actor) => actors.expect_last_calls(actor),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),

@@ -7,10 +7,8 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use treadle_core::owner::{Answer, Owner, Submission};
 use treadle_core::protocol::failure::{Loss, lost};
-use treadle_core::protocol::ids::AttemptId;
 use treadle_core::protocol::message::NamedActor;
 use treadle_core::protocol::timing::{LAST_TURN_LIMIT, WIND_DOWN_LIMIT};
-use treadle_core::protocol::wire;
 
 use super::failure::Failure;
 use super::observability::ask_with_timeout;
@@ -18,11 +16,8 @@ use crate::clock;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
 
-/// The description of an actor that has a name, and its encoded makers.
-pub(super) type Holder<'py> = (Bound<'py, PyBytes>, Bound<'py, PyBytes>);
-
-/// Returns the new actor's ref. If `name` is taken, this creates nothing, and returns the ref and the details of the
-/// actor that has the name. A caller that `will_use_holder` waits for that actor's owner to say that it lives.
+/// Returns the new actor's ref. If `name` is taken, this creates nothing, and returns the ref and the description of
+/// the actor that has the name. A caller that `will_use_holder` waits for that actor's owner to say that it lives.
 pub(super) fn create<'py>(
     py: Python<'py>,
     session: &Session,
@@ -30,14 +25,13 @@ pub(super) fn create<'py>(
     name: Option<String>,
     description: &[u8],
     will_use_holder: bool,
-    makers: &[AttemptId],
-) -> PyResult<(ObjectRef, Option<Holder<'py>>)> {
+) -> PyResult<(ObjectRef, Option<Bound<'py, PyBytes>>)> {
     // Each further round follows the end of another actor that had the name.
     let actor = loop {
         let actor = session.with(|owner| owner.reserve_actor())?;
         let Some(name) = name.clone() else { break actor };
-        let claim = NamedActor { actor, description: description.to_vec().into(), makers: makers.to_vec() };
-        let Some((holder, details)) = resolve(py, session, name, Some(claim))? else { break actor };
+        let claim = NamedActor { actor, description: description.to_vec().into() };
+        let Some((holder, description)) = resolve(py, session, name, Some(claim))? else { break actor };
         let found = holder.object().record;
         let ask = |owner: &mut Owner| owner.ask_if_actor_lives(found);
         match if will_use_holder { Some(session.ask(py, ask)?) } else { ask_with_timeout(py, session, ask)? } {
@@ -45,13 +39,9 @@ pub(super) fn create<'py>(
                 session.with(|owner| owner.release_name(found))?
             }
             Some(Answer::Unanswered(cause)) => {
-                let error = Failure::new(holder.object(), &lost(holder.object(), cause)).into_error(py);
-                if !will_use_holder {
-                    error.value(py).setattr("_name_makers", details.1)?;
-                }
-                return Err(error);
+                return Err(Failure::new(holder.object(), &lost(holder.object(), cause)).into_error(py));
             }
-            _ => return Ok((holder, Some(details))),
+            _ => return Ok((holder, Some(description))),
         }
     };
     session.with(|owner| owner.create_actor(actor, constructor, name.is_some()))?;
@@ -61,7 +51,7 @@ pub(super) fn create<'py>(
 
 #[pyfunction]
 pub fn find_actor(py: Python<'_>, name: String) -> PyResult<Option<(ObjectRef, Bound<'_, PyBytes>)>> {
-    Ok(resolve(py, &*session::connect::current(py)?, name, None)?.map(|(actor, (description, _))| (actor, description)))
+    resolve(py, &*session::connect::current(py)?, name, None)
 }
 
 /// Looks up the actor that has this name. If there is none and `claim` is given, the name is registered for `claim`.
@@ -70,17 +60,16 @@ fn resolve<'py>(
     session: &Session,
     name: String,
     claim: Option<NamedActor>,
-) -> PyResult<Option<(ObjectRef, Holder<'py>)>> {
+) -> PyResult<Option<(ObjectRef, Bound<'py, PyBytes>)>> {
     // A name is released with the actor's last handle, and the caller may have dropped that handle just now.
     session.apply_drops()?;
     // Whoever would have created the actor keeps it alive, since its creator may be an attempt that has lost to this one.
     let is_weak = claim.is_none();
     match session.ask(py, |owner| owner.resolve_name(name, claim))? {
         Answer::Name(None) => Ok(None),
-        Answer::Name(Some(NamedActor { actor, description, makers })) => {
+        Answer::Name(Some(NamedActor { actor, description })) => {
             let handle = if is_weak { actor.weak_actor_handle() } else { actor.object(0) };
-            let details = (PyBytes::new(py, &description), PyBytes::new(py, &wire::to_bytes(&makers)));
-            Ok(Some((ObjectRef::acquire(session, handle)?, details)))
+            Ok(Some((ObjectRef::acquire(session, handle)?, PyBytes::new(py, &description))))
         }
         Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
         answer => unreachable!("a name was resolved to {answer:?}"),

@@ -235,14 +235,13 @@ impl Template {
         name: Option<String>,
         description: &[u8],
         get_if_exists: bool,
-    ) -> PyResult<(ObjectRef, Option<actors::Holder<'py>>)> {
+    ) -> PyResult<(ObjectRef, Option<Bound<'py, PyBytes>>)> {
         let py = args.py();
         self.check(args, Some(kwargs))?;
         let session = self.session(py)?;
         let mut arguments = Arguments::encode(&session, args, Some(kwargs))?;
         let constructor = self.submission(py, &session, &mut arguments, name.is_some())?;
-        let makers = if get_if_exists { Vec::new() } else { ancestry::makers(py)? };
-        actors::create(py, &session, constructor, name, description, get_if_exists, &makers)
+        actors::create(py, &session, constructor, name, description, get_if_exists)
     }
 }
 

@@ -29,7 +29,7 @@ impl Script {
     }
 
     pub(super) fn claim_for(actor: RecordId) -> NamedActor {
-        NamedActor { actor, description: Default::default(), makers: Vec::new() }
+        NamedActor { actor, description: Default::default() }
     }
 
     /// Continues after the job's driver has said which actor has a name.

@@ -9,7 +9,7 @@ use crate::owner::session::Context;
 use crate::owner::tasks::{Tasks, actor_died};
 use crate::owner::types::{Answer, Step};
 use crate::protocol::failure::{Loss, lost};
-use crate::protocol::ids::{AttemptId, OperationId, RecordId};
+use crate::protocol::ids::{OperationId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{NameSeeker, NamedActor, OwnerToOwner};
 use crate::{Map, Set};
@@ -85,11 +85,6 @@ impl Actors {
     pub fn remove_name(&mut self, actor: RecordId) {
         self.registry.lapsed.remove(&actor);
         self.registry.names.remove(&actor).and_then(|name| self.registry.actors.remove(&name));
-    }
-
-    pub fn remove_names_taken_for(&mut self, attempt_id: AttemptId) {
-        let made = self.registry.actors.values().filter(|named| named.makers.contains(&attempt_id));
-        Vec::from_iter(made.map(|named| named.actor)).into_iter().for_each(|actor| self.remove_name(actor));
     }
 
     pub fn remove_names_of_dead_owners(&mut self, ctx: &Context) {

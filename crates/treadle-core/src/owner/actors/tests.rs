@@ -112,7 +112,7 @@ fn an_actor_with_no_restart_left_waits_out_its_nodes_silence_and_ends_with_its_d
 fn a_claim_whose_answer_is_never_taken_ends_its_actor() {
     for is_taken in [false, true] {
         let Creator { ctx, objects, placement, tasks, actors, .. } = &mut Creator::new(0);
-        let claim = NamedActor { actor: ctx.own_record(2), description: Blob::default(), makers: Vec::new() };
+        let claim = NamedActor { actor: ctx.own_record(2), description: Blob::default() };
         let operation = actors.resolve_name(ctx, objects, "name".to_owned(), Some(claim.clone()), Default::default());
         let existing = actors.look_up_or_claim("name".to_owned(), Some(claim.clone()), Default::default());
         actors.on_name_resolved(ctx, objects, placement, tasks, operation, existing);

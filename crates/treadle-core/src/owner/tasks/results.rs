@@ -25,7 +25,7 @@ impl Tasks {
         node: NodeId,
         report: AttemptReport,
     ) {
-        let AttemptReport { attempt_id, result, took, borrower, calls_kept, ends_in_error, name_taken_by, .. } = report;
+        let AttemptReport { attempt_id, result, took, borrower, calls_kept, ends_in_error, .. } = report;
         let id = attempt_id.record;
         if let Some(worker) = borrower
             && !(matches!(result, AttemptResult::Succeeded(_)) && !ends_in_error && self.in_flight.contains(attempt_id))
@@ -85,11 +85,7 @@ impl Tasks {
         if let Some((actor, dropped)) = self.table[id].target.actor().zip(dropped) {
             self.take_back_calls(ctx, objects, placement, actor, dropped);
         }
-        if let Some(rival) = name_taken_by.filter(|&rival| self.may_take_names_from(attempt_id, rival)) {
-            self.discard_held_items(ctx, objects, attempt_id);
-            objects.discard_result(ctx, attempt_id, result);
-            self.retry_with_names_of(ctx, objects, placement, attempt_id, rival);
-        } else if ends_in_error && objects[id].is_pending() && self.may_other_attempt_succeed(ctx, id) {
+        if ends_in_error && objects[id].is_pending() && self.may_other_attempt_succeed(ctx, id) {
             self.discard_held_items(ctx, objects, attempt_id);
             objects.discard_result(ctx, attempt_id, result);
         } else if let Some(result) = self.on_end_of_run(ctx, objects, placement, attempt_id, yielded, result) {

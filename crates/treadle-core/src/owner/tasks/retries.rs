@@ -11,9 +11,8 @@ use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::types::Target;
 use crate::protocol::failure::{Failure, Interruption, Loss, lost};
-use crate::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId, RecordId};
+use crate::protocol::ids::{NodeId, ObjectId, RecordId};
 use crate::protocol::member::{Health, Member};
-use crate::protocol::message::OwnerToOwner;
 use crate::protocol::resources::MEMORY;
 use crate::protocol::task::{Kind, Strategy};
 use crate::protocol::timing::AVOID_UNFIT_NODE_FOR;
@@ -112,40 +111,6 @@ impl Tasks {
             if !is_needed && self.table[id].template.replaces.is_none() {
                 return self.finish(ctx, objects, placement, id, true);
             }
-            self.parked.back_off_further(ctx.now(), id.serial);
-        }
-        self.try_again(ctx, objects, placement, id);
-    }
-
-    /// Whether an attempt that has failed for want of a name should be repeated, because the name's taker has lost.
-    pub(super) fn may_take_names_from(&self, AttemptId { record, attempt }: AttemptId, rival: Attempt) -> bool {
-        let task = &self.table[record];
-        let has_lost = match task.template.kind {
-            Kind::Function => self.losers.contains(AttemptId { record, attempt: rival }),
-            Kind::Actor => rival < attempt,
-            Kind::Method => false,
-        };
-        has_lost && !task.is_cancelled
-    }
-
-    /// Frees the names of an attempt that has failed and of its rival, and makes another attempt without spending a retry.
-    /// The names are not freed sooner, since a program that catches the error expects to share the actor that has the name.
-    pub(super) fn retry_with_names_of(
-        &mut self,
-        ctx: &mut Context,
-        objects: &mut Objects,
-        placement: &mut Placement,
-        failed: AttemptId,
-        rival: Attempt,
-    ) {
-        let id = failed.record;
-        for loser in [AttemptId { attempt: rival, ..failed }, failed] {
-            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::RemoveNamesTakenFor(loser));
-        }
-        if self.has_other_source(failed) {
-            return self.repeat_if_items_are_missing(ctx, objects, placement, id);
-        }
-        if !self.has_other_attempt(id) {
             self.parked.back_off_further(ctx.now(), id.serial);
         }
         self.try_again(ctx, objects, placement, id);

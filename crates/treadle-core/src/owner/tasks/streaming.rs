@@ -301,7 +301,7 @@ impl Tasks {
 
     /// An attempt beside the source has failed, perhaps only because the source holds a name or a lock. That is not the
     /// stream's failure, but it may have left work undone.
-    pub(super) fn repeat_if_items_are_missing(
+    fn repeat_if_items_are_missing(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,

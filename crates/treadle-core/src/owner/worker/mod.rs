@@ -97,7 +97,6 @@ struct RunningTask {
     may_be_passed: bool,
     yielded_items: u32,
     ends_in_error: bool,
-    name_taken_by: Option<Attempt>,
     /// The largest value that the caller takes into its own memory.
     inline_bytes: u32,
     /// The input of which no good replica was found, after a checksum had failed.
@@ -318,7 +317,6 @@ impl Worker {
             may_be_passed: template.may_be_passed,
             yielded_items: 0,
             ends_in_error: false,
-            name_taken_by: None,
             inline_bytes: batch.inline_bytes,
             unreadable_input: None,
             position: self.tasks_started,
@@ -357,13 +355,6 @@ impl Worker {
 
     pub fn note_error_item(&mut self, task: RecordId) {
         self.running.entry(task).and_modify(|running| running.ends_in_error = true);
-    }
-
-    pub fn note_taken_name(&mut self, task: RecordId, makers: &[AttemptId]) {
-        if let Some(running) = self.running.get_mut(&task) {
-            let rival = makers.iter().find(|maker| maker.record == task && maker.attempt != running.attempt);
-            running.name_taken_by = rival.map(|rival| rival.attempt);
-        }
     }
 
     pub fn next_yield_id(&self, task: RecordId) -> Option<RecordId> {
@@ -439,17 +430,9 @@ impl Worker {
         let is_named = objects.start_registering_new_refs() || running.kind == Kind::Actor || has_left_children;
         let borrower = is_named.then_some(ctx.id());
         self.last_to_keep_refs = borrower.map(|_| attempt_id).or(self.last_to_keep_refs);
-        let RunningTask { ends_in_error, name_taken_by, .. } = running;
-        let report = AttemptReport {
-            attempt_id,
-            result,
-            took: Some(took),
-            at: Some(at),
-            borrower,
-            calls_kept,
-            ends_in_error,
-            name_taken_by,
-        };
+        let RunningTask { ends_in_error, .. } = running;
+        let report =
+            AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept, ends_in_error };
         self.announce_first_record(ctx);
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
         if has_exited {

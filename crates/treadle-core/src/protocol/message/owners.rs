@@ -106,8 +106,6 @@ pub enum OwnerToOwner {
     ActorLives(OperationId, bool),
     /// From an actor's owner, or a process that it has told, to the job's driver: releases the name of an actor that has ended.
     RemoveActorName(RecordId),
-    /// From a task's owner to the job's driver: releases the names that were taken for an attempt which has lost.
-    RemoveNamesTakenFor(AttemptId),
     /// From an actor's owner to the job's driver: says that the actor only waits for its turn to end, so its name is free.
     ActorNameLapsed(RecordId),
     /// From an actor to the worker that created it: says that it has a `__ray_shutdown__`, or actors of its own.
@@ -155,8 +153,6 @@ pub struct NamedActor {
     /// The details that Python needs in order to make a handle. They leave out the ref itself, because a name does not
     /// keep an actor alive.
     pub description: Blob,
-    /// The attempts and the actors' instances on whose behalf the actor was created. It has none if it was meant to be shared.
-    pub makers: Vec<AttemptId>,
 }
 
 /// A process that asks for a name. One that has lapsed is found only by an actor that is ending, and by a look-up in one of

@@ -111,23 +111,12 @@ pub struct AttemptReport {
     pub calls_kept: Option<Box<[AttemptId]>>,
     /// Whether the task has dynamic returns, and its last item is an exception. Such an attempt is reported as a success.
     pub ends_in_error: bool,
-    /// The other attempt at this task that has taken the name for want of which this one has failed.
-    pub name_taken_by: Option<Attempt>,
 }
 
 impl AttemptReport {
     /// Returns a report for an attempt that no worker reported on.
     pub fn new(attempt_id: AttemptId, result: AttemptResult) -> Self {
-        Self {
-            attempt_id,
-            result,
-            took: None,
-            at: None,
-            borrower: None,
-            calls_kept: None,
-            ends_in_error: false,
-            name_taken_by: None,
-        }
+        Self { attempt_id, result, took: None, at: None, borrower: None, calls_kept: None, ends_in_error: false }
     }
 
     pub(crate) fn inline_bytes(&self) -> usize {

@@ -3,7 +3,7 @@
 //! A function or an unnamed actor descends from the code that submitted it. A named actor descends from nothing, since every
 //! attempt can find it. A call descends from what its actor does, except for an attempt whose rival has made the call. What
 //! any thread submits descends from the running task, since a needless refusal is better than work that is silently split. Only
-//! the tasks that may run twice, and the actors that may be restarted, are listed. The list travels with a task's arguments.
+//! the tasks that may run twice are listed. The list travels with a task's arguments.
 
 use std::mem;
 use std::sync::Mutex;
@@ -32,8 +32,6 @@ pub(super) struct Ancestor {
     pid: u32,
     /// The gone worker's task that the driver is running again as one of its own.
     replaces: Option<RecordId>,
-    /// An actor's instance has no rivals, so it is never claimed. Only the names that it takes are traced to it.
-    is_instance: bool,
 }
 
 impl Ancestor {
@@ -45,25 +43,9 @@ impl Ancestor {
 /// The ancestors of the actor that this worker hosts. This is locked only while the GIL is held.
 static OF_ACTOR: Mutex<Vec<Ancestor>> = Mutex::new(Vec::new());
 
-pub(super) fn inherit(task: &Task, encoded: Option<&[u8]>) {
-    let mut ancestors = encoded.and_then(|encoded| wire::from_bytes(encoded).ok()).unwrap_or_default();
-    let is_instance = task.template.kind == Kind::Actor;
-    if is_instance && task.template.retries > 0 {
-        add(&mut ancestors, task);
-    }
-    *lock(if is_instance { &OF_ACTOR } else { &task.ancestors }) = ancestors;
-}
-
-fn add(ancestors: &mut Vec<Ancestor>, task: &Task) {
-    if ancestors.len() == MOST_ANCESTORS {
-        ancestors.remove(ancestors.iter().position(|it| it.is_instance).unwrap_or(MOST_ANCESTORS / 2));
-    }
-    ancestors.push(Ancestor {
-        attempt_id: AttemptId { record: task.record, attempt: task.attempt },
-        pid: std::process::id(),
-        replaces: task.template.replaces.map(|replaced| replaced.record),
-        is_instance: task.template.kind == Kind::Actor,
-    });
+pub(super) fn inherit(task: &Task, encoded: &[u8]) {
+    let ancestors = if task.template.kind == Kind::Actor { &OF_ACTOR } else { &task.ancestors };
+    *lock(ancestors) = wire::from_bytes(encoded).unwrap_or_default();
 }
 
 fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
@@ -74,14 +56,17 @@ fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
         ancestors.retain(|ancestor| of_caller.iter().all(|other| other == ancestor || other.task() != ancestor.task()));
     }
     if task.template.may_be_rerun() {
-        add(&mut ancestors, task);
+        if ancestors.len() == MOST_ANCESTORS {
+            ancestors.remove(MOST_ANCESTORS / 2);
+        }
+        let attempt_id = AttemptId { record: task.record, attempt: task.attempt };
+        ancestors.push(Ancestor {
+            attempt_id,
+            pid: std::process::id(),
+            replaces: task.template.replaces.map(|replaced| replaced.record),
+        });
     }
     ancestors
-}
-
-/// The attempts and the instances for which this thread would take a name.
-pub fn makers(py: Python<'_>) -> PyResult<Vec<AttemptId>> {
-    Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get)).iter().map(|it| it.attempt_id).collect())
 }
 
 /// Encodes the ancestors of a task that this thread submits, if there are any.
@@ -93,11 +78,7 @@ pub fn of_child(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
 #[pyfunction]
 pub fn ancestry(py: Python<'_>) -> PyResult<Vec<(String, Bound<'_, PyBytes>)>> {
     let describe = |it: Ancestor| (it.task().to_string(), PyBytes::new(py, &wire::to_bytes(&(it.attempt_id, it.pid))));
-    Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get))
-        .into_iter()
-        .filter(|it| !it.is_instance)
-        .map(describe)
-        .collect())
+    Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get)).into_iter().map(describe).collect())
 }
 
 #[pyfunction]

@@ -8,7 +8,6 @@ use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use treadle_core::owner::{Answer, Backpressure, Ending, Target, UnreadLimits};
-use treadle_core::protocol::ids::AttemptId;
 use treadle_core::protocol::task::Kind;
 use treadle_core::protocol::wire;
 
@@ -33,7 +32,9 @@ impl Task {
             finish::end(py, self, Ending::Unreadable)?;
             return Err(Problem::Corrupt.error("The task's arguments fail their checksums, so it was not run here."));
         };
-        ancestry::inherit(self, arguments::ancestry(&row));
+        if let Some(encoded) = arguments::ancestry(&row) {
+            ancestry::inherit(self, encoded);
+        }
         arguments::decode(py, &self.session, &row, &inputs)
     }
 
@@ -201,11 +202,6 @@ impl Task {
 
     fn note_error_item(&self) -> PyResult<()> {
         Ok(self.session.with(|owner| owner.note_error_item(self.record))?)
-    }
-
-    fn note_taken_name(&self, makers: &[u8]) -> PyResult<()> {
-        let makers: Vec<AttemptId> = wire::from_bytes(makers).unwrap_or_default();
-        Ok(self.session.with(|owner| owner.note_taken_name(self.record, &makers))?)
     }
 
     fn refuse(&self, error: Py<PyAny>) {
