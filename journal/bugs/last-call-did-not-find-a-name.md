@@ -19,7 +19,7 @@ The holder's siblings can still look such a name up.
 
 ## The cost
 
-Those actors keep their resources until their turn. A request for a name says who created the actor that asks.
+Those actors stay until their turn, and [lend their CPUs meanwhile](kept-actor-starved-a-last-task.md). A request for a name says who created the actor that asks.
 
 ## The test
 

@@ -265,3 +265,19 @@ def test_a_last_call_finds_a_name_whose_only_handle_was_an_attribute_of_the_crea
     pids = treadle.get(Keeper.remote().call.remote(employ))
     eventually(lambda: all(map(is_gone, pids)))
     assert (tmp_path / "output").read_text() == "data"
+
+
+@pytest.mark.parametrize("needs", [{"num_cpus": 2}, {"num_cpus": 0, "resources": {"licence": 1}}])
+def test_a_named_sibling_does_not_keep_its_resources_from_a_last_task(tmp_path, needs):
+    @treadle.remote(num_cpus=0)
+    class Producer:
+        def __ray_shutdown__(self):
+            (tmp_path / "output").write_text(treadle.get(treadle.remote(**needs)(lambda: "data").remote()))
+
+    def employ(items):
+        items += [Keeper.options(name="holder", **needs).remote(), Producer.remote()]
+        treadle.get([actor.__ray_ready__.remote() for actor in items])
+
+    with connected_fleet(1, cpus=2, resources="licence=1"):
+        treadle.get(Keeper.remote().call.remote(employ))
+        eventually((tmp_path / "output").exists, within_s=20)

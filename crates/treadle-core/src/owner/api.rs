@@ -442,7 +442,7 @@ impl Owner {
     /// Call this as the actor that this worker hosts is about to be dropped.
     pub fn keep_named_actors(&mut self) {
         if self.worker.is_retiring_at_once() {
-            self.actors.keep_named_actors(&mut self.ctx, &mut self.objects);
+            self.actors.keep_named_actors(&mut self.ctx, &mut self.objects, &self.tasks);
         }
     }
 

@@ -47,9 +47,12 @@ impl Actors {
     }
 
     /// This worker's actor is about to let go of its handles. Its named actors must still wait for their turns, since a last
-    /// call may look them up.
-    pub fn keep_named_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
-        for id in Vec::from_iter(self.living().filter(|id| self.expects_last_calls && self.all[id].is_named)) {
+    /// call may look them up. A last task may need what they hold, so they lend their CPUs, and one that holds more is not kept.
+    pub fn keep_named_actors(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: &Tasks) {
+        let needs_only_cpus = |id| tasks.get(id).is_some_and(|task| task.template.resources.named().next().is_none());
+        let is_kept = |id: &RecordId| self.expects_last_calls && self.all[id].is_named && needs_only_cpus(*id);
+        for id in Vec::from_iter(self.living().filter(is_kept)) {
+            self.all.entry(id).and_modify(|actor| actor.is_kept_for_its_name = true);
             objects.add_refs(ctx, &[id.span(0..1)]);
             self.let_name_lapse(ctx, id);
         }

@@ -46,6 +46,7 @@ impl Actors {
                 subscribers,
                 is_named,
                 has_name_lapsed: false,
+                is_kept_for_its_name: false,
                 may_make_last_calls: false,
             },
         );

@@ -1,7 +1,8 @@
 //! The actors that may never be used again, because only dead or silent processes have handles to them.
 //!
 //! A silent process may come back, and a dead one may have passed its handle to a silent one, so such an actor is not ended.
-//! Its node is told instead to lend its resources, for as long as no live handle turns up.
+//! Its node is told instead to lend its resources, for as long as no live handle turns up. So does one that
+//! is kept only so that a last call can find it by name.
 
 use super::Actors;
 use crate::owner::objects::Objects;
@@ -19,7 +20,8 @@ impl Actors {
         for (&id, actor) in &mut self.all {
             let Some((node, epoch)) = actor.instance else { continue };
             actor.unreferenced_since = unreferenced.contains(&id).then(|| actor.unreferenced_since.unwrap_or(now));
-            let is_unreferenced = actor.unreferenced_since.is_some_and(|at| now - at >= LEND_UNREFERENCED_ACTOR_AFTER);
+            let is_unreferenced = actor.is_kept_for_its_name
+                || actor.unreferenced_since.is_some_and(|at| now - at >= LEND_UNREFERENCED_ACTOR_AFTER);
             if is_unreferenced != (actor.on_loan == Some(epoch)) {
                 actor.on_loan = is_unreferenced.then_some(epoch);
                 ctx.send_to_node(node, OwnerToNode::ActorUnreferenced { actor: id, epoch, is_unreferenced });

@@ -82,6 +82,8 @@ struct Actor {
     is_named: bool,
     /// Whether the driver has been told that the name is free, although the actor has yet to end.
     has_name_lapsed: bool,
+    /// Whether the actor's ending creator keeps it in case a last call looks it up.
+    is_kept_for_its_name: bool,
     /// Whether the actor has a `__ray_shutdown__`, or actors of its own.
     may_make_last_calls: bool,
 }
