@@ -24,6 +24,10 @@ lapses: it is free for a successor, but an actor that is ending can still find i
 right for all of those. Whether a `__ray_shutdown__` calls the other actor is known only once it has run, which cannot be undone, and
 if each hands the other a batch that it then writes out, both orders lose one.
 
+Ending first the actors whose `__ray_shutdown__` has `.remote` in its code was built, and not kept. It cured the script below. But a
+caller can make its call through another object or a helper, and a writer's code can show a call that it does not make, so it lost the batch
+in `test_a_last_call_is_served_although_handles_give_no_order`. It also took away the one rule that a program can rely on, which is age.
+
 Serving calls after `__ray_shutdown__` was weighed and not built. A writer that has flushed there would accept the batch and drop it
 with no error, where the call now fails. Two actors that wait for each other's answers there would block until they are halted.
 

@@ -20,6 +20,9 @@ that work submits is a child of that task.
 This stays open for a thread that takes its work from a queue of the program's own, since nothing shows whose work it does.
 Counting its tasks as children of the running task was tried, and lost an earlier task's work, which is worse.
 
+Passing the task on with each item of the queue was tried too. A thread that batches its items then submitted one task with the rows of a
+finished task and of the running one, and the cancellation lost both. To Treadle that thread looks exactly like one that does not batch.
+
 ## The cost
 
 In such a worker, the methods that give those two pools work are wrapped.

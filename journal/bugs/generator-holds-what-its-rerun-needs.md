@@ -19,6 +19,9 @@ the reader goes on, and stopping the first run would fail the stream of a genera
 the first run could also find the GPU's memory full and fail, which would make the loss final. As it is, the waiters get an error that
 is not final within 30 s, and the value once the stream has been read to its end.
 
+Lending the GPU whenever a generator waits for its reader was then built too. It cured this case, but two ordinary generators that met
+no fault then ran on one GPU, so it was not kept. No lending helps [if the generator holds a name](item-was-lost-while-its-generator-held-a-name.md).
+
 ## The cost
 
 None.

@@ -21,6 +21,7 @@ the stream's end can make the loss final by raising.
 
 If the repetition always raises, readers have an error that is not final until the stream has ended, and the start of the
 generator runs again every 8 s meanwhile. A reader that never moves on keeps a generator with backpressure from ending.
+That is the known issue `generator_holds_what_its_rerun_needs`, with `--name`.
 
 ## The test
 

@@ -1,5 +1,7 @@
+# also: --name
 """A deterministic generator with backpressure has the cluster's only GPU. The only copy of an item is destroyed while the
-generator waits for its reader. The item must be computed again within a minute. The control has two GPUs.
+generator waits for its reader. The item must be computed again within a minute. The control has two GPUs. With `--name` there
+are two, but the generator has a named actor.
 """
 
 import sys
@@ -8,19 +10,22 @@ import traceback
 
 import treadle
 from faultkit import Fleet
+from support.tasks import Keeper
 
 CONTROL = "--control" in sys.argv
+NAME = "--name" in sys.argv and not CONTROL
 SIZE = 6 << 20
 
 
 def batches():
+    _helper = Keeper.options(name="helper").remote() if NAME else None
     for _ in range(10):
         yield bytes(SIZE)
 
 
 def main():
     with Fleet() as fleet:
-        [home], [holder] = fleet.start(), fleet.start(gpus=2 if CONTROL else 1, object_store_memory="8MiB")
+        [home], [holder] = fleet.start(), fleet.start(gpus=2 if CONTROL or NAME else 1, object_store_memory="8MiB")
         with treadle.init(home.address):
             stream = treadle.remote(num_gpus=1, copies=1, _generator_backpressure_num_objects=2)(batches).remote()
             item = next(stream)
