@@ -296,6 +296,8 @@ pub const REVIEW_SILENCES_EVERY: Duration = Duration::from_secs(2);
 pub const JUDGE_DRIVER_LINK_OVER: Duration = Duration::from_secs(2);
 /// How long that link counts as lossy after the last sign of it. Heavy loss silences a link for seconds, and then gives no sign.
 pub const LOSSY_LINK_BELIEVED_FOR: Duration = UNACKNOWLEDGED_LIMIT;
+/// A driver on a lossy link tries another node when a health report is this late.
+pub const LEAVE_LOSSY_LINK_AFTER: Duration = SUSPECT_AFTER.saturating_mul(2);
 /// How often a driver that needs another node is offered candidates.
 pub const FAILOVER_RETRY_EVERY: Duration = Duration::from_secs(1);
 /// How long a driver stays at an isolated node, after it has found that it fares no better at another node.

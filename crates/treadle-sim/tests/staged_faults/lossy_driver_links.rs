@@ -162,3 +162,20 @@ fn a_driver_that_moves_from_node_to_node_on_a_lossy_link_is_told_in_time_althoug
     });
     assert!(is_transient(answer));
 }
+
+#[test]
+fn a_driver_whose_reports_are_held_up_on_a_lossy_link_tries_another_node_but_only_once() {
+    let mut cluster = cluster_with_remote_driver();
+    let driver = cluster.driver;
+    let (task, _) = cluster.start_task(driver, 0);
+    let (_, worker) = cluster.start_task(driver, 1);
+    let get = cluster.start_get(worker, task.object(0));
+    cluster.loses = Box::new(move |_, to, _| to == driver.into());
+    cluster.driver_fails_over = true;
+    trickle(&mut cluster, &get, 0, seconds(12));
+    assert_eq!(cluster.requests_to_move, 0, "the link is only slow");
+    trickle(&mut cluster, &get, 1, seconds(4));
+    assert_eq!(cluster.node_id(1), cluster.owner(driver).node().id);
+    trickle(&mut cluster, &get, 1, PROMISED_LIMIT);
+    assert_eq!(cluster.requests_to_move, 1, "each move begins the driver's transfers again");
+}

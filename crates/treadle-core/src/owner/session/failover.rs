@@ -28,11 +28,17 @@ pub(super) enum MoveReason {
     NodeLost,
     /// The node answers, but says that it cannot reach the rest of the cluster properly.
     NodeIsolated(Isolation),
+    /// The node answers late over a lossy link. The loss may be near the node, whose warning of that is held up too.
+    LinkLossy,
 }
 
 impl MoveReason {
     pub fn isolation(self) -> Option<Isolation> {
-        if let Self::NodeIsolated(isolation) = self { Some(isolation) } else { None }
+        match self {
+            Self::NodeIsolated(isolation) => Some(isolation),
+            Self::LinkLossy => Some(Isolation::Partial),
+            Self::LinkClosed | Self::NodeLost => None,
+        }
     }
 }
 
@@ -107,7 +113,7 @@ impl Failover {
         let again = match reason {
             MoveReason::LinkClosed => Some(current.clone()),
             MoveReason::NodeLost => self.fall_back(now, current.id),
-            MoveReason::NodeIsolated(_) => None,
+            MoveReason::NodeIsolated(_) | MoveReason::LinkLossy => None,
         };
         // The health reports came from the node that the driver has lost. The nodes which that node cannot reach may be
         // the only ones that the driver can reach.
@@ -117,7 +123,8 @@ impl Failover {
         let others = others.iter().take(CANDIDATES).chain(suspect).chain(neighbour).map(|other| other.member.clone());
         let mut chosen: Vec<_> = again.into_iter().chain(others).collect();
         chosen.dedup_by_key(|member| member.id);
-        if chosen.iter().all(|it| it.id != self.first.id) {
+        let is_first_lossy = reason == MoveReason::LinkLossy && self.first.id == current.id;
+        if !is_first_lossy && chosen.iter().all(|it| it.id != self.first.id) {
             chosen.push(self.first.clone());
         }
         if !is_isolated {

@@ -72,7 +72,7 @@ impl Link {
         }
     }
 
-    fn report_awaited_since(&self) -> Option<Time> {
+    pub fn report_awaited_since(&self) -> Option<Time> {
         self.unreported_since.or(self.round_trips.front().copied())
     }
 

@@ -48,6 +48,7 @@ use crate::protocol::member::{Health, Isolation, Member, MemberState, MemberStat
 use crate::protocol::message::{Message, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::Job;
 use crate::protocol::time::Time;
+use crate::protocol::timing::LEAVE_LOSSY_LINK_AFTER;
 use crate::protocol::wire::Blob;
 
 #[derive(Debug)]
@@ -320,7 +321,11 @@ impl Session {
         let health = if cannot_wait { Health::GivenUp } else { self.link.health(ctx.now) };
         ctx.cluster.set_own_node_health(ctx.now, health, self.link.unanswered_since());
         let has_left = ctx.cluster.status(ctx.node().id) == Some(MemberStatus::Dead);
+        let is_report_late = self.link.report_awaited_since().is_some_and(|at| ctx.now - at >= LEAVE_LOSSY_LINK_AFTER);
         match health {
+            Health::Healthy if is_report_late && self.packet_loss.take_turn_to_escape(ctx.now) => {
+                self.look_for_another_node(ctx, MoveReason::LinkLossy)
+            }
             Health::Healthy => {}
             _ if self.link.is_broken() && !has_left => self.look_for_another_node(ctx, MoveReason::LinkClosed),
             _ => self.look_for_another_node(ctx, MoveReason::NodeLost),
@@ -335,7 +340,9 @@ impl Session {
         let others = ctx.cluster.members().filter(|member| member.id != ctx.node().id).cloned();
         // An isolated node suspects everyone, so its health reports say nothing about the other nodes.
         let looks_healthy = |node| match reason {
-            MoveReason::NodeIsolated(_) => ctx.cluster.status(node) == Some(MemberStatus::Alive),
+            MoveReason::NodeIsolated(_) | MoveReason::LinkLossy => {
+                ctx.cluster.status(node) == Some(MemberStatus::Alive)
+            }
             MoveReason::LinkClosed | MoveReason::NodeLost => ctx.cluster.looked_healthy_to_own_node(node),
         };
         let mut others: Vec<Candidate> =

@@ -16,6 +16,8 @@ pub(super) struct PacketLoss {
     unjudged: DriverLinkSample,
     /// When the link began to be lossy, and when it was last seen to be.
     episode: Option<(Time, Time)>,
+    /// The start of the latest episode in which the driver has tried another node.
+    tried_to_escape: Option<Time>,
 }
 
 impl PacketLoss {
@@ -42,6 +44,12 @@ impl PacketLoss {
 
     pub fn is_lossy(&self, now: Time) -> bool {
         self.current_episode(now).is_some()
+    }
+
+    /// Returns whether the link is lossy, and the driver has yet to try another node. If so, the try is counted as made. One try
+    /// shows whose the loss is, and each further move would only begin the driver's transfers again.
+    pub fn take_turn_to_escape(&mut self, now: Time) -> bool {
+        self.current_episode(now).is_some_and(|(since, _)| self.tried_to_escape.replace(since) != Some(since))
     }
 
     pub fn lossy_for(&self, now: Time) -> Option<Duration> {
