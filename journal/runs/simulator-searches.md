@@ -14,6 +14,8 @@ Four of the seven showed that a driver with no node was given a ref to a generat
 showed that a driver which one node took for dead was ignored by that node for ever. One showed that an actor whose
 creator was cancelled just after claiming its name kept its callers waiting.
 
+A seed shows a failure only at its own commit, since any change to the messages gives it another course.
+
 Seeds from 1,000,000,000 up are biased. Their programs pass refs from process to process, and the processes that pass
 them are killed during a partition or a pause.
 
@@ -155,7 +157,7 @@ Each was replayed at its commit. The tests are staged ones.
 
 These tests pass with no new fix. They were not run at those commits.
 
-## The latest searches
+## From a090b6d7 to 2f53c228
 
 Each round of the later rows had 600 storms, 200 plain seeds, 200 with operational faults, and 50 or 100 from each other range but
 that of the hour-long silences. No run gave a wrong answer or a panic.
@@ -177,10 +179,10 @@ failures, by the last seven digits of their seeds, which all begin with 503.
 | 0003849, 0007673 | [A driver failed a read just after it had left a lossy node.](../bugs/driver-fails-a-read-just-after-leaving-a-lossy-node.md) | Fixed |
 | 0000402, 0003390, 0003861, 1000537, 4003188 | [An owner's news was held up under packet loss.](../bugs/news-of-a-result-is-held-up-under-packet-loss.md) In the last it was a driver's answer about an actor's name, while that driver moved twelve times. | Open, staged |
 | 1001458, 1003176, 1003311, 1005161, 4004350 | [A get that also waited for a task found a loss late.](../bugs/get-finds-a-loss-late-beside-a-slow-task.md) | Open, staged |
-| 0003594 | [A node tried its peers one by one for a second replica.](../bugs/node-tries-its-peers-one-by-one-for-a-second-replica.md) | Open, staged |
+| 0003594 | [A node tried its peers one by one for a second replica.](../bugs/node-tries-its-peers-one-by-one-for-a-second-replica.md) | Fixed for up to 24 peers, and staged for more |
 | 4002356, 4003237, 4003248, 4007370 | An error that was not final came 1 to 8 s after a driver's move, with a silence dated from before that move. In all but 4002356 the new node was losing packets, and the oracle expects a driver to leave such a node at once. That one came 1 s after the end of a long pause, which the promises allow. | Open, and [4003248 is staged](../bugs/two-faults-around-a-drivers-move-count-as-one.md) |
 | 4002229 | [A rerun was given the handle of an actor that had ended.](../bugs/result-that-needs-an-ended-actor-is-not-recomputed.md) | Allowed by the promises, unless the actor has restarts |
-| 0009073 | A rerun was given a ref that had been freed. Weak refs may have fixed that. A staged sequence with a pending ref passed even at a090b6d7, so it proves nothing. | Open, no test |
+| 0009073 | A rerun was given a ref that had been freed. Weak refs may have fixed that. A staged sequence with a pending ref passed even at a090b6d7, so it proves nothing. | Most likely [this bug](../bugs/driver-reruns-a-task-that-its-dead-creator-has-dropped.md), which is fixed |
 | 0000481, 1005223 | The oracle took an interrupted task to be waiting for a child of its ended run. In truth no node could run it. | Oracle corrected |
 | 1001220, 4007361 | A task was blocked in a `get` on a node that its owner could not reach, and no other node could run it. The oracle demands an error, although the promises set no limit on such a wait. | Oracle unchanged |
 | 1000556 | A driver kept what it had sent to a vanished node for over an hour. Most of the nodes that it knew of were silent, so it rightly took itself to be the one that was cut off. No promise says when such objects are freed. | Oracle unchanged |
@@ -194,21 +196,46 @@ longer for the run's own child that had passed the error on.
 
 ## At c057e288
 
-None of 2,500 ordinary seeds from 7200000000 failed. Five of 2,000 storms from 5050000000 did, and none of them has been traced.
+None of 2,500 ordinary seeds from 7200000000 failed. Five of 2,000 storms from 5050000000 did, and so had one of 5,500 ordinary seeds at f2983fe8.
+All six have been traced.
 
-| Storm | What the oracle says |
-|---|---|
-| 5050000100 | An object was freed while a worker held a ref to it, which had come out of a rerun's arguments or a dead owner's value. |
-| 5050000745 | A worker's wait made no progress. |
-| 5050001947 | A driver was not told of a loss within 30 s. |
-| 5050000317 and 5050001057 | A worker had an error that is not final, for which no fault accounts. |
+| Seed | What happened | State |
+|---|---|---|
+| 5050000100 | [A rerun that nobody wanted was given a freed ref.](../bugs/driver-reruns-a-task-that-its-silent-creator-has-dropped.md) | Fixed |
+| 5050000745 | [A driver took its own node for silent.](../bugs/driver-takes-its-own-node-for-silent.md) | Fixed |
+| 5050000317 | [A driver stayed at an isolated node.](../bugs/driver-stays-at-an-isolated-node.md) | Fixed |
+| 5050001057 | [A driver stayed at a node that lost packets.](../bugs/driver-stays-at-a-node-that-loses-packets.md) | Fixed |
+| 5050001947 | An actor's node died. Just as the actor was given up on, 15 s later, a partition began, and the driver's call had no answer 30 s after the first fault. | Open, no test |
+| 7100003286 | [An actor that was slow to start was called silent.](../bugs/slow-constructor-prolongs-an-actors-silence.md) | Fixed |
+
+## The latest searches
+
+No run gave a wrong answer or a panic, lost data, or freed an object that anybody wanted.
+
+| Code | Ordinary seeds | Failed | Storms | Failed |
+|---|---|---|---|---|
+| 836a6883 | 2,500 from 7400000000 | 1 | 5,000 from 5070000000 | 4 |
+| 172f098c | 3,500 from 7401000000 | 0 | 7,000 from 5071000000 | 6 |
+
+| Seeds | What happened | State |
+|---|---|---|
+| 5071001622 | [A result was not computed again, because only its silent creator was told that its last copy was damaged.](../bugs/damage-is-reported-only-to-a-silent-creator.md) | Fixed |
+| 5070000327 | [A dead worker's task that nobody wanted was run again, with a freed ref.](../bugs/driver-reruns-a-task-that-its-dead-creator-has-dropped.md) | Fixed |
+| 5070002865 | [Answers to old probes restarted a silence.](../bugs/answers-to-old-probes-restart-a-silence.md) | Fixed |
+| 5070000998 | [A driver stayed at a node that lost packets.](../bugs/driver-stays-at-a-node-that-loses-packets.md) | Fixed |
+| 5071001129 | After a partition a driver attached to a node that was losing packets, and a worker had an error that is not final 5.05 s later. | Like 5070000998, but not shown to be fixed |
+| 5070003858, 5071003069 | [A get that also waited for a task found late that an owner was out of reach.](../bugs/get-finds-a-loss-late-beside-a-slow-task.md) | Open, staged |
+| 5071005611 | [A result waited for its second copy through one fault after another.](../bugs/commit-meets-one-fault-after-another.md) | Open, staged |
+| 5071002392 | All three nodes had faults. A driver that lost its node did not try the one that it had given up on for 8 s, although that one had just recovered, and had an error that is not final. | Open, no test |
+| 5071000098 | An attempt on a lossy node met an error that is not final, and the task's waiters were given it while a later attempt's result was being stored. The promises allow that, but the oracle looks only at the latest attempt. | Oracle unchanged |
+| 7400000318 | [A rerun was given the handle of an actor that had ended.](../bugs/result-that-needs-an-ended-actor-is-not-recomputed.md) Its result was discarded, and the first one was not lost. | Allowed by the promises, and the oracle is unchanged |
 
 ## What the searches before those left open
 
 | What you would see | Cause |
 |---|---|
 | An error that is not final, within a few seconds of a driver's move. Storms 5020054047 and 5020111265 showed it. | One fault had kept an object out of reach for nearly 20 s, and a second hit the driver's node. The oracle allows no time for the move, and the driver needs 2 to 6 s. |
-| A worker has no answer from its driver after 30 s, as in storms 5020062239 and 5020106289. | The driver's link loses packets. Its echoes still pass, or it dials again every few seconds, and so it counts as healthy while the answer waits. |
+| A worker has no answer from its driver after 30 s, as in storms 5020062239 and 5020106289. | The driver's link loses packets. Its echoes still pass, or it dials again every few seconds, and so it counts as healthy while the answer waits. The dialling [is now fixed](../bugs/driver-that-keeps-moving-is-never-given-up-on.md). |
 | A remote driver on a lossy link has no answer after 30 s, as in storm 5020122023 at 372a8e01. | That run, and about ten other failures of the latest searches, have not been explained. |
 | A borrower is told of a loss after more than 30 s. | [The owner died](../bugs/owner-dies-before-telling-its-borrowers.md) while its task waited for a silent input. That is now fixed. |
 | An error that is not final, 7 s after a fault has ended, in storm 5020095295. | A fetch stayed with a failing holder although another had recovered meanwhile. |

@@ -1,8 +1,8 @@
 //! One sequence for each kind of failure that the seeds still find. The README's known issues describe them. Each test
 //! is expected to fail, and moves to another file when its bug is fixed.
 
-use treadle_core::owner::{Answer, Ending, Step};
-use treadle_core::protocol::frame::Frame;
+use treadle_core::owner::{Answer, Ending, Status, Step};
+use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::Endpoint;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 
@@ -64,4 +64,22 @@ fn a_short_fault_of_the_node_that_a_driver_has_just_moved_to_is_not_added_to_tha
     cluster.run_for(seconds(6));
     cluster.heal();
     assert!(matches!(cluster.answer(get), Answer::Pieces(..)), "a needless error");
+}
+
+/// A commit makes do with one copy only when its peer has been given up on, and the second fault begins that count again.
+#[test]
+#[should_panic(expected = "no answer")]
+fn a_task_ends_in_time_although_the_only_peer_that_could_store_its_result_has_one_fault_after_another() {
+    let mut cluster = Cluster::start(2);
+    let (driver, (task, worker)) = (cluster.driver, cluster.start_task(cluster.driver, 0));
+    let (peer, fault_at) = (cluster.node_id(1), cluster.now);
+    cluster.loses = Box::new(|_, _, frame| frame.lane() == Lane::Bulk);
+    cluster.paused.insert(peer.into());
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+    cluster.run_for(seconds(12));
+    cluster.paused.clear();
+    cluster.run_for(seconds(4));
+    cluster.cut_off(1);
+    cluster.run_for(PROMISED_LIMIT - (cluster.now - fault_at));
+    assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
 }
