@@ -4,12 +4,16 @@ import asyncio
 import concurrent.futures
 import contextlib
 import os
+import signal
 import sys
 import threading
 import time
+from pathlib import Path
 from queue import SimpleQueue
 from types import SimpleNamespace
+from urllib.parse import urlsplit
 
+import pandas as pd
 import pytest
 
 import treadle
@@ -522,3 +526,13 @@ def test_a_put_runs_its_items_reducer_once(fleet):
     queue, numbers = Queue(), iter(range(2))
     queue.put(Item())
     assert drained(queue) == [0]
+
+
+def test_a_repeated_put_is_known_although_a_library_pickles_its_item_in_python(fleet):
+    queue = Queue(actor_options={"resources": {"queue": 1}})
+    item = [Path("part-0"), signal.SIGINT, urlsplit("file:///"), pd.DataFrame({"rows": [1]})]
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.wait_for(queue.put_async(item), 0.2))
+    fleet.start(resources='{"queue": 1}')
+    queue.put(item)
+    assert queue.size() == 1

@@ -10,6 +10,9 @@ from typing import Any
 from treadle._native import ObjectRef
 from treadle._serialization.pickling import has_python_reducer
 
+# The reducers of these packages only read their objects.
+_HARMLESS_PACKAGES = ("collections", "dataclasses", "enum", "fractions", "numpy", "pandas", "pathlib", "uuid")
+
 
 class _Pickler(pickle.Pickler):
     """Has no effects: it keeps no ref alive, and runs no reducer that a user may have written."""
@@ -21,7 +24,7 @@ class _Pickler(pickle.Pickler):
             return str, ("class", obj.__qualname__, id(obj))
         if type(obj) is ObjectRef:
             return str, ("ref", obj.hex())
-        if has_python_reducer(type(obj)):
+        if has_python_reducer(type(obj), _HARMLESS_PACKAGES):
             raise pickle.PicklingError
         return NotImplemented
 

@@ -439,10 +439,11 @@ class DefinitionPickler(_Pickler):
         return reduced
 
 
-def has_python_reducer(kind: type) -> bool:
+def has_python_reducer(kind: type, trusted_packages: tuple[str, ...] = ()) -> bool:
     """Whether pickling an instance of this class runs code that a user may have written."""
     is_registered = kind in serializers or kind in copyreg.dispatch_table
-    return is_registered or any(type(getattr(kind, name, None)) is FunctionType for name in _HOOKS)
+    hooks = (hook for name in _HOOKS if type(hook := getattr(kind, name, None)) is FunctionType)
+    return is_registered or any(str(hook.__module__).partition(".")[0] not in trusted_packages for hook in hooks)
 
 
 def _has_foreign_reducer(kind: type) -> bool:

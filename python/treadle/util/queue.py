@@ -225,8 +225,7 @@ class Queue:
     items that are gone. A task that runs twice puts its items twice, so give it `max_retries=0` if that matters.
 
     If a put is cancelled, or raises an error that is not final, its item may still be added. If the thread's next put
-    with this `Queue` object has the same item, that item is added only once, unless pickling it runs Python code, as
-    for a pandas frame or a named tuple. The error has a note that says which.
+    with this `Queue` object has the same item, that item is added only once, or else the error has a note that warns.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
