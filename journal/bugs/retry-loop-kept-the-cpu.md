@@ -13,12 +13,13 @@ A read [lends its CPU while it waits](reader-kept-the-cpu-that-a-rerun-needed.md
 
 ## The fix
 
-A `get` or a `wait` that is about to raise such an error lends the CPU for a moment, as a poll with a timeout of zero does.
+A `get` or a `wait` that raises such an error lends the task's CPUs until the task's next `get`, its end, or 20 s without another such error.
+A first fix lent them for only 1 ms. Another tester showed that two loops then never lent theirs at the same time, so a rerun that needed both did not start.
 
 ## The cost
 
-Such an error can take 1 ms longer in a task, and the node may start another task meanwhile.
+A task that catches such an error and goes on computing shares its CPUs with another task for up to 20 s.
 
 ## The test
 
-`test_a_task_that_asks_again_for_a_result_that_is_reported_lost_lends_the_only_cpu_to_its_rerun`.
+`test_tasks_that_ask_again_for_a_result_that_is_reported_lost_lend_the_only_cpus_to_its_rerun`.

@@ -94,23 +94,29 @@ def test_a_task_that_reads_a_lost_result_lends_the_only_cpu_to_its_rerun(gate):
         assert treadle.get(reader, timeout=60) == noise(1)
 
 
-def test_a_task_that_asks_again_for_a_result_that_is_reported_lost_lends_the_only_cpu_to_its_rerun(gate):
+def test_tasks_that_ask_again_for_a_result_that_is_reported_lost_lend_the_only_cpus_to_its_rerun(gate):
     @treadle.remote(max_retries=0)
-    def read(refs):
+    def read(refs, delay):
         gate.hold()
-        return get_eventually(refs[0])
+        time.sleep(delay)
+        while True:
+            try:
+                return treadle.get(refs[0])
+            except ObjectLostError as error:
+                assert not error.is_final
+                time.sleep(1)
 
-    with connected_fleet(2, cpus=1) as fleet:
+    with connected_fleet(2, cpus=2) as fleet:
         home, doomed = fleet.members
-        result = preferring(doomed).options(num_cpus=1).remote(1)
+        result = preferring(doomed).options(num_cpus=2).remote(1)
         treadle.wait([result], fetch_local=False)
-        reader = preferring(home, read).remote([result])
-        gate.wait_for(1)
+        readers = [preferring(home, read).remote([result], delay) for delay in (0, 0.5)]
+        gate.wait_for(2)
         fleet.kill(doomed)
         with pytest.raises(ObjectLostError):
             treadle.get(result)
         gate.open()
-        assert treadle.get(reader, timeout=60) == noise(1)
+        assert treadle.get(readers, timeout=60) == [noise(1)] * 2
 
 
 def test_an_actors_handle_among_the_arguments_does_not_keep_the_others_from_being_kept():

@@ -129,6 +129,7 @@ impl Owner {
     /// Answers with `Pieces` once every object is saved and here, or with `Failed` as soon as one fails. If a checksum is
     /// wrong, call this again with the answer's `Outage`. The nodes then verify their replicas, and use a good one.
     pub fn get(&mut self, spans: &[Span], retry: Option<Outage>) -> Step {
+        self.worker.end_loan_to_rerun(&mut self.ctx);
         let step = self.reads.get(&mut self.ctx, &mut self.objects, spans, retry);
         self.route_component_events();
         step
@@ -142,6 +143,7 @@ impl Owner {
 
     /// This is like `get`, except that the answer may be the failure of an object in a later chunk.
     pub fn get_chunk(&mut self, long_get: OperationId, chunk: usize, retry: Option<Outage>) -> Step {
+        self.worker.end_loan_to_rerun(&mut self.ctx);
         let step = self.reads.get_chunk(&mut self.ctx, &mut self.objects, long_get, chunk, retry);
         self.route_component_events();
         step
@@ -410,6 +412,15 @@ impl Owner {
     /// Returns a number that identifies the present run of a function, if this process is running one.
     pub fn running_function(&self) -> Option<u64> {
         self.worker.running_function()
+    }
+
+    /// A read is about to raise a transient error. A function that then asks again and again is waiting for a rerun, which may
+    /// need its slot together with those of other such functions. So it lends that slot until its next `get`, or until it has
+    /// evidently stopped asking.
+    pub fn lend_slot_to_rerun(&mut self) {
+        if self.running_function().is_some() && self.worker.renew_loan_to_rerun(&self.ctx) {
+            self.set_blocked(true);
+        }
     }
 
     /// Some thread begins or ceases to wait for other work, on behalf of the running function. The function's waits end

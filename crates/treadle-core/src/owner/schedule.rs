@@ -110,6 +110,7 @@ steps! {
         Printing,
         Interrupts,
         UnstartedFunctions,
+        LoanToRerun,
         Retirement,
     }
 }
@@ -385,6 +386,7 @@ impl Owner {
             Periodic::Printing => self.printing.tick(ctx),
             Periodic::Interrupts => worker.repeat_interrupts(ctx),
             Periodic::UnstartedFunctions => worker.step_aside_if_occupied(ctx),
+            Periodic::LoanToRerun => worker.expire_loan_to_rerun(ctx),
             Periodic::Retirement => self.exit_if_ready(),
         }
     }
@@ -409,6 +411,7 @@ impl Owner {
             Periodic::SupersededAttempts => !tasks.superseded().is_empty(),
             Periodic::Interrupts => worker.has_interrupted_tasks(),
             Periodic::UnstartedFunctions => worker.has_function_to_start(),
+            Periodic::LoanToRerun => worker.has_loan_to_rerun(),
             Periodic::Retirement => worker.retire_policy().is_some(),
             Periodic::Lineage => tasks.awaits_room_in_lineage(),
             // These steps matter only while there is a record or an operation, for which `Link` needs ticks anyway.

@@ -205,21 +205,12 @@ impl Session {
         }
     }
 
-    /// Call this before a read raises a transient error. A task that asks again and again is polling for a rerun, which may
-    /// need its slot, so it lends that slot as any other poll does.
-    pub fn lend_slot_to_rerun(&self, py: Python<'_>) -> PyResult<()> {
-        let now = clock::now();
-        if !self.is_worker || now < NEXT_POLL_PERIOD.get() {
-            return Ok(());
+    /// Call this before a read raises a transient error.
+    pub fn lend_slot_to_rerun(&self) -> PyResult<()> {
+        if self.is_worker {
+            self.with(Owner::lend_slot_to_rerun)?;
+            self.flush_soon();
         }
-        let Some(function) = self.with(|owner| owner.running_function().inspect(|_| owner.set_blocked(true)))? else {
-            return Ok(());
-        };
-        NEXT_POLL_PERIOD.set(Time((now.0 + 1).next_multiple_of(POLL_PERIOD.as_micros() as u64)));
-        self.flush();
-        py.detach(|| std::thread::sleep(POLL_LENDS_FOR));
-        self.with(|owner| (owner.running_function() == Some(function)).then(|| owner.set_blocked(false)))?;
-        self.flush_later();
         Ok(())
     }
 

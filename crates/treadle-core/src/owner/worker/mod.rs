@@ -39,7 +39,7 @@ use crate::protocol::message::{
 };
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{SUSPECT_AFTER, TICK};
+use crate::protocol::timing::{LOSS_DEADLINE, SUSPECT_AFTER, TICK};
 
 #[derive(Debug, Default)]
 pub struct Worker {
@@ -58,6 +58,8 @@ pub struct Worker {
     left_children_kept: usize,
     /// For how many ticks a function has been queued while no task was running.
     ticks_without_a_start: u32,
+    /// The running function has been given a transient error, and counts as waiting until this time.
+    lends_slot_until: Option<Time>,
     /// The program is busy with something that is no task, so this worker starts no other task.
     is_occupied: bool,
     /// The node has been told that this worker has created a record, or has a thread that may.
@@ -397,6 +399,7 @@ impl Worker {
         }
         let running = self.running.remove(&task).expect("only a running task finishes");
         self.interrupted.remove(&task);
+        self.lends_slot_until = None;
         if running.waits > 0 {
             ctx.send_to_own_node(OwnerToNode::WorkerBlocked(false));
         }
@@ -507,6 +510,27 @@ impl Worker {
                 self.queue.hand_back(ctx, AttemptResult::NotStarted);
             }
             ctx.send_to_own_node(OwnerToNode::WorkerBlocked(is_blocked));
+        }
+    }
+
+    /// Returns whether the loan is new, and must be counted as one of the function's waits.
+    pub fn renew_loan_to_rerun(&mut self, ctx: &Context) -> bool {
+        self.lends_slot_until.replace(ctx.now() + LOSS_DEADLINE).is_none()
+    }
+
+    pub fn end_loan_to_rerun(&mut self, ctx: &mut Context) {
+        if self.lends_slot_until.take().is_some() {
+            self.set_blocked(ctx, false);
+        }
+    }
+
+    pub fn has_loan_to_rerun(&self) -> bool {
+        self.lends_slot_until.is_some()
+    }
+
+    pub fn expire_loan_to_rerun(&mut self, ctx: &mut Context) {
+        if self.lends_slot_until.is_some_and(|until| ctx.now() >= until) {
+            self.end_loan_to_rerun(ctx);
         }
     }
 
