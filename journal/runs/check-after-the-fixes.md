@@ -61,7 +61,7 @@ No run had a wrong value, a mixed stream, a damaged file or a call out of order.
 |---|---|---|---|
 | H | B15, B17 | No. [Its file](../bugs/one-full-disk-makes-results-unrecoverable.md) | In 1732, 55 deterministic results with one copy were lost for good. Their tasks had been forgotten while other disks had room: 49 when two of five were full, and 6 when only one was. In 1733 a node was out of descriptors for 6 s, and logged that its disk might be full. Twelve results then gave errors that were not final during a partition, and were not computed again. |
 | D | B8, B30 | Yes | A remote driver lost packets for 33 s. Three reads of saved objects got no error, and succeeded after 32 to 34 s. All were asked for before the large read that waited with them. |
-| I | D75 | No | The nodes had 5 stored parts or running tasks 90 s after every ref had been dropped, and none once the jobs had ended. The record does not say which, so there is no script. |
+| I | D75 | No | The nodes had 5 stored parts or running tasks 90 s after every ref had been dropped, and none once the jobs had ended. The record does not say which, so there is no script. Two later runs of 400 s, one with the same seed, had nothing left after 23 s. One possible cause is that a node asks about an old replica ever more seldom, so one whose deletion it has missed can stay for up to half its age. |
 | J | None, though the audit names D7 and B17 | | An actor's node lost packets for 17 s. Two waits for a ref that it had just returned got an error that was not final, 0.5 s and 1 s after the fault ended, and the next succeeded. The audit's rule is for saved refs. This one had not been reported saved, and D5 allows 5 s. |
 | G | None | | The digests show that all three generators were nondeterministic. Each error followed a kill, a restart or 15 s of silence. |
 
