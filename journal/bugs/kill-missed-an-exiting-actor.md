@@ -17,7 +17,7 @@ The owner remembers the instance that is exiting, and `kill` has its node halt t
 
 ## The cost
 
-`kill` now cuts short the clean-up of such an actor, as it does for any other.
+`kill` now cuts short the clean-up of such an actor, [if one of its calls is running](kill-after-terminate-lost-the-clean-up.md).
 
 ## The test
 

@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 import threading
+import time
 
 import pytest
 
@@ -408,3 +409,20 @@ def test_kill_stops_the_running_call_of_an_actor_that_is_exiting(gate):
     treadle.kill(actor)
     with pytest.raises(RayActorError):
         treadle.get(running, timeout=15)
+
+
+@pytest.mark.treadle_only("Ray's kill cuts the clean-up short")
+def test_kill_spares_the_clean_up_of_an_actor_whose_calls_have_all_ended(gate, tmp_path):
+    @treadle.remote
+    class Writer:
+        def __ray_shutdown__(self):
+            gate.hold()
+            (tmp_path / "file").touch()
+
+    writer = Writer.remote()
+    treadle.wait([writer.__ray_terminate__.remote()])
+    gate.wait_for()
+    treadle.kill(writer)
+    time.sleep(1)
+    gate.open()
+    eventually((tmp_path / "file").exists)

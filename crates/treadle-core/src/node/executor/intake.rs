@@ -228,9 +228,12 @@ impl Executor {
         if let Some(worker) = self.actors.worker_of(actor, epoch) {
             return self.workers.kill(ctx, worker);
         }
-        // The code of an actor that is already exiting is stopped, but its process still hands over what it owns.
-        let exiting =
-            self.workers.iter().filter(|&(id, it)| it.actor == Some(actor) && !self.actors.is_hosted_by(actor, id));
+        // The calls of an actor that is already exiting are stopped, but its process still hands over what it owns. If it has
+        // none, its callers have been told that it has ended, and cannot know that its clean-up is still to come.
+        let exiting = self
+            .workers
+            .iter()
+            .filter(|&(id, it)| it.actor == Some(actor) && !it.sent.is_empty() && !self.actors.is_hosted_by(actor, id));
         for worker in exiting.map(|(id, _)| id).collect::<Vec<_>>() {
             ctx.send_to_owner(worker, NodeToOwner::Halt);
             self.ended_actors.stop_awaiting(worker);
