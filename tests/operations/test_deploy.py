@@ -149,6 +149,18 @@ def unit_arguments(host, seeds, folder):
     return command
 
 
+def test_the_units_options_may_name_another_folder_for_the_history(tmp_path_factory, monkeypatch):
+    folder, port = tmp_path_factory.mktemp("up"), free_ports(2)
+    monkeypatch.setenv("TREADLE_KEY_FILE", str(folder / "key"))
+    run("key", folder / "key")
+    arguments = unit_arguments("127.0.0.2", ["127.0.0.2"], folder)
+    words = re.sub(r"\b740([01])\b", lambda it: str(port + int(it[1])), arguments).split()
+    with running(COMMAND, *words, "--cpus=1", f"--history-dir={folder}/chosen", stdout=subprocess.PIPE) as node:
+        assert node.stdout.readline()
+        run("submit", f"--address=127.0.0.2:{port}", "--", "true")
+        eventually(lambda: list(folder.glob("chosen/*")))
+
+
 def pod_arguments(host, seeds, folder):
     [pods] = [item for item in yaml.safe_load_all(MANIFEST.read_text()) if item["kind"] == "StatefulSet"]
     command = " ".join(pods["spec"]["template"]["spec"]["containers"][0]["args"])

@@ -72,7 +72,7 @@ pub struct NodeOptions {
     pub key_file: Option<PathBuf>,
     /// The folder in which the history of jobs outlives a restart of every node. Nodes may share one [default: inside
     /// --dir; else, for a cluster with a key file, inside ~/.local/state/treadle; else the history ends with the cluster]
-    #[arg(long, value_name = "FOLDER")]
+    #[arg(long, value_name = "FOLDER", overrides_with = "history_dir")]
     pub history_dir: Option<PathBuf>,
     /// The Python that runs tasks. It must have Treadle installed
     #[arg(long, value_name = "PROGRAM", env = "TREADLE_PYTHON", default_value = "python3")]
