@@ -492,3 +492,31 @@ def test_a_killed_task_moves_to_an_idle_node_if_its_competitor_never_ends(tmp_pa
         eventually(lambda: is_gone(pid))
         finish.open()
         assert treadle.get(victim, timeout=20) == 250 * MIB
+
+
+@enforced
+def test_a_killed_task_goes_back_if_it_does_not_fit_on_the_node_that_it_moved_to(tmp_path: Path):
+    from faultkit import Fleet
+
+    end, grow, runs = Gate(tmp_path / "end"), Gate(tmp_path / "grow"), Log(tmp_path / "runs")
+
+    @treadle.remote
+    def grow_when_told() -> int:
+        runs.add()
+        grow.hold()
+        kept = b"x" * (280 * MIB)
+        end.hold()
+        return len(kept)
+
+    with Fleet(cpus=2, memory="400MiB") as fleet, treadle.init(fleet.start()[0].address):
+        _other = hold.options(max_retries=0).remote(160 * MIB, end)
+        victim = grow_when_told.remote()
+        end.wait_for()
+        grow.wait_for()
+        fleet.start(resources="second=1")
+        cache = Cache.options(num_cpus=0, resources={"second": 1}).remote(160 * MIB)
+        treadle.get(cache.pid.remote())
+        grow.open()
+        eventually(lambda: len(runs.lines()) >= 3 or treadle.wait([victim], timeout=0)[0], 60)
+        end.open()
+        assert treadle.get(victim, timeout=30) == 280 * MIB

@@ -166,12 +166,11 @@ impl Executor {
         let more = recalled.len() > most as usize;
         recalled.truncate(most as usize);
         for attempt_id in recalled {
-            // A task that lacked memory here must not be sent straight back.
             let lacked_memory = self.scheduler.needs_new_worker(attempt_id);
             self.end_task(
                 ctx,
                 attempt_id,
-                if lacked_memory { AttemptResult::NoWorker } else { AttemptResult::NotStarted },
+                if lacked_memory { AttemptResult::NoMemory } else { AttemptResult::NotStarted },
             );
         }
         if !more {

@@ -94,7 +94,9 @@ impl Executor {
             report.calls_kept = Some(self.drop_unstarted_calls(ctx, worker, attempt_id, running));
         }
         match (&report.result, kind) {
-            (AttemptResult::NotStarted | AttemptResult::NoWorker, _) => return self.requeue(ctx, worker, attempt_id),
+            (AttemptResult::NotStarted | AttemptResult::NoWorker | AttemptResult::NoMemory, _) => {
+                return self.requeue(ctx, worker, attempt_id);
+            }
             (AttemptResult::Succeeded(_), _) | (_, Kind::Function) => {}
             (_, Kind::Actor) => self.retire_actor(ctx, worker, None),
             (AttemptResult::ActorGone { .. }, Kind::Method) => self.on_exit_actor(ctx, worker),
