@@ -336,7 +336,8 @@ def test_a_node_that_wakes_after_its_driver_has_moved_and_exited_does_not_log_a_
         assert "job succeeded" in log and "job lost" not in log and "job failed" not in log
 
 
-def test_a_submitted_job_is_stopped_although_its_driver_hears_of_that_before_its_node(tmp_path):
+@pytest.mark.parametrize(("is_paused", "seconds"), [(False, 8), (True, 25)])
+def test_a_submitted_job_is_stopped_although_its_driver_hears_of_that_before_its_node(is_paused, seconds, tmp_path):
     need(networked=True)
     (tmp_path / "program.py").write_text(
         "import pathlib, time, treadle\n"
@@ -352,11 +353,11 @@ def test_a_submitted_job_is_stopped_although_its_driver_hears_of_that_before_its
         )
         eventually((tmp_path / "started").exists)
         time.sleep(5)
-        fleet.cut_off(home)
-        heal_at = time.monotonic() + 8
+        os.kill(home.pid, signal.SIGSTOP) if is_paused else fleet.cut_off(home)
+        heal_at = time.monotonic() + seconds
         run("stop", job, "--address", other.address)
         time.sleep(max(0, heal_at - time.monotonic()))
-        fleet.heal()
+        os.kill(home.pid, signal.SIGCONT) if is_paused else fleet.heal()
         eventually(lambda: past_job(job, "--address", home.address)["outcome"] not in ("running", "lost"), WITHIN_S)
         time.sleep(5)
         assert outcome(job, other) == "stopped" and not (tmp_path / "published").exists()

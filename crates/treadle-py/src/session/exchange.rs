@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use treadle_core::owner::Effect;
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::GIVE_UP_AFTER;
+use treadle_core::protocol::timing::FORGET_AFTER;
 use treadle_net::Hello;
 use treadle_net::framing::Received;
 
@@ -131,7 +131,8 @@ impl Session {
     }
 
     /// A driver can hear of a stop before the node that runs its submitted command does. If it raised at once, the command
-    /// would go on to its next step, and its own status would be recorded. So this waits until that node knows.
+    /// would go on to its next step, and its own status would be recorded. So this waits until that node knows,
+    /// even through a long pause. If the node dies instead, the command ends with it.
     fn pass_stop_on_to_command(&self) -> Option<()> {
         let (submission, address) = {
             let owner = &self.state.lock().owner;
@@ -139,7 +140,7 @@ impl Session {
             (submission, owner.known_members().find(|member| member.id == submission.driver.home)?.address())
         };
         let hello = Hello::StoppedDriver { submission };
-        treadle_net::connect_with_key(&address, self.failover.as_ref()?.key(), hello, GIVE_UP_AFTER).ok().map(drop)
+        treadle_net::connect_with_key(&address, self.failover.as_ref()?.key(), hello, FORGET_AFTER).ok().map(drop)
     }
 
     /// Reads the frames that have arrived, and hands them to the owner. The caller must flush afterwards.
