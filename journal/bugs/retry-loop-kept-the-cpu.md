@@ -13,8 +13,9 @@ A read [lends its CPU while it waits](reader-kept-the-cpu-that-a-rerun-needed.md
 
 ## The fix
 
-A `get` or a `wait` that raises such an error lends the task's CPUs until the task's next `get`, its end, or 20 s without another such error.
+A `get` or a `wait` that raises such an error lends the task's CPUs until the task gets that object again or ends, or for 20 s after the last such error.
 A first fix lent them for only 1 ms. Another tester showed that two loops then never lent theirs at the same time, so a rerun that needed both did not start.
+Nor did it while any `get` ended the loan, if each loop also read something else.
 
 ## The cost
 

@@ -104,6 +104,7 @@ def test_tasks_that_ask_again_for_a_result_that_is_reported_lost_lend_the_only_c
                 return treadle.get(refs[0])
             except ObjectLostError as error:
                 assert not error.is_final
+                treadle.get(treadle.put("another read must not end the loan"))
                 time.sleep(1)
 
     with connected_fleet(2, cpus=2) as fleet:

@@ -129,7 +129,7 @@ impl Owner {
     /// Answers with `Pieces` once every object is saved and here, or with `Failed` as soon as one fails. If a checksum is
     /// wrong, call this again with the answer's `Outage`. The nodes then verify their replicas, and use a good one.
     pub fn get(&mut self, spans: &[Span], retry: Option<Outage>) -> Step {
-        self.worker.end_loan_to_rerun(&mut self.ctx);
+        self.worker.end_loan_if_asked_again(&mut self.ctx, spans);
         let step = self.reads.get(&mut self.ctx, &mut self.objects, spans, retry);
         self.route_component_events();
         step
@@ -143,7 +143,6 @@ impl Owner {
 
     /// This is like `get`, except that the answer may be the failure of an object in a later chunk.
     pub fn get_chunk(&mut self, long_get: OperationId, chunk: usize, retry: Option<Outage>) -> Step {
-        self.worker.end_loan_to_rerun(&mut self.ctx);
         let step = self.reads.get_chunk(&mut self.ctx, &mut self.objects, long_get, chunk, retry);
         self.route_component_events();
         step
@@ -415,10 +414,10 @@ impl Owner {
     }
 
     /// A read is about to raise a transient error. A function that then asks again and again is waiting for a rerun, which may
-    /// need its slot together with those of other such functions. So it lends that slot until its next `get`, or until it has
-    /// evidently stopped asking.
-    pub fn lend_slot_to_rerun(&mut self) {
-        if self.running_function().is_some() && self.worker.renew_loan_to_rerun(&self.ctx) {
+    /// need its slot together with those of other such functions. So it lends that slot until it gets this record
+    /// again, or has evidently stopped asking.
+    pub fn lend_slot_to_rerun(&mut self, record: RecordId) {
+        if self.running_function().is_some() && self.worker.renew_loan_to_rerun(&self.ctx, record) {
             self.set_blocked(true);
         }
     }

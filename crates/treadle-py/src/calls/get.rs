@@ -183,7 +183,7 @@ impl<'py, 's> GetCall<'py, 's> {
             Some(Answer::Failed(object, failure)) => {
                 self.session.with(|owner| owner.mark_error_read(&failure))?;
                 if failure.is_transient() {
-                    self.session.lend_slot_to_rerun()?;
+                    self.session.lend_slot_to_rerun(object.record)?;
                 }
                 Err(Failure::new(object, &failure).into_error(self.py))
             }

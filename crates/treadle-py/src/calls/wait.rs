@@ -63,7 +63,7 @@ pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64
         };
         if !lost.is_empty() {
             if lost[0].1.is_transient() {
-                session.lend_slot_to_rerun()?;
+                session.lend_slot_to_rerun(lost[0].0.record)?;
             }
             return Err(lost_error(&items, &lost)?);
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use treadle_core::owner::{Answer, Owner, Step};
-use treadle_core::protocol::ids::OperationId;
+use treadle_core::protocol::ids::{OperationId, RecordId};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::TICK;
 
@@ -206,9 +206,9 @@ impl Session {
     }
 
     /// Call this before a read raises a transient error.
-    pub fn lend_slot_to_rerun(&self) -> PyResult<()> {
+    pub fn lend_slot_to_rerun(&self, record: RecordId) -> PyResult<()> {
         if self.is_worker {
-            self.with(Owner::lend_slot_to_rerun)?;
+            self.with(|owner| owner.lend_slot_to_rerun(record))?;
             self.flush_soon();
         }
         Ok(())

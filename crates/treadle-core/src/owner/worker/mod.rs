@@ -31,7 +31,7 @@ use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimit
 use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::frame::Frame;
-use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NameSeeker, NestedRefs, OutputBody, OwnerToNode,
@@ -58,8 +58,8 @@ pub struct Worker {
     left_children_kept: usize,
     /// For how many ticks a function has been queued while no task was running.
     ticks_without_a_start: u32,
-    /// The running function has been given a transient error, and counts as waiting until this time.
-    lends_slot_until: Option<Time>,
+    /// The running function has been given a transient error for this record, and counts as waiting until this time.
+    lends_slot_until: Option<(RecordId, Time)>,
     /// The program is busy with something that is no task, so this worker starts no other task.
     is_occupied: bool,
     /// The node has been told that this worker has created a record, or has a thread that may.
@@ -514,11 +514,17 @@ impl Worker {
     }
 
     /// Returns whether the loan is new, and must be counted as one of the function's waits.
-    pub fn renew_loan_to_rerun(&mut self, ctx: &Context) -> bool {
-        self.lends_slot_until.replace(ctx.now() + LOSS_DEADLINE).is_none()
+    pub fn renew_loan_to_rerun(&mut self, ctx: &Context, record: RecordId) -> bool {
+        self.lends_slot_until.replace((record, ctx.now() + LOSS_DEADLINE)).is_none()
     }
 
-    pub fn end_loan_to_rerun(&mut self, ctx: &mut Context) {
+    pub fn end_loan_if_asked_again(&mut self, ctx: &mut Context, spans: &[Span]) {
+        if self.lends_slot_until.is_some_and(|(record, _)| spans.iter().any(|span| span.record == record)) {
+            self.end_loan_to_rerun(ctx);
+        }
+    }
+
+    fn end_loan_to_rerun(&mut self, ctx: &mut Context) {
         if self.lends_slot_until.take().is_some() {
             self.set_blocked(ctx, false);
         }
@@ -529,7 +535,7 @@ impl Worker {
     }
 
     pub fn expire_loan_to_rerun(&mut self, ctx: &mut Context) {
-        if self.lends_slot_until.is_some_and(|until| ctx.now() >= until) {
+        if self.lends_slot_until.is_some_and(|(_, until)| ctx.now() >= until) {
             self.end_loan_to_rerun(ctx);
         }
     }
