@@ -26,3 +26,5 @@ On a disk that is both slow and full, a replica that has no room elsewhere waits
 
 `test_lineage_gives_way_on_disks_whose_reads_are_slow`, and
 `a_replica_in_need_waits_for_a_slow_disk_to_answer_and_costs_no_lineage_if_its_reads_fail_or_hang`.
+Reads of over 20 s still give the error, since nothing tells them from reads that hang. That is open, and is shown by
+`tests/known_issues/promise/lineage_fills_a_disk_whose_reads_take_25_s.py`.

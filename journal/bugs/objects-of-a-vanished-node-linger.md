@@ -13,6 +13,9 @@ By reading, the driver inherits a worker's records only once that worker's death
 copies. A node on another machine that never returns is only silent, for up to an hour. The driver's census agrees: it
 had inherited nothing.
 
+A tester of the fixes saw the same after a worker's crash, while some other node had vanished. By reading, the driver then frees
+nothing that it has inherited until a borrow barrier is complete, and a silent node holds every barrier up, since it may have been passed a ref.
+
 ## The fix
 
 **Still open, and no fix can be complete.** Take two runs. In one, the creator drops its ref and its machine dies before any message

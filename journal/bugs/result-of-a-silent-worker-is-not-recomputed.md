@@ -28,6 +28,9 @@ A run in a silent creator's place may fail only because of the silence. So its f
 The same work showed that a dead creator's chain was lost for good if some process that was no heir had a ref to one of its
 inputs. The driver then had that input's record as a borrower, and did not make it again. It now takes that record over too.
 
+**One case is open.** A run that has failed is not repeated during the same silence, because a task that always fails would be run
+without end. Nor can the driver call the loss final while the creator may come back with a copy.
+
 ## The cost
 
 A task can run once more during a partition, and again if its creator then dies, even if it has failed meanwhile. The new copies of
@@ -39,3 +42,4 @@ a returned result stay until the creator is back or is known to be dead.
 `test_the_end_of_a_returned_chain_is_computed_again_while_its_creators_machine_is_silent`,
 `test_returned_items_are_computed_again_while_their_creators_machine_is_silent`, and `staged_faults/reruns.rs` for a creator
 that comes back or dies, a reader that is a worker, and refs inside.
+The open case is `tests/known_issues/hang/crashed_stand_in_is_not_tried_again.py`.

@@ -1,5 +1,7 @@
+# also: --bystander
 """An actor returns a ref to its `put`, and its node is then killed and not started again. Once the driver has dropped that
-ref, the other nodes must free the object within a minute. With `--control` the node is started again.
+ref, the other nodes must free the object within a minute. With `--control` the node is started again. With
+`--bystander` only the actor's process is killed, together with a node that has nothing to do with it.
 """
 
 import os
@@ -18,6 +20,9 @@ class Maker:
         treadle.wait([ref])
         return [ref]
 
+    def crash(self):
+        os._exit(1)
+
 
 with Fleet(networked=True) as fleet:
     survivors, [doomed] = fleet.start(2), fleet.start(resources="doomed=1")
@@ -25,6 +30,9 @@ with Fleet(networked=True) as fleet:
         maker = Maker.remote()
         refs = treadle.get(maker.make.remote())
         eventually(lambda: fleet.total("stored_parts", survivors))
+        if "--bystander" in sys.argv:
+            [doomed] = fleet.start()
+            treadle.wait([maker.crash.remote()])
         fleet.kill(doomed)
         if "--control" in sys.argv:
             fleet.restart(doomed)
