@@ -30,7 +30,14 @@ began to show "No space left on device". At that commit a full disk did not make
 After its first kill, a task waits only until its remaining competitors use under an eighth of the limit, and under half of what they
 all used (`node/executor/scheduler/solo_retries.rs`). If it is then killed again, it waits for them all, and does not fail.
 
-A long wait for a large competitor had [a fix of its own](killed-task-waited-beside-an-idle-node.md).
+**Still open** is the wait for a competitor that is large and runs for long, or for any competitor after a second kill, a kill by the
+kernel or a failed allocation. The node does not tell the owner of a kill, so the task stays there although another node has room. Letting the
+owner recall it would lose the count of its kills, and it could be killed on one busy node after another.
+
+A fix was built and undone. The owner could recall such a task for an idle slot after 4 s, which doubled with each attempt. Testers then saw
+a task that used to wait and succeed fail for good beside a large actor. Sending it back to its first node cured that. But an owner sees only
+idle slots, and not free memory, so a task that is known to be large could still get another job's task killed. That is worse than a wait.
+A fix needs nodes to report their free memory.
 
 ## The cost
 
@@ -39,7 +46,8 @@ A task that needs over seven eighths of the limit may be killed once more than b
 ## The test
 
 `test_a_small_task_that_never_ends_does_not_hold_up_the_retry_of_one_of_a_crowd` in `tests/scheduling/test_out_of_memory.py`, and
-`a_task_does_not_wait_for_the_last_of_its_competitors_if_that_uses_little` in the executor's tests.
+`a_task_does_not_wait_for_the_last_of_its_competitors_if_that_uses_little` in the executor's tests. What is open is shown by
+`tests/known_issues/hang/killed_task_waits_although_another_node_has_room.py`.
 
 The check was run again with the fix (`--seed 1837 --seconds 300 --nodes 2 --only lose-large freeze-node suspend`), and had no violation.
 No task was killed for its memory in that run, and no disk became full, so it says nothing of the fix itself.

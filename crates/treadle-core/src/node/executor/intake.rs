@@ -160,19 +160,12 @@ impl Executor {
         constraint: Box<Constraint>,
         most: u32,
     ) {
-        let recallable = |job| self.scheduler.recallable(ctx.now(), &self.tasks, job, owner, &resources, &constraint);
+        let recallable = |job| self.scheduler.recallable(&self.tasks, job, owner, &resources, &constraint);
         let mut recalled: Vec<_> =
             self.job_of(owner).into_iter().flat_map(recallable).take(most as usize + 1).collect();
         let more = recalled.len() > most as usize;
         recalled.truncate(most as usize);
-        for attempt_id in recalled {
-            let lacked_memory = self.scheduler.needs_new_worker(attempt_id);
-            self.end_task(
-                ctx,
-                attempt_id,
-                if lacked_memory { AttemptResult::NoMemory } else { AttemptResult::NotStarted },
-            );
-        }
+        recalled.into_iter().for_each(|attempt_id| self.end_task(ctx, attempt_id, AttemptResult::NotStarted));
         if !more {
             self.backpressure.allow_next_signal(owner, &resources);
         }

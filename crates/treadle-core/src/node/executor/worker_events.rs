@@ -94,9 +94,7 @@ impl Executor {
             report.calls_kept = Some(self.drop_unstarted_calls(ctx, worker, attempt_id, running));
         }
         match (&report.result, kind) {
-            (AttemptResult::NotStarted | AttemptResult::NoWorker | AttemptResult::NoMemory, _) => {
-                return self.requeue(ctx, worker, attempt_id);
-            }
+            (AttemptResult::NotStarted | AttemptResult::NoWorker, _) => return self.requeue(ctx, worker, attempt_id),
             (AttemptResult::Succeeded(_), _) | (_, Kind::Function) => {}
             (_, Kind::Actor) => self.retire_actor(ctx, worker, None),
             (AttemptResult::ActorGone { .. }, Kind::Method) => self.on_exit_actor(ctx, worker),
@@ -349,10 +347,8 @@ impl Executor {
     }
 
     /// Retires the workers that have been idle for long, and hands back the tasks whose workers are failing to start.
-    /// It also reminds the owners of tasks that have long been waiting to run alone.
     pub fn review_workers(&mut self, ctx: &mut Context, reader: &Reader) {
         self.workers.retire_long_idle(ctx);
-        self.scheduler.movable_solo_retries(ctx.now()).for_each(|it| self.backpressure.time_wait_of(ctx.now(), it));
         if !self.workers.are_starts_stalled(ctx.now()) {
             return;
         }
@@ -644,7 +640,7 @@ impl Executor {
         let task = &self.tasks[attempt_id];
         let template = &task.batch.template;
         let may_run_again = task.may_be_rerun_here() && !task.is_cancelled;
-        if !may_run_again || !self.scheduler.retry_alone(ctx.now(), &self.tasks, attempt_id, competitors, negligible) {
+        if !may_run_again || !self.scheduler.retry_alone(&self.tasks, attempt_id, competitors, negligible) {
             return false;
         }
         ctx.record_incident(Incident::task_failed(

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::retries::{move_back, move_to_larger_node, release_source};
+use super::retries::{move_to_larger_node, release_source};
 use super::state::call_queues::DroppedCalls;
 use super::{Task, TaskEvent, Tasks};
 use crate::owner::objects::Objects;
@@ -149,7 +149,7 @@ impl Tasks {
             (AttemptResult::Failed { failure: Failure::OutOfMemory { .. }, .. }, _)
                 if kind == Kind::Function
                     && task.retries_left > 0
-                    && (move_back(task, node) || move_to_larger_node(ctx, task, id.serial, node)) =>
+                    && move_to_larger_node(ctx, task, id.serial, node) =>
             {
                 self.try_again(ctx, objects, placement, id);
             }
@@ -197,11 +197,6 @@ impl Tasks {
                 if matches!(task.template.strategy, Strategy::OnNode { soft: true, .. }) {
                     Arc::make_mut(&mut task.template).strategy = Strategy::Default;
                 }
-                self.prefer_other_nodes(ctx, placement, id, node);
-                self.try_again(ctx, objects, placement, id);
-            }
-            (AttemptResult::NoMemory, _) => {
-                task.may_fit_on = Some(node.into());
                 self.prefer_other_nodes(ctx, placement, id, node);
                 self.try_again(ctx, objects, placement, id);
             }

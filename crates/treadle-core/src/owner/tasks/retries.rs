@@ -24,15 +24,6 @@ pub(super) fn release_source(ctx: &Context, objects: &mut Objects, parking: Opti
     }
 }
 
-/// Ties a task that did not fit on `node` to the node that it was recalled from, if any, where it waits to run alone after all.
-pub(super) fn move_back(task: &mut Task, node: NodeId) -> bool {
-    let Some(earlier) = task.may_fit_on.take().filter(|earlier| **earlier != node && !task.is_cancelled) else {
-        return false;
-    };
-    Arc::make_mut(&mut task.template).strategy = Strategy::OnNode { node: *earlier, soft: true };
-    true
-}
-
 /// Ties a task that was too large for `node` to one of the largest nodes that could run it, for as long as that node is
 /// usable. Returns false if none has clearly more memory.
 pub(super) fn move_to_larger_node(ctx: &Context, task: &mut Task, serial: u64, node: NodeId) -> bool {

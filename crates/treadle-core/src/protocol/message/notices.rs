@@ -33,7 +33,7 @@ pub enum NodeToOwner {
     ResourcesBusy(Resources),
     /// To an owner that was sent `ResourcesBusy`: says that these resources are free again.
     ResourcesAvailable(Resources),
-    /// Answers `RecallQueuedTasks`, after each recalled task has been handed back. `more` means that other
+    /// Answers `RecallQueuedTasks`, after each recalled task has been reported as `NotStarted`. `more` means that other
     /// tasks of that class are still queued.
     QueuedTasksRecalled { resources: Resources, constraint: Box<Constraint>, more: bool },
     /// To an actor's owner: says that the process of this instance of the actor has ended.

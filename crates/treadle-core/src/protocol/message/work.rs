@@ -168,8 +168,6 @@ pub enum AttemptResult {
     NotStarted,
     /// The node handed the task back without starting it, because the node cannot start a worker just now.
     NoWorker,
-    /// The node handed back a task that it had killed for lack of memory, and that was waiting there to run alone.
-    NoMemory,
     /// The task has not run, because of a fault of this node: its worker could not start, or could not write the task's
     /// environment to the disk. This counts as `Failed` only if no other node could run the task.
     NodeUnfit {

@@ -112,13 +112,12 @@ impl Scheduler {
     /// than `negligible`. Returns false if that has been tried too often, and the task must fail.
     pub fn retry_alone(
         &mut self,
-        now: Time,
         tasks: &TaskTable,
         attempt_id: AttemptId,
         competitors: &[(AttemptId, u64)],
         negligible: u64,
     ) -> bool {
-        self.solo_retries.add(now, tasks, attempt_id, competitors, negligible)
+        self.solo_retries.add(tasks, attempt_id, competitors, negligible)
     }
 
     /// Returns whether a task that is being retried for lack of memory has run beside a competitor that it did not wait for.
@@ -152,10 +151,9 @@ impl Scheduler {
     }
 
     /// Lists an owner's queued tasks of one scheduling class, starting with the task that would run last. It leaves out
-    /// recent solo retries, which on another node might start beside new competitors and be killed again.
+    /// solo retries, which on another node would start beside new competitors and be killed again.
     pub fn recallable<'s>(
         &'s self,
-        now: Time,
         tasks: &'s TaskTable,
         job: JobId,
         owner: OwnerId,
@@ -163,11 +161,7 @@ impl Scheduler {
         constraint: &Constraint,
     ) -> impl Iterator<Item = AttemptId> + use<'s> {
         let queued = self.jobs.get(&job).map(|job| job.of_class_from_back(tasks, owner, resources, constraint));
-        queued.into_iter().flatten().filter(move |&attempt_id| !self.solo_retries.must_stay(now, attempt_id))
-    }
-
-    pub fn movable_solo_retries(&self, now: Time) -> impl Iterator<Item = AttemptId> {
-        self.solo_retries.movable(now)
+        queued.into_iter().flatten().filter(|&attempt_id| !self.solo_retries.contains(attempt_id))
     }
 
     pub fn on_task_blocked(&mut self, ctx: &Context, attempt_id: AttemptId, task: &Task) {

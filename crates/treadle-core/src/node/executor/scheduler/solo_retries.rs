@@ -5,23 +5,16 @@
 //! waited for and holds nothing back, because it may need other tasks to run first.
 //!
 //! A competitor may run for hours. So after its first kill, a task waits only until its remaining competitors are negligible.
-//! If even that takes long, its owner may move it to a node with an idle slot.
 //!
 //! Actors are not competitors, since they do not end, and calls to actors are never held back.
-
-use std::time::Duration;
 
 use crate::Map;
 use crate::node::executor::tasks::{Task, TaskTable};
 use crate::node::executor::worker_pool::{Worker, WorkerPool};
 use crate::protocol::ids::{AttemptId, JobId};
-use crate::protocol::time::Time;
 
 /// A task that keeps meeting new competitors fails when it has been retried this often.
 const MOST_RETRIES: u32 = 8;
-/// A task's first attempt waits this long before it may move. Another node knows nothing of its kills, and may kill it too, so
-/// each later attempt waits twice as long.
-const FIRST_WAIT_BEFORE_MOVING: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub(super) struct SoloRetries(Map<AttemptId, SoloRetry>);
@@ -35,7 +28,6 @@ struct SoloRetry {
     negligible: u64,
     /// The jobs whose other tasks may not start. This includes the task's own job.
     held_jobs: Vec<JobId>,
-    may_move_at: Time,
 }
 
 impl SoloRetry {
@@ -50,7 +42,6 @@ impl SoloRetries {
     /// Makes a task wait for its competitors. Returns false if the task has been retried too often.
     pub fn add(
         &mut self,
-        now: Time,
         tasks: &TaskTable,
         attempt_id: AttemptId,
         competitors: &[(AttemptId, u64)],
@@ -63,7 +54,6 @@ impl SoloRetries {
         retry.held_jobs.dedup();
         retry.competitors.extend(competitors.iter().copied());
         retry.negligible = if retry.retries == 0 { negligible } else { 0 };
-        retry.may_move_at = now + FIRST_WAIT_BEFORE_MOVING * 2_u32.saturating_pow(attempt_id.attempt.0);
         retry.retries += 1;
         retry.retries <= MOST_RETRIES
     }
@@ -79,15 +69,6 @@ impl SoloRetries {
 
     pub fn contains(&self, attempt_id: AttemptId) -> bool {
         self.0.contains_key(&attempt_id)
-    }
-
-    /// Lists the tasks that were killed long enough ago to be recalled, if they are still queued.
-    pub fn movable(&self, now: Time) -> impl Iterator<Item = AttemptId> {
-        self.0.iter().filter(move |(_, retry)| now >= retry.may_move_at).map(|(&attempt_id, _)| attempt_id)
-    }
-
-    pub fn must_stay(&self, now: Time, attempt_id: AttemptId) -> bool {
-        self.0.get(&attempt_id).is_some_and(|retry| now < retry.may_move_at)
     }
 
     /// Returns whether a task was started before all of its competitors had ended, and some of them still run.

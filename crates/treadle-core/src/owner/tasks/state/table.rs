@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crate::Map;
 use crate::owner::objects::{Objects, Record};
 use crate::owner::types::Target;
-use crate::protocol::ids::{Attempt, FunctionId, InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{Attempt, FunctionId, InputListId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::message::{InputIndices, TaskSpec};
 use crate::protocol::task::{Returns, Template};
 use crate::serial_map::SerialMap;
@@ -42,8 +42,6 @@ pub struct Task {
     was_cancelled: bool,
     /// How often a node has handed the task back without starting it.
     pub spillbacks: u8,
-    /// The node that killed the task for lack of memory, and handed it back before it had been tried there alone.
-    pub may_fit_on: Option<Box<NodeId>>,
     /// Whether the task is a constructor that has succeeded before.
     has_constructed: bool,
 }
@@ -101,7 +99,6 @@ impl Task {
             is_cancelled: false,
             was_cancelled: false,
             spillbacks: 0,
-            may_fit_on: None,
             has_constructed: false,
         }
     }
