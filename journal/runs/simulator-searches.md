@@ -210,12 +210,16 @@ All six have been traced.
 
 ## The latest searches
 
-No run gave a wrong answer or a panic, lost data, or freed an object that anybody wanted.
+No run gave a wrong answer or a panic, lost data that the promises protect, or freed an object that anybody wanted. The ordinary seeds of the
+first three rows are all of the range with slow machines. Those of the last two are from every range, at the offset that is given.
 
 | Code | Ordinary seeds | Failed | Storms | Failed |
 |---|---|---|---|---|
 | 836a6883 | 2,500 from 7400000000 | 1 | 5,000 from 5070000000 | 4 |
 | 172f098c | 3,500 from 7401000000 | 0 | 7,000 from 5071000000 | 6 |
+| 946850f8, before it was rebased | 2,500 from 7402000000 | 0 | 5,000 from 5072000000 | 5 |
+| 82fe0e6a | 13,648 at 74,000,000 | 3 | 4,800 from 5074000000 | 6 |
+| e6c4bfe1 | 7,424 at 75,000,000 | 1 | 2,400 from 5075000000 | 3 |
 
 | Seeds | What happened | State |
 |---|---|---|
@@ -224,9 +228,16 @@ No run gave a wrong answer or a panic, lost data, or freed an object that anybod
 | 5070002865 | [Answers to old probes restarted a silence.](../bugs/answers-to-old-probes-restart-a-silence.md) | Fixed |
 | 5070000998 | [A driver stayed at a node that lost packets.](../bugs/driver-stays-at-a-node-that-loses-packets.md) | Fixed |
 | 5071001129 | After a partition a driver attached to a node that was losing packets, and a worker had an error that is not final 5.05 s later. | Like 5070000998, but not shown to be fixed |
-| 5070003858, 5071003069 | [A get that also waited for a task found late that an owner was out of reach.](../bugs/get-finds-a-loss-late-beside-a-slow-task.md) | Open, staged |
+| 5070003858, 5071003069, 5072000684, 5072003420, 5074004688, 5074004718 | [A get that also waited for a task found late that an owner was out of reach.](../bugs/get-finds-a-loss-late-beside-a-slow-task.md) | Open, staged |
 | 5071005611 | [A result waited for its second copy through one fault after another.](../bugs/commit-meets-one-fault-after-another.md) | Open, staged |
-| 5071002392 | All three nodes had faults. A driver that lost its node did not try the one that it had given up on for 8 s, although that one had just recovered, and had an error that is not final. | Open, no test |
+| 3074002338 | [A drain waited for a task whose input's owner had vanished.](../bugs/drain-waits-for-a-task-whose-input-has-vanished.md) | Open, staged |
+| 5072003491, 5074003973, 5075001238 | An answer was late while a driver or its node lost packets during another fault. | Open, and not traced further |
+| 5072004171, 5074000013, 5074002585, 5075000018 | An error that is not final came while a driver moved among nodes of which several had faults. | Open, and not traced further |
+| 3074001914, 6074000743 | A result waited for its second copy while the disks that it was offered to were stalled or gave errors. Nothing was lost. | Oracle unchanged |
+| 5074001933 | The node with the only copy of a `copies=1` result was killed while the news of it was on its way. The promises allow the loss, but the oracle had never seen the result saved. | Oracle unchanged |
+| 5075001736 | Two of three nodes left while the third was cut off. Its driver took itself to be the one that was cut off, and kept what it had sent them, as in 5031000556. | Oracle unchanged |
+| 7475000014 | An actor's last handle was dropped during its constructor. At the instant at which it was halted, the constructor saw its child cancelled. | Oracle unchanged |
+| 5071002392, 5072002282 | Every node had a fault. A driver that lost its node did not try the one that it had given up on for 8 s, although it might have been served there, and had an error that is not final. | Open, no test |
 | 5071000098 | An attempt on a lossy node met an error that is not final, and the task's waiters were given it while a later attempt's result was being stored. The promises allow that, but the oracle looks only at the latest attempt. | Oracle unchanged |
 | 7400000318 | [A rerun was given the handle of an actor that had ended.](../bugs/result-that-needs-an-ended-actor-is-not-recomputed.md) Its result was discarded, and the first one was not lost. | Allowed by the promises, and the oracle is unchanged |
 
