@@ -12,11 +12,12 @@ The wait returns before the clean-up has run, and [an earlier fix](kill-missed-a
 
 ## The fix
 
-It is halted only if one of its calls is still running.
+That fix is undone. Halting only an actor that had unfinished calls was not enough: another tester lost 29 of 200 files when
+calls were queued behind the `__ray_terminate__`.
 
 ## The cost
 
-`kill` does not stop a clean-up that hangs, which is halted after 25 s.
+`kill` does not stop an actor that is exiting, which is a known issue.
 
 ## The test
 

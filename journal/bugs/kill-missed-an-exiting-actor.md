@@ -12,13 +12,16 @@ The actor's owner and its node both listed it as ended, so there was nothing lef
 
 ## The fix
 
-The owner remembers the instance that is exiting, and `kill` has its node halt that process, which still hands over its objects.
+**This is open.** Having the node halt that process was built, and undone because it [lost actors'
+clean-ups](kill-after-terminate-lost-the-clean-up.md). Only the worker knows whether a call has really started, so the next
+attempt should leave the choice to it.
+
 `docs/ray.md` now gives the 25 s that [an earlier fix](exiting-actor-drops-work.md) had allowed running calls.
 
 ## The cost
 
-`kill` now cuts short the clean-up of such an actor, [if one of its calls is running](kill-after-terminate-lost-the-clean-up.md).
+None.
 
 ## The test
 
-`test_kill_stops_the_running_call_of_an_actor_that_is_exiting`, in `tests/actors/test_actor_lifetimes.py`.
+`tests/known_issues/promise/kill_misses_an_exiting_actor.py`, which is expected to fail.

@@ -59,3 +59,15 @@ These runs were the same again, on a host that was busier. The first run of d575
 
 The medians of the other rates were not below their earlier ranges. The two in bold may be the cost of peeking before each read of a
 local link, or may be noise.
+
+## From 32be98e0 to 0104b3b6
+
+These ran in turn on one node of 32 cores, three times each, on a noisy host. Every answer was right. The first run of 32be98e0 was also
+its machine's first. The protocol's version became 13.
+
+| | 32be98e0 | 0104b3b6 |
+|---|---|---|
+| Seconds for the main job | 2.8 (2.5 to 6.0) | 2.6 (2.3 to 3.0) |
+| A shuffle of 700 by 700 pandas frames | 7.3 (6.1 to 9.0) | **8.2** (7.2 to 9.9) |
+
+The ranges overlap, but some slowing of frames is to be expected from [their repeatable schemas](../bugs/frame-with-dates-was-not-recomputed.md).

@@ -251,3 +251,18 @@ the documents. Both were changed (eae65d6) before the next runs had a result.
 
 The review of eae65d6 found it at least as strict as ba56482. In 100,000 random histories it excused nothing new, and
 refused 1,545 more.
+
+## Tests that changed between 32be98e0 and 0104b3b6
+
+Testers who wrote none of these changes compared each changed test with the one before. Most were as strict, or stricter. These were not.
+
+| Commit | What had become weaker | Since then |
+|---|---|---|
+| 76ef66ce | A shutdown began only after its node had been given up on. | The immediate case is back. It allows 20 s and not 12, since a shutdown now waits out a pause. |
+| 8abaaf86, e6ecbac4 | The cases of a parked task, and of memory that is taken at once, were dropped. | Both are back. |
+| e0e6d2c5 | A full disk whose reads hang no longer had to refuse within 10 s. | It must within 20 s. Reads of over 20 s are a known issue. |
+| 971d7d46 | A paced generator whose reader a drain has ended is stopped, and no longer runs to its end. | Kept, with a warning to the driver, since an endless one would block every drain. |
+| 8e0bedc2 | A queue's reader that has taken nothing is retried, and no longer refused. | Kept, as the purpose of that fix. |
+
+The simulator's oracle now judges a worker's put by its node (c582c117), and excuses fewer losses on full disks (2517cbda). Both were
+accepted. The tests of fixes that were undone became known issues again.

@@ -397,20 +397,6 @@ def test_a_call_waits_for_a_restart_whose_constructor_is_slow(gate, log):
     assert treadle.get(ready)
 
 
-@pytest.mark.treadle_only("Ray ends the running calls of an actor that exits")
-def test_kill_stops_the_running_call_of_an_actor_that_is_exiting(gate):
-    actor = Keeper.options(max_concurrency=2).remote()
-    running = actor.call.remote(lambda _: gate.hold())
-    gate.wait_for()
-    with pytest.raises(RayActorError):
-        treadle.get(actor.call.remote(lambda _: treadle.actor.exit_actor()))
-    with pytest.raises(RayActorError):
-        treadle.get(actor.add.remote("too late"))
-    treadle.kill(actor)
-    with pytest.raises(RayActorError):
-        treadle.get(running, timeout=15)
-
-
 @pytest.mark.treadle_only("Ray's kill cuts the clean-up short")
 def test_kill_spares_the_clean_up_of_an_actor_whose_calls_have_all_ended(gate, tmp_path):
     @treadle.remote

@@ -217,19 +217,7 @@ impl Executor {
     }
 
     pub fn crash_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt) {
-        if let Some(worker) = self.actors.worker_of(actor, epoch) {
-            return self.workers.kill(ctx, worker);
-        }
-        // The calls of an actor that is already exiting are stopped, but its process still hands over what it owns. If it has
-        // none, its callers have been told that it has ended, and cannot know that its clean-up is still to come.
-        let exiting = self
-            .workers
-            .iter()
-            .filter(|&(id, it)| it.actor == Some(actor) && !it.sent.is_empty() && !self.actors.is_hosted_by(actor, id));
-        for worker in exiting.map(|(id, _)| id).collect::<Vec<_>>() {
-            ctx.send_to_owner(worker, NodeToOwner::Halt);
-            self.ended_actors.stop_awaiting(worker);
-        }
+        self.actors.worker_of(actor, epoch).into_iter().for_each(|worker| self.workers.kill(ctx, worker));
     }
 
     /// Lets the actor in this worker exit in good order. If there is a `reason`, the actor's owner is told it.

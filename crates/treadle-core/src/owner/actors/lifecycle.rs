@@ -39,7 +39,6 @@ impl Actors {
                 process,
                 frozen,
                 killed,
-                exiting: None,
                 early_end,
                 unreferenced_since,
                 on_loan,
@@ -130,9 +129,6 @@ impl Actors {
         id: RecordId,
         restart: bool,
     ) {
-        if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.exiting.take()) {
-            ctx.send_to_node(node, OwnerToNode::CrashActor { actor: id, epoch });
-        }
         if !restart || tasks.get(id).is_none_or(|task| task.retries_left == 0) {
             self.stop_instance(ctx, id, true);
             for attempt in tasks.in_flight().of(id.serial) {
@@ -266,7 +262,6 @@ impl Actors {
             self.restart_or_end(ctx, objects, placement, tasks, id, &end.reason);
         } else {
             self.all[&id].instance.into_iter().for_each(|(node, _)| self.note_orderly_end(ctx, id, node));
-            self.all.entry(id).and_modify(|actor| actor.exiting = actor.instance);
             self.end(ctx, objects, placement, tasks, id, actor_died(id, &end.reason));
         }
     }
