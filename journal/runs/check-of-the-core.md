@@ -97,3 +97,28 @@ D71 to D73 were checked only as far as the check's own rules go. No run had more
 Another independent tester ran the check with seeds 3001 to 3006, for 1,358,231 requests and 179 faults, with no violation. The
 audit, with seeds 3051 to 3054, had 543,921 requests and 73 faults. Its 9 flags were all of kind P. Directed cases found 14 bugs,
 which are in [the list of bugs](../bugs). The full record of those runs was not kept.
+
+## Last runs, at e6c4bfe1 and 0104b3b6
+
+Another tester, who wrote none of the fixes, made these runs once each, for 540 s, with the checkers unchanged. The two commits differ
+only in the README. **The later 2888d35d, which undoes the killing of an exiting actor, is not covered by them.** There were 1,811,535
+requests and 260 faults, and the audit measured no starvation. **They were not clean:** none of the 64 flags was a wrong answer or a final
+loss of saved data, but 56 come from one event that breaks a promise (Q).
+
+| Checker | Commit | Seed | Faults | Requests | Findings |
+|---|---|---|---|---|---|
+| The check | e6c4bfe1 | 3201 to 3203 | 89 | 621,521 | M once in 3203. |
+| The audit | e6c4bfe1 | 3251 | 20 | 156,588 | None. |
+| The audit, with `--overlap 0.8` | e6c4bfe1 | 3252 | 21 | 152,815 | P 4 times. |
+| The check | 0104b3b6 | 3204 to 3206 | 89 | 585,260 | None. |
+| The audit | 0104b3b6 | 3253 | 20 | 152,813 | Q 56 times, and P twice. |
+| The audit, with `--overlap 0.8` | 0104b3b6 | 3254 | 21 | 142,538 | P once. |
+
+| | Promise | What happened |
+|---|---|---|
+| Q | D19, B17 | A remote driver's link fell to 4 Mbit/s, 0.1 s after it began a `get` of 9 MB. After 15.6 s, its waits for pending tasks and calls of 19 kinds had errors that were not final, for about 2 s, and then succeeded. Another node's daemon had been paused for 12.7 s, and was not yet given up on. **A bug, seen once and not fixed.** The timing fits `Lag::Unexplained` in `owner/session/link.rs`, which fails pending waits once a round trip takes 15 s. **That cause, and that the pause played no part, are inferences.** It did not repeat in 32 more slowdowns, of which 19 lasted over 20 s and 6 had a paused daemon beside them. It resembles `link_with_a_queue_of_seconds_gives_errors`, but that entry names only links of under 1 Mbit/s. |
+| M | None, most likely | As before, a result with `copies=1` and a large argument had an error that was not final. Its node had been killed while another could not read its spilled files. The rerun began 0.3 s after that disk recovered, and gave the right bytes. **That the argument's copies were on those two nodes is an inference.** A directed case, which found each copy on the disks, supports it: of 28 results on a killed node, only the 5 whose argument was on exactly those two nodes had errors. |
+| P | None | Five generators, all nondeterministic by their digests, were running when a fault began. They account for 4 reads that raised `GeneratorDivergedError` and 3 short streams. No item that had been read as a value later failed. In two of the short streams (3253 and 3254) the audit never read the last ref, so **that it held this error is an inference.** |
+
+At 3611ce13 the main job was right in both forms and with tables on 1, 32 and 400 nodes. It was also right in both forms on four
+machines of eight nodes, of which one lost power when a node first stored 320 MiB.
