@@ -122,3 +122,14 @@ loss of saved data, but 56 come from one event that breaks a promise (Q).
 
 At 3611ce13 the main job was right in both forms and with tables on 1, 32 and 400 nodes. It was also right in both forms on four
 machines of eight nodes, of which one lost power when a node first stored 320 MiB.
+
+## After the last change, at 3611ce13
+
+A third tester ran the check with seeds 3207 to 3209, and the audit with 3255, for 420 s each: 619,571 requests and 80 faults. **They were
+not clean.** None of the four flags was a wrong answer or a loss.
+
+| Seed | What happened |
+|---|---|
+| 3207 | A drain had not ended after 60 s, because one worker had "futures that other processes still need". **A bug, which is not explained.** It has the message of [A](check-by-testers.md), and may have its cause. |
+| 3209 | A worker on a paused node went on running, and had two errors that were not final after 15.4 s. They are allowed if it escaped the pause while it was starting, **which is an inference.** |
+| 3255 | P once. That the stream's last ref held the error is an inference. |
