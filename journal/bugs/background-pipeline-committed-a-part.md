@@ -23,9 +23,8 @@ A later stage of a filter is a filter too. At first it was ended, which a tester
 with the stage before it. The reader of a named pipe is always spared, since the command may have written to it too. If an older
 process whose output is that pipe has to be ended, the job fails with status 75.
 
-**Still open** is a producer that was started after its reader, or that opened the named pipe itself. That is just how a
-server looks which has inherited the pipe of `exec > >(tee log)`. Ending the reader too loses that log, which was the earlier bug,
-and failing the job would fail every such script.
+That missed a producer that was started after its reader, or that opened the named pipe itself. Such a job
+[now fails too](submitted-job-succeeded-with-work-undone.md), if the producer has begun to write.
 
 ## The cost
 
@@ -35,4 +34,3 @@ Servers that read named pipes are ended one at a time, a second apart.
 
 `test_a_pipeline_in_the_background_is_ended_as_a_whole`, and the last three scripts of
 `test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_name`, in `tests/operations/test_submit.py`.
-`tests/known_issues/loss/submitted_job_cuts_a_filters_input_short.py` shows what is open.

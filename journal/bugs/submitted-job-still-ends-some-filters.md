@@ -18,9 +18,8 @@ A filter is now a process that has a pipe for its standard input, or that reads 
 first, so that they let go of its pipe, and the filter then finishes as it would in a terminal. If one still has to be ended at
 the limit, the job says so and fails with status 75.
 
-**Still open.** A filter that has closed its pipe before the command exits cannot be told from any other process in the
-background. The only rules that cover it are to wait for, or to fail, every job that leaves a process running. But jobs leave servers behind, which Ray ends
-without failing the job, and [the guide](../../docs/sharing.md) says that those get three seconds.
+**Still open** is a filter that has closed its pipe, and has not yet opened its file. [A later entry](submitted-job-succeeded-with-work-undone.md)
+says what was tried.
 
 ## The cost
 

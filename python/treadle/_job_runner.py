@@ -6,7 +6,7 @@
 the archive from its standard input, runs the command, and exits with the command's status. If its standard input closes
 first, because the job was stopped or the node is gone, it ends the command. In both cases it also ends every process
 that the command has started, and removes the folder SCRATCH. If the command has exited by itself, those processes are
-first given time to finish, and the job does not succeed if a filter among them has to be ended.
+first given time to finish, and the job does not succeed if one has to be ended with its output unfinished.
 
 The runner is two processes, each of which adopts orphans, and ends the command if the other is killed.
 """
@@ -89,8 +89,8 @@ def run(scratch: str, submission: Submission) -> int:
         status = _wait(_spawn(command, variables), woken, parent_gone)
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM
-        have_filters_finished = _let_descendants_finish(woken, parent_gone)
-        return status or (0 if have_filters_finished else _OUTCOME_UNKNOWN)
+        is_complete = _let_descendants_finish(woken, parent_gone)
+        return status or (0 if is_complete else _OUTCOME_UNKNOWN)
     except (OSError, RuntimeEnvSetupError) as error:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
         return _NOT_FOUND if isinstance(error, FileNotFoundError) else _CANNOT_RUN
@@ -179,7 +179,7 @@ def _sleep_while_wanted(woken: int, parent_gone: int, seconds: float | None = No
 
 
 def _let_descendants_finish(woken: int, parent_gone: int) -> bool:
-    """Waits for what the command has left running, and returns False if a filter may still have work to do.
+    """Waits for what the command has left running, and returns False if the job's output may be incomplete.
 
     A shell exits without waiting for a filter such as `>(gzip > file)`, which may have much left to write. Any other
     process may be what keeps a filter's input from ending, so the others are ended first.
@@ -191,7 +191,16 @@ def _let_descendants_finish(woken: int, parent_gone: int) -> bool:
         waited = time.monotonic() - exited_at
         # A single look can miss the moment at which one filter's exit ends the next one's input.
         if waited >= _SECONDS_TO_FINISH and not is_finishing and not was_finishing:
-            if unwanted == {process.root for process in processes}:
+            pids = {process.pid for process in processes if process.root in unwanted}
+            if is_complete and (names := _unfinished_writers(pids, processes)):
+                is_complete = False
+                print(
+                    "treadle: the job's output may be incomplete, because processes that wrote to a file or a pipe "
+                    f"still ran after the command's exit, and were ended: {', '.join(sorted(names))}. Make the command "
+                    "wait for them, or end them itself",
+                    file=sys.stderr,
+                )
+            if len(pids) == len(processes):
                 break
             if cuts_input_short and is_complete:
                 is_complete = False
@@ -200,7 +209,7 @@ def _let_descendants_finish(woken: int, parent_gone: int) -> bool:
                     "ran after the command's exit, and was ended. Make the command wait for it",
                     file=sys.stderr,
                 )
-            _end_only({process.pid for process in processes if process.root in unwanted})
+            _end_only(pids)
             is_finishing = True
         elif waited >= 60 * _MINUTES_FOR_FILTERS:
             print(
@@ -261,15 +270,40 @@ def _plan_ending(processes: list[_Descendant]) -> _Plan:
     return _Plan(unwanted, any(pipe not in writers for _, pipe, _ in inputs), bool(producers & unwanted))
 
 
+def _unfinished_writers(pids: set[int], processes: list[_Descendant]) -> set[str]:
+    """Names those of `pids` that have a file open for writing, or have begun to write and feed another's input.
+
+    A process that has never written anything may only have inherited its pipe. A deleted file is nobody's output.
+    """
+    readers, names = dict[tuple[int, int], set[int]](), set[str]()
+    for process in processes:
+        for descriptor, pipe, is_named, is_written in _pipes_of(process.pid):
+            if not is_written and (is_named or descriptor == 0):
+                readers.setdefault(pipe, set()).add(process.pid)
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            outputs = [file for _, _, file, is_written in _open_files_of(pid) if is_written]
+            has_file = any(stat.S_ISREG(file.st_mode) and file.st_nlink for file in outputs)
+            has_reader = any(readers.get((file.st_dev, file.st_ino), set()) - {pid} for file in outputs)
+            if has_file or (has_reader and "wchar: 0\n" not in Path(f"/proc/{pid}/io").read_text()):
+                names.add(Path(f"/proc/{pid}/comm").read_text(errors="replace").strip())
+    return names
+
+
 def _pipes_of(pid: int) -> Iterator[tuple[int, tuple[int, int], bool, bool]]:
     """Yields each open pipe's descriptor and identity, whether it has a name, and whether it is open for writing."""
+    for descriptor, path, file, is_written in _open_files_of(pid):
+        if stat.S_ISFIFO(file.st_mode):
+            yield descriptor, (file.st_dev, file.st_ino), path.is_absolute(), is_written
+
+
+def _open_files_of(pid: int) -> Iterator[tuple[int, Path, os.stat_result, bool]]:
+    """Yields each open file's descriptor, path and status, and whether it is open for writing."""
     with contextlib.suppress(OSError):
         for descriptor in os.listdir(f"/proc/{pid}/fd"):
             with contextlib.suppress(OSError):
                 link = Path(f"/proc/{pid}/fd/{descriptor}")
-                if stat.S_ISFIFO((file := link.stat()).st_mode):
-                    is_written = bool(link.lstat().st_mode & stat.S_IWUSR)
-                    yield int(descriptor), (file.st_dev, file.st_ino), link.readlink().is_absolute(), is_written
+                yield int(descriptor), link.readlink(), link.stat(), bool(link.lstat().st_mode & stat.S_IWUSR)
 
 
 def _end_only(pids: set[int]) -> None:

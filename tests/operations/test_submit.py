@@ -233,6 +233,26 @@ def test_a_job_does_not_succeed_if_a_producer_that_writes_to_a_named_pipe_has_to
     assert ended.returncode == 75
 
 
+def test_a_job_does_not_succeed_if_a_process_is_ended_with_its_output_unfinished(tmp_path):
+    up()
+    statuses = {
+        "mkfifo data; (cat > new; mv new out) < data & (echo 1; sleep 600; echo 2) > data &": 75,
+        "exec > >(gzip > out.gz); (echo 1; sleep 600; echo 2) &": 75,
+        "(echo 1; sleep 600; echo 2) | sort &": 75,
+        "mkfifo pipe; (read line < pipe; sleep 600; echo $line) > out & echo saved > pipe": 75,
+        "sleep 600 > out & exit 3": 3,
+        "sleep 600 > log & kill $!": 0,
+        "(echo serving; sleep 600; true) &": 0,
+        "exec 3> scratch; rm scratch; sleep 600 > /dev/null &": 0,
+    }
+    with contextlib.ExitStack() as stack:
+        clients = {}
+        for number, script in enumerate(statuses):
+            (folder := tmp_path / str(number)).mkdir()
+            clients[script] = stack.enter_context(following("--", "bash", "-c", f"cd {folder}; {script}"))
+        assert {script: client.wait() for script, client in clients.items()} == statuses
+
+
 def test_servers_whose_pipes_would_never_end_are_not_waited_for(tmp_path):
     up()
     servers = ["(sleep 600 | sleep 600)", "sleep 600 | cat", "sleep 600 <> own", "cat < ring | cat > ring"]
