@@ -111,6 +111,15 @@ def test_a_shuffle_keeps_the_levels_of_an_index_whose_names_are_numbers(levels):
     assert list(parts[0].index) == list(frame.index) and parts[0].index.names == levels
 
 
+@pytest.mark.parametrize(("first", "dtype"), [(2**60 + 1, "int64"), (2**63 + 1, "uint64")])
+def test_a_shuffle_keeps_large_integers_in_a_level_that_lacks_a_value(first, dtype):
+    levels = [np.array([first, first + 2], dtype), list("abcde")]
+    frame = pd.DataFrame({"_partitions": 0}, pd.MultiIndex(levels, [[0, 1, -1, 0, 1], range(5)]))
+    [part, *_], _ = shuffled([frame.iloc[:3], frame.iloc[3:]], frame.iloc[:0])
+    assert part.index.levels[0].dtype == dtype and part.index.codes[0][2] == -1
+    assert list(part.index.delete(2)) == list(frame.index.delete(2))
+
+
 def test_partitions_whose_dtypes_are_not_the_expected_ones_are_concatenated_as_by_pandas():
     columns = [[1, 2], [0.5, np.nan], pd.array([3, None], "Int8"), pd.array([4, None], "Int64"), objects(5, "six")]
     frames = [pd.DataFrame({"value": column, "_partitions": 1}) for column in columns]

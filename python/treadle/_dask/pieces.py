@@ -113,8 +113,15 @@ def _to_table(frame: Any, layout: Layout) -> Any:
 
 
 def _is_plain(index: Any) -> bool:
-    """Whether the index can be rebuilt from its levels. A `MultiIndex` with only one level cannot."""
-    return index.nlevels > 1 or not isinstance(index, pd.MultiIndex)
+    """Whether the index can be rebuilt from the values of its levels.
+
+    A `MultiIndex` with only one level cannot. Nor can one that lacks a value in a level of integers, as pandas gives
+    the others as floats.
+    """
+    if not isinstance(index, pd.MultiIndex):
+        return True
+    levels = zip(index.levels, index.codes, strict=True)
+    return index.nlevels > 1 and not any(level.dtype.kind in "iu" and -1 in codes for level, codes in levels)
 
 
 def _to_arrow(column: Any, expected_dtype: Any) -> tuple[Any, Any]:
