@@ -79,6 +79,17 @@ def test_a_subfolder_is_imported_from_the_copy_although_a_link_leads_to_it(
     assert treadle.get(answer_of.remote("neighbour")) == "sent"
 
 
+def test_a_subfolder_that_is_a_link_is_imported_from_the_copy(shared_cluster, tmp_path, monkeypatch):
+    project = write(tmp_path / "project", {"README": ""})
+    elsewhere = write(tmp_path / "elsewhere", {"nightly/neighbour.py": "ANSWER = 'sent'"})
+    (project / "jobs").symlink_to(elsewhere)
+    monkeypatch.syspath_prepend(elsewhere / "nightly")  # This is what Python does for a script in project/jobs/nightly.
+    treadle.init(address=shared_cluster.address, runtime_env={"working_dir": project})
+    write(elsewhere, {"nightly/neighbour.py": "ANSWER = 'edited'"})
+    assert treadle.get(answer_of.remote("neighbour")) == "sent"
+    assert treadle.get(answer_of.options(runtime_env={"env_vars": {"STAGE": "2"}}).remote("neighbour")) == "sent"
+
+
 def test_the_contexts_runtime_env_stands_for_the_files_that_were_sent(shared_cluster, tmp_path):
     project = write(tmp_path / "project", {"mine.py": "ANSWER = 'sent'", "secret.env": ""})
     modules = write(tmp_path / "modules", {"other.py": "ANSWER = 'sent'"})

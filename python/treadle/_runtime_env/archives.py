@@ -60,6 +60,13 @@ def unpack(archive: bytes, folder: str) -> None:
                 target.chmod(_mode(entry.external_attr >> 16))
 
 
+def folders_in(archive: bytes) -> set[str]:
+    """Returns the paths of the folders that have something in them."""
+    with zipfile.ZipFile(io.BytesIO(archive)) as opened:
+        innermost = {PurePosixPath(name).parent for name in opened.namelist()}
+    return {str(path) for folder in innermost for path in (folder, *folder.parents)} - {"."}
+
+
 def _is_left_out(path: Path, is_folder: bool, rules: _Rules) -> bool:
     """As in git, a file overrules those of the same name in the folders above. It overrules no other source."""
     verdicts = {}

@@ -43,18 +43,20 @@ class CodePackage(NamedTuple):
     is_working_dir: bool
     digest: str
     ref: str
-    aliases: tuple[str, ...]  # The other names, through links, by which the process that packed it knows `source`.
+    # The packer's other names for `source` and for its linked subfolders, each with that folder's path in `source`.
+    aliases: tuple[tuple[str, str], ...]
     excludes: tuple[str, ...]
     original: str | None  # This names the same archive in the driver's memory, if it is there.
 
     @staticmethod
     def of(fields: Iterable[Any]) -> CodePackage:
-        return CodePackage._make(tuple(field) if isinstance(field, list) else field for field in fields)
+        package = CodePackage._make(tuple(field) if isinstance(field, list) else field for field in fields)
+        return package._replace(aliases=tuple((name, part) for name, part in package.aliases))
 
     def part_at(self, path: str) -> str | None:
         """Returns the rest of `path` if it lies in this `working_dir`."""
-        names = (self.source, *self.aliases) if self.is_working_dir else ()
-        return next((path.removeprefix(name) for name in names if f"{path}/".startswith(f"{name}/")), None)
+        names = ((self.source, ""), *self.aliases) if self.is_working_dir else ()
+        return next((part + path.removeprefix(name) for name, part in names if f"{path}/".startswith(f"{name}/")), None)
 
 
 class ShippedPath(str):

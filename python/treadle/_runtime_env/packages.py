@@ -35,7 +35,7 @@ class PackedArchive(NamedTuple):
     source: Path
     is_working_dir: bool
     archive: bytes
-    aliases: tuple[str, ...]
+    aliases: tuple[tuple[str, str], ...]
     excludes: tuple[str, ...]
 
     def ship(
@@ -109,7 +109,7 @@ def pack(runtime_env: Mapping[str, Any], inherited: Sequence[CodePackage]) -> li
         if is_working_dir:
             path = _locate("working_dir", given)
             archive = archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])
-            return PackedArchive(path, True, archive, _aliases_of(path), excludes)
+            return PackedArchive(path, True, archive, _aliases_of(path, archive), excludes)
         path = _locate("py_modules", _path_of(given) if isinstance(given, ModuleType) else given)
         return PackedArchive(path, False, archives.pack(path, under=path.name, excludes=excludes), (), excludes)
 
@@ -144,11 +144,17 @@ def receive(package: CodePackage, code_cache: CodeCache) -> str:
         raise RuntimeEnvSetupError(f"The node at {address} cannot unpack {package.source}: {error}") from error
 
 
-def _aliases_of(folder: Path) -> tuple[str, ...]:
-    """Python resolves the links in a script's path and the current folder, but not in the rest of the module path."""
-    real, entries = os.path.realpath(folder), [Path(os.path.abspath(entry)) for entry in sys.path]
-    above = {str(path) for entry in entries for path in (entry, *entry.parents)}
-    return tuple(sorted({real, *(path for path in above if os.path.realpath(path) == real)} - {str(folder)}))
+def _aliases_of(folder: Path, archive: bytes) -> tuple[tuple[str, str], ...]:
+    """Returns the names under which the module path reaches the folder, or a subfolder that was sent through a link.
+
+    Python resolves the links in a script's path and the current folder, but not in the rest of the module path.
+    """
+    links = (f"/{name}" for name in archives.folders_in(archive) if (folder / name).is_symlink())
+    parts = {os.path.realpath(f"{folder}{part}"): part for part in [*sorted(links), ""]}
+    entries = [Path(os.path.abspath(entry)) for entry in sys.path]
+    above = {os.path.realpath(folder), *(str(path) for entry in entries for path in (entry, *entry.parents))}
+    aliases = [(path, parts[real]) for path in above - {str(folder)} if (real := os.path.realpath(path)) in parts]
+    return tuple(sorted(aliases, reverse=True))  # A folder comes before those that it lies in.
 
 
 def _path_of(module: ModuleType) -> str:
