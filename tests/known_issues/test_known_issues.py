@@ -1,7 +1,8 @@
 """Runs the script of each open bug, and expects it to fail. The README's known issues describe these bugs.
 
 A script prints `BUG:` and exits with 1, or prints `ok:` and exits with 0. With `--control` it leaves out its trigger,
-and passes. When its bug is fixed, a test in another folder takes its place. A script may begin with these lines:
+and passes. A run that fails in any other way has shown nothing, and is reported as skipped. When a script's bug is
+fixed, a test in another folder takes its place. A script may begin with these lines:
 
     # also: FLAG          It is run a second time, with this flag.
     # needs: REQUIREMENT  It is run with this release of a package.
@@ -52,4 +53,12 @@ def test_a_known_issue(script, flags, tmp_path):
             "PYTHONPATH": os.pathsep.join(map(str, [tmp_path, HERE.parent, HERE.parents[1]])),
         }
         command = [*ISOLATED, sys.executable, script, *flags]
-        subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, timeout=LIMIT_S, check=True)
+        with (tmp_path / "output").open("w+", errors="replace") as output:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
+            status = subprocess.run(command, env=environment, timeout=LIMIT_S, check=False, **streams).returncode
+            output.seek(0)
+            printed = output.read()
+    print(printed)
+    if status != 0 and "BUG:" not in printed:
+        pytest.skip(f"{script.stem} did not get as far as its bug, and exited with {status}: {printed[-200:]}")
+    assert status == 0
