@@ -6,6 +6,7 @@ import datetime
 import enum
 import fractions
 import logging
+import random
 import sys
 import threading
 import types
@@ -373,3 +374,11 @@ def test_a_class_that_is_an_argument_is_as_it_was_sent_even_to_the_worker_that_m
     model = treadle.get(maker.make.remote())
     model.scale = 5
     assert treadle.get(maker.scale_of.remote(model)) == 5
+
+
+def test_a_function_of_the_random_modules_draws_from_its_readers_generator():
+    functions = [random.random, random.choice, random.seed, np.random.rand, np.random.normal, np.random.random]
+    for copies in (treadle.get(treadle.put(functions)), treadle.get(treadle.remote(lambda: functions).remote())):
+        assert all(copy is function for copy, function in zip(copies, functions, strict=True))
+    own = random.Random(1)
+    assert treadle.get(treadle.put(own.random))() == own.random()

@@ -19,6 +19,8 @@ from typing import Any
 
 import cloudpickle
 
+from treadle._serialization.imports import import_module
+
 _PLACEHOLDER = "<dynamic-code>"
 
 
@@ -45,6 +47,22 @@ def _restore_with_source(fields: tuple[Any, ...], lines: list[str]) -> CodeType:
         # `linecache` never checks an entry against the disk if the entry has no modification time.
         linecache.cache[name] = (0, None, known, name)
     return code
+
+
+def reduce_random_function(method: Any) -> Any:
+    """Sends a function such as `random.choice` by name. Returns None for any other method.
+
+    It is a method of its module's hidden generator. With a copy of that, every reader would draw the same numbers.
+    """
+    name = getattr(method, "__name__", None)
+    for module in ("random", "numpy.random"):
+        if isinstance(name, str) and getattr(sys.modules.get(module), name, None) is method:
+            return _member_of, (module, name)
+    return None
+
+
+def _member_of(module: str, name: str) -> Any:
+    return getattr(import_module(module), name)
 
 
 def with_slots(definition: Any, reduced: Any) -> Any:

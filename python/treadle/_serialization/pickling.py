@@ -17,7 +17,7 @@ import pickle
 import sys
 import weakref
 from collections.abc import Callable, Iterator
-from types import CodeType, FunctionType, ModuleType, SimpleNamespace
+from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, TypeVar
 
 import cloudpickle
@@ -138,6 +138,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return code.with_slots(obj, reduced)
         if kind is CodeType:
             return code.reduce_code(obj)
+        if (kind is MethodType or kind is BuiltinMethodType) and (reduced := code.reduce_random_function(obj)):
+            return reduced
         if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
             self._kinds.add(kind)
             return reducer(obj)
