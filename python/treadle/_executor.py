@@ -18,6 +18,7 @@ from treadle._objects import callbacks, futures
 from treadle._objects.resumable import is_transient
 from treadle._options import TaskOptions
 from treadle._remote import remote
+from treadle._runtime_env.drift import Drift
 from treadle._serialization.pickling import Copied
 from treadle._session.cluster_info import cluster_resources
 from treadle._session.job_ending import uncaught_exception
@@ -38,8 +39,9 @@ def _by_value(argument: object) -> object:
 
 
 @remote
-def _call(function: Callable[..., object], /, *args: object, **kwargs: object) -> object:
-    return Copied(function(*args, **kwargs))
+def _call(drift: Drift | None, function: Callable[..., object], /, *args: object, **kwargs: object) -> object:
+    with contextlib.nullcontext() if drift is None else drift.applied():
+        return Copied(function(*args, **kwargs))
 
 
 class _Future(futures.Future[T]):
@@ -142,7 +144,8 @@ class Executor(concurrent.futures.Executor):
     Arguments and results are copies, as with a process pool. A ref that is given as an argument is replaced by its
     value, which is read in place, so use `put` for data that many calls share. Cancelling a future interrupts its task,
     even if the task has started. The program does not exit until its calls have ended, unless it ends its job first
-    or dies of an uncaught exception.
+    or dies of an uncaught exception. The calls follow what changes the program had made to its folder and its variables
+    by the time of the first.
 
     A future ends with an `ObjectLostError` even if that is not final. Its call then goes on, and the error's
     `object_refs` has the ref with which to ask again.
@@ -154,6 +157,14 @@ class Executor(concurrent.futures.Executor):
         self._options = _options.merged({}, _options.checked("task", options))
         # There is no lock, because a finalizer or a signal handler may call the executor in the middle of `submit`.
         self._is_open = True
+        self._has_started = False
+        self._drift: Drift | None = None
+
+    def _start(self) -> None:
+        if _native.is_connected():  # Otherwise the first call starts a job, which has nothing to catch up with.
+            own_variables = (self._options.get("runtime_env") or {}).get("env_vars") or ()
+            self._drift = Drift.of_this_process(ignored=own_variables)
+        self._has_started = True
 
     @property
     def _max_workers(self) -> int:
@@ -162,6 +173,8 @@ class Executor(concurrent.futures.Executor):
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> concurrent.futures.Future[T]:
         """Starts `fn(*args, **kwargs)` somewhere on the cluster."""
+        if not self._has_started:
+            self._start()
         options: dict[str, Any] = {"name": getattr(fn, "__name__", type(fn).__name__)} | self._options
         task: Any = _call.options(**options)
         future: _Future[T] = _Future()
@@ -172,7 +185,7 @@ class Executor(concurrent.futures.Executor):
                 if not self._is_open or _is_exiting:
                     raise RuntimeError("cannot schedule new futures after shutdown")
                 named = {name: _by_value(argument) for name, argument in kwargs.items()}
-                future.follow(task.remote(Copied(fn), *map(_by_value, args), **named))
+                future.follow(task.remote(self._drift, Copied(fn), *map(_by_value, args), **named))
             except BaseException:
                 future.cancel()
                 raise

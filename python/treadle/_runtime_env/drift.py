@@ -1,12 +1,15 @@
 """How a program has changed its current folder and its variables since its job's settings were fixed.
 
-A standard pool's processes start with their parent's present folder and variables, and so do those of a `Pool`.
+A standard pool's processes start with their parent's present folder and variables, and so do those of a `Pool`
+and the calls of an `Executor`.
 """
 
 from __future__ import annotations
 
+import contextlib
 import os
-from collections.abc import Collection
+import time
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from treadle._runtime_env import task_environment
@@ -43,3 +46,24 @@ class Drift(NamedTuple):
 
     def apply(self) -> None:
         task_environment.setup_of_this_process()._replace(places=self.places).follow(self.folder, self.variables)
+
+    @contextlib.contextmanager
+    def applied(self) -> Iterator[None]:
+        """Applies the changes during the block only, for a worker that goes on to run other tasks."""
+        if self.folder is None and not self.variables:
+            yield
+            return
+        earlier_folder = None if self.folder is None else _current_folder()
+        earlier_variables = {name: os.environ.get(name) for name in self.variables}
+        try:
+            self.apply()
+            yield
+        finally:
+            for name, value in earlier_variables.items():
+                if value is None:
+                    os.environ.pop(name, None)
+                else:
+                    os.environ[name] = value
+            time.tzset()
+            if earlier_folder is not None:
+                os.chdir(earlier_folder if os.path.isdir(earlier_folder) else "/")
