@@ -9,6 +9,7 @@ import joblib
 import numpy as np
 import pytest
 
+from treadle.exceptions import UnsupportedError
 from treadle.util.joblib import TreadleBackend, register_treadle
 
 pytestmark = pytest.mark.treadle_only("tests Treadle's own backend for joblib")
@@ -111,3 +112,11 @@ def test_a_call_sees_a_large_array_as_it_is_although_an_earlier_call_is_still_op
     seen = parallel([joblib.delayed(np.max)(weights)])
     gate.open()
     assert (seen, list(steps)) == ([1], [None])
+
+
+@pytest.mark.parametrize("keywords", [{"initializer": print}, {"num_gpus": 1}])
+@pytest.mark.usefixtures("parallel")
+def test_a_keyword_that_the_backend_would_ignore_is_refused(keywords):
+    with pytest.raises(UnsupportedError, match=next(iter(keywords))):
+        joblib.Parallel(n_jobs=2, **keywords)([joblib.delayed(abs)(-1)])
+    assert joblib.Parallel(n_jobs=2, initializer=None, max_nbytes=None)([joblib.delayed(abs)(-1)]) == [1]

@@ -17,11 +17,14 @@ from joblib.parallel import AutoBatchingMixin, BatchedCalls, ParallelBackendBase
 
 import treadle
 from treadle._options import TaskOptions
+from treadle.exceptions import UnsupportedError
 
 __all__ = ["TreadleBackend", "register_ray", "register_treadle"]
 
 # From this size, joblib's own backends share an array read-only instead of copying it.
 _SHARED_FROM_BYTES = 1 << 20
+# These keywords of `Parallel` would change what a call does. Its others only tune joblib's own backends.
+_REFUSED_KEYWORDS = {"initializer", "env", *TaskOptions.__annotations__}
 
 
 class _Shared:
@@ -48,6 +51,15 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
         self._options = options
         self._executor = treadle.Executor(**options)
         self._shared: dict[int, _Shared] = {}
+
+    def configure(self, n_jobs: int | None = 1, parallel: object = None, **keywords: Any) -> int:
+        if refused := sorted(name for name in keywords.keys() & _REFUSED_KEYWORDS if keywords[name] is not None):
+            raise UnsupportedError(
+                f"Treadle's backend cannot take {', '.join(refused)} from Parallel. Give a task's options to "
+                "parallel_config. For an initializer, use treadle.util.multiprocessing.Pool."
+            )
+        workers: int = super().configure(n_jobs, parallel, **keywords)
+        return workers
 
     def effective_n_jobs(self, n_jobs: int | None) -> int:
         if n_jobs == 0:
