@@ -193,3 +193,11 @@ def test_a_polars_column_that_is_saved_can_be_read():
     except treadle.exceptions.SerializationError:
         return
     assert treadle.get(saved).equals(series, check_dtypes=True)
+
+
+@pytest.mark.parametrize("kind", ["integer", "block"])
+def test_sparse_columns_can_be_added(kind):
+    columns = {"a": [0, 1, 0, 2], "b": [3, 0, 0, 4]}
+    frame = pd.DataFrame({name: pd.arrays.SparseArray(values, kind=kind) for name, values in columns.items()})
+    for copy in copies_of(frame):
+        assert (copy.a + copy.b).tolist() == [3, 1, 0, 6]

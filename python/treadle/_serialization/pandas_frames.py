@@ -26,7 +26,7 @@ _IS_SUPPORTED = pd.__version__.startswith(("3.0.", "3.1."))
 # Columns of these kinds of object are pickled block by block. Other objects might refer to each other, or to the frame
 # that holds them, so their frame is pickled whole.
 _SCALAR_OBJECTS = ("string", "bytes", "boolean", "decimal", "date", "time", "empty")
-_INTERNAL_MODULES = ("pandas.core.internals", "pandas._libs.internals")
+_INTERNAL_MODULES = ("pandas.core.internals", "pandas._libs.internals", "pandas._libs.sparse")
 
 if _IS_SUPPORTED:
     from pandas._libs.arrays import NDArrayBacked
