@@ -16,10 +16,13 @@ Python resolves the links in a script's path. [The earlier fix](linked-working-d
 
 A package also carries the names by which the module path reaches a linked subfolder that was sent, each with its place in the copy.
 
+At first such a copy was always searched first, so it overtook a folder of patches that had not been sent. A tester of the fixes found
+that. It now keeps its place on the module path.
+
 ## The cost
 
 Packing looks once more at each folder.
 
 ## The test
 
-`test_a_subfolder_that_is_a_link_is_imported_from_the_copy` in `tests/api/test_runtime_env.py`.
+`test_a_subfolder_that_is_a_link_is_imported_from_the_copy` and the test after it, in `tests/api/test_runtime_env.py`.

@@ -90,6 +90,16 @@ def test_a_subfolder_that_is_a_link_is_imported_from_the_copy(shared_cluster, tm
     assert treadle.get(answer_of.options(runtime_env={"env_vars": {"STAGE": "2"}}).remote("neighbour")) == "sent"
 
 
+def test_the_copy_of_a_linked_library_keeps_its_place_on_the_module_path(shared_cluster, tmp_path, monkeypatch):
+    library = write(tmp_path / "library", {"rates.py": "ANSWER = 'old'", "fees.py": "ANSWER = 'sent'"})
+    (write(tmp_path / "project", {"README": ""}) / "linked").symlink_to(library)
+    monkeypatch.syspath_prepend(library)
+    monkeypatch.syspath_prepend(write(tmp_path / "patches", {"rates.py": "ANSWER = 'patched'"}))
+    treadle.init(address=shared_cluster.address, runtime_env={"working_dir": tmp_path / "project"})
+    write(library, {"fees.py": "ANSWER = 'edited'"})
+    assert treadle.get([answer_of.remote("rates"), answer_of.remote("fees")]) == ["patched", "sent"]
+
+
 def test_the_contexts_runtime_env_stands_for_the_files_that_were_sent(shared_cluster, tmp_path):
     project = write(tmp_path / "project", {"mine.py": "ANSWER = 'sent'", "secret.env": ""})
     modules = write(tmp_path / "modules", {"other.py": "ANSWER = 'sent'"})

@@ -53,9 +53,10 @@ class CodePackage(NamedTuple):
         package = CodePackage._make(tuple(field) if isinstance(field, list) else field for field in fields)
         return package._replace(aliases=tuple((name, part) for name, part in package.aliases))
 
-    def part_at(self, path: str) -> str | None:
-        """Returns the rest of `path` if it lies in this `working_dir`."""
-        names = ((self.source, ""), *self.aliases) if self.is_working_dir else ()
+    def part_at(self, path: str, *, through_links: bool = True) -> str | None:
+        """Returns the rest of `path` if it lies in this `working_dir`, or `through_links` in a linked subfolder."""
+        aliases = [(name, part) for name, part in self.aliases if through_links or not part]
+        names = [(self.source, ""), *aliases] if self.is_working_dir else []
         return next((part + path.removeprefix(name) for name, part in names if f"{path}/".startswith(f"{name}/")), None)
 
 
@@ -178,20 +179,25 @@ class JobSetup(NamedTuple):
         shipped = []
         for package, copy in copies.items():
             # A script in a subfolder imports its neighbours, and must find them in the copy too.
-            shipped += [*_copies_of(own, package, copy), copy]
+            shipped += [*_copies_of(_promoted(own, package), package, copy), copy]
         if shipped:  # Python programs that a task starts must find the shipped code too.
             os.environ["PYTHONPATH"] = os.pathsep.join(
                 dict.fromkeys([*shipped, *_entries(os.environ.get("PYTHONPATH"))])
             )
         # A folder that the driver searches only after the standard library keeps that place.
-        later = []
-        for entry in installed:
-            later += [path for package, copy in copies.items() for path in _copies_of([entry], package, copy)]
-            later += self._safe([entry])
+        later = self._with_copies(installed, copies)
         if not any(map(os.path.isdir, package_versions.site_folders(later))):
             later[:0] = sys.path  # The driver's installation is not on this machine, so the node's takes its place.
         extra = map(os.path.abspath, _entries(variables.get("PYTHONPATH")))
-        sys.path[:] = dict.fromkeys([*shipped, *extra, *self._safe(own), *later, *sys.path])
+        sys.path[:] = dict.fromkeys([*shipped, *extra, *self._with_copies(own, copies), *later, *sys.path])
+
+    def _with_copies(self, entries: list[str], copies: Mapping[CodePackage, str]) -> list[str]:
+        """Returns the safe ones of the driver's folders, and puts the copy of each shipped one in front of it."""
+        paths = []
+        for entry in entries:
+            paths += [path for package, copy in copies.items() for path in _copies_of([entry], package, copy)]
+            paths += self._safe([entry])
+        return paths
 
     def follow(self, folder: str | None, variables: Mapping[str, str | None]) -> None:
         """Makes the changes that another process has made since it started. It does not leave a `working_dir`."""
@@ -287,6 +293,12 @@ def split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[s
     """Splits a module path where the standard library starts. The script's folder and `PYTHONPATH` come before it."""
     before = list(itertools.takewhile(lambda entry: not _STANDARD_LIBRARY.search(entry), module_path))
     return before, module_path[len(before) :]
+
+
+def _promoted(entries: list[str], package: CodePackage) -> list[str]:
+    """Returns the folders whose copies are searched first. A linked one overtakes no folder that was not sent."""
+    leading = list(itertools.takewhile(lambda entry: package.part_at(entry) is not None, entries))
+    return [entry for entry in entries if entry in leading or package.part_at(entry, through_links=False) is not None]
 
 
 def _copies_of(entries: Iterable[str], package: CodePackage, copy: str) -> list[str]:
