@@ -17,7 +17,7 @@ calls were queued behind the `__ray_terminate__`.
 
 ## The cost
 
-`kill` does not stop an actor that is exiting, which is a known issue.
+`kill` did not stop an actor that was exiting, until [its worker was left to decide](kill-missed-an-exiting-actor.md).
 
 ## The test
 

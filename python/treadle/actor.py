@@ -187,7 +187,10 @@ def _qualified(name: str, namespace: str | None) -> str:
 
 
 def kill(actor: ActorHandle[Any], *, no_restart: bool = True) -> None:
-    """Ends an actor's process at once. Its unfinished calls fail, unless it restarts and they may be retried."""
+    """Ends an actor's process at once. Its unfinished calls fail, unless it restarts and they may be retried.
+
+    An actor that is exiting already is stopped only if a call is still running five seconds after it began to exit.
+    """
     if not isinstance(actor, ActorHandle):
         raise ValueError(f"kill() takes an actor's handle, not {type(actor).__name__}. For a task, use cancel().")
     _native.kill_actor(actor._treadle_ref, not no_restart)

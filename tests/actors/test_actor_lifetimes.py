@@ -397,6 +397,50 @@ def test_a_call_waits_for_a_restart_whose_constructor_is_slow(gate, log):
     assert treadle.get(ready)
 
 
+@pytest.mark.treadle_only("Ray ends the running calls of an actor that exits")
+def test_kill_stops_the_running_call_of_an_actor_that_is_exiting(tmp_path):
+    def write(_):
+        while True:
+            file.touch()
+            time.sleep(0.1)
+
+    actor, file = Keeper.options(max_concurrency=2).remote(), tmp_path / "file"
+    running = actor.call.remote(write)
+    eventually(file.exists)
+    with pytest.raises(RayActorError):
+        treadle.get(actor.call.remote(lambda _: treadle.actor.exit_actor()))
+    with pytest.raises(RayActorError):
+        treadle.get(actor.add.remote("too late"))
+    treadle.kill(actor)
+    killed_at = time.time()
+    with pytest.raises(RayActorError):
+        treadle.get(running, timeout=40)
+    time.sleep(1)
+    assert file.stat().st_mtime - killed_at <= 8
+
+
+@pytest.mark.treadle_only("Ray's kill cuts the clean-up short")
+def test_kill_spares_an_exiting_actor_whose_calls_end_soon(gate, tmp_path):
+    @treadle.remote(max_concurrency=2)
+    class Writer:
+        def write(self):
+            gate.hold()
+            return 42
+
+        def __ray_shutdown__(self):
+            (tmp_path / "file").touch()
+
+    writer = Writer.remote()
+    running = writer.write.remote()
+    gate.wait_for()
+    treadle.wait([writer.__ray_terminate__.remote()])
+    treadle.kill(writer)
+    time.sleep(0.3)
+    gate.open()
+    assert treadle.get(running) == 42
+    eventually((tmp_path / "file").exists)
+
+
 @pytest.mark.treadle_only("Ray's kill cuts the clean-up short")
 def test_kill_spares_the_clean_up_of_an_actor_whose_calls_have_all_ended(gate, tmp_path):
     @treadle.remote

@@ -219,6 +219,7 @@ impl Owner {
                 self.exit_if_ready();
             }
             Halt => worker.on_halt(ctx),
+            ActorKilled => worker.on_actor_killed(),
 
             Report(operation, report) => queries.on_report(ctx, operation, *report),
             Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),

@@ -320,6 +320,9 @@ pub const LEASE_SLACK: Duration = Duration::from_secs(1);
 /// the clean-up of the program gets this long.
 pub const WIND_DOWN_LIMIT: Duration = Duration::from_secs(25);
 const _: () = assert!(fit_within(&[WIND_DOWN_LIMIT, TICK, TICK], PROMISED_LIMIT));
+/// How long after an actor's orderly end its running calls are halted, if it has also been killed. Programs kill an actor
+/// right after its end is reported, in case it is stuck, and a halt at that moment would lose its clean-up.
+pub const KILLED_CALLS_LIMIT: Duration = Duration::from_secs(5);
 /// How long after an actor's orderly end its process is waited for, by its creator's end and by its job's. That covers its
 /// running calls and its clean-up. The process itself stays for as long as its own tasks and calls take.
 pub const ENDED_ACTOR_AWAITED_FOR: Duration = WIND_DOWN_LIMIT.saturating_mul(2);

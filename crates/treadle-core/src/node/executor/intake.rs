@@ -193,6 +193,13 @@ impl Executor {
 /// These methods end the actors that this node hosts.
 impl Executor {
     pub fn stop_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt, force: bool) {
+        if force {
+            self.hasten_exit(ctx, actor);
+        }
+        self.stop_instance(ctx, actor, epoch, force);
+    }
+
+    fn stop_instance(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt, force: bool) {
         match self.actors.worker_of(actor, epoch) {
             Some(worker) if force => {
                 self.remove_actor(ctx, worker);
@@ -208,7 +215,7 @@ impl Executor {
     pub fn halt_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt, policy: RetirePolicy) {
         let is_attached = |&worker: &OwnerId| self.workers.get(worker).is_some_and(|it| it.is_attached);
         let Some(worker) = self.actors.worker_of(actor, epoch).filter(is_attached) else {
-            return self.stop_actor(ctx, actor, epoch, true);
+            return self.stop_instance(ctx, actor, epoch, true);
         };
         ctx.send_to_owner(worker, NodeToOwner::Halt);
         self.workers.retire(ctx, worker, policy);
@@ -217,7 +224,17 @@ impl Executor {
     }
 
     pub fn crash_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt) {
+        self.hasten_exit(ctx, actor);
         self.actors.worker_of(actor, epoch).into_iter().for_each(|worker| self.workers.kill(ctx, worker));
+    }
+
+    /// Passes a kill on to an actor that is exiting already. Only its worker knows whether any of its calls is running.
+    fn hasten_exit(&self, ctx: &mut Context, actor: RecordId) {
+        for (id, worker) in self.workers.iter() {
+            if worker.actor == Some(actor) && worker.is_attached && !self.actors.is_hosted_by(actor, id) {
+                ctx.send_to_owner(id, NodeToOwner::ActorKilled);
+            }
+        }
     }
 
     /// Lets the actor in this worker exit in good order. If there is a `reason`, the actor's owner is told it.

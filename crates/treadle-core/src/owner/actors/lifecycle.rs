@@ -39,6 +39,7 @@ impl Actors {
                 process,
                 frozen,
                 killed,
+                exiting: None,
                 early_end,
                 unreferenced_since,
                 on_loan,
@@ -129,6 +130,9 @@ impl Actors {
         id: RecordId,
         restart: bool,
     ) {
+        if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.exiting.take()) {
+            ctx.send_to_node(node, OwnerToNode::CrashActor { actor: id, epoch });
+        }
         if !restart || tasks.get(id).is_none_or(|task| task.retries_left == 0) {
             self.stop_instance(ctx, id, true);
             for attempt in tasks.in_flight().of(id.serial) {
@@ -223,12 +227,13 @@ impl Actors {
         if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.instance.take()) {
             ctx.send_to_node(node, OwnerToNode::StopActor { actor: id, epoch, force });
             if !force {
-                self.note_orderly_end(ctx, id, node);
+                self.note_orderly_end(ctx, id, (node, epoch));
             }
         }
     }
 
-    fn note_orderly_end(&mut self, ctx: &Context, id: RecordId, node: NodeId) {
+    fn note_orderly_end(&mut self, ctx: &Context, id: RecordId, (node, epoch): (NodeId, Attempt)) {
+        self.all.entry(id).and_modify(|actor| actor.exiting = Some((node, epoch)));
         self.wind_down.add_host(ctx, node, ctx.id());
         if let Some(process) = self.all[&id].process.filter(|_| !ctx.is_driver()) {
             self.ended_processes.add(ctx, process);
@@ -261,7 +266,7 @@ impl Actors {
         } else if end.may_restart {
             self.restart_or_end(ctx, objects, placement, tasks, id, &end.reason);
         } else {
-            self.all[&id].instance.into_iter().for_each(|(node, _)| self.note_orderly_end(ctx, id, node));
+            self.all[&id].instance.into_iter().for_each(|instance| self.note_orderly_end(ctx, id, instance));
             self.end(ctx, objects, placement, tasks, id, actor_died(id, &end.reason));
         }
     }

@@ -70,6 +70,8 @@ struct Actor {
     frozen: Option<Attempt>,
     /// The latest instance that `kill` has been called on. Callers are not sent to it.
     killed: Option<Attempt>,
+    /// The instance that has ended in good order, whose calls may still be running.
+    exiting: Option<(NodeId, Attempt)>,
     /// The end of an instance whose constructor had yet to be reported on.
     early_end: Option<InstanceEnd>,
     /// Since when only dead or silent processes have had handles.

@@ -277,6 +277,10 @@ impl Worker {
         self.queue.clear();
     }
 
+    pub fn on_actor_killed(&mut self) {
+        self.retirement.note_kill();
+    }
+
     pub fn on_wound_down(&mut self, ctx: &Context) {
         self.retirement.on_wound_down(ctx.now());
     }

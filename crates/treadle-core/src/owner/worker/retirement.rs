@@ -7,13 +7,15 @@ use crate::owner::session::Context;
 use crate::owner::types::Effect;
 use crate::protocol::message::{OwnerToNode, RetirePolicy};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{SUSPECT_AFTER, TICK, WIND_DOWN_LIMIT};
+use crate::protocol::timing::{KILLED_CALLS_LIMIT, SUSPECT_AFTER, TICK, WIND_DOWN_LIMIT};
 
 /// A worker only ever moves to a later stage, or to a more urgent policy.
 #[derive(Debug, Default)]
 pub(super) struct Retirement {
     policy: Option<RetirePolicy>,
     stage: Stage,
+    /// Whether `kill` was called on the actor when it was exiting already.
+    is_killed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,6 +35,10 @@ enum Stage {
 impl Retirement {
     pub fn request(&mut self, when: RetirePolicy) {
         self.policy = self.policy.max(Some(when));
+    }
+
+    pub fn note_kill(&mut self) {
+        self.is_killed = true;
     }
 
     /// The policy by which the worker is to exit, unless it has not been asked to or is exiting already.
@@ -76,6 +82,7 @@ impl Retirement {
                 ctx.emit(Effect::WindDown);
             }
             Stage::Running if is_urgent => self.stage = Stage::FinishingCalls(now),
+            Stage::FinishingCalls(since) if self.is_killed && now - since >= KILLED_CALLS_LIMIT => self.halt(ctx),
             Stage::FinishingCalls(since) | Stage::WindingDown(since) if now - since >= limit => self.halt(ctx),
             Stage::WoundDown(at) if now - at >= TICK => self.report_stop(ctx),
             _ => {}

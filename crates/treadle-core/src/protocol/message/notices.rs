@@ -147,6 +147,8 @@ pub enum NodeToOwner {
     /// To a worker whose node's drain has run out of time, or that uses too much memory: tells it to stop its tasks or
     /// its actor where they are. Answered by `ProgramStopped`.
     Halt,
+    /// To a worker whose actor is exiting: says that `kill` has been called on it, so its running calls get less time.
+    ActorKilled,
 }
 
 /// Says when a worker is to exit. The variants go from the least urgent to the most. Under every policy, the worker

@@ -50,7 +50,8 @@ pub enum OwnerToNode {
     /// runs no more user code, and hands over what it owns.
     HaltActor { actor: RecordId, epoch: Attempt },
     /// From an actor's owner to its node: kills the actor's process as if it had crashed. Once the process is gone, the
-    /// node answers with `ActorEnded`, or with the failure of the actor's constructor.
+    /// node answers with `ActorEnded`, or with the failure of the actor's constructor. An instance that is exiting already
+    /// is only sent `ActorKilled`.
     CrashActor { actor: RecordId, epoch: Attempt },
     /// From an actor's owner to its node: says that only dead or silent processes may still have a handle to the actor,
     /// so that other work may use its resources, or that this is no longer so.
