@@ -142,6 +142,41 @@ def test_lineage_gives_way_on_disks_whose_reads_are_slow():
                 assert treadle.get(result) == bytes([number]) * (120 * KIB)
 
 
+@pytest.mark.timeout(240)
+def test_lineage_gives_way_on_disks_whose_reads_are_so_slow_that_they_count_as_stalled():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        disks = [fleet.add_disk(64 * MIB) for _ in range(2)]
+        nodes = [fleet.start(dir=disk.path / "node")[0] for disk in disks]
+        with treadle.init(nodes[0].address):
+            for disk in disks:
+                disk.slow_reads(25)
+            results = []
+            for number in range(30):
+                results.append(shorten.options(copies=2).remote(bytes([number]) * (3 * MIB), 120 * KIB))
+                assert treadle.get(results[-1]) == bytes([number]) * (120 * KIB)
+            for disk in disks:
+                disk.slow_reads(0)
+
+
+def test_a_result_that_waits_for_a_full_disk_whose_reads_hang_goes_to_a_node_that_finds_room():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        hung, other = disks = [fleet.add_disk(100 * MIB) for _ in range(2)]
+        home, _ = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        with treadle.init(home.address):
+            kept = [pinned(shorten, home).remote(treadle.put(bytes(2 * MIB)), 2 * MIB) for _ in range(6)]
+            treadle.wait(kept, num_returns=len(kept), fetch_local=False)
+            hung.hang_reads(file for file in hung.path.rglob("*") if file.is_file() and file.stat().st_size >= MIB)
+            for disk in disks:
+                disk.fill()
+            result = pinned(treadle.remote(copies=1)(lambda: bytes(9 * MIB)), home).remote()
+            assert not treadle.wait([result], timeout=8, fetch_local=False)[0]
+            (other.path / "filler").unlink()
+            assert treadle.get(result, timeout=40) == bytes(9 * MIB)
+            hung.resume()
+
+
 def test_lineage_gives_way_to_several_tasks_at_once():
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:

@@ -242,7 +242,7 @@ impl Node {
             Periodic::Store => store.tick(ctx, cluster.peers()),
             Periodic::Workers => {
                 executor.review_workers(ctx, reader);
-                if store.are_writes_stalled(ctx) {
+                if store.may_hold_up_commits(ctx) {
                     executor.hand_back_tasks_behind_commits(ctx);
                 }
             }

@@ -266,8 +266,9 @@ impl Committer {
                 continue;
             }
             let commit = self.commit_mut(attempt_id);
-            if commit.admission == Some(Admission::Full) {
-                commit.has_asked_for_room = true;
+            // After a stall the search for room begins again, since other nodes may have some by now.
+            commit.has_asked_for_room = commit.admission == Some(Admission::Full);
+            if commit.has_asked_for_room {
                 store.on_no_room_anywhere(ctx, attempt_id);
             }
             (commit.answers_awaited, commit.admission) = (1, None);

@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use crate::node::event::{IoError, IoJobId};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{
-    DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, LOSS_DEADLINE, RETRY_SPILL_AFTER,
-};
+use crate::protocol::timing::{DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, RETRY_SPILL_AFTER};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -21,6 +19,8 @@ pub(super) struct DiskMonitor {
     probed_at: Time,
     /// When the disk last returned any bytes. Probes keep this time recent while the disk is healthy.
     read_progress_at: Time,
+    /// How long those bytes had been waited for.
+    read_took: Duration,
     /// A read has failed with a transient error, and none has made progress since.
     are_reads_failing: bool,
     writes: Set<IoJobId>,
@@ -48,16 +48,16 @@ impl DiskMonitor {
     /// `ended`.
     pub fn progressed(&mut self, now: Time, id: IoJobId) {
         if let Some(progress_at) = self.reads.get_mut(&id) {
-            *progress_at = now;
-            self.note_readable(now);
+            let since = std::mem::replace(progress_at, now);
+            self.note_answer(now, now - since);
         } else if self.writes.contains(&id) {
             self.write_progress_at = now;
         }
     }
 
     pub fn ended(&mut self, now: Time, id: IoJobId, error: Option<IoError>) {
-        if self.reads.remove(&id).is_some() {
-            if error.is_some() { self.are_reads_failing = true } else { self.note_readable(now) }
+        if let Some(since) = self.reads.remove(&id) {
+            if error.is_some() { self.are_reads_failing = true } else { self.note_answer(now, now - since) }
         } else if self.writes.remove(&id) {
             self.write_progress_at = now;
             // A write that was under way when another found no space does not show that there is any left.
@@ -73,7 +73,11 @@ impl DiskMonitor {
     /// Notes that the disk is readable now. Call this also while nothing is on disk, because there is nothing to probe
     /// then.
     pub fn note_readable(&mut self, now: Time) {
-        (self.read_progress_at, self.are_reads_failing) = (now, false);
+        self.note_answer(now, Duration::ZERO);
+    }
+
+    fn note_answer(&mut self, now: Time, took: Duration) {
+        (self.read_progress_at, self.read_took, self.are_reads_failing) = (now, took, false);
     }
 
     pub fn reads_running(&self) -> usize {
@@ -103,13 +107,16 @@ impl DiskMonitor {
         now - tried_at.max(self.read_progress_at) >= DISK_PROBE_EVERY
     }
 
+    /// Returns whether the disk is known to have worked at `time` or later. An answer that stalled first counts for as
+    /// long as it took to come, since the next may take as long again.
     pub fn has_been_read_since(&self, time: Time) -> bool {
-        self.read_progress_at >= time && !self.are_reads_failing
+        let counts_for = if self.read_took >= DISK_SUSPECT_AFTER { self.read_took } else { Duration::ZERO };
+        self.read_progress_at + counts_for >= time && !self.are_reads_failing
     }
 
-    /// Returns whether reads are running that are worth waiting for, to learn whether the disk works.
-    pub fn may_yet_be_read(&self, now: Time) -> bool {
-        !self.are_reads_failing && self.reads.values().min().is_some_and(|&at| now - at < LOSS_DEADLINE)
+    /// Returns whether that is not known yet, and reads are running that will show it.
+    pub fn may_yet_be_read_since(&self, time: Time) -> bool {
+        !self.has_been_read_since(time) && !self.are_reads_failing && !self.reads.is_empty()
     }
 
     pub fn note_probe(&mut self, now: Time) {

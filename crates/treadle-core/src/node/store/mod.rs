@@ -179,6 +179,11 @@ impl Store {
         self.io.disk().are_writes_stalled(ctx.now())
     }
 
+    /// Returns whether commits may have to wait for the disk, to write or to show that room can be made on it.
+    pub fn may_hold_up_commits(&self, ctx: &Context) -> bool {
+        self.are_writes_stalled(ctx) || (self.may_make_room() && self.io.disk().are_reads_stalled(ctx.now()))
+    }
+
     pub fn add_lineage_keeper(&mut self, ctx: &mut Context, process: OwnerId) {
         ctx.request_death_notice(process);
         self.spill_manager.set_keeps_lineage(process, !ctx.is_dead(process));

@@ -6,6 +6,7 @@
 //!
 //! A full disk alone costs no lineage, because other disks may have room. Only when a replica has found no room anywhere
 //! are the processes that keep objects for reruns asked to free some, and that replica is not refused until they have.
+//! They are asked only once the disk has answered a read. A disk that does not answer is stalled, and not full.
 //!
 //! While the machine is short of memory, parts are spilled however little the store holds.
 //!
@@ -26,7 +27,7 @@ use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::segment::Contents;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
+use crate::protocol::timing::{DISK_UNUSABLE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
 use crate::{Map, Set};
 
 /// This is few enough that the disk stays free for reads.
@@ -47,10 +48,23 @@ pub(super) struct SpillManager {
     lineage_keepers: Set<OwnerId>,
     /// The jobs whose outputs with one replica may have spare replicas, which are given up when room is needed.
     jobs_with_spares: Set<JobId>,
-    /// The attempts whose replicas have found no room on any node, each with when this node was told so, or last waited
-    /// for its disk to answer.
-    in_need: Map<AttemptId, Time>,
+    /// The attempts whose replicas have found no room on any node.
+    in_need: Map<AttemptId, Need>,
     next_full_disk_report_at: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Need {
+    /// When this node was told of the need.
+    arose_at: Time,
+    /// When the keepers' time began. The time that a slow disk takes to answer does not count against them.
+    since: Time,
+}
+
+impl Need {
+    fn is_stalled(self, now: Time, disk: &DiskMonitor) -> bool {
+        disk.may_yet_be_read_since(self.arose_at) && now - self.arose_at >= DISK_UNUSABLE_AFTER
+    }
 }
 
 /// Says who waits to hear whether a new part is admitted.
@@ -114,23 +128,25 @@ impl SpillManager {
     }
 
     pub fn note_need(&mut self, now: Time, attempt_id: AttemptId) {
-        self.in_need.entry(attempt_id).or_insert(now);
+        self.in_need.entry(attempt_id).or_insert(Need { arose_at: now, since: now });
     }
 
     /// Returns when the oldest replica that still waits for room began to.
     pub fn in_need_since(&self, now: Time) -> Option<Time> {
-        self.in_need.values().copied().filter(|&since| now - since < OWNERS_MAKE_ROOM_WITHIN).min()
+        self.in_need.values().map(|need| need.since).filter(|&since| now - since < OWNERS_MAKE_ROOM_WITHIN).min()
     }
 
     /// Asks the keepers of lineage for room, if a replica needs it. Returns whether they were asked. A dead disk may seem
     /// full too, and its results then need their lineage, so the disk must have been read since the need arose.
     pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor) -> bool {
         let now = ctx.now();
-        // The time that a slow disk takes to answer does not count against the keepers.
-        if disk.may_yet_be_read(now) {
-            self.in_need.values_mut().filter(|since| !disk.has_been_read_since(**since)).for_each(|since| *since = now);
-        }
-        self.in_need.retain(|_, since| now - *since < 2 * OWNERS_MAKE_ROOM_WITHIN);
+        self.in_need.retain(|attempt_id, need| {
+            if disk.may_yet_be_read_since(need.arose_at) {
+                need.since = now;
+            }
+            let is_waiting = || self.awaiting_room.iter().any(|(waiting, ..)| waiting == attempt_id);
+            now - need.since < 2 * OWNERS_MAKE_ROOM_WITHIN && (!need.is_stalled(now, disk) || is_waiting())
+        });
         let is_due = self.may_make_room(disk) && !disk.may_write(now) && now >= self.next_full_disk_report_at;
         let since = self.in_need_since(now).filter(|&since| is_due && disk.has_been_read_since(since));
         let Some(since) = since else { return false };
@@ -167,16 +183,23 @@ impl SpillManager {
         if !disk.is_unwritable(ctx.now()) {
             return None;
         }
-        let is_stalled = disk.are_writes_stalled(ctx.now());
-        let found_full_at = disk.found_full_at().filter(|_| self.may_make_room(disk) && !is_stalled);
-        let may_get_room = |attempt_id| {
-            let times = self.in_need.get(attempt_id).zip(found_full_at);
-            times.is_some_and(|(&since, found_full_at)| found_full_at < since + OWNERS_MAKE_ROOM_WITHIN)
+        let refusal = |(position, (attempt_id, ..)): (usize, &(AttemptId, _, _))| {
+            Some((position, self.refusal(ctx.now(), *attempt_id, disk)?))
         };
-        let position = self.awaiting_room.iter().rposition(|(attempt_id, ..)| !may_get_room(attempt_id))?;
+        let (position, refusal) = self.awaiting_room.iter().enumerate().rev().find_map(refusal)?;
         let (attempt_id, part, reply_to) = self.awaiting_room.remove(position)?;
         parts.remove_part(attempt_id, part);
-        Some((reply_to, if is_stalled { Admission::Stalled } else { Admission::Full }))
+        Some((reply_to, refusal))
+    }
+
+    /// Returns how to refuse a part while the disk takes no writes, or `None` if room may yet be made for it.
+    fn refusal(&self, now: Time, attempt_id: AttemptId, disk: &DiskMonitor) -> Option<Admission> {
+        let need = self.in_need.get(&attempt_id).filter(|_| self.may_make_room(disk));
+        if disk.are_writes_stalled(now) || need.is_some_and(|need| need.is_stalled(now, disk)) {
+            return Some(Admission::Stalled);
+        }
+        let times = need.zip(disk.found_full_at());
+        times.is_none_or(|(need, full_at)| full_at >= need.since + OWNERS_MAKE_ROOM_WITHIN).then_some(Admission::Full)
     }
 
     /// Returns the next spill to start, if one should start now.

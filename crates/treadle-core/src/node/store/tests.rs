@@ -302,10 +302,8 @@ fn an_answer_to_a_replica_report_spares_a_part_that_was_stored_after_the_report(
 }
 
 #[test]
-fn a_replica_in_need_waits_for_a_slow_disk_to_answer_and_costs_no_lineage_if_its_reads_fail_or_hang() {
-    for (seconds, fails, hangs) in
-        [(4, false, false), (18, false, false), (4, true, false), (18, true, false), (25, false, true)]
-    {
+fn a_replica_in_need_waits_for_a_slow_disk_to_answer_but_not_for_a_hung_one() {
+    for is_hung in [false, true] {
         let (mut fixture, _) = Fixture::loading_from_disk();
         let (mut reads, mut refused) = (Vec::new(), 0);
         wait(&mut fixture.ctx, TICK);
@@ -325,14 +323,52 @@ fn a_replica_in_need_waits_for_a_slow_disk_to_answer_and_costs_no_lineage_if_its
             refused += usize::from(fixture.store.parts().of(attempt(51)).is_empty());
             fixture.events().iter().any(|it| matches!(it, StoreEvent::RoomNeeded))
         };
+        let until = fixture.ctx.now() + if is_hung { 2 * DISK_UNUSABLE_AFTER } else { DISK_UNUSABLE_AFTER - 2 * TICK };
+        while fixture.ctx.now() < until {
+            assert!(!step(&mut fixture, &mut reads));
+        }
+        fixture.finish(std::mem::take(&mut reads), Ok(Bytes::new()));
+        assert_eq!((step(&mut fixture, &mut reads), refused > 0), (!is_hung, is_hung));
+    }
+}
+
+/// The replicas are offered again whenever the store has called its disk stalled, as their commits would do.
+#[test]
+fn a_disk_is_called_full_only_once_it_has_answered_a_read_and_costs_no_lineage_if_that_fails() {
+    for (seconds, fails) in [4, 18, 25, 60].into_iter().flat_map(|seconds| [(seconds, false), (seconds, true)]) {
+        let (mut fixture, _) = Fixture::loading_from_disk();
+        wait(&mut fixture.ctx, TICK);
+        fixture.store.add_lineage_keeper(&mut fixture.ctx, driver());
+        let mut offers = Vec::from_iter((41..52).map(|serial| (fixture.ctx.now(), attempt(serial))));
+        let (mut reads, mut is_called_full) = (Vec::new(), false);
+        // The disk is full. Returns whether the keepers were asked for room.
+        let mut step = |fixture: &mut Fixture, reads: &mut Vec<_>| {
+            let now = fixture.ctx.now();
+            for (_, attempt_id) in offers.extract_if(.., |(at, _)| *at <= now) {
+                fixture.store.on_no_room_anywhere(&mut fixture.ctx, attempt_id);
+                fixture.insert(attempt_id, Role::Primary);
+            }
+            let (spills, loads) =
+                fixture.make_room().into_iter().partition(|(_, job)| matches!(job, IoJob::Spill { .. }));
+            reads.extend::<Vec<_>>(loads);
+            fixture.finish(spills, Err(IoError::Full));
+            reads.extend(fixture.make_room());
+            wait(&mut fixture.ctx, TICK);
+            let events = fixture.events();
+            for event in &events {
+                if let &StoreEvent::AdmissionDecided { reply_to: ReplyTo::Commit(attempt_id), admission } = event {
+                    is_called_full |= admission == Admission::Full;
+                    offers.extend((admission == Admission::Stalled).then_some((now + TICK, attempt_id)));
+                }
+            }
+            events.iter().any(|it| matches!(it, StoreEvent::RoomNeeded))
+        };
         let until = fixture.ctx.now() + Duration::from_secs(seconds);
         while fixture.ctx.now() < until {
             assert!(!step(&mut fixture, &mut reads));
         }
-        if !hangs {
-            fixture.finish(std::mem::take(&mut reads), if fails { Err(IoError::Transient) } else { Ok(Bytes::new()) });
-        }
+        fixture.finish(std::mem::take(&mut reads), if fails { Err(IoError::Transient) } else { Ok(Bytes::new()) });
         let was_asked = (0..if fails { 20 } else { 1 }).any(|_| step(&mut fixture, &mut reads));
-        assert_eq!((was_asked, refused > 0), (!fails && !hangs, fails || hangs));
+        assert_eq!((was_asked, is_called_full), (!fails, fails), "reads took {seconds} s");
     }
 }
