@@ -13,8 +13,16 @@ A value is saved only when two machines have it, and a machine whose disk takes 
 
 ## The fix
 
-**This bug is open.** Saving one copy instead would cure the error by risking the data, on a cluster where a second machine is within
-reach. Waiting could last for ever. So the typed error stays, and it says to replace a failed disk.
+**This bug is open, and no data is at risk.** Once the machine with the dead disk has filled its memory, a new object can be dealt with in
+only three ways.
+
+| Way | What it would break |
+|---|---|
+| Save it with one copy, or with two on one machine. | The promise that a saved value is on two machines while two can be reached. One power cut would then lose it. |
+| Make its task wait. | The error for a full machine, which must come within 30 s. A dead disk may never recover. |
+| Refuse it with a typed error. | Nothing but the task, which can be submitted again. |
+
+So the typed error stays, and it says to replace a failed disk. Stopping or draining that machine's nodes ends the errors.
 
 ## The cost
 
