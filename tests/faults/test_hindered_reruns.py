@@ -1,6 +1,7 @@
-"""A rerun that lacks memory, disk space or packages waits for them, and its result is not lost."""
+"""A rerun that lacks memory, disk space or packages, or that meets a fault, is tried again, and its result is not lost."""
 
 import errno
+import os
 import shutil
 import time
 
@@ -64,6 +65,46 @@ def test_a_rerun_that_runs_out_of_memory_or_disk_is_tried_again(log, hindrance):
         return VALUE
 
     with connected_fleet(2, memory="400MiB") as fleet:
+        ref = saved_only_on(fleet.members[1], make)
+        fleet.kill(fleet.members[1])
+        assert get_eventually(ref) == VALUE
+
+
+def wait_too_long():
+    treadle.get(treadle.remote(num_cpus=0)(lambda: time.sleep(2)).remote(), timeout=0.01)
+
+
+def have_a_subtask_time_out():
+    treadle.get(treadle.remote(num_cpus=0, timeout=0.1)(lambda: time.sleep(60)).remote())
+
+
+def have_a_subtask_crash():
+    treadle.get(treadle.remote(num_cpus=0, max_retries=0)(lambda: os._exit(1)).remote())
+
+
+def have_a_helper_crash():
+    @treadle.remote
+    class Helper:
+        def crash(self):
+            os._exit(1)
+
+    treadle.get(Helper.remote().crash.remote())
+
+
+def wrap_a_lack():
+    raise RuntimeError from ExceptionGroup("All failed.", [MemoryError()])
+
+
+@pytest.mark.parametrize(
+    "hindrance", [wait_too_long, have_a_subtask_time_out, have_a_subtask_crash, have_a_helper_crash, wrap_a_lack]
+)
+def test_a_rerun_that_meets_a_fault_or_a_time_limit_is_tried_again(log, hindrance):
+    def make():
+        if log.add() in (2, 3):
+            hindrance()
+        return VALUE
+
+    with connected_fleet(2) as fleet:
         ref = saved_only_on(fleet.members[1], make)
         fleet.kill(fleet.members[1])
         assert get_eventually(ref) == VALUE

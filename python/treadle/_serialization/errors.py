@@ -7,7 +7,7 @@ import os
 import pickle
 import sys
 import traceback
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
@@ -82,10 +82,13 @@ def encode(task_name: str, error: BaseException) -> bytes:
 
 
 def interruption_behind(error: BaseException) -> bytes | None:
-    """Returns the non-final loss that this error is, wraps or was raised while handling, if there is one.
+    """Returns the non-final loss that this error is, wraps or was raised while handling, if there is one."""
+    losses = (link._interruption for link in with_causes(error) if isinstance(link, RayError))
+    return next((loss for loss in losses if loss is not None), None)
 
-    `raise ... from None` hides the loss.
-    """
+
+def with_causes(error: BaseException) -> Iterator[BaseException]:
+    """Yields this error, and all that it wraps or was raised while handling. `raise ... from None` hides those."""
     pending: list[BaseException | None] = [error]
     seen = set()
     while pending:
@@ -93,12 +96,10 @@ def interruption_behind(error: BaseException) -> bytes | None:
         if link is None or id(link) in seen:
             continue
         seen.add(id(link))
-        if isinstance(link, RayError) and link._interruption is not None:
-            return link._interruption
+        yield link
         pending.append(link.__cause__ if link.__suppress_context__ else link.__context__)
         if isinstance(link, BaseExceptionGroup):
             pending.extend(link.exceptions)
-    return None
 
 
 def _format(error: BaseException) -> str:

@@ -199,7 +199,7 @@ pub enum Ending {
         /// False if the loss kept this worker from setting up the task's environment.
         has_started: bool,
     },
-    /// The task raised `error` for lack of memory, disk space or packages.
+    /// The task raised `error` for lack of memory, disk space, packages, time or a process.
     Hindered {
         error: Blob,
         retryable: bool,

@@ -152,8 +152,9 @@ pub enum AttemptResult {
         /// False if the loss kept the worker from setting up the task's environment. Any task can then be run again.
         has_started: bool,
     },
-    /// The task, or the setting up of its environment, raised `error` for lack of memory, disk space or packages. That says
-    /// nothing of whether the task is deterministic, so a rerun waits. For a first run this counts as `Failed`.
+    /// The task, or the setting up of its environment, raised `error` for lack of memory, disk space, packages, time or a
+    /// process. That says nothing of whether the task is deterministic, so a rerun waits. For a first run this counts as
+    /// `Failed`.
     Hindered {
         error: Blob,
         retryable: bool,

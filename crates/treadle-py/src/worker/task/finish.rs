@@ -27,7 +27,7 @@ use crate::worker::priority;
 use crate::{clock, hooks, threads};
 
 /// The pickled exception, whether the task should be retried, the non-final loss that caused it, if one did, whether
-/// the attempt was refused as a duplicate, and whether it lacked memory, disk space or packages.
+/// the attempt was refused as a duplicate, and whether it lacked something that a later run may have.
 type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>, bool, bool);
 type Values = SmallVec<[Encoded; 1]>;
 
