@@ -1,4 +1,4 @@
-"""A rerun that lacks memory, disk space or packages, or that meets a fault, is tried again, and its result is not lost."""
+"""A rerun that lacks memory, disk space, packages, time or a process is tried again, and its result is not lost."""
 
 import errno
 import os
