@@ -16,7 +16,7 @@ had been sent. Its error was passed on to the put that resumed it.
 
 The item's fingerprint is taken as it is sent. Since that is done for every put, it keeps no ref alive and runs no reducer that is
 written in Python, which may have effects, except those of a few known packages. An item that needs another is never taken for a repeat,
-so **it can still be added twice** (`repeated_put_adds_an_opaque_item_twice`). If the earlier call has
+so [its put may be refused](repeated-put-added-an-opaque-item-twice.md). If the earlier call has
 failed, a new one is sent.
 
 ## The cost

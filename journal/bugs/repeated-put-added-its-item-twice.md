@@ -23,7 +23,7 @@ progress through a queue.
 ## The cost
 
 Each put [pickles its item a second time](put-was-taken-for-a-repeat.md) and hashes that. A repeat still adds the item twice if
-its pickle differs or needs a reducer that may have effects, or if another coroutine of that thread has put something else in between.
+its pickle differs. [Two other such cases](repeated-put-added-an-opaque-item-twice.md) were fixed later.
 
 ## The test
 

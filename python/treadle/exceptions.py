@@ -152,6 +152,14 @@ class DuplicateAttemptError(RayError):
     """
 
 
+class AmbiguousPutError(RayError):
+    """A put to a `Queue` has added nothing, because it may repeat one that had no answer and did add its item.
+
+    The two items cannot be compared, since each has a lambda, an actor's handle or an object with a reducer of its own
+    inside. If they are different items, put this one again.
+    """
+
+
 class ObjectRefStreamEndOfStreamError(RayError):
     """The generator ended before it yielded this item."""
 

@@ -536,3 +536,65 @@ def test_a_repeated_put_is_known_although_a_library_pickles_its_item_in_python(f
     fleet.start(resources='{"queue": 1}')
     queue.put(item)
     assert queue.size() == 1
+
+
+class _Opaque:
+    def __init__(self, number):
+        self.number = number
+
+    def __reduce__(self):
+        return int, (self.number,)
+
+
+async def time_out(queue, item):
+    with pytest.raises(TimeoutError):
+        async with asyncio.timeout(0.2):
+            await queue.put_async(item)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_put_that_may_be_a_repeat_is_refused_once_if_its_item_cannot_be_compared(fleet, is_async):
+    def put(item):
+        asyncio.run(queue.put_async(item)) if is_async else queue.put(item)
+
+    queue, item = Queue(actor_options={"resources": {"queue": 1}}), _Opaque(1)
+    asyncio.run(time_out(queue, item))
+    asyncio.run(time_out(queue, item))
+    fleet.start(resources='{"queue": 1}')
+    with pytest.raises(treadle.exceptions.RayError, match="may be a repeat"):
+        put(item)
+    assert queue.size() == 1
+    put(_Opaque(2))
+    assert drained(queue) == [1, 2]
+
+
+def test_an_item_that_cannot_be_compared_is_put_again_if_it_had_found_no_room(fleet):
+    [host] = fleet.start(resources='{"queue": 1}')
+    queue = Queue(maxsize=1, actor_options={"resources": {"queue": 1}})
+    queue.put(0)
+    host.freeze()
+    asyncio.run(time_out(queue, _Opaque(1)))
+    host.thaw()
+    assert queue.get() == 0
+    queue.put(_Opaque(1))
+    assert drained(queue) == [1]
+
+
+@pytest.mark.parametrize("kind", [int, _Opaque])
+def test_a_coroutines_repeat_is_known_although_another_has_put_meanwhile(fleet, kind):
+    async def put_unless_refused(number):
+        with contextlib.suppress(treadle.exceptions.RayError):
+            return await queue.put_async(kind(number)) is None
+
+    async def put_another():
+        assert await put_unless_refused(2) or await put_unless_refused(2)
+
+    async def repeat():
+        await time_out(queue, kind(1))
+        fleet.start(resources='{"queue": 1}')
+        await asyncio.create_task(put_another())
+        assert await put_unless_refused(1) or kind is _Opaque
+
+    queue = Queue(actor_options={"resources": {"queue": 1}})
+    asyncio.run(repeat())
+    assert drained(queue) == [1, 2]

@@ -18,7 +18,7 @@ import treadle
 from treadle import _native
 from treadle._objects.resumable import is_transient
 from treadle._serialization.fingerprints import fingerprint
-from treadle.exceptions import DuplicateAttemptError, RayError
+from treadle.exceptions import AmbiguousPutError, DuplicateAttemptError, RayError
 
 __all__ = ["Empty", "Full", "Queue"]
 
@@ -157,61 +157,120 @@ async def _wait(event: asyncio.Event, timeout: float) -> None:
 _QUEUE_ACTOR = treadle.remote(max_concurrency=_CONCURRENCY)(_QueueActor)
 
 
-class _Offers(threading.local):
-    """Makes one thread's offers. An offer whose caller has stopped waiting stays queued, and may still add its items.
+@dataclass(slots=True, eq=False)
+class _Unanswered:
+    """An offer whose caller has stopped waiting. It stays queued, and may still add its items."""
 
-    If the next offer has the same items, it waits for that one and is not sent, so that a put can safely be repeated.
+    # The fingerprint of the items, or `None` if they cannot be compared.
+    key: bytes | None
+    # The offer's answer, and those of the other offers that it cannot be told from.
+    answers: frozenset[Any]
+    task: weakref.ref[asyncio.Task[Any]] | None
+    # Whether something else has been put since, so that only its own caller can still repeat it.
+    is_overtaken: bool = False
+
+    @property
+    def caller(self) -> asyncio.Task[Any] | None:
+        """The asyncio task that made the offer, if that is still running."""
+        task = self.task() if self.task else None
+        return None if task is None or task.done() else task
+
+
+def _current_caller() -> asyncio.Task[Any] | None:
+    try:
+        return asyncio.current_task()
+    except RuntimeError:  # This thread runs no event loop.
+        return None
+
+
+class _Offers(threading.local):
+    """Makes one thread's offers, so that a put can safely be repeated.
+
+    An offer that may repeat an unanswered one waits for that one, and is not sent if that one has added its items.
     """
 
     def __init__(self) -> None:
-        self._unanswered: dict[bytes, list[Any]] = {}
+        self._unanswered: list[_Unanswered] = []
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Offers, ()
 
     def make(self, send: Callable[[], Any], items: list[Any]) -> bool:
-        if (earlier := self._resume(key := fingerprint(items))) is not None:
-            with self._waiting_for(earlier, key, is_resumed=True):
+        for earlier in (answers := self._resume(key := fingerprint(items))):
+            with self._waiting_for(answers, key, is_resumed=True):
                 if treadle.get(earlier):
-                    return True
-        with self._waiting_for(answer := send(), key):
+                    return _accept_as_repeat(key)
+        with self._waiting_for(frozenset([answer := send()]), key):
             return bool(treadle.get(answer))
 
     async def make_async(self, send: Callable[[], Any], items: list[Any]) -> bool:
-        if (earlier := self._resume(key := fingerprint(items))) is not None:
-            with self._waiting_for(earlier, key, is_resumed=True):
+        for earlier in (answers := self._resume(key := fingerprint(items))):
+            with self._waiting_for(answers, key, is_resumed=True):
                 if await earlier:
-                    return True
+                    return _accept_as_repeat(key)
+        if answers:
             key = fingerprint(items)  # Another coroutine may have changed the items meanwhile.
-        with self._waiting_for(answer := send(), key):
+        with self._waiting_for(frozenset([answer := send()]), key):
             return bool(await answer)
 
-    def _resume(self, key: bytes | None) -> Any:
-        if key is not None and (answers := self._unanswered.get(key)):
-            if len(answers) == 1:
-                del self._unanswered[key]
-            return answers.pop(0)
-        # The caller has moved on, so an equal item that it puts later is a new one.
-        self._unanswered.clear()
-        return None
+    def _resume(self, key: bytes | None) -> frozenset[Any]:
+        """Returns the answers of the earlier offers that an offer with this key may repeat."""
+        if not self._unanswered:
+            return frozenset()
+        caller = _current_caller()
+        self._unanswered = [it for it in self._unanswered if it.caller or not it.is_overtaken]
+        alike = [it for it in self._unanswered if it.key == key and (it.caller is caller or not it.is_overtaken)]
+        if not alike:
+            self._move_on(caller)
+            return frozenset()
+        original = min(alike, key=lambda it: (it.caller is not caller, it.caller is not None))
+        if key is None:
+            # Offers whose callers are not known cannot be told apart, so a repeat of any must wait for all.
+            orphans = [it for it in alike if it.caller is None]
+            answers = frozenset[Any]().union(*{it.answers for it in orphans})
+            for offer in orphans:
+                offer.answers = answers
+        if key is None and original.caller not in (caller, None):
+            self._move_on(caller)  # This may be another item, so that offer's own caller may yet repeat it.
+        else:
+            self._unanswered.remove(original)
+        return original.answers
+
+    def _move_on(self, caller: asyncio.Task[Any] | None) -> None:
+        """The caller puts something else, so an equal item that it puts later is a new one."""
+        self._unanswered = [it for it in self._unanswered if it.caller not in (caller, None)]
+        for offer in self._unanswered:
+            offer.is_overtaken = True
 
     @contextlib.contextmanager
-    def _waiting_for(self, answer: Any, key: bytes | None, *, is_resumed: bool = False) -> Iterator[None]:
+    def _waiting_for(self, answers: frozenset[Any], key: bytes | None, *, is_resumed: bool = False) -> Iterator[None]:
         """The final error of an offer that has been resumed is not this caller's, who makes a new offer."""
         try:
             yield
+        except AmbiguousPutError:
+            raise
         except (RayError, asyncio.CancelledError) as error:
             if is_transient(error) or isinstance(error, asyncio.CancelledError):
-                if key is None:
-                    error.add_note("The item may still be added. If you put it again, it may be added twice.")
-                else:
-                    self._unanswered.setdefault(key, []).append(answer)
-                    error.add_note(
-                        "The item may still be added. If you put it again before any other, it is added once."
-                    )
+                caller = _current_caller()
+                self._unanswered.append(_Unanswered(key, answers, weakref.ref(caller) if caller else None))
+                error.add_note(
+                    "This put has sent nothing. It was waiting for an earlier one, which it may repeat."
+                    if is_resumed and key is None
+                    else "The item may still be added. If you put it again before any other, it is added once."
+                )
             elif is_resumed:
                 return
             raise
+
+
+def _accept_as_repeat(key: bytes | None) -> bool:
+    if key is None:
+        raise AmbiguousPutError(
+            "This put has added nothing, because it may be a repeat. One of the earlier puts that were cancelled or "
+            "raised an error has added its item after all, and the items cannot be compared. If they all had this "
+            "item, it has been added. Otherwise it may be missing, and you can now put it again."
+        )
+    return True
 
 
 class Queue:
@@ -224,8 +283,9 @@ class Queue:
     attempt dies or raises, a retry that reads the queue fails with `DuplicateAttemptError`, because it would miss the
     items that are gone. A task that runs twice puts its items twice, so give it `max_retries=0` if that matters.
 
-    If a put is cancelled, or raises an error that is not final, its item may still be added. If the thread's next put
-    with this `Queue` object has the same item, that item is added only once, or else the error has a note that warns.
+    If a put is cancelled, or raises an error that is not final, its item may still be added. If the next put of that
+    thread or coroutine with this `Queue` object has the same item, that item is added only once. If the first has been
+    added and the two cannot be compared, as when they have a lambda inside, the second raises `AmbiguousPutError`.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
