@@ -18,14 +18,18 @@ program does neither. The worker also waited for a whole generator if another pr
 ## The fix
 
 Once a worker's program has stopped, its generators stop waiting for it, as they do when a stream is dropped. An item that has been
-yielded is no reason to wait for the rest of its stream. Nor does a drain wait for a generator with backpressure whose stream the program
-still had open, unless another process needs it, since it runs only on demand and may have no end.
+yielded is no reason to wait for the rest of its stream.
+
+**A generator that has no end still holds the drain up,** like any other endless task that an ended actor has submitted. The drain was once
+made to stop every generator with backpressure whose reader it had ended. That was undone, because it
+[cut short those that do have an end](drain-cut-a-generator-short.md), and nothing tells the two apart. A fix must give the task another owner.
 
 ## The cost
 
-Such a generator is interrupted when its reader's worker exits, if it is a function.
+An endless generator runs unchecked until its job ends, as it does when its stream is dropped. Its items are discarded.
 
 ## The test
 
-`test_a_drain_does_not_wait_for_a_generator_whose_reader_it_has_ended`, `test_a_drain_ends_an_endless_generator_whose_reader_it_has_ended` and
+`test_a_drain_does_not_wait_for_a_generator_whose_reader_it_has_ended` and
 `test_a_drain_does_not_wait_for_an_endless_generator_for_the_sake_of_an_item_that_it_has_yielded`.
+`tests/known_issues/hang/drain_waits_for_an_endless_task.py` shows the open case.

@@ -261,7 +261,7 @@ Testers who wrote none of these changes compared each changed test with the one 
 | 76ef66ce | A shutdown began only after its node had been given up on. | The immediate case is back. It allows 20 s and not 12, since a shutdown now waits out a pause. |
 | 8abaaf86, e6ecbac4 | The cases of a parked task, and of memory that is taken at once, were dropped. | Both are back. |
 | e0e6d2c5 | A full disk whose reads hang no longer had to refuse within 10 s. | It must within 20 s. Reads of over 20 s are a known issue. |
-| 971d7d46 | A paced generator whose reader a drain has ended is stopped, and no longer runs to its end. | Kept, with a warning to the driver, since an endless one would block every drain. |
+| 971d7d46 | A paced generator whose reader a drain has ended is stopped, and no longer runs to its end. | [Undone](../bugs/drain-cut-a-generator-short.md), and the test is back. The test with an endless generator became a known issue. |
 | 8e0bedc2 | A queue's reader that has taken nothing is retried, and no longer refused. | Kept, as the purpose of that fix. |
 
 The simulator's oracle now judges a worker's put by its node (c582c117), and excuses fewer losses on full disks (2517cbda). Both were

@@ -217,18 +217,33 @@ def test_a_drain_does_not_wait_for_what_only_a_task_that_it_ended_needs(gate):
             treadle.get(task)
 
 
-def test_a_drain_ends_an_endless_generator_whose_reader_it_has_ended():
+def test_a_generator_whose_reader_a_drain_has_ended_runs_to_its_end(log):
     def generate():
-        while True:
-            yield os.getpid()
+        yield from range(10)
+        log.add()
 
     with connected_fleet(2) as fleet:
         staying, leaving = fleet.members
         reader = pinned(Keeper, leaving).remote()
         paced = pinned(treadle.remote(num_cpus=0, _generator_backpressure_num_objects=2)(generate), staying)
-        pid = treadle.get(reader.call.remote(lambda items: items.append(paced.remote()) or treadle.get(next(items[0]))))
+        treadle.get(reader.call.remote(lambda items: items.append(paced.remote())))
         assert drain(leaving, "--timeout=0").returncode == 0
-        eventually(lambda: is_gone(pid))
+        assert len(log.lines()) == 1
+
+
+def test_a_generator_that_was_waiting_for_its_reader_when_a_drain_ended_that_runs_to_its_end(log):
+    def generate():
+        yield from range(10)
+        time.sleep(2)  # A drain that did not wait would end in this time.
+        log.add()
+
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        reader = pinned(Keeper, leaving).remote()
+        paced = pinned(treadle.remote(num_cpus=0, _generator_backpressure_num_objects=2)(generate), staying)
+        treadle.get(reader.call.remote(lambda items: items.append(paced.remote()) or treadle.get(next(items[0]))))
+        assert drain(leaving, "--timeout=0").returncode == 0
+        assert len(log.lines()) == 1
 
 
 def test_a_drain_does_not_wait_for_a_generator_whose_reader_it_has_ended():

@@ -524,8 +524,7 @@ impl Owner {
         // A replaced actor's next instance submits its own tasks, but nobody makes its calls again.
         let is_replaced = |kind| policy == RetirePolicy::Replaced && kind == Kind::Function;
         let accepted = tasks.unfinished().filter(|(_, task)| !is_replaced(task.template.kind)).map(|(id, _)| id);
-        let accepted =
-            accepted.filter(|&id| !children.contains(&id) && !actors.is_alive(id) && !tasks.runs_on_demand(id));
+        let accepted = accepted.filter(|&id| !children.contains(&id) && !actors.is_alive(id));
         let mut wanted = tasks.lent_records(objects);
         let processes = actors.processes();
         let reachable = tasks.reachable_records(objects, &processes, &children);
@@ -542,10 +541,6 @@ impl Owner {
                 Kind::Actor if policy == RetirePolicy::WhenIdle => ending.push(id),
                 Kind::Actor => actors.on_last_handle_dropped(ctx, objects, placement, tasks, id),
                 Kind::Function if !is_cancelled => {
-                    if let Some(task) = tasks.get(id).filter(|_| tasks.runs_on_demand(id) && !children.contains(&id)) {
-                        let name = &task.template.name;
-                        ctx.warn(format!("The generator {name}() is stopped, because its reader has been ended."));
-                    }
                     _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Unwanted);
                 }
                 Kind::Function | Kind::Method => {}

@@ -50,11 +50,6 @@ impl Tasks {
         self.streams.subscribe(ctx, worker, task.serial);
     }
 
-    /// Whether the task is a generator that goes on only as the program reads its stream.
-    pub fn runs_on_demand(&self, task: RecordId) -> bool {
-        self.streams.get(task.serial).is_some_and(|stream| stream.is_paced && !stream.is_closed)
-    }
-
     /// The program has stopped, and will neither read nor drop its streams. So their generators must not wait for it,
     /// and their further items must not be kept.
     pub fn abandon_streams(&mut self, ctx: &mut Context, objects: &mut Objects) {

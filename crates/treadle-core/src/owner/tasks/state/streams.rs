@@ -36,8 +36,6 @@ pub struct Stream {
     pub is_closed: bool,
     /// The program has stopped, so the stream keeps no item that has not been taken.
     pub is_abandoned: bool,
-    /// Whether the generator has asked to hear of reads, as one with backpressure does when it starts.
-    pub is_paced: bool,
     /// Whether the generator is an actor's method, whose unread items count against the actor even after it has ended.
     is_call: bool,
 }
@@ -174,7 +172,7 @@ impl Streams {
 /// These methods report how many items have been read, to the generators that have backpressure.
 impl Streams {
     pub fn subscribe(&mut self, ctx: &mut Context, worker: OwnerId, serial: u64) {
-        let Some(stream) = self.update(serial, |it| it.is_paced = true).filter(|it| it.applies_backpressure()) else {
+        let Some(stream) = self.get(serial).filter(|stream| stream.applies_backpressure()) else {
             return send_read_count(ctx, worker, serial, u32::MAX);
         };
         let subscribers = self.subscribers.entry(serial).or_default();
