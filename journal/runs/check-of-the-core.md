@@ -130,6 +130,6 @@ not clean.** None of the four flags was a wrong answer or a loss.
 
 | Seed | What happened |
 |---|---|
-| 3207 | A drain had not ended after 60 s, because one worker had "futures that other processes still need". **A bug, which is not explained.** It has the message of [A](check-by-testers.md), and may have its cause. |
+| 3207 | A drain had not ended after 60 s, because one worker had "futures that other processes still need". **A bug, which has since been [traced to a killed remote driver](../bugs/drain-waits-for-a-call-of-a-silent-job.md).** It has the message of [A](check-by-testers.md), and may have its cause. |
 | 3209 | A worker on a paused node went on running, and had two errors that were not final after 15.4 s. They are allowed if it escaped the pause while it was starting, **which is an inference.** |
 | 3255 | P once. That the stream's last ref held the error is an inference. |
