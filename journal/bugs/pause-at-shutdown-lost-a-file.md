@@ -17,9 +17,8 @@ The driver asks again until the node or the creator answers or is given up on, a
 
 ## The cost
 
-`shutdown` takes up to about 15 s if a node on which one of the job's actors has ended, or on which a worker has created actors, has
-just fallen silent. So `test_a_jobs_end_does_not_wait_in_turn_for_each_former_creator_on_a_lost_machine` now calls `shutdown` once
-the machine has been given up on, with the same limit, and also at once, with a limit of 20 s.
+`shutdown` takes up to about 15 s if a node that has had one of the job's actors, or a worker that
+[still has an actor](shutdown-waited-for-a-creator-with-no-actors.md), has just fallen silent.
 
 ## The test
 

@@ -258,7 +258,7 @@ Testers who wrote none of these changes compared each changed test with the one 
 
 | Commit | What had become weaker | Since then |
 |---|---|---|
-| 76ef66ce | A shutdown began only after its node had been given up on. | The immediate case is back. It allows 20 s and not 12, since a shutdown now waits out a pause. |
+| 76ef66ce | A shutdown began only after its node had been given up on. | The immediate case is back. It allowed 20 s and not 12, until [the system was fixed](../bugs/shutdown-waited-for-a-creator-with-no-actors.md). It allows 12 s again. |
 | 8abaaf86, e6ecbac4 | The cases of a parked task, and of memory that is taken at once, were dropped. | Both are back. |
 | e0e6d2c5 | A full disk whose reads hang no longer had to refuse within 10 s. | It must within 20 s. Reads of over 20 s are a known issue. |
 | 971d7d46 | A paced generator whose reader a drain has ended is stopped, and no longer runs to its end. | [Undone](../bugs/drain-cut-a-generator-short.md), and the test is back. The test with an endless generator became a known issue. |

@@ -211,12 +211,9 @@ def test_a_jobs_end_does_not_wait_in_turn_for_each_former_creator_on_a_lost_mach
         gate.open()
         treadle.get(tasks)
         fleet.power_off(creators.host)
-        if when == "at once":
-            # For 15 s the machine may only be paused. Waiting for each creator in turn would take 24 s.
-            assert time_shutdown() < 20
-        else:
+        if when != "at once":
             eventually(lambda: creators.node_id not in living_node_ids(), within_s=40)
-            assert time_shutdown() < PROMPTLY
+        assert time_shutdown() < PROMPTLY
 
 
 @pytest.mark.parametrize(("paused", "seconds"), [("the coordinator's node", 5), ("the creator", 5), ("the creator", 9)])

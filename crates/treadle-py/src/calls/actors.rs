@@ -104,7 +104,7 @@ pub fn kill_actor(actor: &ObjectRef, restart: bool) -> PyResult<()> {
 }
 
 /// Waits while actors that have ended in good order wind down, because the job's end would kill them before they had
-/// finished their files. A node or a creator that does not answer is waited for until it is given up on.
+/// finished their files. A node, or the creator of a living actor, that does not answer is waited for until it is given up on.
 #[pyfunction]
 pub fn await_ended_actors(py: Python<'_>) -> PyResult<()> {
     let Some(session) = session::connect::existing() else { return Ok(()) };

@@ -480,6 +480,11 @@ impl Executor {
         self.jobs.definition(job).is_some() && self.ended_actors.answer(ctx.now(), job, workers.collect(), is_last_turn)
     }
 
+    /// Whether a worker here has, or has had, an actor that this process created.
+    pub fn has_actor_of(&self, creator: OwnerId) -> bool {
+        self.workers.iter().any(|(_, worker)| worker.actor.is_some_and(|actor| actor.owner == creator))
+    }
+
     /// Says what an attempt is waiting for.
     pub fn explain(&self, ctx: &Context, attempt_id: AttemptId) -> Explanation {
         let Some(task) = self.tasks.get(attempt_id) else { return Explanation::of(PendingReason::InTransit) };

@@ -3,7 +3,8 @@
 //! The driver asks each node that may have such an actor. The question takes the way that the actor's end takes, so that it
 //! cannot overtake that end. It goes to the actor's creator, which has the holders of its handles send their releases, stops
 //! the actors whose handles no living process has, and only then
-//! passes the question on to the node.
+//! passes the question on to the node. If the creator is suspect, the driver asks the node itself, and waits for the creator only
+//! if that has an actor there.
 
 use super::Actors;
 use crate::Set;
@@ -103,7 +104,8 @@ impl Actors {
         let Some(question @ Question { operation, node, creator }) = self.wind_down.due_question(ctx) else { return };
         self.wind_down.unsent = None;
         let is_last_turn = self.wind_down.is_last_turn;
-        self.wind_down.sent = (creator != ctx.id() && ctx.health(creator) < Health::GivenUp).then_some(question);
+        let health_of_creator = (creator != ctx.id()).then(|| ctx.health(creator));
+        self.wind_down.sent = (health_of_creator == Some(Health::Healthy)).then_some(question);
         if self.wind_down.sent.is_some() {
             return ctx.send_to_owner(creator, OwnerToOwner::AskIfWindingDown { operation, node, is_last_turn });
         }
@@ -111,7 +113,8 @@ impl Actors {
         for id in objects.actors_without_live_handles(ctx, self.running_on(node)) {
             self.on_last_handle_dropped(ctx, objects, placement, tasks, id);
         }
-        ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job: ctx.job_id(), is_last_turn });
+        let (job, suspect_creator) = (ctx.job_id(), (health_of_creator == Some(Health::Suspect)).then_some(creator));
+        ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job, is_last_turn, suspect_creator });
     }
 
     fn running_on(&self, node: NodeId) -> impl Iterator<Item = RecordId> {
@@ -125,8 +128,9 @@ impl Actors {
         self.wind_down.hosts.iter().copied().chain(lent).collect()
     }
 
-    /// Asks a node, by way of `creator`, whether an actor of this job is winding down there. The answer is yes while either
-    /// is suspect, since it may only be paused. One that has been given up on is not waited for.
+    /// Asks a node, by way of `creator`, whether an actor of this job is winding down there. The answer is yes while the node
+    /// is suspect, or a suspect creator has an actor there, since it may only be paused. One that has been given up on is not
+    /// waited for.
     pub fn ask_if_winding_down(
         &mut self,
         ctx: &mut Context,
@@ -138,7 +142,7 @@ impl Actors {
             return Step::Done(Answer::WindingDown(false));
         }
         self.wind_down.is_job_ending = true;
-        if ctx.health(node) == Health::Suspect || ctx.health(creator) == Health::Suspect {
+        if ctx.health(node) == Health::Suspect {
             return Step::Done(Answer::WindingDown(true));
         }
         let operation = ctx.open_operation();
