@@ -339,3 +339,19 @@ def test_a_late_handler_waits_for_a_child_that_outlasts_the_limit(job, tmp_path)
     pool.close()
     pool.join()
     assert (tmp_path / "exit code").read_text() == "0"
+
+
+@pytest.mark.treadle_only("Ray's pool runs no exit handlers")
+def test_a_late_handler_waits_for_an_executor_that_outlasts_the_limit(job, tmp_path):
+    def start():
+        sys.modules["treadle._worker.wind_down"]._WAIT_FOR_THREADS_SECONDS = 0.01
+        sys.helpers = concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+        call, report = sys.helpers.submit(time.sleep, 1), tmp_path / "is done"
+        multiprocessing.util.Finalize(None, lambda: report.write_text(str(call.done())), exitpriority=-1)
+
+    with Pool(1) as pool:
+        pool.apply(start)
+        pool.close()
+        (joiner := threading.Thread(target=pool.join, daemon=True)).start()
+        joiner.join(30)
+        assert not joiner.is_alive() and (tmp_path / "is done").read_text() == "True"

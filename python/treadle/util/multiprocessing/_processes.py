@@ -87,7 +87,10 @@ class PoolActor:
             util._exit_function()
         else:
             # An executor must stop its processes before the handlers close its queues. Another child may never end.
-            run_for_limited_time(finish_pools)
+            if _has_late_handler():
+                finish_pools()
+            else:
+                run_for_limited_time(finish_pools)
             util._run_finalizers(0)
             util._exiting = True  # Nothing must wait for the children again.
             if _has_late_handler():
