@@ -15,6 +15,8 @@ import time
 import pytest
 
 import treadle
+from support import eventually
+from support.processes import is_gone
 from treadle.exceptions import RayError
 from treadle.util.multiprocessing import Pool, TimeoutError
 
@@ -355,3 +357,17 @@ def test_a_late_handler_waits_for_an_executor_that_outlasts_the_limit(job, tmp_p
         (joiner := threading.Thread(target=pool.join, daemon=True)).start()
         joiner.join(30)
         assert not joiner.is_alive() and (tmp_path / "is done").read_text() == "True"
+
+
+@pytest.mark.treadle_only("Ray's pool runs no exit handlers")
+def test_terminate_ends_a_process_that_is_stuck_in_an_exit_handler(job, tmp_path):
+    def start():
+        multiprocessing.util.Finalize(None, lambda: ((tmp_path / "begun").touch(), time.sleep(600)), exitpriority=1)
+        return os.getpid()
+
+    pool = Pool(1)
+    pid = pool.apply(start)
+    pool.close()
+    eventually((tmp_path / "begun").exists)
+    pool.terminate()
+    eventually(lambda: is_gone(pid))

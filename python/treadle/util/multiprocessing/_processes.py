@@ -152,7 +152,8 @@ class Processes:
         # The chunks whose callbacks have not yet returned, each with a lock that whoever calls the callback takes.
         self._unfinished: dict[Chunk, threading.Lock] = {}
         self._out_of_reach: dict[Chunk, BaseException] = {}
-        self._finishing: set[treadle.ObjectRef[None]] = set()
+        # The calls in which retired processes run their exit handlers. Each has its process if `kill` must end that.
+        self._finishing: dict[treadle.ObjectRef[None], _Process | None] = {}
         self._is_sending = self._is_send_due = False
         self._this_thread = _ThreadState()
         self._stop_when_idle = False
@@ -177,7 +178,7 @@ class Processes:
         with self._changed:
             self._killed = True
             processes, self._processes = self._processes, []
-        for process in processes:
+        for process in (*processes, *filter(None, self._finishing.copy().values())):
             with contextlib.suppress(RayError):  # The job has ended, and the actor with it.
                 treadle.kill(process.actor)
         self._send_queued()
@@ -316,7 +317,9 @@ class Processes:
             # The process may have been removed already, or the job may have ended.
             with contextlib.suppress(ValueError, RayError):
                 self._processes.remove(process)
-                self._finishing.add(ref := process.actor.finish.remote())
+                ref = process.actor.finish.remote()
+                # A standard process that has been replaced has already run its handlers, so those are left to finish.
+                self._finishing[ref] = process if self._stop_when_idle and not self._unfinished else None
                 when_ready(ref, partial(self._on_finished, ref, lifecycle.await_at_shutdown(ref)))
 
     def _on_finished(self, ref: treadle.ObjectRef[None], stop_awaiting: Callable[[], None], _error: object) -> None:
@@ -330,7 +333,7 @@ class Processes:
         except RayError as error:
             if is_transient(error):
                 raise
-        self._finishing.discard(ref)
+        self._finishing.pop(ref, None)
 
 
 def _read(chunk: Chunk, ref: treadle.ObjectRef[list[Any]]) -> tuple[list[Any], BaseException | None]:
