@@ -382,3 +382,11 @@ def test_a_function_of_the_random_modules_draws_from_its_readers_generator():
         assert all(copy is function for copy, function in zip(copies, functions, strict=True))
     own = random.Random(1)
     assert treadle.get(treadle.put(own.random))() == own.random()
+
+
+def test_an_object_that_uses_numpys_hidden_generator_uses_its_readers():
+    def make():
+        return types.SimpleNamespace(hidden=np.random.mtrand._rand, own=np.random.RandomState(1))
+
+    for copy in (treadle.get(treadle.put(make())), treadle.get(treadle.remote(make).remote())):
+        assert copy.hidden is np.random.mtrand._rand and copy.own.rand() == make().own.rand()

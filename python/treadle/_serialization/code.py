@@ -22,6 +22,7 @@ import cloudpickle
 from treadle._serialization.imports import import_module
 
 _PLACEHOLDER = "<dynamic-code>"
+NUMPY_RANDOM = "numpy.random.mtrand"
 
 
 def reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ...]]:
@@ -59,6 +60,12 @@ def reduce_random_function(method: Any) -> Any:
         if isinstance(name, str) and getattr(sys.modules.get(module), name, None) is method:
             return _member_of, (module, name)
     return None
+
+
+def reduce_random_state(generator: object) -> Any:
+    """Sends NumPy's hidden generator by name, for the same reason. Returns None for any other generator."""
+    is_hidden = generator is getattr(sys.modules.get(NUMPY_RANDOM), "_rand", None)
+    return (_member_of, (NUMPY_RANDOM, "_rand")) if is_hidden else None
 
 
 def _member_of(module: str, name: str) -> Any:

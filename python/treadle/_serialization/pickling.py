@@ -143,6 +143,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
             self._kinds.add(kind)
             return reducer(obj)
+        if kind.__module__ == code.NUMPY_RANDOM and (reduced := code.reduce_random_state(obj)):
+            return reduced
         if (reduced := file_views.reduce(obj)) is not None:
             return reduced
         if str(kind.__module__).startswith(tables.LIBRARIES):
