@@ -390,3 +390,11 @@ def test_an_object_that_uses_numpys_hidden_generator_uses_its_readers():
 
     for copy in (treadle.get(treadle.put(make())), treadle.get(treadle.remote(make).remote())):
         assert copy.hidden is np.random.mtrand._rand and copy.own.rand() == make().own.rand()
+
+
+def test_a_functions_global_environ_is_its_workers_and_an_argument_is_a_copy(monkeypatch):
+    script = {"__name__": "__main__"}
+    exec("from os import environ\ndef look(given): return environ.get('WHOSE'), given['WHOSE']", script)
+    monkeypatch.setenv("WHOSE", "the driver's")
+    look = treadle.remote(runtime_env={"env_vars": {"WHOSE": "the task's"}})(script["look"])
+    assert treadle.get(look.remote(script["environ"])) == ("the task's", "the driver's")

@@ -72,6 +72,18 @@ def _member_of(module: str, name: str) -> Any:
     return getattr(import_module(module), name)
 
 
+class _ReadersVariables:
+    def __reduce__(self) -> Any:
+        return _member_of, ("os", "environ")
+
+
+def with_readers_variables(reduced: Any) -> Any:
+    """Makes a function's global `environ` be its reader's. Cloudpickle would send a copy of this process's."""
+    names = reduced[2][1]["__globals__"]
+    names.update({name: _ReadersVariables() for name, value in names.items() if value is os.environ})
+    return reduced
+
+
 def with_slots(definition: Any, reduced: Any) -> Any:
     """Makes the copy of a class have its slots. Cloudpickle's has a dict, so its instances could not be sent back."""
     if reduced[0] is not cloudpickle.cloudpickle._make_skeleton_class or "__slots__" not in vars(definition):

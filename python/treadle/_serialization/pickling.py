@@ -135,7 +135,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if code.is_new_class(obj):
                 _name_classes_from(obj)
             if (reduced := super().reducer_override(obj)) is not NotImplemented:
-                return code.with_slots(obj, reduced)
+                return code.with_readers_variables(reduced) if kind is FunctionType else code.with_slots(obj, reduced)
         if kind is CodeType:
             return code.reduce_code(obj)
         if (kind is MethodType or kind is BuiltinMethodType) and (reduced := code.reduce_random_function(obj)):
