@@ -23,12 +23,9 @@ A hindered rerun of any task now also stops once nothing that it makes is missin
 
 ## The cost
 
-If the first run itself ended for lack of memory, and that error was long enough to be stored and has been lost, its readers get an
-error that is not final, and the rerun is tried until that ref is dropped. **That is open.** The owner would have to be told which item stands
-for an error. Shortening the error instead would cut a message that users need, and would not help when small values are stored too.
+At first it caused [an endless rerun](lost-error-of-a-dynamic-generator-was-rerun-for-ever.md) if the first run itself had ended for lack of memory.
 
 ## The test
 
 The two tests of dynamic generators in `tests/faults/test_hindered_reruns.py`, and
 `test_a_rerun_that_runs_out_of_memory_is_not_tried_again_once_the_holder_is_back`.
-The open case is `tests/known_issues/hang/lost_error_of_a_dynamic_generator_is_rerun_for_ever.py`.

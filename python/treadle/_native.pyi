@@ -484,7 +484,7 @@ class Task:
         Drop the arguments first, so that the refs among them need not be registered with their owners.
         """
 
-    def note_error_item(self) -> None:
+    def note_error_item(self, is_a_lack: bool) -> None:
         """Says that the last item will be an exception, so that the result waits for any other attempt in flight."""
 
     def refuse(self, error: BaseException) -> None:

@@ -151,6 +151,22 @@ def test_a_dynamic_generator_that_always_ends_for_lack_of_memory_keeps_its_items
             treadle.get(error)
 
 
+@pytest.mark.parametrize("is_inherited", [False, True], ids=["own", "inherited"])
+def test_the_lost_error_of_a_dynamic_generator_that_lacked_memory_is_not_waited_for(is_inherited):
+    def generate():
+        yield VALUE
+        raise MemoryError("x" * len(VALUE))
+
+    with connected_fleet(3) as fleet:
+        doomed = fleet.members[2]
+        item, error = items_saved_only_on(fleet, doomed, generate, is_inherited)
+        fleet.kill(doomed)
+        assert get_eventually(item) == VALUE
+        with pytest.raises(ObjectLostError) as raised:
+            treadle.get(error)
+        assert raised.value.is_final
+
+
 def test_a_rerun_that_runs_out_of_memory_is_not_tried_again_once_the_holder_is_back(tmp_path, log):
     gate = Gate(tmp_path / "rerun")
 

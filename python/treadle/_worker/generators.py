@@ -74,7 +74,7 @@ def _with_error_as_last_item(
             or (task.restarted and is_a_lack(error))
         ):
             raise
-        task.note_error_item()
+        task.note_error_item(is_a_lack(error))
         yield _Raising(errors.encode(task.name, error))
 
 

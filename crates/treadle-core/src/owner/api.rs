@@ -22,7 +22,7 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    ChildPolicy, ExplainTarget, Explanation, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
+    ChildPolicy, ErrorItem, ExplainTarget, Explanation, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
 };
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
@@ -435,8 +435,8 @@ impl Owner {
     }
 
     /// A running task with dynamic returns has raised an exception, which will be its last item.
-    pub fn note_error_item(&mut self, task: RecordId) {
-        self.worker.note_error_item(task);
+    pub fn note_error_item(&mut self, task: RecordId, item: ErrorItem) {
+        self.worker.note_error_item(task, item);
     }
 
     /// Ends the actor that this worker hosts, for good. No more calls start, and the calls that are running may finish.

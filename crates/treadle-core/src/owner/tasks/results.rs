@@ -9,8 +9,8 @@ use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::{AttemptId, NodeId};
-use crate::protocol::message::{AttemptReport, AttemptResult, TaskOutput};
+use crate::protocol::ids::{AttemptId, NodeId, RecordId};
+use crate::protocol::message::{AttemptReport, AttemptResult, ErrorItem, TaskOutput};
 use crate::protocol::task::{Kind, Strategy};
 
 /// A task that has been handed back this often stops looking for a fit node, because every node may be unfit.
@@ -25,8 +25,8 @@ impl Tasks {
         node: NodeId,
         report: AttemptReport,
     ) {
-        let AttemptReport { attempt_id, result, took, borrower, calls_kept, ends_in_error, .. } = report;
-        let id = attempt_id.record;
+        let AttemptReport { attempt_id, result, took, borrower, calls_kept, error_item, .. } = report;
+        let (id, ends_in_error) = (attempt_id.record, error_item.is_some());
         if let Some(worker) = borrower
             && !(matches!(result, AttemptResult::Succeeded(_)) && !ends_in_error && self.in_flight.contains(attempt_id))
             && self.table.get(id).is_some_and(Task::is_unfinished)
@@ -89,6 +89,9 @@ impl Tasks {
             self.discard_held_items(ctx, objects, attempt_id);
             objects.discard_result(ctx, attempt_id, result);
         } else if let Some(result) = self.on_end_of_run(ctx, objects, placement, attempt_id, yielded, result) {
+            if error_item == Some(ErrorItem::Hindered) && objects[id].is_pending() {
+                self.forget_item(objects, RecordId { item: yielded.count, ..id });
+            }
             self.act_on_result(ctx, objects, placement, node, attempt_id, result);
         }
         let is_undecided = |task: &Task| task.template.kind == Kind::Function && objects[id].is_pending();

@@ -34,8 +34,8 @@ use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NameSeeker, NestedRefs, OutputBody, OwnerToNode,
-    OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
+    AttemptReport, AttemptResult, Batch, ChildPolicy, ErrorItem, Execution, NameSeeker, NestedRefs, OutputBody,
+    OwnerToNode, OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
 };
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
@@ -98,7 +98,7 @@ struct RunningTask {
     may_be_retried: bool,
     may_be_passed: bool,
     yielded_items: u32,
-    ends_in_error: bool,
+    error_item: Option<ErrorItem>,
     /// The largest value that the caller takes into its own memory.
     inline_bytes: u32,
     /// The input of which no good replica was found, after a checksum had failed.
@@ -322,7 +322,7 @@ impl Worker {
             may_be_retried: template.retries > 0,
             may_be_passed: template.may_be_passed,
             yielded_items: 0,
-            ends_in_error: false,
+            error_item: None,
             inline_bytes: batch.inline_bytes,
             unreadable_input: None,
             position: self.tasks_started,
@@ -359,8 +359,8 @@ impl Worker {
         if *cancels_children { ChildrenToCancel::All(vec![child]) } else { ChildrenToCancel::None }
     }
 
-    pub fn note_error_item(&mut self, task: RecordId) {
-        self.running.entry(task).and_modify(|running| running.ends_in_error = true);
+    pub fn note_error_item(&mut self, task: RecordId, item: ErrorItem) {
+        self.running.entry(task).and_modify(|running| running.error_item = Some(item));
     }
 
     pub fn next_yield_id(&self, task: RecordId) -> Option<RecordId> {
@@ -437,9 +437,9 @@ impl Worker {
         let is_named = objects.start_registering_new_refs() || running.kind == Kind::Actor || has_left_children;
         let borrower = is_named.then_some(ctx.id());
         self.last_to_keep_refs = borrower.map(|_| attempt_id).or(self.last_to_keep_refs);
-        let RunningTask { ends_in_error, .. } = running;
+        let RunningTask { error_item, .. } = running;
         let report =
-            AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept, ends_in_error };
+            AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept, error_item };
         self.announce_first_record(ctx);
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
         if has_exited {

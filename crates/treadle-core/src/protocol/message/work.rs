@@ -109,14 +109,22 @@ pub struct AttemptReport {
     /// have been dropped, apart from these, on which the node will still report. If the result is `InputMissing`, the
     /// calls that were sent before this one are kept too.
     pub calls_kept: Option<Box<[AttemptId]>>,
-    /// Whether the task has dynamic returns, and its last item is an exception. Such an attempt is reported as a success.
-    pub ends_in_error: bool,
+    /// This is set if the task has dynamic returns, and its last item is an exception. Such an attempt is reported as a
+    /// success.
+    pub error_item: Option<ErrorItem>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorItem {
+    Raised,
+    /// A rerun never yields such an error, but ends as [`AttemptResult::Hindered`].
+    Hindered,
 }
 
 impl AttemptReport {
     /// Returns a report for an attempt that no worker reported on.
     pub fn new(attempt_id: AttemptId, result: AttemptResult) -> Self {
-        Self { attempt_id, result, took: None, at: None, borrower: None, calls_kept: None, ends_in_error: false }
+        Self { attempt_id, result, took: None, at: None, borrower: None, calls_kept: None, error_item: None }
     }
 
     pub(crate) fn inline_bytes(&self) -> usize {

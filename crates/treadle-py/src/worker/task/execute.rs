@@ -8,6 +8,7 @@ use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use treadle_core::owner::{Answer, Backpressure, Ending, Target, UnreadLimits};
+use treadle_core::protocol::message::ErrorItem;
 use treadle_core::protocol::task::Kind;
 use treadle_core::protocol::wire;
 
@@ -200,8 +201,9 @@ impl Task {
         finish::with_value(slf, value)
     }
 
-    fn note_error_item(&self) -> PyResult<()> {
-        Ok(self.session.with(|owner| owner.note_error_item(self.record))?)
+    fn note_error_item(&self, is_a_lack: bool) -> PyResult<()> {
+        let item = if is_a_lack { ErrorItem::Hindered } else { ErrorItem::Raised };
+        Ok(self.session.with(|owner| owner.note_error_item(self.record, item))?)
     }
 
     fn refuse(&self, error: Py<PyAny>) {
