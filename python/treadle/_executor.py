@@ -34,12 +34,16 @@ _unfinished: dict[_Future[Any], Executor] = {}
 _is_exiting = False
 
 
-def _by_value(argument: object) -> object:
-    return argument if isinstance(argument, ObjectRef) else Copied(argument)
+# A function and its arguments, each of which is under its position or its name. Those that are refs are left as `None`.
+_Call = tuple[Callable[..., object], dict[int | str, object]]
 
 
 @remote
-def _call(drift: Drift | None, function: Callable[..., object], /, *args: object, **kwargs: object) -> object:
+def _call(drift: Drift | None, call: _Call, places: list[int | str], /, *values_of_refs: object) -> object:
+    function, arguments = call
+    arguments.update(zip(places, values_of_refs, strict=True))
+    args = [value for place, value in arguments.items() if isinstance(place, int)]
+    kwargs = {place: value for place, value in arguments.items() if isinstance(place, str)}
     with contextlib.nullcontext() if drift is None else drift.applied():
         return Copied(function(*args, **kwargs))
 
@@ -184,8 +188,11 @@ class Executor(concurrent.futures.Executor):
                 _unfinished[future] = self
                 if not self._is_open or _is_exiting:
                     raise RuntimeError("cannot schedule new futures after shutdown")
-                named = {name: _by_value(argument) for name, argument in kwargs.items()}
-                future.follow(task.remote(self._drift, Copied(fn), *map(_by_value, args), **named))
+                arguments: dict[Any, object] = dict(enumerate(args)) | kwargs
+                refs = {place: value for place, value in arguments.items() if isinstance(value, ObjectRef)}
+                # The function and its arguments are one pickle, so that what they share stays shared.
+                call = Copied((fn, arguments | dict.fromkeys(refs)))
+                future.follow(task.remote(self._drift, call, list(refs), *refs.values()))
             except BaseException:
                 future.cancel()
                 raise

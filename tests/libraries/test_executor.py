@@ -194,3 +194,14 @@ def test_a_new_executors_calls_have_the_present_folder_and_variables_and_other_t
     assert seen_by_tasks() == before
     with treadle.Executor(runtime_env={"env_vars": {"MONTH": "kept"}}) as executor:
         assert executor.submit(look).result() == (os.getcwd(), "kept")
+
+
+def test_a_call_and_its_arguments_share_what_they_shared():
+    shared = []
+
+    def look(first, number, *, second, text):
+        return first is second is shared, number, text
+
+    with treadle.Executor() as executor:
+        call = executor.submit(look, shared, treadle.put(1), text=treadle.put("two"), second=shared)
+        assert call.result() == (True, 1, "two")
