@@ -42,6 +42,16 @@ impl ClusterOptions {
         Admin::new(address, connection, TIMEOUT)
     }
 
+    /// Connects to the node at `--address` for a command about its whole cluster, which it must have joined.
+    pub fn connect_to_cluster(&self) -> Result<Admin, Error> {
+        let mut node = self.connect(&self.address)?;
+        match node.ask(Request::AwaitJoin)? {
+            Reply::HasJoined(true) => Ok(node),
+            Reply::HasJoined(false) => Err(Error::StillJoining(node.member().address())),
+            _ => Err(node.wrong_reply()),
+        }
+    }
+
     pub fn key(&self) -> Result<ClusterKey, Error> {
         Ok(ClusterKey::load(&Home::open()?.locate(&self.address, self.key_file.as_deref())?.key_file)?)
     }

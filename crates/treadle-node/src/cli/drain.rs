@@ -78,7 +78,7 @@ impl Drain {
         if self.node.contains(':') {
             return self.cluster.connect(&self.node);
         }
-        let membership = self.cluster.connect(&self.cluster.address)?.membership()?;
+        let membership = self.cluster.connect_to_cluster()?.membership()?;
         let member_state = membership.iter().find(|member_state| member_state.member.id.to_string() == self.node);
         let member = &member_state.ok_or_else(|| Error::NoSuchNode(self.node.clone()))?.member;
         let node = self.cluster.directory()?.connect(&self.node, &member.address(), TIMEOUT)?;

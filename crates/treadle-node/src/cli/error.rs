@@ -29,6 +29,8 @@ pub enum Error {
          write to, such as a new one inside that folder"
     )]
     HistoryFolder { path: PathBuf, cause: String },
+    #[error("the node at {0} has not joined its cluster yet. Try again, or give --address another node")]
+    StillJoining(String),
     #[error("another node is using {0}. Stop it, or give this one a different --dir")]
     FolderInUse(PathBuf),
     #[error("{0} is too long a path to hold a Unix socket. Choose a shorter TREADLE_HOME or --dir")]

@@ -29,7 +29,7 @@ pub struct History {
 
 impl History {
     pub fn connect(cluster: &ClusterOptions) -> Result<Self, Error> {
-        let membership = cluster.connect(&cluster.address)?.membership()?;
+        let membership = cluster.connect_to_cluster()?.membership()?;
         Ok(Self { first_address: cluster.address.clone(), directory: cluster.directory()?, membership, next_to_ask: 0 })
     }
 

@@ -66,7 +66,7 @@ impl Jobs {
     }
 
     fn list_running(&self) -> Result<(), Error> {
-        let overview = self.cluster.overview(&mut self.cluster.connect(&self.cluster.address)?)?;
+        let overview = self.cluster.overview(&mut self.cluster.connect_to_cluster()?)?;
         warn_of_silence(&overview);
         match &overview.jobs[..] {
             jobs if self.json => say(format_args!("{:#}", serde_json::json!({ "jobs": jobs }))),
@@ -162,7 +162,7 @@ pub struct Stop {
 
 impl Stop {
     pub fn run(self) -> Result<(), Error> {
-        let mut node = self.cluster.connect(&self.cluster.address)?;
+        let mut node = self.cluster.connect_to_cluster()?;
         let (ids, job) = self.choose(self.cluster.overview(&mut node)?.jobs)?;
         ids.iter().try_for_each(|&id| node.stop_job(id))?;
         let deadline = Instant::now() + TIMEOUT;

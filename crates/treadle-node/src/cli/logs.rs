@@ -213,7 +213,7 @@ impl Logs {
     }
 
     fn running_nodes(&self) -> Result<Vec<Source>, Error> {
-        let membership = self.cluster.connect(&self.cluster.address)?.membership()?;
+        let membership = self.cluster.connect_to_cluster()?.membership()?;
         let directory = Arc::new(self.cluster.directory()?);
         let members = membership
             .iter()

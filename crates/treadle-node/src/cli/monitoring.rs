@@ -44,7 +44,7 @@ pub struct Prometheus {
 
 impl Prometheus {
     pub fn run(self) -> Result<(), Error> {
-        let mut membership = self.cluster.connect(&self.cluster.address)?.membership()?;
+        let mut membership = self.cluster.connect_to_cluster()?.membership()?;
         membership.retain(|member_state| member_state.status == MemberStatus::Alive);
         membership.sort_by_key(|member_state| member_state.member.address());
         let token = Scope::Targets.issue(&self.cluster.key()?, u64::MAX);

@@ -54,7 +54,7 @@ impl Submit {
         let history = History::connect(&self.cluster)?;
         let mut node = match working_dir.as_ref().and_then(|_| least_busy_node(&history)) {
             Some(node) => node,
-            None => self.cluster.connect(&self.cluster.address)?,
+            None => self.cluster.connect_to_cluster()?,
         };
         let job = node.submit(Submission {
             name: self.name.filter(|name| !name.is_empty()).unwrap_or_else(|| default_name(&self.command)),

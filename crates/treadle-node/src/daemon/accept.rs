@@ -98,6 +98,9 @@ impl Acceptor {
     async fn admit(&self, caller: AuthenticatedCaller, called_at: Instant) -> Result<(), Error> {
         let Context { member: us, inbox, .. } = &*self.context;
         let (hello, pid) = (caller.hello.clone(), caller.pid);
+        if !matches!(hello, Hello::Node { .. } | Hello::Admin | Hello::Worker { .. } | Hello::StoppedDriver { .. }) {
+            self.context.await_join().await;
+        }
         if matches!(hello, Hello::Driver { .. }) && inbox.is_closed() {
             return Err(Error::Closed);
         }

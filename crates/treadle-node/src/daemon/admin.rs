@@ -21,6 +21,8 @@ use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};
 
 const BETWEEN_DRAIN_REPORTS: Duration = Duration::from_secs(1);
+/// This is less than the time for which a command waits for an answer.
+const LONGEST_WAIT_FOR_JOIN: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -40,6 +42,8 @@ pub enum Request {
     Jobs(JobRequest),
     /// From a node that is joining: asks which node answers at this address. Answered by `Reached`.
     Dial(String),
+    /// Waits a few seconds for the node to join its cluster. Answered by `HasJoined`.
+    AwaitJoin,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +57,7 @@ pub enum Reply {
     Left(DrainReport),
     Jobs(JobReply),
     Reached(Option<NodeId>),
+    HasJoined(bool),
 }
 
 /// Everything that a node reports about itself.
@@ -88,6 +93,11 @@ pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
             if let Request::Dial(address) = request {
                 let reached = dial(&context, &address).await.map(|(_, node)| node);
                 send(&mut link, &Reply::Reached(reached)).await?;
+                continue;
+            }
+            if let Request::AwaitJoin = request {
+                let has_joined = timeout(LONGEST_WAIT_FOR_JOIN, context.await_join()).await.is_ok();
+                send(&mut link, &Reply::HasJoined(has_joined)).await?;
                 continue;
             }
             if matches!(request, Request::Drain(_) | Request::AwaitDeparture) {

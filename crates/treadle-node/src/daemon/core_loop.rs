@@ -190,7 +190,7 @@ impl CoreLoop {
             }
             Request::StopJob(job) => (Reply::Accepted, Some(Event::StopJob(job))),
             Request::Drain(timeout) => (Reply::Accepted, Some(Event::DrainWithin(timeout))),
-            Request::Jobs(_) | Request::Dial(_) => {
+            Request::Jobs(_) | Request::Dial(_) | Request::AwaitJoin => {
                 unreachable!("the task that serves the link answers these requests itself")
             }
         };

@@ -36,7 +36,7 @@ mod zygotes;
 
 use std::cell::Cell;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, mem, panic, process};
@@ -84,7 +84,7 @@ struct Context {
     heartbeats: heartbeat::Metrics,
     inbox: Inbox,
     threads: Threads,
-    has_joined: AtomicBool,
+    has_joined: tokio::sync::watch::Sender<bool>,
     /// Once the node has left, this holds the report of the work and data that ended with it.
     departure: tokio::sync::watch::Sender<Option<DrainReport>>,
     drain_callers: Mutex<DrainCallers>,
@@ -94,6 +94,11 @@ struct Context {
 }
 
 impl Context {
+    /// Until it has joined, the node looks like a cluster of one, and it exits with all that it holds if the join fails.
+    async fn await_join(&self) {
+        let _ = self.has_joined.subscribe().wait_for(|has_joined| *has_joined).await;
+    }
+
     fn new_driver_id(&self) -> OwnerId {
         OwnerId::driver(self.member.id, self.drivers.fetch_add(1, Ordering::Relaxed))
     }
@@ -167,7 +172,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         tokio::spawn(join::greet_the_rest(config.join, context.clone()));
     }
     Jobs::publish_old_records(&context).await;
-    context.has_joined.store(true, Ordering::Release);
+    context.has_joined.send_replace(true);
     tokio::spawn(readiness::notify_systemd(context.clone()));
     tracing::info!(node_id = %context.member.id, address = context.member.address(), "started");
     Ok((context, core_loop))

@@ -5,7 +5,6 @@
 //! copies. The node runs tasks and accepts replicas before that, so only a rolling restart should wait for readiness.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Extension;
@@ -29,7 +28,7 @@ enum Readiness {
 }
 
 async fn readiness(context: &Context, status: &SharedStatus) -> Readiness {
-    if !context.has_joined.load(Ordering::Acquire) {
+    if !*context.has_joined.borrow() {
         return Readiness::Joining;
     }
     match status.get().await.as_ref().map(|node_status| &node_status.report) {

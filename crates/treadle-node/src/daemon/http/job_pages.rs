@@ -57,6 +57,7 @@ impl JobPages {
 
     async fn read(&self, query: Query) -> Result<(Vec<JobView>, bool), Denial> {
         let _turn = self.reads.acquire().await;
+        self.context.await_join().await;
         let membership = self.context.inbox.membership().await.ok_or(Denial::Leaving)?;
         let (records, has_unread_disk) = read_from_replicas(&self.context, &membership, query).await;
         Ok((JobView::list(records, &membership), has_unread_disk))

@@ -18,6 +18,7 @@ pub async fn list(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Denial> {
     admit(&context, Scope::Targets, &uri, &headers)?;
+    context.await_join().await;
     let membership = context.inbox.membership().await.ok_or(Denial::Leaving)?;
     // A silent node stays in the list, so that Prometheus finds it down and raises an alert.
     let staying = membership.iter().filter(|member_state| member_state.status != MemberStatus::Dead);
