@@ -143,6 +143,7 @@ def test_a_foreground_node_clears_only_its_own_files_from_a_chosen_folder(home, 
     for file in theirs:
         file.parent.mkdir()
         file.touch()
+    (output := chosen / "output.log").write_text("last week's results")
     with foreground("--dir", chosen) as node:
         assert [listed["pid"] for listed in alive(node.stdout.readline().strip())] == [node.pid]
         assert "another node is using" in refusal("node", "--dir", chosen)
@@ -150,6 +151,8 @@ def test_a_foreground_node_clears_only_its_own_files_from_a_chosen_folder(home, 
             assert treadle.get(treadle.remote(abs).remote(-1)) == 1
         node.send_signal(ending)
     assert node.returncode == 0
+    assert output.read_text() == "last week's results"
+    output.unlink()
     [history] = chosen.glob("job-history/*")
     for file in [history, *reversed(theirs)]:
         file.unlink()

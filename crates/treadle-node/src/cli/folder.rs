@@ -39,6 +39,8 @@ pub struct Folder {
     made_by_us: bool,
     /// The logs begin with those of a node that was killed, and no node has started here since.
     keeps_logs: bool,
+    /// Only a node with a launcher writes [`Log::Output`]. In any other's folder, a file of that name is the user's.
+    has_output_log: bool,
     _lock: File,
 }
 
@@ -65,6 +67,7 @@ impl Folder {
                 path: path.to_owned(),
                 made_by_us: is_made_by_us(home, path),
                 keeps_logs: false,
+                has_output_log: false,
                 _lock: lock,
             })),
             Err(TryLockError::WouldBlock) => Ok(None),
@@ -87,8 +90,15 @@ impl Folder {
         self.keeps_logs = false;
     }
 
+    pub fn note_output_captured(&mut self) {
+        self.has_output_log = true;
+    }
+
     fn logs(&self) -> impl Iterator<Item = PathBuf> {
-        Log::ALL.into_iter().flat_map(|log| log.files(&self.path))
+        Log::ALL
+            .into_iter()
+            .filter(|&log| log == Log::Events || self.has_output_log)
+            .flat_map(|log| log.files(&self.path))
     }
 }
 

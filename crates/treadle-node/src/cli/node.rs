@@ -89,6 +89,7 @@ impl Node {
         }
         let logging = logging::start(folder.path(), self.launcher.is_none()).map_err(Error::file(folder.path()))?;
         if self.launcher.is_some() {
+            folder.note_output_captured();
             logging::capture_output(folder.path()).map_err(Error::file(folder.path()))?;
         }
         if self.launcher == Some(Launcher::Up) {
