@@ -11,7 +11,7 @@ import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY, eventually
-from support.command import alive, ask, run, up
+from support.command import alive, ask, free_ports, run, up
 from support.needs import need
 from support.processes import driver, paused
 from support.signals import Gate, Log
@@ -224,3 +224,21 @@ def test_drain_fails_if_the_node_dies_before_it_has_finished(fleet):
         eventually(lambda: draining.done() or first.membership()[0]["state"] == "draining")
         fleet.kill(first)
         assert draining.result().returncode == 1
+
+
+def test_the_readiness_probe_says_what_it_waits_for_but_names_no_node(fleet):
+    first, other = fleet.start(2)
+    treadle.init(first.address)
+    treadle.wait([_ref := treadle.put(os.urandom(MIB))])
+    other.freeze()
+    fleet.start_on(None, http_port=(port := free_ports(1)))
+
+    def reason():
+        with pytest.raises(urllib.error.HTTPError) as refused:
+            urllib.request.urlopen(f"http://127.0.0.1:{port}/ready")
+        text = refused.value.read().decode()
+        assert first.address not in text and other.address not in text
+        return text.lower()
+
+    eventually(lambda: "a node" in reason())
+    other.thaw()

@@ -49,11 +49,23 @@ pub enum Obstacle {
 impl NodeReport {
     /// Says in a sentence why the node is catching up, if it is.
     pub fn why_catching_up(&self) -> Option<String> {
-        let Some((node, obstacle)) = &self.held_back_by else {
+        self.explain_catching_up(|address| address)
+    }
+
+    /// Says the same without any node's address, for a reader who has no key.
+    pub fn why_catching_up_in_public(&self) -> Option<String> {
+        let mut why = self.explain_catching_up(|_| "a node")?;
+        why.get_mut(..1)?.make_ascii_uppercase();
+        Some(why)
+    }
+
+    fn explain_catching_up(&self, name: impl Fn(&str) -> &str) -> Option<String> {
+        let Some((address, obstacle)) = &self.held_back_by else {
             return self
                 .is_catching_up
                 .then(|| "It is asking the other nodes whether any copies are missing.".to_owned());
         };
+        let node = name(address);
         Some(match obstacle {
             Obstacle::Verification => format!("The copies of the objects on {node} are being checked."),
             Obstacle::NoAnswer => format!("{node} has not answered, and may have the last copies of some objects."),

@@ -33,7 +33,7 @@ async fn readiness(context: &Context, status: &SharedStatus) -> Readiness {
     }
     match status.get().await.as_ref().map(|node_status| &node_status.report) {
         Some(report) if report.drain.is_none() => {
-            report.why_catching_up().map_or(Readiness::Ready, Readiness::CatchingUp)
+            report.why_catching_up_in_public().map_or(Readiness::Ready, Readiness::CatchingUp)
         }
         _ => Readiness::Leaving,
     }
