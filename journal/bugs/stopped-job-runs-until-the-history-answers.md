@@ -16,13 +16,17 @@ After such a restart only the history knows of the stop, and a node accepts a re
 A node that reads the history from its disk puts the stops of the last hour back into gossip, where they would be without the
 restart (`announce_stops`). From then on every node refuses the driver by itself, whatever becomes of the replicas.
 
-**Still open.** Until some node with that record has started, nothing that runs knows of the stop, and the driver looks like any
-other that has outlived a restart. To hold all those back until the history answers is not possible either, since a restarted
-cluster does not know which nodes were its replicas, or whether it had any. Older stops are left out so that gossip stays small.
+That left the driver free if none of the replicas had started. So every node that hears of a stop now also keeps it on its own disk,
+as an empty file in the history's folder (`stops.rs`), and refuses that driver however old the stop is.
+
+**Still open** is a driver that comes to a node whose disk has no word of the stop. If no disk has, no fix is possible. The driver was
+paused, so it knows nothing, and the nodes know nothing. Every process is then in the very state that it would be in had there been no
+stop, and in that state the job is promised to go on. If some disk has, holding drivers back until it has been read fails for the same
+reason: a restarted node cannot tell that such a disk exists, so it would hold back for ever the jobs of a cluster that has none.
 
 ## The cost
 
-A node that starts logs each of those stops again.
+A node that starts logs each of the last hour's stops again. Each node keeps up to 2,000 empty files.
 
 ## The test
 

@@ -253,7 +253,10 @@ def test_a_job_that_was_stopped_while_paused_stays_stopped_after_the_whole_clust
         eventually(lambda: history_at(nodes[0]) == {"runaway": "stopped"})
 
 
-def test_after_a_restart_a_node_with_no_history_refuses_a_stopped_job_although_the_historys_replicas_have_gone():
+@pytest.mark.parametrize("have_replicas_started", [True, False])
+def test_after_a_restart_a_node_with_no_history_refuses_a_stopped_job_although_the_historys_replicas_have_gone(
+    have_replicas_started,
+):
     program = """
         treadle.init({address!r})
         say("up")
@@ -280,9 +283,16 @@ def test_after_a_restart_a_node_with_no_history_refuses_a_stopped_job_although_t
                 eventually(lambda: history_at(nodes[0]))
                 run("stop", "runaway", "--address", nodes[0].address)
                 eventually(lambda: "stopped" in saved_outcomes(nodes))
-                nodes = restart_all(fleet, nodes)
-                eventually(lambda: all(listed["state"] in ("alive", "dead") for listed in nodes[-1].membership()))
-                fleet.kill(*nodes[:-1])
+                if have_replicas_started:
+                    nodes = restart_all(fleet, nodes)
+                    eventually(lambda: all(listed["state"] in ("alive", "dead") for listed in nodes[-1].membership()))
+                    fleet.kill(*nodes[:-1])
+                else:
+                    eventually(lambda: all(any(history_folder(node).glob("stopped-*")) for node in nodes))
+                    fleet.kill(*nodes)
+                    for records in history_folder(nodes[-1]).glob("*.redb"):
+                        records.unlink()
+                    fleet.restart(nodes[-1], seeds=None)
             runaway.resume()
             assert runaway.hear() == "stopped"
 

@@ -1,4 +1,4 @@
-"""A job is stopped while its driver is paused, and the whole cluster is restarted, except for the replicas of the history. The
+"""A job is stopped while its driver is paused, and the whole cluster is restarted with empty disks. The
 driver goes on, and runs a task. With `--control` the cluster is not restarted after the stop.
 """
 
@@ -25,10 +25,10 @@ PROGRAM = """
 """
 
 
-def restart_all(nodes):
+def restart_all(nodes, *disk):
     fleet.kill(*fleet.answering())
-    first = fleet.restart(nodes[0], seeds=None)
-    await_membership(nodes := [first, *(fleet.restart(node, seeds=first.address) for node in nodes[1:])])
+    first = fleet.restart(nodes[0], *disk, seeds=None)
+    await_membership(nodes := [first, *(fleet.restart(node, *disk, seeds=first.address) for node in nodes[1:])])
     return nodes
 
 
@@ -53,8 +53,7 @@ with Fleet() as fleet:
             run("stop", "runaway", "--address", nodes[0].address)
             eventually(lambda: replicas(b"stopped"))
             if "--control" not in sys.argv:
-                fleet.kill(*nodes)
-                restart_all([node for node in nodes if node not in replicas(b"stopped")])
+                restart_all(nodes, "none")
         runaway.resume()
         has_run = runaway.hear() == "ran"
 print("BUG: the stopped job ran a task" if has_run else "ok: the job stayed stopped")

@@ -32,9 +32,9 @@ const EXTENSION: &str = "redb";
 const CACHE_BYTES: usize = 1 << 20;
 /// Changes that arrive within this time share one transaction, unless someone is waiting for them.
 const PAUSE_AFTER_WRITE: Duration = Duration::from_millis(100);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+pub const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
-type Error = Box<dyn std::error::Error + Send + Sync>;
+pub type Error = Box<dyn std::error::Error + Send + Sync>;
 
 pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>) -> Option<()> {
     let (jobs, mut recorder) = (&context.jobs, context.jobs.recorder.subscribe());

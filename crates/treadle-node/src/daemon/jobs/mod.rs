@@ -3,11 +3,12 @@
 //! [`treadle_core::job_history`] has the rules. `submitted` runs commands, `replication` exchanges records with other
 //! nodes, and `database` saves them. The whole history is in memory and no caller waits for the disk for more than a
 //! second, so a stalled or full disk costs only this node's saved copy. A node that has no records runs no timer, opens
-//! no link and creates no file.
+//! no link and creates no file, except those of `stops`.
 
 mod database;
 mod replication;
 mod routed;
+mod stops;
 mod submitted;
 
 use std::future::poll_fn;
@@ -31,6 +32,7 @@ use treadle_net::courier::TIME_TO_COPY;
 pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
 pub(super) use self::routed::receive;
+use self::stops::Stops;
 use self::submitted::SubmittedJobs;
 pub use self::submitted::{Follower, LiveOutput, Submission, SubmitError};
 use super::{Config, Context, admin};
@@ -93,6 +95,7 @@ pub(super) struct Jobs {
     /// Makes that task offer every record again.
     must_confirm: AtomicBool,
     routed: RoutedRequests,
+    stops: Stops,
     submitted: SubmittedJobs,
 }
 
@@ -115,6 +118,7 @@ impl Jobs {
             review,
             must_confirm,
             routed,
+            stops: Stops::new(config.history.is_some()),
             submitted: SubmittedJobs::new(config),
         }
     }
@@ -148,6 +152,7 @@ impl Jobs {
     pub fn start(config: &Config, context: &Arc<Context>) {
         if let Some(folder) = &config.history {
             tokio::spawn(database::keep_saved(folder.clone(), config.is_history_lasting, context.clone()));
+            tokio::spawn(stops::keep_saved(folder.clone(), context.clone()));
         }
         tokio::spawn(replication::keep_replicated(context.clone()));
         tokio::spawn(checkpoint_active_jobs(context.clone()));
@@ -156,7 +161,7 @@ impl Jobs {
     /// Sends the records from this node's old disk to the replicas. A node that has just joined does this before it says
     /// that it has started, because it may have the only good copy of some records, and readers ask only the replicas.
     pub async fn publish_old_records(context: &Arc<Context>) {
-        context.jobs.await_loaded().await;
+        tokio::join!(context.jobs.await_loaded(), context.jobs.stops.await_loaded());
         if context.jobs.recorder.borrow().table().generation() > 0 {
             replication::push_with_timeout(context, None).await;
         }
@@ -187,6 +192,7 @@ impl Jobs {
             JobEvent::Ended { was_stopped: true } => {
                 let listed_id = jobs.recorder.borrow().active().find(|it| it.id == job).map(JobRecord::listed_id);
                 jobs.submitted.stop(listed_id.unwrap_or(job));
+                jobs.stops.add(job);
                 jobs.update(|recorder| recorder.on_driver_ended(now_ms(), job, true));
             }
             JobEvent::Ended { was_stopped: false } => jobs.update(|recorder| {
@@ -252,11 +258,11 @@ impl Jobs {
     }
 }
 
-/// Stops a job again that shows signs of life although its record here says that it was stopped. Gossip does not outlast
-/// a restart of the whole cluster, so only the history can tell that to a driver that was paused meanwhile.
+/// Stops a job again that shows signs of life although this node's disk or its record says that it was stopped. Gossip does
+/// not outlast a restart of the whole cluster, so only those can tell that to a driver that was paused meanwhile.
 pub(super) async fn stop_if_revived(context: &Context, job: JobId) {
     let was_stopped = context.jobs.recorder.borrow().table().get(job).is_some_and(|it| it.state == JobState::Stopped);
-    if was_stopped {
+    if was_stopped || context.jobs.stops.is_saved(job) {
         context.inbox.send(Event::StopJob(job)).await;
     }
 }

@@ -1,0 +1,89 @@
+//! Keeps the ids of stopped jobs on every node's disk, as empty files in the history's folder.
+//!
+//! Only a few nodes have a job's record. After a restart of the whole cluster, a stopped driver that was paused meanwhile
+//! may come to any node, and perhaps none of those few is running.
+
+use std::cmp::Reverse;
+use std::fs::{self, File};
+use std::mem;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use treadle_core::Set;
+use treadle_core::protocol::ids::JobId;
+use treadle_net::discovery::private_folder;
+
+use super::database::{Error, PAUSE_AFTER_FAILURE};
+use super::{Context, LONGEST_WAIT_FOR_DISK};
+
+const PREFIX: &str = "stopped-";
+const MOST_STOPS: usize = 2000;
+
+#[derive(Debug)]
+pub struct Stops {
+    /// This is `None` until the disk has answered.
+    saved: watch::Sender<Option<Set<JobId>>>,
+    unsaved: watch::Sender<Set<JobId>>,
+}
+
+impl Stops {
+    pub fn new(has_disk: bool) -> Self {
+        Self { saved: watch::Sender::new((!has_disk).then(Set::default)), unsaved: Default::default() }
+    }
+
+    pub fn add(&self, job: JobId) {
+        self.unsaved.send_if_modified(|unsaved| unsaved.len() < MOST_STOPS && unsaved.insert(job));
+    }
+
+    pub fn is_saved(&self, job: JobId) -> bool {
+        self.saved.borrow().as_ref().is_some_and(|saved| saved.contains(&job))
+    }
+
+    /// Waits until the disk has been read, or has proved too slow.
+    pub async fn await_loaded(&self) {
+        let _ = timeout(LONGEST_WAIT_FOR_DISK, self.saved.subscribe().wait_for(Option::is_some)).await;
+    }
+}
+
+pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
+    let (stops, mut unsaved) = (&context.jobs.stops, context.jobs.stops.unsaved.subscribe());
+    let mut new = Set::default();
+    loop {
+        let (folder, jobs) = (folder.clone(), new.clone());
+        match spawn_blocking(move || save(&folder, &jobs)).await.ok()? {
+            Ok(saved) => {
+                stops.saved.send_replace(Some(saved));
+                unsaved.wait_for(|unsaved| !unsaved.is_empty()).await.ok()?;
+                stops.unsaved.send_modify(|unsaved| new = mem::take(unsaved));
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot save which jobs were stopped. This node tries again");
+                stops.saved.send_modify(|saved| _ = saved.get_or_insert_default());
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+    }
+}
+
+/// Adds these stops to the folder, removes the oldest if there are too many, and returns those that it then has.
+fn save(folder: &Path, new: &Set<JobId>) -> Result<Set<JobId>, Error> {
+    if new.is_empty() && !folder.try_exists()? {
+        return Ok(Set::default());
+    }
+    let folder = private_folder(folder)?;
+    for job in new {
+        File::create(folder.join(format!("{PREFIX}{job}")))?;
+        File::open(&folder)?.sync_all()?;
+    }
+    let job_of = |file: &fs::DirEntry| JobId::parse(file.file_name().to_str()?.strip_prefix(PREFIX)?);
+    let mut found: Vec<_> = fs::read_dir(&folder)?.flatten().filter_map(|it| Some((job_of(&it)?, it.path()))).collect();
+    if found.len() > MOST_STOPS {
+        found.sort_by_cached_key(|(_, path)| Reverse(path.metadata().and_then(|metadata| metadata.modified()).ok()));
+        // Another node that shares the folder may have removed a file already.
+        found.drain(MOST_STOPS..).for_each(|(_, path)| drop(fs::remove_file(path)));
+    }
+    Ok(found.into_iter().map(|(job, _)| job).collect())
+}
