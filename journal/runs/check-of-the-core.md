@@ -116,7 +116,7 @@ loss of saved data, but 56 come from one event that breaks a promise (Q).
 
 | | Promise | What happened |
 |---|---|---|
-| Q | D19, B17 | A remote driver's link fell to 4 Mbit/s, 0.1 s after it began a `get` of 9 MB. After 15.6 s, its waits for pending tasks and calls of 19 kinds had errors that were not final, for about 2 s, and then succeeded. Another node's daemon had been paused for 12.7 s, and was not yet given up on. **A bug, seen once and not fixed.** The timing fits `Lag::Unexplained` in `owner/session/link.rs`, which fails pending waits once a round trip takes 15 s. **That cause, and that the pause played no part, are inferences.** It did not repeat in 32 more slowdowns, of which 19 lasted over 20 s and 6 had a paused daemon beside them. It resembles `link_with_a_queue_of_seconds_gives_errors`, but that entry names only links of under 1 Mbit/s. |
+| Q | D19, B17 | A remote driver's link fell to 4 Mbit/s, 0.1 s after it began a `get` of 9 MB. After 15.6 s, its waits for pending tasks and calls of 19 kinds had errors that were not final, for about 2 s, and then succeeded. Another node's daemon had been paused for 12.7 s, and was not yet given up on. **A bug, seen once, which has since been [reproduced and fixed](../bugs/link-that-slowed-down-failed-every-wait.md).** The timing fits `Lag::Unexplained` in `owner/session/link.rs`, which fails pending waits once a round trip takes 15 s. **That cause, and that the pause played no part, are inferences.** It did not repeat in 32 more slowdowns, of which 19 lasted over 20 s and 6 had a paused daemon beside them. It resembles `link_with_a_queue_of_seconds_gives_errors`, but that entry names only links of under 1 Mbit/s. |
 | M | None, most likely | As before, a result with `copies=1` and a large argument had an error that was not final. Its node had been killed while another could not read its spilled files. The rerun began 0.3 s after that disk recovered, and gave the right bytes. **That the argument's copies were on those two nodes is an inference.** A directed case, which found each copy on the disks, supports it: of 28 results on a killed node, only the 5 whose argument was on exactly those two nodes had errors. |
 | P | None | Five generators, all nondeterministic by their digests, were running when a fault began. They account for 4 reads that raised `GeneratorDivergedError` and 3 short streams. No item that had been read as a value later failed. In two of the short streams (3253 and 3254) the audit never read the last ref, so **that it held this error is an inference.** |
 

@@ -167,9 +167,9 @@ class Network:
         host.run("tc qdisc delete dev eth0 root")
         self._router.run(f"tc qdisc delete dev {self._port(host)} root")
 
-    def use_cubic(self, host: Host) -> None:
+    def use_cubic(self, host: Host, *, first_window_segments: int = 10) -> None:
         """Gives this host's new connections Linux's usual congestion control, whatever the machine's own default is."""
-        host.run(f"ip route replace default via {_ROUTER} congctl cubic")
+        host.run(f"ip route replace default via {_ROUTER} congctl cubic initcwnd {first_window_segments}")
 
     def close(self) -> None:
         for host in [*self.hosts, self._router]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from pathlib import Path
 
 import pytest
 
@@ -57,6 +58,20 @@ def test_the_news_of_a_loss_overtakes_a_large_value(transfer, meanwhile):
         laptop = fleet.network.add_host()
         fleet.network.throttle(laptop, mbit_s=8)
         program = PROGRAM.format(address=first.address, transfer=transfer, meanwhile=meanwhile)
+        with laptop.entered(), driver(program, fleet.remote_environment()) as slow:
+            assert slow.hear() == "told while the transfer went on: True"
+
+
+def test_a_link_that_was_fast_until_a_moment_ago_fails_no_waiter():
+    """TCP sends a window of the size that it had reached, and must send nearly all of it again at the new rate."""
+    need(networked=True)
+    if min(int(Path("/proc/sys/net/core", limit).read_text()) for limit in ("rmem_max", "wmem_max")) < 512 << 10:
+        pytest.skip("this kernel does not let a process choose a send buffer of that size")
+    with Fleet(networked=True, object_store_memory="400MiB") as fleet:
+        [node], laptop = fleet.start(), fleet.network.add_host()
+        fleet.network.use_cubic(node.host, first_window_segments=1000)
+        fleet.network.throttle(laptop, mbit_s=2)
+        program = PROGRAM.format(address=node.address, transfer="treadle.get(large)", meanwhile=RUN_A_TASK)
         with laptop.entered(), driver(program, fleet.remote_environment()) as slow:
             assert slow.hear() == "told while the transfer went on: True"
 

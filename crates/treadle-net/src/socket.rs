@@ -17,12 +17,14 @@ use treadle_core::protocol::timing::{CONNECT_LIMIT, LONGEST_RETRANSMISSION_TIMEO
 use crate::error::{Error, Result};
 
 const BUFFER_BYTES: usize = 4 << 20;
+/// The kernel doubles this. A link of 1 Mbit/s carries that much in 8.4 s, which is well before its driver gives up on a round trip.
+const SHORT_BUFFER_BYTES: usize = 512 << 10;
 const BACKLOG: u32 = 4096;
 
 /// Setting a TCP buffer's size turns off the kernel's own tuning, so it is done only where the whole size is granted.
-static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
+static LARGEST_BUFFER_ALLOWED: LazyLock<usize> = LazyLock::new(|| {
     let limit = |name| fs::read_to_string(format!("/proc/sys/net/core/{name}")).ok()?.trim().parse::<usize>().ok();
-    limit("rmem_max").min(limit("wmem_max")) >= Some(BUFFER_BYTES)
+    limit("rmem_max").min(limit("wmem_max")).unwrap_or_default()
 });
 
 /// Creates a TCP socket. Accepted sockets inherit these options from their listener.
@@ -33,7 +35,7 @@ fn tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     socket.set_nodelay(true)?;
     sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT.as_millis() as u32)?;
     limit_retransmission_backoff(&socket);
-    if *LARGE_BUFFERS_ALLOWED {
+    if *LARGEST_BUFFER_ALLOWED >= BUFFER_BYTES {
         sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
         sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
     }
@@ -60,6 +62,14 @@ pub(crate) fn limit_unsent(socket: impl AsFd, bytes: usize) {
     unsafe {
         libc::setsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, (&raw const limit).cast(), length)
     };
+}
+
+/// Limits the bytes that are in flight too. A path that suddenly slows down loses nearly all of those, and no later frame arrives
+/// until they have been sent again at the new rate.
+pub(crate) fn limit_unacknowledged(socket: impl AsFd) {
+    if *LARGEST_BUFFER_ALLOWED >= SHORT_BUFFER_BYTES {
+        let _ = sockopt::set_socket_send_buffer_size(socket, SHORT_BUFFER_BYTES);
+    }
 }
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -91,6 +91,7 @@ impl Link {
     pub fn interleave_lanes(&mut self) {
         if let LinkSocket::Tls(tls) = &self.socket_kind {
             socket::limit_unsent(&tls.socket, FRAGMENT_BYTES);
+            socket::limit_unacknowledged(&tls.socket);
             self.writer.interleave_lanes();
         }
     }
