@@ -18,12 +18,17 @@ pub(super) struct Isolation {
 }
 
 impl Isolation {
+    /// Call this from the start of a node's silence, since a partition may heal just before the node is given up on.
+    pub fn observe(&mut self, ctx: &Context, silent: NodeId) {
+        if seems_cut_off(ctx, silent) {
+            self.last_seen_at = Some(ctx.now());
+        }
+    }
+
     /// Whether the silence of this node may be this process's own fault. That stays so for a while after a partition
     /// has healed, because the nodes are not all heard from again at the same moment.
     pub fn may_explain_silence_of(&mut self, ctx: &Context, node: NodeId) -> bool {
-        if seems_cut_off(ctx, node) {
-            self.last_seen_at = Some(ctx.now());
-        }
+        self.observe(ctx, node);
         self.last_seen_at.is_some_and(|at| ctx.now() - at < HARMLESS_PAUSE)
     }
 }

@@ -317,6 +317,8 @@ impl Actors {
         placement: &mut Placement,
         tasks: &mut Tasks,
     ) {
+        let suspects = self.running_or_starting_on(tasks).filter(|&node| ctx.health(node) == Health::Suspect);
+        suspects.collect::<Set<_>>().into_iter().for_each(|node| self.isolation.observe(ctx, node));
         let needs_check = |actor: &Actor| match actor.state {
             ActorState::At { node, .. } => ctx.health(node) >= Health::GivenUp,
             ActorState::Starting | ActorState::Unavailable(_) => true,

@@ -125,6 +125,11 @@ impl Actors {
         self.all.values().filter_map(|actor| Some(actor.instance?.0))
     }
 
+    fn running_or_starting_on(&self, tasks: &Tasks) -> impl Iterator<Item = NodeId> {
+        let constructors = self.all.keys().flat_map(|id| tasks.in_flight().of(id.serial));
+        self.hosts().chain(constructors.map(|attempt| attempt.node))
+    }
+
     pub fn wind_down(&self) -> &WindDownQuestions {
         &self.wind_down
     }
@@ -139,8 +144,7 @@ impl Actors {
 
     /// The endpoints whose health would show whether the silence of an actor's node is this process's own fault.
     pub fn witnesses(&self, ctx: &Context, tasks: &Tasks) -> impl Iterator<Item = Endpoint> {
-        let starting = self.all.keys().flat_map(|id| tasks.in_flight().of(id.serial)).map(|attempt| attempt.node);
-        let is_any_host_silent = self.hosts().chain(starting).any(|node| ctx.health(node) != Health::Healthy);
+        let is_any_host_silent = self.running_or_starting_on(tasks).any(|node| ctx.health(node) != Health::Healthy);
         let nodes = ctx.cluster().members().map(|member| Endpoint::Node(member.id));
         let driver = (is_any_host_silent && !ctx.is_driver()).then(|| Endpoint::Owner(ctx.driver_id()));
         is_any_host_silent.then_some(nodes).into_iter().flatten().chain(driver)

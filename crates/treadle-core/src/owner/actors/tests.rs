@@ -100,6 +100,25 @@ fn an_owner_that_has_lost_most_nodes_starts_a_constructor_again_only_well_after_
 }
 
 #[test]
+fn a_partition_that_heals_just_before_its_nodes_are_given_up_on_restarts_no_actor() {
+    for mut creator in [Creator::new(1), Creator::starting(1)] {
+        let Creator { ctx, objects, placement, tasks, actors, actor, node } = &mut creator;
+        let others: Vec<_> = (2..=4).map(|number| sample_node(number).into()).collect();
+        let mut keeps_instance = |time, silent: &[_], health| {
+            ctx.pass_time(time);
+            ctx.set_health(silent, health);
+            tasks.on_node_health_changed(ctx, objects, placement);
+            actors.check_all(ctx, objects, placement, tasks);
+            let is_starting = tasks.in_flight().of(actor.serial).iter().any(|it| it.attempt == Attempt(0));
+            is_starting || actors.is_running(*actor, Attempt(0))
+        };
+        assert!(keeps_instance(LEASE + LEASE_SLACK, &others, Health::Suspect));
+        assert!(keeps_instance(LEASE_SLACK, &[(*node).into()], Health::GivenUp));
+        assert!(!keeps_instance(LEASE, &[(*node).into()], Health::GivenUp));
+    }
+}
+
+#[test]
 fn an_actor_with_no_restart_left_waits_out_its_nodes_silence_and_ends_with_its_death() {
     let mut creator = Creator::new(0);
     assert!(matches!(creator.after(10 * LEASE, Health::GivenUp), (ActorState::Unavailable(_), true)));
