@@ -1,8 +1,8 @@
 //! Whether this process may itself be cut off, so that the silence of an actor's node says nothing against that node.
 //!
 //! A restart resets an actor's state, which must not happen to an actor that the rest of the cluster can hear. So a silent
-//! node is blamed only if this process has lost nothing but that node's machine, or still hears both the job's driver
-//! and most of the cluster.
+//! node is blamed only if this process still hears the job's driver, and either hears most of the cluster or has lost
+//! nothing but that node's machine.
 
 use crate::Set;
 use crate::owner::session::Context;
@@ -41,6 +41,6 @@ fn seems_cut_off(ctx: &Context, silent: NodeId) -> bool {
     let is_heard = |&node: &NodeId| ctx.health(node) == Health::Healthy && !ctx.is_given_up(node);
     let heard: Set<_> = living().filter(is_heard).map(unit_of).collect();
     let lost: Set<_> = living().map(unit_of).filter(|unit| !heard.contains(unit)).collect();
-    let is_on_main_side = heard.len() > lost.len() && ctx.health(ctx.driver_id()) == Health::Healthy;
-    ctx.has_no_node() || (lost.iter().any(|&unit| unit != unit_of(silent)) && !is_on_main_side)
+    let has_lost_most = heard.len() <= lost.len() && lost.iter().any(|&unit| unit != unit_of(silent));
+    ctx.has_no_node() || ctx.health(ctx.driver_id()) != Health::Healthy || has_lost_most
 }

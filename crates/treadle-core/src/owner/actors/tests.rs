@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use super::Actors;
+use super::isolation::Isolation;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::samples::{inline_result, sample_node, sample_submission, sample_template};
@@ -116,6 +117,15 @@ fn a_partition_that_heals_just_before_its_nodes_are_given_up_on_restarts_no_acto
         assert!(keeps_instance(LEASE_SLACK, &[(*node).into()], Health::GivenUp));
         assert!(!keeps_instance(LEASE, &[(*node).into()], Health::GivenUp));
     }
+}
+
+#[test]
+fn a_worker_that_has_lost_its_driver_together_with_an_actors_node_does_not_blame_that_node() {
+    let (mut ctx, node) = (Context::sample_worker(), sample_node(2));
+    ctx.set_health(&[node.into()], Health::GivenUp);
+    assert!(!Isolation::default().may_explain_silence_of(&ctx, node));
+    ctx.set_health(&[node.into(), ctx.driver_id().into()], Health::GivenUp);
+    assert!(Isolation::default().may_explain_silence_of(&ctx, node));
 }
 
 #[test]
