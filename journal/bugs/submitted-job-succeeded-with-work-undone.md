@@ -14,10 +14,11 @@ The runner judged from the order in which processes had started whether ending o
 ## The fix
 
 The runner looks at what a process has open before it ends it. The job fails with status 75, and names the program, if that is a
-file for writing, or if it is another process's input and the process has written anything at all.
+file for writing, or if it is another process's input and the process has written anything at all. `sleep` does not count.
+At first it did, so a script that logged to a file and killed its watchdog failed, which a tester of the fixes found.
 
 **Still open** is a process that shows no sign of output: a filter that has closed its pipe and not yet opened its file, or a
-producer that has not begun. `(sleep 8; echo done > out) &` has just what the idle server `(sleep 600; true) &` has, so any rule
+producer that has not begun, or a loop that opens its file anew for each line. `(sleep 8; echo done > out) &` has just what the idle server `(sleep 600; true) &` has, so any rule
 treats the two alike. Failing every job that leaves any process was built, and it cured both cases. But it broke the promise that
 `submit` exits with its command's status for every job that leaves a server, even an `ssh-agent`, and four tests of that promise
 failed. So it was not kept. To wait for every process instead breaks the promise that they are ended after three seconds. A notice

@@ -274,6 +274,7 @@ def _unfinished_writers(pids: set[int], processes: list[_Descendant]) -> set[str
     """Names those of `pids` that have a file open for writing, or have begun to write and feed another's input.
 
     A process that has never written anything may only have inherited its pipe. A deleted file is nobody's output.
+    `sleep` has no output, and a watchdog that its script has killed leaves one behind.
     """
     readers, names = dict[tuple[int, int], set[int]](), set[str]()
     for process in processes:
@@ -287,7 +288,7 @@ def _unfinished_writers(pids: set[int], processes: list[_Descendant]) -> set[str
             has_reader = any(readers.get((file.st_dev, file.st_ino), set()) - {pid} for file in outputs)
             if has_file or (has_reader and "wchar: 0\n" not in Path(f"/proc/{pid}/io").read_text()):
                 names.add(Path(f"/proc/{pid}/comm").read_text(errors="replace").strip())
-    return names
+    return names - {"sleep"}
 
 
 def _pipes_of(pid: int) -> Iterator[tuple[int, tuple[int, int], bool, bool]]:

@@ -242,6 +242,7 @@ def test_a_job_does_not_succeed_if_a_process_is_ended_with_its_output_unfinished
         "mkfifo pipe; (read line < pipe; sleep 600; echo $line) > out & echo saved > pipe": 75,
         "sleep 600 > out & exit 3": 3,
         "sleep 600 > log & kill $!": 0,
+        "exec > log; (sh -c 'touch started; exec sleep 600'; kill $$) & " + wait_for_file("started") + "; kill $!": 0,
         "(echo serving; sleep 600; true) &": 0,
         "exec 3> scratch; rm scratch; sleep 600 > /dev/null &": 0,
     }
