@@ -100,6 +100,32 @@ def test_the_copy_of_a_linked_library_keeps_its_place_on_the_module_path(shared_
     assert treadle.get([answer_of.remote("rates"), answer_of.remote("fees")]) == ["patched", "sent"]
 
 
+def test_a_subfolder_is_imported_from_the_copy_although_a_link_leads_straight_to_it(
+    shared_cluster, tmp_path, monkeypatch
+):
+    project = write(tmp_path / "project", {"jobs/neighbour.py": "ANSWER = 'sent'"})
+    (tmp_path / "link").symlink_to(project / "jobs")
+    monkeypatch.syspath_prepend(tmp_path / "link")
+    treadle.init(address=shared_cluster.address, runtime_env={"working_dir": project})
+    write(project, {"jobs/neighbour.py": "ANSWER = 'edited'"})
+    assert treadle.get(answer_of.remote("neighbour")) == "sent"
+
+
+def test_another_processs_runtime_env_does_not_stand_for_this_ones_files(shared_cluster, tmp_path):
+    runtime_env = {"working_dir": str(write(tmp_path / "project", {"mine.py": "ANSWER = 'old'"}))}
+    treadle.init(address=shared_cluster.address, runtime_env=runtime_env)
+    write(tmp_path / "project", {"mine.py": "ANSWER = 'newer'"})
+
+    @treadle.remote(runtime_env=runtime_env)
+    def exchange(of_job):
+        return treadle.get(
+            answer_of.options(runtime_env=of_job).remote("mine")
+        ), treadle.get_runtime_context().runtime_env
+
+    answer, of_task = treadle.get(exchange.remote(treadle.get_runtime_context().runtime_env))
+    assert (answer, treadle.get(answer_of.options(runtime_env=of_task).remote("mine"))) == ("old", "newer")
+
+
 def test_the_contexts_runtime_env_stands_for_the_files_that_were_sent(shared_cluster, tmp_path):
     project = write(tmp_path / "project", {"mine.py": "ANSWER = 'sent'", "secret.env": ""})
     modules = write(tmp_path / "modules", {"other.py": "ANSWER = 'sent'"})

@@ -63,7 +63,14 @@ class CodePackage(NamedTuple):
 class ShippedPath(str):
     """A path from `get_runtime_context().runtime_env`. Like Ray's URI there, it stands for the files that were sent."""
 
-    __slots__ = ()
+    __slots__ = ("digest",)
+    digest: str
+
+    @staticmethod
+    def of(package: CodePackage) -> ShippedPath:
+        path = ShippedPath(package.source)
+        path.digest = package.digest
+        return path
 
 
 class JobSetup(NamedTuple):
@@ -125,8 +132,8 @@ class JobSetup(NamedTuple):
         packages = self.code_packages
         fields: dict[str, Any] = {
             "env_vars": self.env_vars,
-            "working_dir": next((ShippedPath(package.source) for package in packages if package.is_working_dir), None),
-            "py_modules": [ShippedPath(package.source) for package in packages if not package.is_working_dir],
+            "working_dir": next((ShippedPath.of(package) for package in packages if package.is_working_dir), None),
+            "py_modules": [ShippedPath.of(package) for package in packages if not package.is_working_dir],
             "excludes": list(dict.fromkeys(pattern for package in packages for pattern in package.excludes)),
         }
         if (wanted := self.requirements) is not None:

@@ -21,7 +21,7 @@ from typing import Any, NamedTuple
 from treadle import _native
 from treadle._runtime_env import archives
 from treadle._runtime_env.code_cache import CodeCache
-from treadle._runtime_env.job_setup import CodePackage, ShippedPath
+from treadle._runtime_env.job_setup import CodePackage, JobSetup, ShippedPath
 from treadle.exceptions import ObjectLostError, OwnerDiedError, RuntimeEnvSetupError, UnsupportedError
 
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
@@ -97,14 +97,18 @@ def _shipped_by(_owner_id: str) -> tuple[_Shipped, _Shipped]:
     return _Shipped(_native.put), _Shipped(_native.put_in_memory)
 
 
-def pack(runtime_env: Mapping[str, Any], inherited: Sequence[CodePackage]) -> list[PackedArchive]:
-    """Packs the code that `runtime_env` names. This needs no cluster, so a mistake is found before one is joined."""
+def pack(runtime_env: Mapping[str, Any], setups: Sequence[JobSetup]) -> list[PackedArchive]:
+    """Packs the code that `runtime_env` names. This needs no cluster, so a mistake is found before one is joined.
+
+    A `ShippedPath` stands for a package of one of the `setups`, unless more is to be excluded than that setup did.
+    """
     excludes = tuple(runtime_env.get("excludes") or ())
-    excludes_more = not {pattern for package in inherited for pattern in package.excludes}.issuperset(excludes)
+    usable = (setup for setup in setups if set(setup.runtime_env().get("excludes", ())).issuperset(excludes))
+    inherited = [package for setup in usable for package in setup.code_packages]
 
     def pack_one(given: Any, is_working_dir: bool) -> PackedArchive:
-        for sent in inherited if isinstance(given, ShippedPath) and not excludes_more else ():
-            if (sent.source, sent.is_working_dir) == (given, is_working_dir):
+        for sent in inherited if isinstance(given, ShippedPath) else ():
+            if (sent.source, sent.digest, sent.is_working_dir) == (given, given.digest, is_working_dir):
                 return PackedArchive(Path(given), is_working_dir, _archive_of(sent), sent.aliases, sent.excludes)
         if is_working_dir:
             path = _locate("working_dir", given)
@@ -145,15 +149,16 @@ def receive(package: CodePackage, code_cache: CodeCache) -> str:
 
 
 def _aliases_of(folder: Path, archive: bytes) -> tuple[tuple[str, str], ...]:
-    """Returns the names under which the module path reaches the folder, or a subfolder that was sent through a link.
+    """Returns the names under which the module path reaches the folder, or one of its subfolders, by way of a link.
 
     Python resolves the links in a script's path and the current folder, but not in the rest of the module path.
     """
-    links = (f"/{name}" for name in archives.folders_in(archive) if (folder / name).is_symlink())
-    parts = {os.path.realpath(f"{folder}{part}"): part for part in [*sorted(links), ""]}
+    subfolders = sorted(f"/{name}" for name in archives.folders_in(archive))
+    parts = {os.path.realpath(f"{folder}{part}"): part for part in [*subfolders, ""]}
     entries = [Path(os.path.abspath(entry)) for entry in sys.path]
     above = {os.path.realpath(folder), *(str(path) for entry in entries for path in (entry, *entry.parents))}
-    aliases = [(path, parts[real]) for path in above - {str(folder)} if (real := os.path.realpath(path)) in parts]
+    outside = (path for path in above if not Path(path).is_relative_to(folder))
+    aliases = [(path, parts[real]) for path in outside if (real := os.path.realpath(path)) in parts]
     return tuple(sorted(aliases, reverse=True))  # A folder comes before those that it lies in.
 
 

@@ -41,7 +41,7 @@ class PackedRuntimeEnv(NamedTuple):
             from treadle._runtime_env import packages
 
             has_job = _native.is_connected() and _native.job_setup() is not None
-            archives = packages.pack(runtime_env, setup_of_this_process().code_packages if has_job else ())
+            archives = packages.pack(runtime_env, [setup_of_this_process(), JobSetup.of_this_job()] if has_job else ())
         return PackedRuntimeEnv(dict(runtime_env.get("env_vars") or {}), archives, Requirements.of(runtime_env))
 
     def laid_over(self, setup: JobSetup, refs: dict[str, _native.ObjectRef[bytes]], *, is_for_job: bool) -> JobSetup:
