@@ -91,6 +91,47 @@ def test_a_scripts_functions_see_the_globals_that_the_initializer_set(shared_clu
     subprocess.run([sys.executable, "-c", SCRIPT, shared_cluster.address], check=True)
 
 
+ALIAS_SCRIPT = """
+import sys
+from functools import partial
+import numpy as np
+import treadle
+from treadle.util.multiprocessing import Pool
+
+treadle.init(sys.argv[1])
+CONFIG = {"rates": {}}
+RATES = CONFIG["rates"]
+rate_of, TABLES, ONES, ONE = RATES.get, [RATES], np.ones(100_000), treadle.put(1)
+
+class Model:
+    def __init__(self):
+        self.weights = []
+
+MODEL, SEEN = Model(), []
+WEIGHTS, note = MODEL.weights, SEEN.append
+
+def load():
+    CONFIG["rates"]["EUR"] = 2
+    MODEL.weights.append(1)
+    note(1)
+
+def read(_, given=None, default=RATES):
+    factor = WEIGHTS[0] * SEEN[0] * ONES[-1] * treadle.get(ONE)
+    return [factor * rate for rate in (RATES["EUR"], rate_of("EUR"), TABLES[0]["EUR"], default["EUR"])], given
+
+with Pool(2, load, maxtasksperchild=2) as pool:
+    answer = [2] * 4, None
+    assert pool.map(read, range(6), 1) == list(pool.imap(read, range(6))) == [answer] * 6
+    RATES["USD"] = 3
+    assert pool.apply(read, [0], {"given": RATES}) == ([2] * 4, {"USD": 3})
+    assert pool.map(partial(read, given=RATES), [0]) == [([2] * 4, {"USD": 3})]
+"""
+
+
+def test_a_function_sees_what_the_initializer_filled_by_whichever_way_it_reaches_that(shared_cluster):
+    subprocess.run([sys.executable, "-c", ALIAS_SCRIPT, shared_cluster.address], check=True)
+
+
 SAME_VALUE_SCRIPT = """
 import sys
 from treadle.util.multiprocessing import Pool

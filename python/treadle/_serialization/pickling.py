@@ -179,6 +179,17 @@ class Copied:
         return loads, (dumps(self.value),)
 
 
+class SubstitutingPickler(_Pickler):
+    """Pickles `stand_in(obj)` in place of each object for which that is not None. Only `imports.loads` can read it."""
+
+    def __init__(self, stand_in: Callable[[object], object]) -> None:
+        self._stand_in = stand_in
+        super().__init__(out_of_band=True)
+
+    def persistent_id(self, obj: Any) -> object:
+        return self._stand_in(obj)
+
+
 class _OrderedSet:
     """Is unpickled as the set that it was made from."""
 

@@ -29,6 +29,7 @@ from treadle._runtime_env.drift import Drift
 from treadle._session import lifecycle
 from treadle._worker.wind_down import finish_pools, join_threads, run_for_limited_time
 from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError
+from treadle.util.multiprocessing import _shared
 from treadle.util.multiprocessing._globals import keep_globals_between_calls
 
 # An actor is sent its next chunk while it works on one, so that it does not idle for a round trip in between.
@@ -61,10 +62,10 @@ class Chunk:
 
 class PoolActor:
     def __init__(self, drift: Drift, start: list[treadle.ObjectRef[Any]]) -> None:
-        """`start` holds a ref to the initializer and its arguments, which must not be unpickled before this runs."""
+        """`start` holds a ref to the initializer and what goes with it, which must not be unpickled before this."""
         drift.apply()
         keep_received = keep_globals_between_calls()
-        initializer, initargs = treadle.get(start[0])
+        initializer, initargs, _shared.received = treadle.get(start[0])
         keep_received()
         if initializer is not None:
             initializer(*initargs)

@@ -28,6 +28,7 @@ from treadle.util.multiprocessing._processes import (
     Processes,
     cannot_wait,
 )
+from treadle.util.multiprocessing._shared import Shared
 
 __all__ = ["AsyncResult", "IMapIterator", "Pool", "PoolTaskError", "TimeoutError"]
 
@@ -254,7 +255,9 @@ class Pool:
         actor_class: Any = POOL_ACTOR.options(**(ray_remote_args or {}))
         own_variables = ((ray_remote_args or {}).get("runtime_env") or {}).get("env_vars") or ()
         drift = Drift.of_this_process(ignored=own_variables)
-        start_actor = partial(actor_class.remote, drift, [treadle.put((initializer, tuple(initargs or ())))])
+        self._shared = Shared(initializer)
+        start = treadle.put((initializer, tuple(initargs or ()), self._shared.objects))
+        start_actor = partial(actor_class.remote, drift, [start])
         self._processes = Processes(size, maxtasksperchild or None, start_actor)
         self._feeds: set[_Feed] = set()
         self._closer = threading.Thread(target=self._finish_feeds, name="treadle-pool-closer", daemon=True)
@@ -284,7 +287,7 @@ class Pool:
         """Starts `func(*args, **kwargs)`. Later, `callback` gets its result, or `error_callback` its exception."""
         self._check_open()
         result = AsyncResult(self._processes, 1, True, *self._one_at_a_time(callback, error_callback))
-        function = partial(func, **(kwargs or {}))
+        function = partial(self._shared.link(func), **(kwargs or {}))
         self._processes.submit(Chunk(function, [tuple(args or ())], True, partial(result._set_chunk, 0), result))
         return result
 
@@ -376,7 +379,7 @@ class Pool:
         self._check_open()
         items = list(iterable)
         chunks = list(_in_chunks(iter(items), self._chunk_size(items, chunksize)))
-        function = treadle.put(func)
+        function = treadle.put(self._shared.link(func))
         result = AsyncResult(self._processes, len(chunks), False, *self._one_at_a_time(*callbacks))
         for index, chunk in enumerate(chunks):
             self._processes.submit(Chunk(function, chunk, unpack, partial(result._set_chunk, index), result))
@@ -385,7 +388,7 @@ class Pool:
     def _imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None, ordered: bool) -> IMapIterator:
         self._check_open()
         chunks = _in_chunks(iter(iterable), self._chunk_size(iterable, chunksize))
-        return IMapIterator(_Feed(self._processes, treadle.put(func), chunks, self._feeds), ordered)
+        return IMapIterator(_Feed(self._processes, treadle.put(self._shared.link(func)), chunks, self._feeds), ordered)
 
     def _chunk_size(self, items: Iterable[Any], requested: int | None) -> int:
         if requested is None:

@@ -1,0 +1,30 @@
+# A pool's function missed what its initializer had filled
+
+## How it showed
+
+The initializer filled a global dict. A function that reached the dict through `rate_of = RATES.get`, another global or a default
+argument saw it empty, and gave wrong answers.
+
+Found by an independent tester of the clients.
+
+## The cause
+
+The initializer and the function are separate pickles, and a pool's process shared their globals only by name.
+
+## The fix
+
+The objects that the initializer's globals lead to travel with it in a list, and a script's function refers to them by their places
+in that list (`_shared.py`). Arguments, including those of a `partial`, are still copies, as in the standard pool.
+
+**Still open** is an object that the initializer reaches only through a class, or through an instance that a library or a reducer
+pickles. To list those would mean pickling what a reducer leaves out on purpose, such as a lock, or running each reducer twice.
+
+## The cost
+
+If the initializer uses such objects, pickling a function costs a call of Python for each object in it, and the pool keeps the driver's
+objects alive.
+
+## The test
+
+`test_a_function_sees_what_the_initializer_filled_by_whichever_way_it_reaches_that` in `tests/libraries/test_multiprocessing_pool.py`.
+`tests/known_issues/promise/pool_misses_what_was_filled_through_a_class.py` shows what is open.
