@@ -76,6 +76,28 @@ def test_a_result_is_computed_again_although_the_program_has_dropped_its_argumen
         assert get_after_killing(fleet, fleet.members[2], result) == noise(LARGE)
 
 
+@pytest.mark.parametrize("case", ["affinity", "selector", "inherited"])
+def test_a_result_is_computed_again_although_its_input_was_made_by_a_task_tied_to_the_lost_node(case):
+    with connected_fleet(3) as fleet:
+        _, leaving, doomed = fleet.members
+        load, derive = treadle.remote(lambda: LARGE), preferring(doomed)
+        load = (
+            load.options(label_selector={"ray.io/node-id": doomed.node_id})
+            if case == "selector"
+            else pinned(load, doomed)
+        )
+
+        def submit():
+            return treadle.wait([derive.remote(load.remote())], fetch_local=False)[0]
+
+        [result] = treadle.get(pinned(treadle.remote(submit), leaving).remote()) if case == "inherited" else submit()
+        if case == "inherited":
+            assert drain(leaving).returncode == 0
+        time.sleep(1)  # The input would be freed in this time.
+        fleet.restart(doomed, folder="none")
+        assert get_eventually(result) == noise(LARGE)
+
+
 def test_a_task_that_reads_a_lost_result_lends_the_only_cpu_to_its_rerun(gate):
     @treadle.remote(max_retries=0)
     def read(refs):

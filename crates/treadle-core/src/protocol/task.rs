@@ -71,6 +71,14 @@ impl Template {
         self.kind == Kind::Function && self.retries > 0
     }
 
+    /// Whether the task can run only on nodes that it names, and to which `other` is not tied as well. A node that is
+    /// restarted has a new id, so this task may then never run again while `other` can.
+    pub fn may_be_outlived_by(&self, other: &Self) -> bool {
+        let is_tied = matches!(self.strategy, Strategy::OnNode { soft: false, .. });
+        (is_tied && self.strategy != other.strategy)
+            || (self.label_selector != other.label_selector && self.label_selector.named_nodes().is_some())
+    }
+
     pub fn constraint(&self) -> Constraint {
         // Actors and tasks that need nothing take up no slot, so filling one node before the next would put them all on one.
         let takes_no_slot = self.kind == Kind::Actor || self.resources == Resources::default();

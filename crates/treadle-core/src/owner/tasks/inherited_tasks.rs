@@ -102,7 +102,9 @@ impl Tasks {
         // The refs inside a value may be of objects that its task made, which another run would make anew.
         let can_be_made = |input: &&ObjectId| {
             let is_plain = |record: &Record| !record.is_in_memory() && !record.has_refs_inside();
-            self.bequeathed.contains(input.record) && objects.get(input.record).is_some_and(is_plain)
+            self.bequeathed.contains(input.record)
+                && objects.get(input.record).is_some_and(is_plain)
+                && !self.may_outlive_task_of(task, input.record)
         };
         let leaves = inputs.iter().filter(|input| !can_be_made(input)).map(|input| input.span());
         let held: Vec<Span> = leaves.chain(task.nested_refs().iter().copied()).collect();

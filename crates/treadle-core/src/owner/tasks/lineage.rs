@@ -1,16 +1,19 @@
 //! What a finished task keeps alive so that it can be run again, and when the lineage has no room for more tasks.
 //!
-//! A task in the lineage keeps everything that it needs and that cannot be computed again: puts, other processes' objects
-//! and the refs inside its arguments. It also keeps any input that has refs inside, so a rerun is never given a ref whose
-//! object has been freed. A lineage that has filled its share of memory refuses new tasks. But it must never be the cause of
-//! a full disk, so the oldest tasks are forgotten when a replica finds no room anywhere. A task that is forgotten may be
-//! behind any later result, so from then on the job's results with one replica get spare replicas.
+//! A task in the lineage keeps everything that it needs and that cannot be computed again: puts, other processes' objects,
+//! the results of tasks that are tied to other nodes, and the refs inside its arguments. It also keeps any input that has
+//! refs inside, so a rerun is never given a ref whose object has been freed.
+//!
+//! A lineage that has filled its share of memory refuses new tasks. But it must never be the cause of a full disk, so the
+//! oldest tasks are forgotten when a replica finds no room anywhere. A task that is forgotten may be behind any later
+//! result, so from then on the job's results with one replica get spare replicas.
 //!
 //! A task keeps no actor alive, because a program counts on an actor's end to free resources. So its refs to whatever may
 //! have an actor's handle inside are weak (see [`Span::weak`]). A rerun may therefore be given a handle to a dead actor.
 
 use super::Tasks;
 use super::state::lineage::Needs;
+use super::state::table::Task;
 use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::session::Context;
 use crate::protocol::ids::{JobId, NodeId, OwnerId, RecordId, Span};
@@ -71,7 +74,8 @@ impl Tasks {
             let record = &objects[span.record];
             // A small value stays for as long as any task names it, but its own task does not. So a chain of small results
             // keeps only what its last task needs. A worker keeps a ref to what it is likely to hand over.
-            let can_be_had = if record.is_in_memory() { ctx.is_driver() || !is_stored } else { record.has_task() };
+            let can_be_made = || record.has_task() && !self.may_outlive_task_of(task, span.record);
+            let can_be_had = if record.is_in_memory() { ctx.is_driver() || !is_stored } else { can_be_made() };
             if span.record.owner == ctx.id() && can_be_had && !record.has_refs_inside() {
                 continue;
             }
@@ -97,6 +101,11 @@ impl Tasks {
             self.announce_lineage(ctx, objects);
         }
         self.lineage.insert(id.serial, needs);
+    }
+
+    /// Whether `task` may still be able to run when the nodes that are needed to make this input have gone.
+    pub(super) fn may_outlive_task_of(&self, task: &Task, input: RecordId) -> bool {
+        self.get(input.task()).is_some_and(|it| it.template.may_be_outlived_by(&task.template))
     }
 
     /// Makes weak the refs to the objects that have turned out to keep an actor alive.
