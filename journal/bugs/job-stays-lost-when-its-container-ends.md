@@ -17,6 +17,9 @@ None is possible while an exit is held up for at most 12 s. No message leaves th
 file outlives it. The cluster sees exactly what it would have seen if the driver had failed, so `lost` is the only answer
 that cannot be wrong.
 
+A longer wait for the first process of a container is no fix either. It breaks the promise of 12 s, a partition may outlast any limit,
+and a container may be killed while it waits. Nor can the driver report before its program has ended, since it may yet fail.
+
 ## The cost
 
 None.

@@ -22,9 +22,16 @@ whatever commands it likes, and `--config-settings-package` must name the packag
 line [to every user or to none](other-users-see-titles-and-settings.md), so only `hidepid` on `/proc` hides these. To refuse
 them would be to refuse every git requirement and every source package.
 
-To give uv a stand-in URL, and git a helper that reads the true one from a variable, was considered but not built. It would hide only
-the HTTP URLs that a job names itself, since `ssh` takes the path as an argument. And uv would then refuse a package that names the
-same repository by its true URL, and would record the stand-in as the origin of what it installs.
+Four ways to hide a repository were tried with uv and git, while another process read every command line:
+
+| Way | Result |
+|---|---|
+| uv gets a stand-in URL, and git's `insteadOf` has the true one. | git puts the true URL on the command line of `git-remote-http`. |
+| uv gets the true URL, and git a helper that reads it from a variable. | uv puts it on the command lines of `git fetch` and `git submodule`. |
+| uv gets a stand-in, and git that helper. | A lone HTTP requirement is hidden. But a second requirement with the true URL, as another package may have, shows it and fails with "conflicting URLs". And `direct_url.json` records the stand-in, so `pip freeze` gives a wrong answer. |
+| A stand-in for an `ssh` URL. | git gives `ssh` the repository's path as an argument. |
+
+The third would break installs that work, and still leave `ssh`, submodules and builds, so it was not kept.
 
 ## The cost
 

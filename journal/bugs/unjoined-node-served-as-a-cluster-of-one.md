@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The first machine in a restarted node's `--join` was switched off. For 10 s, `jobs --all` there said "No job has run", and
+The first machine in a restarted node's `--join` was switched off. For a few seconds, `jobs --all` there said "No job has run", and
 `treadle.nodes()` listed the node as alive. If the join then failed, the node exited with a ready `put` and the record of a job that
 had succeeded.
 
