@@ -20,8 +20,8 @@ groups are followed, as they are for a loss that is not final.
 
 ## The cost
 
-A rerun that always times out, because it waits for something that happened only once, runs every 8 s until its ref is dropped, and its
-error is never final.
+A rerun whose subtask always times out, because it waits for something that happened only once, runs every 8 s until its ref is
+dropped, and its error is never final. At first the fix also let [subtasks pile up](timed-out-reruns-took-every-cpu.md).
 
 ## The test
 

@@ -110,6 +110,26 @@ def test_a_rerun_that_meets_a_fault_or_a_time_limit_is_tried_again(log, hindranc
         assert get_eventually(ref) == VALUE
 
 
+def test_a_rerun_that_gave_up_on_a_subtask_is_not_tried_again_until_that_has_ended(tmp_path, log):
+    gate = Gate(tmp_path / "subtask")
+
+    def make():
+        if log.add() > 1 and len(gate.arrivals()) < 3:
+            treadle.get(treadle.remote(lambda: gate.hold()).remote(), timeout=0)
+        return VALUE
+
+    with connected_fleet(2, cpus=1) as fleet:
+        ref = saved_only_on(fleet.members[1], make)
+        fleet.start(cpus=1)
+        fleet.kill(fleet.members[1])
+        gate.wait_for(1)
+        time.sleep(4)  # A further attempt would come after one second.
+        assert len(gate.arrivals()) == 1
+        assert treadle.get(treadle.remote(lambda: "the other CPU is free").remote(), timeout=30)
+        gate.open()
+        assert get_eventually(ref) == VALUE
+
+
 def items_saved_only_on(fleet, node, generator, is_inherited):
     """Returns the items of a dynamic generator. An inherited one is that of a worker which has gone."""
     there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)

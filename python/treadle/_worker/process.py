@@ -18,7 +18,7 @@ from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
-from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack
+from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, judge_timeouts
 from treadle._worker.wind_down import wind_down
 from treadle.exceptions import DuplicateAttemptError
 
@@ -156,6 +156,7 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
         return None
     if isinstance(error, SystemExit):
         _crash(error)
+    judge_timeouts(task, error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
     is_duplicate = task.kind == "function" and type(error) is DuplicateAttemptError
     return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate, is_a_lack(error)
