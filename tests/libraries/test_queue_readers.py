@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import inspect
 import os
 import signal
 import sys
@@ -598,3 +599,38 @@ def test_a_coroutines_repeat_is_known_although_another_has_put_meanwhile(fleet, 
     queue = Queue(actor_options={"resources": {"queue": 1}})
     asyncio.run(repeat())
     assert drained(queue) == [1, 2]
+
+
+@pytest.mark.parametrize("has_own_task", [False, True])
+@pytest.mark.parametrize("kind", [int, _Opaque])
+def test_coroutines_that_repeat_their_own_puts_add_each_item_once(fleet, kind, has_own_task):
+    async def produce(number):
+        put = queue.put_async(kind(number))
+        with pytest.raises(TimeoutError):
+            async with asyncio.timeout(0.2):
+                await (asyncio.create_task(put) if has_own_task else put)
+        timed_out.append(number)
+        await has_started.wait()
+        with contextlib.suppress(treadle.exceptions.AmbiguousPutError):
+            await queue.put_async(kind(number))
+
+    async def produce_all():
+        producers = []
+        for number in range(3):
+            producers.append(asyncio.create_task(produce(number)))
+            while number not in timed_out and not producers[-1].done():
+                await asyncio.sleep(0.05)
+        fleet.start(resources='{"queue": 1}')
+        has_started.set()
+        await asyncio.gather(*producers)
+
+    queue, timed_out, has_started = Queue(actor_options={"resources": {"queue": 1}}), [], asyncio.Event()
+    asyncio.run(produce_all())
+    assert drained(queue) == [0, 1, 2]
+
+
+def test_put_async_passes_for_a_coroutine_function_and_can_be_sent(fleet):
+    queue = Queue()
+    assert inspect.iscoroutinefunction(queue.put_async)
+    treadle.get(treadle.remote(lambda put: asyncio.run(put(1))).remote(queue.put_async))
+    assert drained(queue) == [1]

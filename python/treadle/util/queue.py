@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import os
 import queue
 import threading
@@ -11,8 +12,10 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import Any
+from types import MethodType
+from typing import Any, TypeVar, cast
 
 import treadle
 from treadle import _native
@@ -27,6 +30,8 @@ __all__ = ["Empty", "Full", "Queue"]
 _CONCURRENCY = 1_000_000
 # A worker whose program has ended stays until its calls have, so no call may wait for the queue without a limit.
 _LONGEST_POLL_S = 5.0
+
+_Method = TypeVar("_Method", bound=Callable[..., Any])
 
 
 class Empty(queue.Empty):
@@ -157,6 +162,58 @@ async def _wait(event: asyncio.Event, timeout: float) -> None:
 _QUEUE_ACTOR = treadle.remote(max_concurrency=_CONCURRENCY)(_QueueActor)
 
 
+class _Caller:
+    """Who makes a put: the asyncio task that is running now, or else the thread."""
+
+    def __init__(self) -> None:
+        try:
+            task = asyncio.current_task()
+        except RuntimeError:  # This thread runs no event loop.
+            task = None
+        self._task = weakref.ref(task) if task else None
+        self._loop = task.get_loop() if task else None
+
+    @property
+    def task(self) -> asyncio.Task[Any] | None:
+        """This is `None` once the task has ended."""
+        task = self._task() if self._task else None
+        return None if task is None or task.done() else task
+
+    @property
+    def is_concurrent(self) -> bool:
+        """Whether the task's loop is still running, so that the next put on this thread may be anybody's."""
+        return self._loop is not None and self._loop.is_running()
+
+
+_caller_of_put: ContextVar[_Caller] = ContextVar("caller_of_put")
+
+
+class _NotingCaller(functools.partial[Any]):
+    """A coroutine method that notes who calls it, since `asyncio.wait_for` may run it in a task of its own.
+
+    It is a `partial` so that `inspect` still takes it for a coroutine function.
+    """
+
+    __qualname__: str
+
+    def __get__(self, instance: object, owner: type | None = None) -> Any:
+        return self if instance is None else MethodType(self, instance)
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
+        async def run(caller: _Caller) -> Any:
+            _caller_of_put.set(caller)
+            return await self.func(*args, **kwargs)
+
+        return run(_Caller())
+
+    def __reduce__(self) -> Any:
+        return self.__qualname__
+
+
+def _noting_caller(method: _Method) -> _Method:
+    return cast(_Method, functools.update_wrapper(_NotingCaller(method), method))
+
+
 @dataclass(slots=True, eq=False)
 class _Unanswered:
     """An offer whose caller has stopped waiting. It stays queued, and may still add its items."""
@@ -165,22 +222,15 @@ class _Unanswered:
     key: bytes | None
     # The offer's answer, and those of the other offers that it cannot be told from.
     answers: frozenset[Any]
-    task: weakref.ref[asyncio.Task[Any]] | None
+    caller: _Caller
     # Whether something else has been put since, so that only its own caller can still repeat it.
     is_overtaken: bool = False
 
-    @property
-    def caller(self) -> asyncio.Task[Any] | None:
-        """The asyncio task that made the offer, if that is still running."""
-        task = self.task() if self.task else None
-        return None if task is None or task.done() else task
-
-
-def _current_caller() -> asyncio.Task[Any] | None:
-    try:
-        return asyncio.current_task()
-    except RuntimeError:  # This thread runs no event loop.
-        return None
+    def may_be_repeated_by(self, task: asyncio.Task[Any] | None) -> bool:
+        if task is not None and self.caller.task is task:
+            return True
+        # A coroutine that was refused because of another's offer could take its own item for added.
+        return not self.is_overtaken and (self.key is not None or not self.caller.is_concurrent)
 
 
 class _Offers(threading.local):
@@ -196,54 +246,47 @@ class _Offers(threading.local):
         return _Offers, ()
 
     def make(self, send: Callable[[], Any], items: list[Any]) -> bool:
-        for earlier in (answers := self._resume(key := fingerprint(items))):
-            with self._waiting_for(answers, key, is_resumed=True):
+        key, caller = fingerprint(items), _Caller()
+        for earlier in (answers := self._resume(key, caller)):
+            with self._waiting_for(answers, key, caller, is_resumed=True):
                 if treadle.get(earlier):
                     return _accept_as_repeat(key)
-        with self._waiting_for(frozenset([answer := send()]), key):
+        with self._waiting_for(frozenset([answer := send()]), key, caller):
             return bool(treadle.get(answer))
 
     async def make_async(self, send: Callable[[], Any], items: list[Any]) -> bool:
-        for earlier in (answers := self._resume(key := fingerprint(items))):
-            with self._waiting_for(answers, key, is_resumed=True):
+        key, caller = fingerprint(items), _caller_of_put.get()
+        for earlier in (answers := self._resume(key, caller)):
+            with self._waiting_for(answers, key, caller, is_resumed=True):
                 if await earlier:
                     return _accept_as_repeat(key)
         if answers:
             key = fingerprint(items)  # Another coroutine may have changed the items meanwhile.
-        with self._waiting_for(frozenset([answer := send()]), key):
+        with self._waiting_for(frozenset([answer := send()]), key, caller):
             return bool(await answer)
 
-    def _resume(self, key: bytes | None) -> frozenset[Any]:
+    def _resume(self, key: bytes | None, caller: _Caller) -> frozenset[Any]:
         """Returns the answers of the earlier offers that an offer with this key may repeat."""
-        if not self._unanswered:
-            return frozenset()
-        caller = _current_caller()
-        self._unanswered = [it for it in self._unanswered if it.caller or not it.is_overtaken]
-        alike = [it for it in self._unanswered if it.key == key and (it.caller is caller or not it.is_overtaken)]
+        task = caller.task
+        alike = [it for it in self._unanswered if it.key == key and it.may_be_repeated_by(task)]
         if not alike:
-            self._move_on(caller)
+            # The caller has moved on, so an equal item that it puts later is a new one.
+            self._unanswered = [it for it in self._unanswered if it.caller.task not in (task, None)]
+            for offer in self._unanswered:
+                offer.is_overtaken = True
             return frozenset()
-        original = min(alike, key=lambda it: (it.caller is not caller, it.caller is not None))
         if key is None:
-            # Offers whose callers are not known cannot be told apart, so a repeat of any must wait for all.
-            orphans = [it for it in alike if it.caller is None]
-            answers = frozenset[Any]().union(*{it.answers for it in orphans})
-            for offer in orphans:
+            answers = frozenset[Any]().union(*{it.answers for it in alike})
+            for offer in alike:
                 offer.answers = answers
-        if key is None and original.caller not in (caller, None):
-            self._move_on(caller)  # This may be another item, so that offer's own caller may yet repeat it.
-        else:
-            self._unanswered.remove(original)
+        original = min(alike, key=lambda it: (it.caller.task is not task, it.caller.task is not None))
+        self._unanswered.remove(original)
         return original.answers
 
-    def _move_on(self, caller: asyncio.Task[Any] | None) -> None:
-        """The caller puts something else, so an equal item that it puts later is a new one."""
-        self._unanswered = [it for it in self._unanswered if it.caller not in (caller, None)]
-        for offer in self._unanswered:
-            offer.is_overtaken = True
-
     @contextlib.contextmanager
-    def _waiting_for(self, answers: frozenset[Any], key: bytes | None, *, is_resumed: bool = False) -> Iterator[None]:
+    def _waiting_for(
+        self, answers: frozenset[Any], key: bytes | None, caller: _Caller, *, is_resumed: bool = False
+    ) -> Iterator[None]:
         """The final error of an offer that has been resumed is not this caller's, who makes a new offer."""
         try:
             yield
@@ -251,12 +294,12 @@ class _Offers(threading.local):
             raise
         except (RayError, asyncio.CancelledError) as error:
             if is_transient(error) or isinstance(error, asyncio.CancelledError):
-                caller = _current_caller()
-                self._unanswered.append(_Unanswered(key, answers, weakref.ref(caller) if caller else None))
+                self._unanswered.append(_Unanswered(key, answers, caller))
                 error.add_note(
                     "This put has sent nothing. It was waiting for an earlier one, which it may repeat."
                     if is_resumed and key is None
-                    else "The item may still be added. If you put it again before any other, it is added once."
+                    else "The item may still be added. If this thread or coroutine puts it again before any other, "
+                    "it is added once."
                 )
             elif is_resumed:
                 return
@@ -266,7 +309,7 @@ class _Offers(threading.local):
 def _accept_as_repeat(key: bytes | None) -> bool:
     if key is None:
         raise AmbiguousPutError(
-            "This put has added nothing, because it may be a repeat. One of the earlier puts that were cancelled or "
+            "This put has added nothing, because it may be a repeat. One of this caller's puts that were cancelled or "
             "raised an error has added its item after all, and the items cannot be compared. If they all had this "
             "item, it has been added. Otherwise it may be missing, and you can now put it again."
         )
@@ -315,6 +358,7 @@ class Queue:
         while not self._offers.make(lambda: self.actor.offer.remote(item), [item]):
             treadle.get(self.actor.wait_for_room.remote(deadline.time_left()))
 
+    @_noting_caller
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         deadline = _Deadline(block, timeout, Full("The queue is full."))
         while not await self._offers.make_async(lambda: self.actor.offer.remote(item), [item]):
