@@ -15,8 +15,7 @@ The named actor was [kept for the producer's last calls](last-call-did-not-find-
 
 Such an actor lends its CPUs. One that holds anything else is not kept, since a GPU that is lent may have no free memory.
 
-**A look-up still fails** for that actor, and for any actor if the last call makes it in a task or in an actor of its own. The driver
-cannot tell those from the creator's successor, which must not be given an actor that is about to end.
+**A look-up still fails** for that actor. [A later entry](last-calls-task-did-not-find-a-name.md) says what else was tried.
 
 ## The cost
 

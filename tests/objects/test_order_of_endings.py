@@ -264,6 +264,62 @@ def test_a_last_call_finds_a_name_whose_only_handle_was_an_attribute_of_the_crea
     assert (tmp_path / "output").read_text() == "data"
 
 
+@pytest.mark.parametrize("finder", ["a task", "a task's task", "an actor of its own"])
+def test_what_a_last_call_starts_finds_a_sibling_by_name(job, tmp_path, finder):
+    def write(_=None):
+        treadle.get(treadle.get_actor("writer").add.remote("data"))
+
+    def in_a_task(function, *args):
+        treadle.get(treadle.remote(num_cpus=0)(function).remote(*args))
+
+    @treadle.remote(num_cpus=0)
+    class Producer:
+        def connect(self):
+            self.helper = Keeper.remote() if finder == "an actor of its own" else None
+            return os.getpid()
+
+        def __ray_shutdown__(self):
+            time.sleep(0.3)
+            if self.helper:
+                treadle.get(self.helper.call.remote(write))
+            else:
+                in_a_task(write) if finder == "a task" else in_a_task(in_a_task, write)
+
+    def employ(items):
+        items += [writer := Sink.options(name="writer").remote(), producer := Producer.remote()]
+        return [os.getpid(), *treadle.get([writer.connect.remote(path=tmp_path / "output"), producer.connect.remote()])]
+
+    pids = treadle.get(Keeper.remote().call.remote(employ))
+    eventually(lambda: all(map(is_gone, pids)))
+    assert (tmp_path / "output").read_text() == "data"
+
+
+def test_an_outsider_that_a_last_call_reaches_is_not_given_an_actor_that_is_about_to_end(job):
+    def look_up(items):
+        try:
+            treadle.get_actor("writer")
+        except ValueError:
+            items.append("free")
+        else:
+            items.append("found")
+
+    @treadle.remote(num_cpus=0)
+    class Producer:
+        def __ray_shutdown__(self):
+            time.sleep(0.3)
+            eventually(lambda: not treadle.util.list_named_actors())
+            treadle.get(supervisor.call.remote(look_up))
+
+    def employ(items):
+        items += [Keeper.options(name="writer").remote(), Producer.remote()]
+        treadle.get([actor.__ray_ready__.remote() for actor in items])
+
+    supervisor = Keeper.remote()
+    treadle.get(Keeper.remote().call.remote(employ))
+    eventually(lambda: treadle.get(supervisor.all.remote()))
+    assert treadle.get(supervisor.all.remote()) == ["free"]
+
+
 @pytest.mark.parametrize("needs", [{"num_cpus": 2}, {"num_cpus": 0, "resources": {"licence": 1}}])
 def test_a_named_sibling_does_not_keep_its_resources_from_a_last_task(tmp_path, needs):
     @treadle.remote(num_cpus=0)

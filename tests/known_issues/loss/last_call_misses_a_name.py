@@ -1,7 +1,7 @@
-# also: --licence
-"""A coordinator has a named writer, and a producer whose `__ray_shutdown__` has a task find the writer by name. With `--licence` the
-producer looks for it itself, and the writer holds a resource. The coordinator is dropped, and the last batch must be written. In the
-control the producer itself looks for a writer that holds nothing.
+# also: --outsider
+"""A coordinator has a named writer that holds a resource, and a producer whose `__ray_shutdown__` finds the writer by name. With
+`--outsider` the writer holds nothing, and the producer has one of the driver's actors look for it. The coordinator is dropped, and the
+last batch must be written. In the control the producer itself looks for a writer that holds nothing.
 """
 
 import sys
@@ -14,7 +14,8 @@ import treadle
 from support.tasks import Keeper
 
 CONTROL = "--control" in sys.argv
-LICENCE = "--licence" in sys.argv and not CONTROL
+OUTSIDER = "--outsider" in sys.argv and not CONTROL
+LICENCE = not (OUTSIDER or CONTROL)
 
 
 def write(path):
@@ -23,23 +24,25 @@ def write(path):
 
 @treadle.remote(num_cpus=0)
 class Producer:
-    def __init__(self, path):
-        self.path = path
+    def __init__(self, path, outsider):
+        self.path, self.outsider = path, outsider
 
     def __ray_shutdown__(self):
         time.sleep(2)
-        write(self.path) if CONTROL or LICENCE else treadle.get(treadle.remote(write).remote(self.path))
+        path = self.path
+        treadle.get(self.outsider.call.remote(lambda _: write(path))) if OUTSIDER else write(path)
 
 
 def main():
     def employ(items):
         writers = Keeper.options(name="writer", num_cpus=0, resources={"licence": 1} if LICENCE else {})
-        items += [writers.remote(), Producer.remote(path)]
+        items += [writers.remote(), Producer.remote(path, outsider)]
         treadle.get([actor.__ray_ready__.remote() for actor in items])
 
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder, "output")
         with treadle.init(address="local", num_cpus=2, resources={"licence": 1}, log_to_driver=False):
+            outsider = Keeper.remote()
             treadle.get(Keeper.remote().call.remote(employ), timeout=60)
         return not path.exists() and "the last batch was never written"
 

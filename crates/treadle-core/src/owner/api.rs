@@ -22,7 +22,7 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    ChildPolicy, ErrorItem, ExplainTarget, Explanation, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
+    ChildPolicy, ErrorItem, ExplainTarget, Explanation, NameSeeker, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
 };
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
@@ -318,8 +318,17 @@ impl Owner {
     /// Looks a name up at the job's driver. If the name is free, it is given to `claim`. The answer is a `Name`, or `Failed`
     /// if the driver is lost.
     pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
-        let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
-        let operation = actors.resolve_name(ctx, objects, name, claim, worker.name_seeker());
+        self.resolve_name_as(self.worker.name_seeker(), name, claim)
+    }
+
+    /// Looks a name up for code that works for a program which is winding down. That also finds a name which has lapsed.
+    pub fn look_up_name_for_an_ending(&mut self, name: String) -> Step {
+        self.resolve_name_as(NameSeeker { is_ending: true, creator: None }, name, None)
+    }
+
+    fn resolve_name_as(&mut self, seeker: NameSeeker, name: String, claim: Option<NamedActor>) -> Step {
+        let Self { ctx, objects, placement, tasks, actors, .. } = self;
+        let operation = actors.resolve_name(ctx, objects, name, claim, seeker);
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         Step::Pending(operation)
     }

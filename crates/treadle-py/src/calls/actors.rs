@@ -15,6 +15,7 @@ use super::observability::ask_with_timeout;
 use crate::clock;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
+use crate::worker::task::{ancestry, running};
 
 /// Returns the new actor's ref. If `name` is taken, this creates nothing, and returns the ref and the description of
 /// the actor that has the name. A caller that `will_use_holder` waits for that actor's owner to say that it lives.
@@ -65,7 +66,12 @@ fn resolve<'py>(
     session.apply_drops()?;
     // Whoever would have created the actor keeps it alive, since its creator may be an attempt that has lost to this one.
     let is_weak = claim.is_none();
-    match session.ask(py, |owner| owner.resolve_name(name, claim))? {
+    let serves_an_ending = ancestry::serves_an_ending(running::current_task(py)?.as_ref().map(Py::get));
+    let ask = |owner: &mut Owner| match claim {
+        None if serves_an_ending => owner.look_up_name_for_an_ending(name),
+        claim => owner.resolve_name(name, claim),
+    };
+    match session.ask(py, ask)? {
         Answer::Name(None) => Ok(None),
         Answer::Name(Some(NamedActor { actor, description })) => {
             let handle = if is_weak { actor.weak_actor_handle() } else { actor.object(0) };

@@ -16,7 +16,7 @@ use treadle_core::protocol::timing::TICK;
 use treadle_core::protocol::wire::Blob;
 
 use super::functions;
-use super::task::{Task, finish, running};
+use super::task::{Task, ancestry, finish, running};
 use super::title::ProcessTitle;
 use crate::cancellation::Cancellation;
 use crate::clock::{self, NEVER};
@@ -121,7 +121,10 @@ pub fn serve<'py>(
                 session.with(|owner| owner.packages_installed(error.map_or(Ok(()), |error| Err(error.into()))))?;
                 session.flush();
             }
-            Some(Next::WindDown) | None => return Ok(()),
+            Some(Next::WindDown) | None => {
+                ancestry::note_wind_down();
+                return Ok(());
+            }
         }
     }
 }

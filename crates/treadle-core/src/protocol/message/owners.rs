@@ -155,8 +155,8 @@ pub struct NamedActor {
     pub description: Blob,
 }
 
-/// A process that asks for a name. One that has lapsed is found only by an actor that is ending, and by a look-up in one of
-/// its holder's siblings, which may be serving a last call.
+/// A process that asks for a name. One that has lapsed is found only by an actor that is ending, and by a look-up in what
+/// that actor has started or in one of its holder's siblings, which may be serving a last call.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct NameSeeker {
     pub is_ending: bool,

@@ -4,22 +4,26 @@
 //! attempt can find it. A call descends from what its actor does, except for an attempt whose rival has made the call. What
 //! any thread submits descends from the running task, since a needless refusal is better than work that is silently split. Only
 //! the tasks that may run twice are listed. The list travels with a task's arguments.
+//!
+//! So does the fact that the code works for a program that is winding down, which lets it find the actors that were kept for that
+//! program's last calls. It is not passed to another process's actor, which may be starting a successor.
 
 use std::mem;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use serde::{Deserialize, Serialize};
-use treadle_core::owner::Answer;
+use treadle_core::owner::{Answer, Target};
 use treadle_core::protocol::ids::{AttemptId, RecordId};
 use treadle_core::protocol::task::Kind;
 use treadle_core::protocol::wire;
 
 use super::Task;
 use super::running::current_task;
-use crate::session;
+use crate::session::{self, Session};
 use crate::sync::lock;
 
 /// A longer list loses its middle, or the arguments of a chain of nested tasks would grow with the square of its length.
@@ -42,10 +46,23 @@ impl Ancestor {
 
 /// The ancestors of the actor that this worker hosts. This is locked only while the GIL is held.
 static OF_ACTOR: Mutex<Vec<Ancestor>> = Mutex::new(Vec::new());
+/// Whether this worker's program has begun to wind down.
+static IS_WINDING_DOWN: AtomicBool = AtomicBool::new(false);
+
+pub fn note_wind_down() {
+    IS_WINDING_DOWN.store(true, Ordering::Relaxed);
+}
 
 pub(super) fn inherit(task: &Task, encoded: &[u8]) {
     let ancestors = if task.template.kind == Kind::Actor { &OF_ACTOR } else { &task.ancestors };
-    *lock(ancestors) = wire::from_bytes(encoded).unwrap_or_default();
+    let (inherited, serves_an_ending) = wire::from_bytes(encoded).unwrap_or_default();
+    *lock(ancestors) = inherited;
+    task.serves_an_ending.store(serves_an_ending, Ordering::Relaxed);
+}
+
+/// Whether the task was started, directly or not, by a program that was winding down.
+pub fn serves_an_ending(task: Option<&Task>) -> bool {
+    task.is_some_and(|task| task.serves_an_ending.load(Ordering::Relaxed))
 }
 
 fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
@@ -69,10 +86,17 @@ fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
     ancestors
 }
 
-/// Encodes the ancestors of a task that this thread submits, if there are any.
-pub fn of_child(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
-    let ancestors = ancestors_of(current_task(py)?.as_ref().map(Py::get));
-    Ok((!ancestors.is_empty()).then(|| wire::to_bytes(&ancestors)))
+/// Encodes what a task that this thread submits inherits, if there is anything.
+pub fn of_child(py: Python<'_>, session: &Session, target: &Target) -> PyResult<Option<Vec<u8>>> {
+    let parent = current_task(py)?;
+    let parent = parent.as_ref().map(Py::get);
+    let ancestors = ancestors_of(parent);
+    let is_for_an_ending = (IS_WINDING_DOWN.load(Ordering::Relaxed) || serves_an_ending(parent))
+        && match target {
+            Target::Function(_) => true,
+            Target::Actor(actor) => actor.owner == session.with(|owner| owner.id())?,
+        };
+    Ok((is_for_an_ending || !ancestors.is_empty()).then(|| wire::to_bytes(&(ancestors, is_for_an_ending))))
 }
 
 #[pyfunction]

@@ -45,6 +45,7 @@ pub struct Task {
     refusal: Mutex<Option<Py<PyAny>>>,
     /// The attempts that a function or a call's caller descends from, once its arguments have been decoded.
     ancestors: Mutex<Vec<ancestry::Ancestor>>,
+    serves_an_ending: AtomicBool,
     ended: AtomicBool,
 }
 
@@ -66,6 +67,7 @@ impl Task {
             started: Mutex::new(None),
             refusal: Mutex::new(None),
             ancestors: Mutex::default(),
+            serves_an_ending: AtomicBool::new(false),
             ended: AtomicBool::new(false),
         }
     }
