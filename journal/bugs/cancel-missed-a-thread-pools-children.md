@@ -23,6 +23,10 @@ Counting its tasks as children of the running task was tried, and lost an earlie
 Passing the task on with each item of the queue was tried too. A thread that batches its items then submitted one task with the rows of a
 finished task and of the running one, and the cancellation lost both. To Treadle that thread looks exactly like one that does not batch.
 
+No rule can be right for every such thread. Take two programs whose thread takes orders from a plain list, and submits one while the second
+task runs. In one the second task gave that order, and in the other the first task had left it. Both make the same calls to Treadle at the
+same moments. The cancellation must stop the child in the one, and spare it in the other.
+
 ## The cost
 
 In such a worker, the methods that give those two pools work are wrapped.
