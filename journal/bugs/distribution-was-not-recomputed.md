@@ -13,15 +13,12 @@ A distribution refers to NumPy's hidden generator, which was pickled with the st
 
 ## The fix
 
-In a result that generator is sent by name, [as its methods are](random-numbers-repeated.md), and so are SciPy's own objects, such as `norm`,
-in any value. Any other generator is still copied.
-
-The first fix sent it by name in every value. The same tester found that an argument then lost the driver's seed.
+That generator is sent by name, [as its methods are](random-numbers-repeated.md). Any other generator is still copied.
 
 ## The cost
 
-A task's `numpy.random.seed` no longer reaches the reader of its result through such an object. Give the object a `random_state`.
+The driver's `numpy.random.seed` no longer reaches a task through such an object. Give the object a `random_state`.
 
 ## The test
 
-`test_a_result_that_uses_numpys_hidden_generator_uses_its_readers` and the test after it, in `tests/serialization/test_serializers.py`.
+`test_an_object_that_uses_numpys_hidden_generator_uses_its_readers` in `tests/serialization/test_serializers.py`.

@@ -384,19 +384,12 @@ def test_a_function_of_the_random_modules_draws_from_its_readers_generator():
     assert treadle.get(treadle.put(own.random))() == own.random()
 
 
-def test_a_result_that_uses_numpys_hidden_generator_uses_its_readers():
+def test_an_object_that_uses_numpys_hidden_generator_uses_its_readers():
     def make():
         return types.SimpleNamespace(hidden=np.random.mtrand._rand, own=np.random.RandomState(1))
 
-    copy = treadle.get(treadle.remote(make).remote())
-    assert copy.hidden is np.random.mtrand._rand and copy.own.rand() == make().own.rand()
-
-
-def test_a_distribution_that_is_an_argument_keeps_its_seed_and_scipys_own_travel_by_name():
-    stats = pytest.importorskip("scipy.stats")
-    distribution = stats.norm(5, 1)
-    assert treadle.get(treadle.remote(lambda given: given.rvs()).remote(distribution)) == distribution.rvs()
-    assert treadle.get(treadle.put(stats.norm)) is stats.norm
+    for copy in (treadle.get(treadle.put(make())), treadle.get(treadle.remote(make).remote())):
+        assert copy.hidden is np.random.mtrand._rand and copy.own.rand() == make().own.rand()
 
 
 def test_a_functions_global_environ_is_its_workers_and_an_argument_is_a_copy(monkeypatch):

@@ -23,7 +23,6 @@ from treadle._serialization.imports import import_module
 
 _PLACEHOLDER = "<dynamic-code>"
 NUMPY_RANDOM = "numpy.random.mtrand"
-SCIPY_STATS = "scipy.stats"
 
 
 def reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ...]]:
@@ -63,21 +62,10 @@ def reduce_random_function(method: Any) -> Any:
     return None
 
 
-def _is_hidden_generator(generator: object) -> bool:
-    return generator is not None and generator is getattr(sys.modules.get(NUMPY_RANDOM), "_rand", None)
-
-
-def reduce_distribution(distribution: object) -> Any:
-    """Sends one of SciPy's own objects, such as `norm`, by name for the same reason. Returns None for any other."""
-    if not _is_hidden_generator(getattr(distribution, "_random_state", None)):
-        return None
-    members = vars(import_module(SCIPY_STATS)).copy()
-    return next(((_member_of, (SCIPY_STATS, name)) for name, it in members.items() if it is distribution), None)
-
-
-def reduce_generator_in_result(generator: object) -> Any:
-    """Leaves out the state of NumPy's hidden generator, which a rerun would not have. Returns None for any other."""
-    return (_member_of, (NUMPY_RANDOM, "_rand")) if _is_hidden_generator(generator) else None
+def reduce_random_state(generator: object) -> Any:
+    """Sends NumPy's hidden generator by name, for the same reason. Returns None for any other generator."""
+    is_hidden = generator is getattr(sys.modules.get(NUMPY_RANDOM), "_rand", None)
+    return (_member_of, (NUMPY_RANDOM, "_rand")) if is_hidden else None
 
 
 def _member_of(module: str, name: str) -> Any:

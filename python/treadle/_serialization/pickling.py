@@ -143,7 +143,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
             self._kinds.add(kind)
             return reducer(obj)
-        if str(kind.__module__).startswith(code.SCIPY_STATS) and (reduced := code.reduce_distribution(obj)):
+        if kind.__module__ == code.NUMPY_RANDOM and (reduced := code.reduce_random_state(obj)):
             return reduced
         if (reduced := file_views.reduce(obj)) is not None:
             return reduced
@@ -297,8 +297,6 @@ class _ResultPickler(_Pickler):
             return self._reduce_definition(obj)
         if reducer := result_reducers.get(kind):
             return reducer(obj, None)
-        if kind.__module__ == code.NUMPY_RANDOM and (by_name := code.reduce_generator_in_result(obj)):
-            return by_name
         reduced = super().reducer_override(obj)
         if reduced is NotImplemented and kind in copyreg.dispatch_table:
             reduced = copyreg.dispatch_table[kind](obj)
