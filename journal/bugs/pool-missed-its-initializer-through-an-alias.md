@@ -13,15 +13,18 @@ The initializer and the function are separate pickles, and a pool's process shar
 
 ## The fix
 
-The objects that the initializer's globals lead to travel with it in a list, and a script's function refers to them by their places
+The objects that the initializer and its arguments lead to travel with it in a list, and a script's function refers to them by their places
 in that list (`_shared.py`). Arguments, including those of a `partial`, are still copies, as in the standard pool.
+
+At first that missed an initializer that was a method, was decorated, or was given the object in `initargs`, which the same tester found.
+A local function, which the standard pool refuses, is still sent with its variables as they are.
 
 **Still open** is an object that the initializer reaches only through a class, or through an instance that a library or a reducer
 pickles. To list those would mean pickling what a reducer leaves out on purpose, such as a lock, or running each reducer twice.
 
 ## The cost
 
-If the initializer uses such objects, pickling a function costs a call of Python for each object in it, and the pool keeps the driver's
+A new pool walks those objects once. If there are any, pickling a function costs a call of Python for each object in it, and the pool keeps the driver's
 objects alive.
 
 ## The test

@@ -107,6 +107,9 @@ class Model:
     def __init__(self):
         self.weights = []
 
+    def load(self):
+        self.weights.append(1)
+
 MODEL, SEEN = Model(), []
 WEIGHTS, note = MODEL.weights, SEEN.append
 
@@ -125,6 +128,27 @@ with Pool(2, load, maxtasksperchild=2) as pool:
     RATES["USD"] = 3
     assert pool.apply(read, [0], {"given": RATES}) == ([2] * 4, {"USD": 3})
     assert pool.map(partial(read, given=RATES), [0]) == [([2] * 4, {"USD": 3})]
+
+def wrapped(function):
+    return lambda: function()
+
+def fill():
+    MODEL.weights.append(1)
+
+def weights():
+    return WEIGHTS
+
+starts = [(WEIGHTS.append, [1]), (list.append, [WEIGHTS, 1]), (partial(WEIGHTS.append, 1),)]
+for start in [*starts, (wrapped(fill),), (MODEL.load,)]:
+    with Pool(1, *start) as pool:
+        assert pool.apply(weights) == [1], start
+
+def with_a_local_function(rows):
+    with Pool(1, len, [rows]) as pool:
+        rows.append(1)
+        assert pool.apply(lambda: rows) == [1]
+
+with_a_local_function([])
 """
 
 
