@@ -17,7 +17,8 @@ Python resolves the links in a script's path. [The earlier fix](linked-working-d
 A package also carries the names by which the module path reaches a linked subfolder that was sent, each with its place in the copy.
 
 At first such a copy was always searched first, so it overtook a folder of patches that had not been sent. A tester of the fixes found
-that. It now keeps its place on the module path.
+that. It now keeps its place on the module path, and the top of the `working_dir` comes after it, or that would
+overtake it in turn, as another tester found.
 
 ## The cost
 

@@ -92,7 +92,7 @@ def test_a_subfolder_that_is_a_link_is_imported_from_the_copy(shared_cluster, tm
 
 def test_the_copy_of_a_linked_library_keeps_its_place_on_the_module_path(shared_cluster, tmp_path, monkeypatch):
     library = write(tmp_path / "library", {"rates.py": "ANSWER = 'old'", "fees.py": "ANSWER = 'sent'"})
-    (write(tmp_path / "project", {"README": ""}) / "linked").symlink_to(library)
+    (write(tmp_path / "project", {"fees.py": "ANSWER = 'top'"}) / "linked").symlink_to(library)
     monkeypatch.syspath_prepend(library)
     monkeypatch.syspath_prepend(write(tmp_path / "patches", {"rates.py": "ANSWER = 'patched'"}))
     treadle.init(address=shared_cluster.address, runtime_env={"working_dir": tmp_path / "project"})

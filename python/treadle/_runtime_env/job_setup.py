@@ -186,7 +186,7 @@ class JobSetup(NamedTuple):
         shipped = []
         for package, copy in copies.items():
             # A script in a subfolder imports its neighbours, and must find them in the copy too.
-            shipped += [*_copies_of(_promoted(own, package), package, copy), copy]
+            shipped += [*self._searched_before(copy, package, own), copy]
         if shipped:  # Python programs that a task starts must find the shipped code too.
             os.environ["PYTHONPATH"] = os.pathsep.join(
                 dict.fromkeys([*shipped, *_entries(os.environ.get("PYTHONPATH"))])
@@ -196,7 +196,17 @@ class JobSetup(NamedTuple):
         if not any(map(os.path.isdir, package_versions.site_folders(later))):
             later[:0] = sys.path  # The driver's installation is not on this machine, so the node's takes its place.
         extra = map(os.path.abspath, _entries(variables.get("PYTHONPATH")))
-        sys.path[:] = dict.fromkeys([*shipped, *extra, *self._with_copies(own, copies), *later, *sys.path])
+        sys.path[:] = dict.fromkeys([*shipped, *extra, *self._safe(own), *later, *sys.path])
+
+    def _searched_before(self, copy: str, package: CodePackage, entries: list[str]) -> list[str]:
+        """Returns what comes before the top of a package's copy, which is the copies of the driver's folders in it.
+
+        A linked folder may be a library that the driver overrides, so with one the driver's whole order is kept.
+        """
+        sent = [entry for entry in entries if package.part_at(entry) is not None]
+        if all(package.part_at(entry, through_links=False) is not None for entry in sent):
+            return _copies_of(sent, package, copy)
+        return self._with_copies(entries[: entries.index(sent[-1]) + 1], {package: copy})
 
     def _with_copies(self, entries: list[str], copies: Mapping[CodePackage, str]) -> list[str]:
         """Returns the safe ones of the driver's folders, and puts the copy of each shipped one in front of it."""
@@ -300,12 +310,6 @@ def split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[s
     """Splits a module path where the standard library starts. The script's folder and `PYTHONPATH` come before it."""
     before = list(itertools.takewhile(lambda entry: not _STANDARD_LIBRARY.search(entry), module_path))
     return before, module_path[len(before) :]
-
-
-def _promoted(entries: list[str], package: CodePackage) -> list[str]:
-    """Returns the folders whose copies are searched first. A linked one overtakes no folder that was not sent."""
-    leading = list(itertools.takewhile(lambda entry: package.part_at(entry) is not None, entries))
-    return [entry for entry in entries if entry in leading or package.part_at(entry, through_links=False) is not None]
 
 
 def _copies_of(entries: Iterable[str], package: CodePackage, copy: str) -> list[str]:
