@@ -25,3 +25,6 @@ None.
 ## The test
 
 `two_short_silences_of_the_holders_are_not_counted_as_one_although_the_driver_moves_during_each`, among the staged faults.
+
+At 4f8b5c53, four nodes on two machines were paused for 9.7 s under load, and 0.5 to 3.7 s later one machine lost large packets for 6 s, in one
+direction or both. Eleven such rounds with a local driver and eleven with a remote one gave no error.

@@ -46,3 +46,7 @@ The protocol has two more messages, which a long read exchanges every 2 s.
 
 The staged tests in `idle_reads.rs`. The run that first showed it was `python -m check run --seed 1837 --seconds 520 --nodes 2`.
 With `--only lose-large freeze-node suspend`, and a log of every read of over 29 s, no read stalled before the fix either.
+
+A directed try at 4f8b5c53 did not show it. Six threads of a remote driver read objects of 300 kB, while the machine with three of the four nodes
+lost large packets for 38 s. The driver's connections were reset five times, and it was cut off from the other machine for the last 20 s. In five
+rounds and 4,259 reads, none went on for more than 0.6 s after the loss had ended.

@@ -205,7 +205,7 @@ All six have been traced.
 | 5050000745 | [A driver took its own node for silent.](../bugs/driver-takes-its-own-node-for-silent.md) | Fixed |
 | 5050000317 | [A driver stayed at an isolated node.](../bugs/driver-stays-at-an-isolated-node.md) | Fixed |
 | 5050001057 | [A driver stayed at a node that lost packets.](../bugs/driver-stays-at-a-node-that-loses-packets.md) | Fixed |
-| 5050001947 | An actor's node died. Just as the actor was given up on, 15 s later, a partition began, and the driver's call had no answer 30 s after the first fault. | Open, no test |
+| 5050001947 | An actor's node died. Just as the actor was given up on, 15 s later, a partition began, and the driver's call had no answer 30 s after the first fault. | [Open, staged](../bugs/waiter-meets-one-fault-after-another.md) |
 | 7100003286 | [An actor that was slow to start was called silent.](../bugs/slow-constructor-prolongs-an-actors-silence.md) | Fixed |
 
 ## The latest searches
@@ -231,15 +231,30 @@ first three rows are all of the range with slow machines. Those of the last two 
 | 5070003858, 5071003069, 5072000684, 5072003420, 5074004688, 5074004718 | [A get that also waited for a task found late that an owner was out of reach.](../bugs/get-finds-a-loss-late-beside-a-slow-task.md) | Open, staged |
 | 5071005611 | [A result waited for its second copy through one fault after another.](../bugs/commit-meets-one-fault-after-another.md) | Open, staged |
 | 3074002338 | [A drain waited for a task whose input's owner had vanished.](../bugs/drain-waits-for-a-task-whose-input-has-vanished.md) | Open, staged |
-| 5072003491, 5074003973, 5075001238 | An answer was late while a driver or its node lost packets during another fault. | Open, and not traced further |
+| 5072003491, 5075001238 | [A `wait` met one fault after another.](../bugs/waiter-meets-one-fault-after-another.md) | Open, staged |
+| 5074003973 | [A driver's answer about an actor's name was held up under packet loss](../bugs/news-of-a-result-is-held-up-under-packet-loss.md), while that driver moved nine times. | Open, staged |
 | 5072004171, 5074000013, 5074002585, 5075000018 | An error that is not final came while a driver moved among nodes of which several had faults. | Open, and not traced further |
-| 3074001914, 6074000743 | A result waited for its second copy while the disks that it was offered to were stalled or gave errors. Nothing was lost. | Oracle unchanged |
+| 3074001914, 6074000743 | [A result waited for a peer's stalled disk, although its own node had room again.](../bugs/result-waits-for-a-peers-stalled-disk.md) Nothing was lost. | Open, staged |
 | 5074001933 | The node with the only copy of a `copies=1` result was killed while the news of it was on its way. The promises allow the loss, but the oracle had never seen the result saved. | Oracle unchanged |
 | 5075001736 | Two of three nodes left while the third was cut off. Its driver took itself to be the one that was cut off, and kept what it had sent them, as in 5031000556. | Oracle unchanged |
 | 7475000014 | An actor's last handle was dropped during its constructor. At the instant at which it was halted, the constructor saw its child cancelled. | Oracle unchanged |
-| 5071002392, 5072002282 | Every node had a fault. A driver that lost its node did not try the one that it had given up on for 8 s, although it might have been served there, and had an error that is not final. | Open, no test |
+| 5071002392, 5072002282 | Every node had a fault. [A driver that lost its node did not try the one that had been given up on](../bugs/driver-does-not-try-a-node-that-was-given-up-on.md), and had an error that is not final. | Open, staged |
 | 5071000098 | An attempt on a lossy node met an error that is not final, and the task's waiters were given it while a later attempt's result was being stored. The promises allow that, but the oracle looks only at the latest attempt. | Oracle unchanged |
 | 7400000318 | [A rerun was given the handle of an actor that had ended.](../bugs/result-that-needs-an-ended-actor-is-not-recomputed.md) Its result was discarded, and the first one was not lost. | Allowed by the promises, and the oracle is unchanged |
+
+## A review of the seeds that had been taken to be allowed
+
+A developer who had written neither the oracle nor those verdicts replayed seven seeds, and judged them by [the promises](../../docs/promises.md).
+Four of the verdicts did not hold. The oracle was not changed.
+
+| Seed | Verdict | Why |
+|---|---|---|
+| 3074001914, 6074000743 | **A bug** | Two healthy nodes could have stored the value for over 30 s, so the stalled disk of a third excuses nothing. The oracle was right. |
+| 5075001736 | **A bug** | Objects must be freed once their refs are dropped, and no exception covers a driver that never heard that two nodes had left. Nothing is lost. Seed 5031000556 is the same. |
+| 7400000318 | **A bug** | No exception lets a rerun find an actor dead whose handle it was given. It is [the known issue](../bugs/result-that-needs-an-ended-actor-is-not-recomputed.md), which cost nothing in this run. |
+| 5074001933 | Allowed | The task had `copies=1` and `max_retries=0`, and its node was killed 1 ms after it had stored the result. |
+| 5071000098 | Allowed | A task that may be retried met an error that is not final on a node that had lost packets for 18 s. Its waiters may be given that error. |
+| 7475000014 | No promise is broken | Nobody had the actor's handle. Only the constructor saw the cancellation, in the turn in which its worker was halted and exited. |
 
 ## What the searches before those left open
 

@@ -2,13 +2,13 @@
 //! is expected to fail, and moves to another file when its bug is fixed.
 
 use treadle_core::node::Event;
-use treadle_core::owner::{Answer, Ending, Status, Step};
+use treadle_core::owner::{Answer, Ending, Status, Step, Waited};
 use treadle_core::protocol::frame::{Frame, Lane};
-use treadle_core::protocol::ids::Endpoint;
-use treadle_core::protocol::task::Returns;
+use treadle_core::protocol::ids::{Endpoint, ObjectId};
+use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 
-use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
+use crate::cluster::{Cluster, Get, LARGE, SMALL, output, seconds};
 use crate::deadlines::{assert_is_told_in_time, assert_task_ends_in_time_on_a_node_that_cannot_push};
 
 /// Under packet loss one channel can stand still behind a large message, while small ones on other channels pass.
@@ -100,4 +100,83 @@ fn a_drain_ends_although_a_task_of_one_of_its_workers_waits_for_an_input_whose_o
     cluster.tell(worker.home, Event::Drain);
     cluster.run_for(seconds(150));
     assert!(cluster.node(1).is_none(), "the node is still up");
+}
+
+/// The copy that the node could not keep is offered to the stalled peer again and again, and never to the node itself.
+#[test]
+#[should_panic(expected = "no answer")]
+fn a_result_that_found_no_room_on_its_node_does_not_wait_for_a_peers_stalled_disk_once_its_node_has_room() {
+    let mut cluster = Cluster::with_stores_of(3, LARGE as u64 / 2);
+    let (driver, (task, worker)) = (cluster.driver, cluster.start_task(cluster.driver, 0));
+    cluster.node_with_full_disk = Some(cluster.node_id(0));
+    cluster.node_with_stalled_disk = Some(cluster.node_id(1));
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.replicas(task.object(0)), [(2, true)]);
+    cluster.node_with_full_disk = None;
+    cluster.run_for(2 * PROMISED_LIMIT);
+    assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
+}
+
+/// Returns a result that only this machine's node has, and that cannot be computed again.
+fn save_an_only_copy(cluster: &mut Cluster, machine: usize) -> ObjectId {
+    let template = Template { retries: 0, second_copy: false, ..cluster.template(machine, Returns::Fixed(1)) };
+    let task = cluster.submit(cluster.driver, template);
+    let worker = cluster.start_attempt(task);
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+    task.object(0)
+}
+
+/// A `wait` moves no bytes, so the holder looks healthy between the partitions, although nothing could be read from it.
+#[test]
+#[should_panic(expected = "no answer")]
+fn a_wait_is_told_in_time_although_small_packets_reach_its_objects_only_holder_between_two_partitions() {
+    let mut cluster = Cluster::start(2);
+    let (driver, object) = (cluster.driver, save_an_only_copy(&mut cluster, 1));
+    let awaited = [object.span(), cluster.start_task(driver, 0).0.object(0).span()];
+    let fault_at = cluster.now;
+    cluster.cut_off(1);
+    assert!(matches!(cluster.owner(driver).wait(&awaited, 2), Waited::Pending(_)));
+    cluster.run_for(seconds(14));
+    cluster.heal();
+    cluster.loses = Box::new(|_, _, frame| frame.lane() == Lane::Bulk);
+    cluster.run_for(seconds(3));
+    cluster.cut_off(1);
+    cluster.run_for(PROMISED_LIMIT - (cluster.now - fault_at));
+    assert!(matches!(cluster.owner(driver).wait(&awaited, 2), Waited::Lost(_)), "no answer");
+}
+
+/// The restart is a new attempt, whose node has a silence of its own.
+#[test]
+#[should_panic(expected = "no answer")]
+fn a_call_is_answered_in_time_although_its_actor_is_restarted_on_a_node_that_is_then_cut_off() {
+    let mut cluster = Cluster::start(3);
+    let driver = cluster.driver;
+    // These keep the actor off the driver's node.
+    (0..2).for_each(|_| _ = cluster.start_task(driver, 0));
+    let actor = cluster.submit(driver, Template { kind: Kind::Actor, ..cluster.template(1, Returns::Fixed(1)) });
+    let first = cluster.start_attempt(actor);
+    let call = cluster.call(driver, actor);
+    let Get::Waiting(_, get) = cluster.start_get(driver, call.object(0)) else { panic!("the actor has not started") };
+    let fault_at = cluster.now;
+    cluster.kill_node(first.home);
+    assert_eq!(cluster.start_attempt(actor).home, cluster.node_id(2));
+    cluster.cut_off(2);
+    cluster.run_for(PROMISED_LIMIT - (cluster.now - fault_at));
+    assert!(cluster.owner(driver).take_answer(get).is_some(), "no answer");
+}
+
+/// For 8 s a silent link may only be lossy, and the driver does not try a node that its own node had given up on.
+#[test]
+#[should_panic(expected = "a needless error")]
+fn a_driver_whose_node_is_paused_as_a_partition_ends_reads_from_the_other_side_five_seconds_later() {
+    let mut cluster = Cluster::start(2);
+    let object = save_an_only_copy(&mut cluster, 1);
+    cluster.cut_off(0);
+    cluster.run_for(seconds(25));
+    cluster.heal();
+    cluster.paused.insert(cluster.node_id(0).into());
+    cluster.driver_fails_over = true;
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.get(cluster.driver, object), Ok(()), "a needless error");
 }
