@@ -398,3 +398,9 @@ def test_a_functions_global_environ_is_its_workers_and_an_argument_is_a_copy(mon
     monkeypatch.setenv("WHOSE", "the driver's")
     look = treadle.remote(runtime_env={"env_vars": {"WHOSE": "the task's"}})(script["look"])
     assert treadle.get(look.remote(script["environ"])) == ("the task's", "the driver's")
+
+
+def test_a_result_that_hides_reduce_ex_is_sent_as_pickle_sends_it():
+    fsspec = pytest.importorskip("fsspec")
+    files = treadle.remote(lambda: fsspec.filesystem("simplecache", target_protocol="file")).remote()
+    assert treadle.get(files).exists("/")

@@ -303,7 +303,8 @@ class _ResultPickler(_Pickler):
         if reduced is NotImplemented and kind.__module__ in _NUMPY_MODULES:
             reduced = import_module("treadle._serialization.padding").reduce(obj)
         if reduced is NotImplemented:
-            reduced = obj.__reduce_ex__(_PROTOCOL)
+            # As in pickle, an object that hides `__reduce_ex__` is asked for `__reduce__`.
+            reduced = obj.__reduce_ex__(_PROTOCOL) if hasattr(obj, "__reduce_ex__") else obj.__reduce__()
             if issubclass(kind, _SETS) and _is_pickled_as_a_set(kind):
                 maker, (members,), *state = reduced
                 return maker, (sets.Members(members),), *state
