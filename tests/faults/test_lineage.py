@@ -751,3 +751,37 @@ def test_a_result_inside_its_own_argument_by_way_of_an_ended_actors_put_is_freed
         treadle.wait([pending])
         del keeper, pending, result
         eventually(lambda: not fleet.total("stored_parts"), within_s=60)
+
+
+@pytest.mark.parametrize("is_inherited", [False, True], ids=["own", "inherited"])
+def test_the_rerun_of_an_endless_generator_that_had_crashed_is_stopped(tmp_path, log, gate, is_inherited):
+    @treadle.remote(copies=1, max_retries=1)
+    def generate():
+        run = log.add()
+        try:
+            yield noise(1)
+            if run < 3:
+                gate.hold()
+                os._exit(1)
+            while True:
+                yield
+                time.sleep(0.05)
+        finally:
+            (tmp_path / "stopped").touch()
+
+    with connected_fleet(3) as fleet:
+        _, leaving, doomed = fleet.members
+        there = preferring(doomed, generate)
+
+        def first_item():
+            items = there.remote()
+            item = next(items)
+            gate.open()
+            treadle.wait([items.completed()])
+            return [item]
+
+        [item] = treadle.get(pinned(treadle.remote(first_item), leaving).remote()) if is_inherited else first_item()
+        if is_inherited:
+            assert drain(leaving).returncode == 0
+        assert get_after_killing(fleet, doomed, item) == noise(1)
+        eventually((tmp_path / "stopped").exists)

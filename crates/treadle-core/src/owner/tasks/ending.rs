@@ -145,8 +145,8 @@ impl Tasks {
         id: RecordId,
         is_repeatable: bool,
     ) {
-        // The rerun of a generator that was cancelled is interrupted in its turn, and halted if it does not stop.
-        if self.table[id].was_cancelled_generator() {
+        // The rerun of a generator that was cut short is interrupted in its turn, and halted if it does not stop.
+        if self.table[id].is_generator_cut_short() {
             for attempt in self.in_flight.of(id.serial) {
                 let (attempt_id, children) = (attempt.attempt_id(id), ChildPolicy::Orphaned);
                 ctx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id, force: false, children });
@@ -164,10 +164,11 @@ impl Tasks {
         let is_stored = if is_stream { self.has_repeatable_items(id) } else { !record.is_in_memory() };
         let may_be_stored = !is_stream && !ctx.is_driver() && !record.always_travels_inline();
         let is_kept = is_repeatable && may_rerun && (is_stored || may_be_stored);
+        let is_cut_short = matches!(record.state(), RecordState::Failed(it) if !matches!(**it, Failure::Raised(_)));
         if is_kept {
             self.add_to_lineage(ctx, objects, id, is_stored);
         }
-        self.table.finish(id).iter().for_each(|input| objects.unpin(input.record));
+        self.table.finish(id, is_cut_short).iter().for_each(|input| objects.unpin(input.record));
         if is_stream {
             self.bequeath_result(objects, id);
         }

@@ -81,9 +81,9 @@ impl Tasks {
     }
 
     /// Tells the driver of a task's own result, if the driver has been left the task and there is such a result.
-    /// A generator that was cancelled has none, so the driver stops its replacement after the last item.
+    /// A generator that was cut short has none, so the driver stops its replacement after the last item.
     pub(super) fn bequeath_result(&mut self, objects: &Objects, id: RecordId) {
-        if self.bequeathed.contains(id) && !objects[id].is_pending() && !self.table[id].was_cancelled_generator() {
+        if self.bequeathed.contains(id) && !objects[id].is_pending() && !self.table[id].is_generator_cut_short() {
             self.bequeathed.queue(LineageEntry::Result { id, digest: self.table[id].digest });
         }
     }

@@ -101,7 +101,7 @@ impl Tasks {
         }
         let Some(stream) = self.running_stream(id.task()).filter(|stream| id.item > stream.arrived.count) else {
             self.on_repeated_item(ctx, objects, placement, item, result);
-            let has_no_end = self.table.get(id.task()).is_some_and(Task::was_cancelled_generator);
+            let has_no_end = self.table.get(id.task()).is_some_and(Task::is_generator_cut_short);
             if has_no_end && self.in_flight.contains(attempt_id) && self.has_repeated_all(objects, id.task(), id.item) {
                 self.finish(ctx, objects, placement, id.task(), true);
             }

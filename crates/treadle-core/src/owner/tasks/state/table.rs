@@ -39,7 +39,7 @@ pub struct Task {
     pub retries_left: u32,
     depth: u16,
     pub is_cancelled: bool,
-    was_cancelled: bool,
+    was_cut_short: bool,
     /// How often a node has handed the task back without starting it.
     pub spillbacks: u8,
     /// Whether the task is a constructor that has succeeded before.
@@ -97,7 +97,7 @@ impl Task {
             attempts: 0,
             depth,
             is_cancelled: false,
-            was_cancelled: false,
+            was_cut_short: false,
             spillbacks: 0,
             has_constructed: false,
         }
@@ -117,9 +117,9 @@ impl Task {
         self.state != TaskState::Lineage
     }
 
-    /// Whether the task is a generator that was cancelled before it finished, so that a rerun may have no end of its own.
-    pub fn was_cancelled_generator(&self) -> bool {
-        self.was_cancelled && self.template.returns == Returns::Stream
+    /// Whether the task is a generator that neither returned nor raised, so that a rerun may have no end of its own.
+    pub fn is_generator_cut_short(&self) -> bool {
+        self.was_cut_short && self.template.returns == Returns::Stream
     }
 
     pub fn has_constructed(&self) -> bool {
@@ -342,10 +342,10 @@ impl TaskTable {
     }
 
     /// Moves the task from the backlog to the lineage. Returns its inline inputs, which the caller unpins.
-    pub fn finish(&mut self, id: RecordId) -> Box<[ObjectId]> {
+    pub fn finish(&mut self, id: RecordId, is_cut_short: bool) -> Box<[ObjectId]> {
         self.update(id, |task| {
             task.state = TaskState::Lineage;
-            task.was_cancelled |= mem::take(&mut task.is_cancelled);
+            task.was_cut_short |= mem::take(&mut task.is_cancelled) || is_cut_short;
             mem::take(&mut task.inline_inputs)
         })
     }
