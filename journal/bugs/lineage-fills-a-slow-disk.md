@@ -33,7 +33,8 @@ two holds: a stalled disk means a wait, and a transient fault is never an outcom
 ## The cost
 
 If no node has room, and a full disk that may hold lineage answers no read, the task waits for as long as that lasts, as it does for
-any stalled disk. Its result is sent again every few seconds meanwhile.
+any stalled disk. That used to give an `OutOfDiskError`. Its result is sent again every few seconds meanwhile.
+[One case is still open](lineage-of-unreadable-results-fills-a-slow-disk.md).
 
 ## The test
 

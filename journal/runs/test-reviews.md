@@ -260,7 +260,7 @@ Testers who wrote none of these changes compared each changed test with the one 
 |---|---|---|
 | 76ef66ce | A shutdown began only after its node had been given up on. | The immediate case is back. It allowed 20 s and not 12, until [the system was fixed](../bugs/shutdown-waited-for-a-creator-with-no-actors.md). It allows 12 s again. |
 | 8abaaf86, e6ecbac4 | The cases of a parked task, and of memory that is taken at once, were dropped. | Both are back. |
-| e0e6d2c5 | A full disk whose reads hang no longer had to refuse within 10 s. | It must within 20 s. Reads of over 20 s are a known issue. |
+| e0e6d2c5 | A full disk whose reads hang no longer had to refuse within 10 s. | That test is back word for word, and so are reads of 60 s. **But it is weaker in effect**, as its reviewer found: the refusal now says "stalled" and not "full", so the task waits for the disk or for room elsewhere. [The two first tests contradict each other](../bugs/lineage-fills-a-slow-disk.md), which the reviewer accepted, so this is a cost in availability. |
 | 971d7d46 | A paced generator whose reader a drain has ended is stopped, and no longer runs to its end. | [Undone](../bugs/drain-cut-a-generator-short.md), and the test is back. The test with an endless generator became a known issue. |
 | 8e0bedc2 | A queue's reader that has taken nothing is retried, and no longer refused. | Kept, as the purpose of that fix. |
 

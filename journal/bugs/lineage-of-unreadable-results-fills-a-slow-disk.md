@@ -1,0 +1,26 @@
+# The lineage of results that cannot be read fills a slow disk
+
+## How it showed
+
+Four small results kept 12 MiB of arguments on two disks whose reads took 25 s. The 17th new result got an `OutOfDiskError`, although 20
+fit when reads take 3 s. Reads of 17 s did the same. Nothing was lost.
+
+Found by an independent tester of [the fix for slow disks](lineage-fills-a-slow-disk.md).
+
+## The cause
+
+A trace showed that the arguments were never freed, and that no deleted file was still open. By reading, the small results had been
+spilled to the same disks, and so had no copy that could be read in time. An owner
+[keeps the tasks behind such results](dead-disk-cost-the-lineage-of-its-results.md) even when it is asked for room.
+
+## The fix
+
+**This bug is open.** Forgetting those tasks would cure the error at the risk of the results, just when their disks look about to fail.
+
+## The cost
+
+None.
+
+## The test
+
+`tests/known_issues/promise/lineage_of_unreadable_results_fills_a_slow_disk.py`, which is expected to fail.
