@@ -484,6 +484,9 @@ class Task:
         Drop the arguments first, so that the refs among them need not be registered with their owners.
         """
 
+    def has_unfinished_children(self) -> bool:
+        """Whether this attempt has submitted any task or call that has not ended."""
+
     def note_error_item(self, is_a_lack: bool) -> None:
         """Says that the last item will be an exception, so that the result waits for any other attempt in flight."""
 

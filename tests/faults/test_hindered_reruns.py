@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import time
+from concurrent.futures import Future
 
 import pytest
 
@@ -91,12 +92,24 @@ def have_a_helper_crash():
     treadle.get(Helper.remote().crash.remote())
 
 
+def wait_too_long_for_a_future():
+    Future().result(timeout=0)
+
+
 def wrap_a_lack():
     raise RuntimeError from ExceptionGroup("All failed.", [MemoryError()])
 
 
 @pytest.mark.parametrize(
-    "hindrance", [wait_too_long, have_a_subtask_time_out, have_a_subtask_crash, have_a_helper_crash, wrap_a_lack]
+    "hindrance",
+    [
+        wait_too_long,
+        wait_too_long_for_a_future,
+        have_a_subtask_time_out,
+        have_a_subtask_crash,
+        have_a_helper_crash,
+        wrap_a_lack,
+    ],
 )
 def test_a_rerun_that_meets_a_fault_or_a_time_limit_is_tried_again(log, hindrance):
     def make():

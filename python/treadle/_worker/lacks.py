@@ -42,6 +42,15 @@ def _stops_running(ref: _native.ObjectRef[Any], limit: float | None) -> bool:
         return isinstance(error, exceptions.ObjectLostError)
 
 
+def is_a_rerun_out_of_time(task: _native.Task, error: BaseException) -> bool:
+    """Whether a rerun has itself met any time limit, such as a future's, and has left nothing running."""
+    if task.kind != "function" or not task.restarted or task.has_unfinished_children():
+        return False
+    return any(
+        isinstance(it, TimeoutError) and not isinstance(it, exceptions.RayTaskError) for it in with_causes(error)
+    )
+
+
 def is_a_lack(error: BaseException) -> bool:
     """Whether the task lacked memory, disk space, packages, time or a process, which a later run may well have."""
     return any(map(_is_itself_a_lack, with_causes(error)))

@@ -443,6 +443,11 @@ impl Owner {
         self.worker.set_blocked(&mut self.ctx, is_blocked);
     }
 
+    /// Whether a running task has submitted any task or call that has not ended.
+    pub fn has_unfinished_children(&self, task: RecordId) -> bool {
+        self.worker.has_unfinished_children(&self.objects, task)
+    }
+
     /// A running task with dynamic returns has raised an exception, which will be its last item.
     pub fn note_error_item(&mut self, task: RecordId, item: ErrorItem) {
         self.worker.note_error_item(task, item);

@@ -359,6 +359,11 @@ impl Worker {
         if *cancels_children { ChildrenToCancel::All(vec![child]) } else { ChildrenToCancel::None }
     }
 
+    pub fn has_unfinished_children(&self, objects: &Objects, task: RecordId) -> bool {
+        let mut children = self.running.get(&task).into_iter().flat_map(|running| &running.children);
+        children.any(|&child| objects.get(child).is_some_and(Record::is_pending))
+    }
+
     pub fn note_error_item(&mut self, task: RecordId, item: ErrorItem) {
         self.running.entry(task).and_modify(|running| running.error_item = Some(item));
     }

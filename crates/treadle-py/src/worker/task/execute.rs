@@ -201,6 +201,10 @@ impl Task {
         finish::with_value(slf, value)
     }
 
+    fn has_unfinished_children(&self) -> PyResult<bool> {
+        Ok(self.session.with(|owner| owner.has_unfinished_children(self.record))?)
+    }
+
     fn note_error_item(&self, is_a_lack: bool) -> PyResult<()> {
         let item = if is_a_lack { ErrorItem::Hindered } else { ErrorItem::Raised };
         Ok(self.session.with(|owner| owner.note_error_item(self.record, item))?)
