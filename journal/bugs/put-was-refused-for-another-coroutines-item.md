@@ -18,6 +18,10 @@ And a put's caller was taken to be the task that ran it, which `wait_for` had ma
 While its event loop runs, only the task that made such a put can repeat it. `put_async` notes its caller when it is called, and not
 when it starts to run.
 
+Another tester broke that in three ways, which were then repaired. Threads that hand their puts to one loop are now different callers.
+A put that was called before another timed out does not come between that one and its repeat. And an actor of the class `Queue` has
+`put_async` again.
+
 **This stays open** if each try is also called in a new task. Nothing links that task to the coroutine that waits for it, so its repeat
 looks exactly like another coroutine's first put. Refusing whichever comes next is what was tried, and it lost items, which is worse.
 Taking every later put of an equal item for a repeat would swallow a state that a program sends again on purpose.
@@ -28,5 +32,5 @@ None.
 
 ## The test
 
-`test_coroutines_that_repeat_their_own_puts_add_each_item_once` in `tests/libraries/test_queue_readers.py`.
+`test_coroutines_that_repeat_their_own_puts_add_each_item_once`, and the tests after it, in `tests/libraries/test_queue_readers.py`.
 `tests/known_issues/promise/put_repeated_in_a_new_task_adds_its_item_twice.py` shows what is left.

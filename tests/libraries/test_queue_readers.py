@@ -634,3 +634,44 @@ def test_put_async_passes_for_a_coroutine_function_and_can_be_sent(fleet):
     assert inspect.iscoroutinefunction(queue.put_async)
     treadle.get(treadle.remote(lambda put: asyncio.run(put(1))).remote(queue.put_async))
     assert drained(queue) == [1]
+
+
+def test_an_actor_that_is_a_queue_has_put_async(fleet):
+    actor = treadle.remote(Queue).remote()
+    treadle.get(actor.put_async.remote(1))
+    assert treadle.get(actor.get_async.remote()) == 1
+
+
+@pytest.mark.parametrize("kind", [int, _Opaque])
+def test_threads_that_repeat_their_puts_through_one_loop_add_each_item_once(fleet, kind):
+    def put(number, timeout):
+        limited = asyncio.wait_for(queue.put_async(kind(number)), timeout)
+        with contextlib.suppress(TimeoutError, treadle.exceptions.AmbiguousPutError):
+            asyncio.run_coroutine_threadsafe(limited, loop).result()
+
+    queue, loop = Queue(actor_options={"resources": {"queue": 1}}), asyncio.new_event_loop()
+    with concurrent.futures.ThreadPoolExecutor(1) as other, concurrent.futures.ThreadPoolExecutor(1) as server:
+        server.submit(loop.run_forever)
+        try:
+            put(0, 0.2)
+            other.submit(put, 1, 0.2).result()
+            fleet.start(resources='{"queue": 1}')
+            other.submit(put, 1, 30).result()
+            put(0, 30)
+        finally:
+            loop.call_soon_threadsafe(loop.stop)
+    loop.close()
+    assert drained(queue) == [0, 1]
+
+
+def test_a_put_that_was_called_before_another_timed_out_does_not_come_between_that_and_its_repeat(fleet):
+    async def repeat():
+        background = queue.put_async(2)
+        await time_out(queue, 1)
+        fleet.start(resources='{"queue": 1}')
+        await asyncio.create_task(background)
+        await queue.put_async(1)
+
+    queue = Queue(actor_options={"resources": {"queue": 1}})
+    asyncio.run(repeat())
+    assert drained(queue) == [1, 2]

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import functools
+import inspect
 import os
 import queue
 import threading
@@ -13,7 +14,7 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from types import MethodType
 from typing import Any, TypeVar, cast
 
@@ -172,17 +173,21 @@ class _Caller:
             task = None
         self._task = weakref.ref(task) if task else None
         self._loop = task.get_loop() if task else None
+        self._thread = threading.current_thread()
+        self.called_at = time.monotonic()
 
     @property
-    def task(self) -> asyncio.Task[Any] | None:
-        """This is `None` once the task has ended."""
-        task = self._task() if self._task else None
+    def identity(self) -> object:
+        """The task, or the thread that has handed its put to this thread's loop. This is `None` once that has ended."""
+        if self._task is None:
+            return self._thread if self._thread is not threading.current_thread() and self._thread.is_alive() else None
+        task = self._task()
         return None if task is None or task.done() else task
 
     @property
     def is_concurrent(self) -> bool:
-        """Whether the task's loop is still running, so that the next put on this thread may be anybody's."""
-        return self._loop is not None and self._loop.is_running()
+        """Whether the next put on this thread may be anybody's."""
+        return self._thread is not threading.current_thread() or (self._loop is not None and self._loop.is_running())
 
 
 _caller_of_put: ContextVar[_Caller] = ContextVar("caller_of_put")
@@ -194,10 +199,16 @@ class _NotingCaller(functools.partial[Any]):
     It is a `partial` so that `inspect` still takes it for a coroutine function.
     """
 
-    __qualname__: str
-
     def __get__(self, instance: object, owner: type | None = None) -> Any:
-        return self if instance is None else MethodType(self, instance)
+        if instance is not None:
+            return MethodType(self, instance)
+
+        # The class must show a plain function, or an actor of that class would not have this method.
+        @functools.wraps(self.func)
+        async def unbound(*args: Any, **kwargs: Any) -> Any:
+            return await self(*args, **kwargs)
+
+        return unbound
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         async def run(caller: _Caller) -> Any:
@@ -207,7 +218,7 @@ class _NotingCaller(functools.partial[Any]):
         return run(_Caller())
 
     def __reduce__(self) -> Any:
-        return self.__qualname__
+        return inspect.getattr_static, (Queue, self.func.__name__)
 
 
 def _noting_caller(method: _Method) -> _Method:
@@ -223,14 +234,20 @@ class _Unanswered:
     # The offer's answer, and those of the other offers that it cannot be told from.
     answers: frozenset[Any]
     caller: _Caller
+    left_at: float = field(default_factory=time.monotonic)
     # Whether something else has been put since, so that only its own caller can still repeat it.
     is_overtaken: bool = False
 
-    def may_be_repeated_by(self, task: asyncio.Task[Any] | None) -> bool:
-        if task is not None and self.caller.task is task:
+    def may_be_repeated_by(self, identity: object) -> bool:
+        if identity is not None and self.caller.identity is identity:
             return True
         # A coroutine that was refused because of another's offer could take its own item for added.
         return not self.is_overtaken and (self.key is not None or not self.caller.is_concurrent)
+
+    def outlasts_other_put_by(self, caller: _Caller) -> bool:
+        """If its own caller has moved on, an equal item that it puts later is a new one."""
+        identity = self.caller.identity
+        return identity is not None and (identity is not caller.identity or caller.called_at < self.left_at)
 
 
 class _Offers(threading.local):
@@ -267,11 +284,10 @@ class _Offers(threading.local):
 
     def _resume(self, key: bytes | None, caller: _Caller) -> frozenset[Any]:
         """Returns the answers of the earlier offers that an offer with this key may repeat."""
-        task = caller.task
-        alike = [it for it in self._unanswered if it.key == key and it.may_be_repeated_by(task)]
+        identity = caller.identity
+        alike = [it for it in self._unanswered if it.key == key and it.may_be_repeated_by(identity)]
         if not alike:
-            # The caller has moved on, so an equal item that it puts later is a new one.
-            self._unanswered = [it for it in self._unanswered if it.caller.task not in (task, None)]
+            self._unanswered = [it for it in self._unanswered if it.outlasts_other_put_by(caller)]
             for offer in self._unanswered:
                 offer.is_overtaken = True
             return frozenset()
@@ -279,7 +295,7 @@ class _Offers(threading.local):
             answers = frozenset[Any]().union(*{it.answers for it in alike})
             for offer in alike:
                 offer.answers = answers
-        original = min(alike, key=lambda it: (it.caller.task is not task, it.caller.task is not None))
+        original = min(alike, key=lambda it: (it.caller.identity is not identity, it.caller.identity is not None))
         self._unanswered.remove(original)
         return original.answers
 
