@@ -18,6 +18,9 @@ Addresses are left out of a shuffle's hash. Each of Dask's functions that match 
 for a key that is not equal to its copy (`_dask/keys.py`). The user's own comparisons, as in a `filter`, still see
 copies, as they do in any pool of processes, and so does a bag's NaN.
 
+**Still open.** Dask's own scheduler computes these queries, because its threads share the keys. Matching the copies is the bug
+above. A copy does not say which object it was made from, and nothing that would record this has been tried.
+
 ## The cost
 
 Keys that are not scalars are pickled once more. Such a key is refused even where all its rows are in one partition.
@@ -26,3 +29,4 @@ Keys that are not scalars are pickled once more. Such a key is refused even wher
 
 `test_a_key_that_is_not_equal_to_its_copy_is_refused` and
 `test_rows_are_matched_by_importable_functions_and_may_carry_any_object`.
+`tests/known_issues/promise/dask_refuses_plain_instances_as_keys.py` shows what is open, and is expected to fail.

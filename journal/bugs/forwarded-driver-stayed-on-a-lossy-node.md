@@ -18,7 +18,8 @@ A driver that has landed on a node which it did not dial, and that has no candid
 stays for a minute after eight failed moves.
 
 This does not cover the run that showed the bug. There the forwarder picked a node that was among the candidates, so the
-driver could not tell that it was forwarded. That case is still open.
+driver could not tell that it was forwarded. Both rules have since given way to [a simpler one](driver-stays-on-the-worst-node.md),
+under which a driver leaves out no machine and always asks its first address.
 
 ## The cost
 
@@ -26,4 +27,5 @@ A forwarded driver may move up to eight more times while every node is isolated.
 
 ## The test
 
-The unit test `a_forwarded_driver_tries_again_although_it_has_met_an_isolated_node_on_every_machine`.
+The unit test `a_driver_keeps_asking_the_other_machines_and_its_first_address_however_many_nodes_were_isolated`, which came
+with that rule and replaces the first test.

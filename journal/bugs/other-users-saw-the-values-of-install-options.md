@@ -33,6 +33,8 @@ Four ways to hide a repository were tried with uv and git, while another process
 
 The third would break installs that work, and still leave `ssh`, submodules and builds, so it was not kept.
 
+The refusal of an option is an open bug too, since the option is valid. Passing it on is the leak above, and uv has no variable for it.
+
 ## The cost
 
 `--extra`, `--group`, `--target`, `--no-build-isolation-package`, `--upgrade-package` with a version, a bare package's name
@@ -41,4 +43,5 @@ and a few others are refused among the options. `-r` there takes only a requirem
 ## The test
 
 `test_no_command_line_shows_the_value_of_any_option_of_uvs`, in `tests/operations/test_local_strangers.py`.
-`tests/known_issues/security/other_users_see_a_repositorys_name.py` shows what is open, and is expected to fail.
+`tests/known_issues/security/other_users_see_a_repositorys_name.py` and `tests/known_issues/promise/install_option_is_refused.py` show what
+is open, and are expected to fail.

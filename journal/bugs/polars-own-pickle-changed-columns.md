@@ -18,6 +18,9 @@ The writer loads that pickle once, and raises `SerializationError` if this fails
 the type too, since it may have registered other extension types. A decimal with no precision is stored as strings and
 cast back.
 
+**Still open.** A refused column should come back as it went in. Both ways to write one, Arrow and Polars' own pickle, have been
+tried, and Treadle has no third.
+
 ## The cost
 
 Such a column is loaded once more, and its type is stored beside it.
@@ -27,3 +30,4 @@ Such a column is loaded once more, and its type is stored beside it.
 `test_a_column_that_polars_own_pickle_would_change_is_refused` and the two tests after it, in
 `tests/serialization/test_exact_tables.py`. With Polars 1.0, 1.30 and 1.38, each of 1,200 generated columns came back
 equal or was refused.
+`tests/known_issues/promise/polars_column_is_refused.py` shows what is open, and is expected to fail.

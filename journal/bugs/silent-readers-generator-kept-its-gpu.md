@@ -16,6 +16,10 @@ A waiting task lends only its CPUs.
 The worker tells its node while its generator waits for such a reader, and the node lends all the task's resources
 meanwhile. The reader's own queued tasks are handed back, so that they cannot take the loan.
 
+**Still open.** The generator goes on when its reader is back, although a borrower still runs. Not lending is the bug above. An actor
+[waits for borrowers that are running tasks](lost-machine-blocked-healthy-actors.md), and that has not been tried for a generator. It would
+not be enough, since [some borrowers cannot be waited for](actor-shares-what-it-lent.md).
+
 ## The cost
 
 After the silence the resource may be in use twice, until one of its users ends. `ReaderSilent` is a new message.
@@ -23,3 +27,4 @@ After the silence the resource may be in use twice, until one of its users ends.
 ## The test
 
 `test_the_generator_of_a_silent_reader_lends_its_gpu_and_later_gives_all_its_items`.
+`tests/known_issues/promise/generator_shares_what_it_lent.py` shows what is open, and is expected to fail.
