@@ -17,7 +17,8 @@ The objects that the initializer and its arguments lead to travel with it in a l
 in that list (`_shared.py`). Arguments, including those of a `partial`, are still copies, as in the standard pool.
 
 At first that missed an initializer that was a method, was decorated, or was given the object in `initargs`, which the same tester found.
-A local function, which the standard pool refuses, is still sent with its variables as they are.
+A lambda or a local function, which the standard pool refuses, is still sent with its variables as they are. A lambda at the top of a script
+at first was not, and missed the driver's later changes, which a tester of the fixes found.
 
 **Still open** is an object that the initializer reaches only through a class, or through an instance that a library or a reducer
 pickles. To list those would mean pickling what a reducer leaves out on purpose, such as a lock, or running each reducer twice.

@@ -149,6 +149,9 @@ def with_a_local_function(rows):
         assert pool.apply(lambda: rows) == [1]
 
 with_a_local_function([])
+with Pool(1, len, [WEIGHTS]) as pool:
+    WEIGHTS.append(2)
+    assert pool.apply(lambda: WEIGHTS) == [2]
 """
 
 

@@ -81,8 +81,8 @@ def _travels_by_value(function: object) -> bool:
 
 
 def _is_top_level(function: Any) -> bool:
-    """The standard pool refuses a local function. As in Ray, that is sent with its variables as they are now."""
-    return _travels_by_value(function) and "<locals>" not in function.__qualname__
+    """The standard pool refuses a lambda or a local function. As in Ray, that is sent with its present variables."""
+    return _travels_by_value(function) and "<" not in function.__qualname__
 
 
 def _is_pickled_as_its_attributes(kind: Any) -> bool:
