@@ -18,9 +18,11 @@ And a put's caller was taken to be the task that ran it, which `wait_for` had ma
 While its event loop runs, only the task that made such a put can repeat it. `put_async` notes its caller when it is called, and not
 when it starts to run.
 
-Another tester broke that in three ways, which were then repaired. Threads that hand their puts to one loop are now different callers.
-A put that was called before another timed out does not come between that one and its repeat. And an actor of the class `Queue` has
-`put_async` again.
+Another tester broke that in two ways, which were then repaired. Threads that hand their puts to one loop are now different callers,
+and an actor of the class `Queue` has `put_async` again.
+
+A put that a coroutine calls and hands to another task is that coroutine's own, so an equal item that follows it is no repeat. Ignoring
+the puts that were called before the timeout was built and undone, since it swallowed the last of "on", "off" and "on".
 
 **This stays open** if each try is also called in a new task. Nothing links that task to the coroutine that waits for it, so its repeat
 looks exactly like another coroutine's first put. Refusing whichever comes next is what was tried, and it lost items, which is worse.

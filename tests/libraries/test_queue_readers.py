@@ -664,14 +664,15 @@ def test_threads_that_repeat_their_puts_through_one_loop_add_each_item_once(flee
     assert drained(queue) == [0, 1]
 
 
-def test_a_put_that_was_called_before_another_timed_out_does_not_come_between_that_and_its_repeat(fleet):
-    async def repeat():
-        background = queue.put_async(2)
-        await time_out(queue, 1)
+def test_a_put_is_no_repeat_if_another_came_between_although_all_were_called_beforehand(fleet):
+    async def send():
+        first, *others = map(queue.put_async, ["on", "off", "on"])
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(first, 0.2)
         fleet.start(resources='{"queue": 1}')
-        await asyncio.create_task(background)
-        await queue.put_async(1)
+        for put in others:
+            await put
 
     queue = Queue(actor_options={"resources": {"queue": 1}})
-    asyncio.run(repeat())
-    assert drained(queue) == [1, 2]
+    asyncio.run(send())
+    assert drained(queue) == ["on", "off", "on"]

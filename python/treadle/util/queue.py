@@ -14,7 +14,7 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextvars import ContextVar
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from types import MethodType
 from typing import Any, TypeVar, cast
 
@@ -174,7 +174,6 @@ class _Caller:
         self._task = weakref.ref(task) if task else None
         self._loop = task.get_loop() if task else None
         self._thread = threading.current_thread()
-        self.called_at = time.monotonic()
 
     @property
     def identity(self) -> object:
@@ -234,7 +233,6 @@ class _Unanswered:
     # The offer's answer, and those of the other offers that it cannot be told from.
     answers: frozenset[Any]
     caller: _Caller
-    left_at: float = field(default_factory=time.monotonic)
     # Whether something else has been put since, so that only its own caller can still repeat it.
     is_overtaken: bool = False
 
@@ -243,11 +241,6 @@ class _Unanswered:
             return True
         # A coroutine that was refused because of another's offer could take its own item for added.
         return not self.is_overtaken and (self.key is not None or not self.caller.is_concurrent)
-
-    def outlasts_other_put_by(self, caller: _Caller) -> bool:
-        """If its own caller has moved on, an equal item that it puts later is a new one."""
-        identity = self.caller.identity
-        return identity is not None and (identity is not caller.identity or caller.called_at < self.left_at)
 
 
 class _Offers(threading.local):
@@ -287,7 +280,8 @@ class _Offers(threading.local):
         identity = caller.identity
         alike = [it for it in self._unanswered if it.key == key and it.may_be_repeated_by(identity)]
         if not alike:
-            self._unanswered = [it for it in self._unanswered if it.outlasts_other_put_by(caller)]
+            # The caller has moved on, so an equal item that it puts later is a new one.
+            self._unanswered = [it for it in self._unanswered if it.caller.identity not in (identity, None)]
             for offer in self._unanswered:
                 offer.is_overtaken = True
             return frozenset()
@@ -345,6 +339,7 @@ class Queue:
     If a put is cancelled, or raises an error that is not final, its item may still be added. If the next put of that
     thread or coroutine with this `Queue` object has the same item, that item is added only once. If the first has been
     added and the two cannot be compared, as when they have a lambda inside, the second raises `AmbiguousPutError`.
+    A `put_async` belongs to the coroutine that calls it, whichever task runs it.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
