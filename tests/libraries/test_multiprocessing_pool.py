@@ -439,13 +439,3 @@ def test_terminate_ends_a_process_that_is_stuck_in_an_exit_handler(job, tmp_path
     eventually((tmp_path / "begun").exists)
     pool.terminate()
     eventually(lambda: is_gone(pid))
-
-
-@pytest.mark.treadle_only("Ray's pool resets them")
-def test_a_scripts_function_keeps_its_defaults_and_attributes_until_it_is_sent_with_others(job):
-    script = {"__name__": "__main__"}
-    source = "def count(_, seen=[], *, step=STEP): seen.append(0); count.sum += step; return len(seen), count.sum"
-    with Pool(1) as pool:
-        for step in (1, 10):
-            exec(f"STEP = {step}\n{source}\ncount.sum = 0", script)
-            assert pool.map(script["count"], range(3), 1) == [(1, step), (2, 2 * step), (3, 3 * step)]

@@ -4,8 +4,7 @@ Such a function travels by value, with a copy of the globals that it uses, and c
 of its own. What an initializer sets would then be seen by nothing else. Here the copies share one namespace for each
 module. A name that this process may have changed keeps its value, and any other takes the value that the driver
 has sent. An assignment of the value that a name already has leaves no trace, so every name that came with the
-initializer counts as changed. A function also keeps its default arguments and its attributes, until it is sent with
-others.
+initializer counts as changed.
 """
 
 from __future__ import annotations
@@ -32,7 +31,6 @@ def keep_globals_between_calls() -> Callable[[], None]:
     set_class_state = cloudpickle._class_setstate
     modules: dict[tuple[Any, Any], dict[str, Any]] = {}
     received: dict[object, _Received] = {}
-    copies = _LatestCopies()
 
     @functools.wraps(make_function)
     def make_in_shared_namespace(code: Any, namespace: dict[str, Any], *rest: Any) -> Any:
@@ -47,7 +45,6 @@ def keep_globals_between_calls() -> Callable[[], None]:
         if any(namespace is shared for shared in modules.values()):
             sent = state[1]["__globals__"]
             state[1]["__globals__"] = received.setdefault(id(namespace), _Received()).accept(namespace, sent)
-            state = copies.continued(function, *state)
         set_function_state(function, state)
 
     @functools.wraps(set_class_state)
@@ -84,25 +81,6 @@ class _Received:
         self._changed.update(self._digests)
 
 
-class _LatestCopies:
-    """Remembers the latest copy of each function that a standard pool would find by its name."""
-
-    def __init__(self) -> None:
-        self._copies: dict[object, tuple[object, FunctionType]] = {}
-
-    def continued(self, function: FunctionType, attributes: dict[str, Any], slots: dict[str, Any]) -> Any:
-        """Returns a new copy's state, with the defaults and attributes of the last copy if that was sent the same."""
-        own = attributes, slots["__defaults__"], slots["__kwdefaults__"]
-        if "<" in slots["__qualname__"] or not any(own):
-            return attributes, slots
-        name, sent = (id(function.__globals__), slots["__qualname__"]), (function.__code__, _contents(own))
-        sent_before, last = self._copies.get(name, (None, function))
-        self._copies[name] = sent, function
-        if sent[1] is None or sent != sent_before:
-            return attributes, slots
-        return vars(last), slots | {"__defaults__": last.__defaults__, "__kwdefaults__": last.__kwdefaults__}
-
-
 class _DigestPickler(pickle.Pickler):
     def reducer_override(self, obj: Any) -> Any:
         is_known_by_identity = isinstance(obj, FunctionType | ModuleType | type | ObjectRef | ActorHandle)
@@ -110,13 +88,9 @@ class _DigestPickler(pickle.Pickler):
 
 
 def _digest(value: object) -> object:
-    return id(value), _contents(value)
-
-
-def _contents(value: object) -> bytes | None:
     digest = hashlib.blake2b()
     try:
         _DigestPickler(SimpleNamespace(write=digest.update), pickle.HIGHEST_PROTOCOL).dump(value)
     except Exception:
-        return None
-    return digest.digest()
+        return id(value)
+    return id(value), digest.digest()
