@@ -20,8 +20,16 @@ At first that missed an initializer that was a method, was decorated, or was giv
 A lambda or a local function, which the standard pool refuses, is still sent with its variables as they are. A lambda at the top of a script
 at first was not, and missed the driver's later changes, which a tester of the fixes found.
 
+Sharing an object without its parts made two copies of a part that another global named, so a key was not in its dict. A tester of the
+fixes found that. The list now also has keys, members, slots, functions and the contents of the standard containers.
+
 **Still open** is an object that the initializer reaches only through a class, or through an instance that a library or a reducer
 pickles. To list those would mean pickling what a reducer leaves out on purpose, such as a lock, or running each reducer twice.
+Such a part is also two objects if its holder is in `initargs` and another global names it, which it was not before this fix. That is
+rarer than the wrong answers that the fix removes, so the fix stays (`--inside`).
+
+Also open is `pool_item_undoes_the_initializer.py`. An item's class brings its own copies of its globals. Items are not linked as
+functions are, because an item that is itself a shared object must arrive as the driver has it now. No fix has been built.
 
 ## The cost
 

@@ -93,7 +93,9 @@ def test_a_scripts_functions_see_the_globals_that_the_initializer_set(shared_clu
 
 ALIAS_SCRIPT = """
 import sys
+from collections import defaultdict
 from functools import partial
+from types import SimpleNamespace
 import numpy as np
 import treadle
 from treadle.util.multiprocessing import Pool
@@ -142,6 +144,20 @@ starts = [(WEIGHTS.append, [1]), (list.append, [WEIGHTS, 1]), (partial(WEIGHTS.a
 for start in [*starts, (wrapped(fill),), (MODEL.load,)]:
     with Pool(1, *start) as pool:
         assert pool.apply(weights) == [1], start
+
+class Slotted:
+    __slots__ = ["part"]
+
+A, B, C, D, E = [object() for _ in range(5)]
+HOLDERS = {A}, {B: fill}, SimpleNamespace(part=C), defaultdict(list, part=D), Slotted()
+HOLDERS[4].part = E
+
+def are_whole():
+    members, keyed, named, defaulted, slotted = HOLDERS
+    return [A in members, keyed.get(B) is fill, named.part is C, defaulted["part"] is D, slotted.part is E]
+
+with Pool(1, len, [HOLDERS]) as pool:
+    assert pool.apply(are_whole) == [True] * 5
 
 def with_a_local_function(rows):
     with Pool(1, len, [rows]) as pool:

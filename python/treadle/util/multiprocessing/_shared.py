@@ -7,9 +7,11 @@ default argument. So the objects travel once, with the initializer, and a functi
 from __future__ import annotations
 
 import gc
+from argparse import Namespace
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable
 from functools import partial
-from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType
+from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -18,6 +20,7 @@ from treadle._serialization.imports import loads
 from treadle._serialization.pickling import SubstitutingPickler, has_python_reducer
 
 _UNCHANGING = {str, bytes, int, float, complex, bool, type(None), ModuleType}
+_CONTAINERS = {dict, list, tuple, set, frozenset, Counter, OrderedDict, defaultdict, deque, Namespace, SimpleNamespace}
 
 # In a pool's process, this has the copies of `Shared.objects`.
 received: list[object] = []
@@ -35,7 +38,7 @@ class Shared:
                 continue
             seen.add(id(found))
             pending += _parts_of(found)
-            if kind not in (CellType, FunctionType, tuple, frozenset):
+            if kind not in (CellType, tuple, frozenset):
                 self.objects.append(found)
         self._numbers = {id(found): number for number, found in enumerate(self.objects)}
 
@@ -93,7 +96,8 @@ def _parts_of(value: Any) -> Iterable[object]:
     """Returns only objects that are sure to be in the value's pickle, since any other may not be picklable."""
     if _travels_by_value(value):
         used = cloudpickle._function_getstate(value)[1]["__globals__"].values()
-        return [*used, value.__defaults__, *(value.__closure__ or ())]
+        named = [*(value.__kwdefaults__ or {}).values(), *vars(value).values()]
+        return [*used, *named, value.__defaults__, *(value.__closure__ or ())]
     if type(value) is CellType:
         return gc.get_referents(value)
     if type(value) is MethodType:
@@ -102,8 +106,13 @@ def _parts_of(value: Any) -> Iterable[object]:
         return [value.func, *value.args, *value.keywords.values()]
     if type(value) is BuiltinMethodType:
         return [value.__self__] if type(value.__self__) in (dict, list, set) else ()
-    if type(value).__module__ == "__main__" and _is_pickled_as_its_attributes(type(value)):
-        return list(getattr(value, "__dict__", {}).values())
-    if type(value) is dict:
-        return list(value.values())
-    return list(value) if type(value) in (list, tuple) else ()
+    kind = type(value)
+    if kind not in _CONTAINERS and not (kind.__module__ == "__main__" and _is_pickled_as_its_attributes(kind)):
+        return value if isinstance(value, tuple) and hasattr(kind, "_fields") else ()
+    parts = list(value) if isinstance(value, dict | list | tuple | set | frozenset | deque) else []
+    parts += value.values() if isinstance(value, dict) else ()
+    if kind.__module__ in ("__main__", "argparse", "types"):
+        state: Any = object.__getstate__(value)  # An instance with slots has a pair of dicts.
+        for attributes in state if type(state) is tuple else [state]:
+            parts += (attributes or {}).values()
+    return parts
