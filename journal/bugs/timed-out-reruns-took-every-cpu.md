@@ -13,14 +13,20 @@ Found by an independent tester of the fixes.
 
 ## The fix
 
-A rerun that ends with a `GetTimeoutError` first waits for the tasks that its `get` gave up on, and lends its CPU meanwhile. Only then
-is it tried again. A timeout that comes up from a subtask counts as a hindrance only if the tasks that it waited for had ended. The
-subtasks are not cancelled instead, because one that is interrupted could leave a file half written.
+A rerun that ends with a timeout first waits for its unfinished subtasks, and lends its CPUs meanwhile. It waits for at most five minutes,
+because a subtask may be meant to run for ever. A rerun that holds anything but CPUs does not wait. A first version did, and a tester
+showed it keeping the only licence for ever from the subtask that it waited for. That version also missed the siblings of that subtask.
+
+**The rest is open.** Tasks that never end still pile up if they are not the rerun's own subtasks, or if the rerun does not wait, and
+otherwise by one in five minutes. Cancelling them could leave a file half written. Giving up on such a rerun was built, and
+[lost results](rerun-that-times-out-on-a-future-is-lost.md) whose subtasks were only waiting for another rerun, which is worse.
 
 ## The cost
 
-If such a subtask never ends, it and the rerun each keep one worker, and readers have an error that is not final.
+Such a rerun keeps its worker while it waits, and readers have an error that is not final.
 
 ## The test
 
-`test_a_rerun_that_gave_up_on_a_subtask_is_not_tried_again_until_that_has_ended`.
+`test_a_rerun_that_gave_up_on_a_subtask_is_not_tried_again_until_that_has_ended` and
+`test_a_rerun_that_timed_out_lets_its_subtask_have_the_resource_that_it_holds`. The open case is
+`tests/known_issues/hang/timed_out_reruns_leave_endless_grandchildren.py`, which is expected to fail.

@@ -487,6 +487,9 @@ class Task:
     def has_unfinished_children(self) -> bool:
         """Whether this attempt has submitted any task or call that has not ended."""
 
+    def lend_cpus(self) -> None:
+        """Lets other tasks have this function's CPUs until it ends."""
+
     def note_error_item(self, is_a_lack: bool) -> None:
         """Says that the last item will be an exception, so that the result waits for any other attempt in flight."""
 

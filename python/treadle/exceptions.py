@@ -260,9 +260,6 @@ class StaleReferenceError(RayError, ValueError):
 class GetTimeoutError(RayError, TimeoutError):
     """The object was not ready in time. Its task carries on."""
 
-    # Whether the tasks that were waited for are known to have ended, so that only time was lacking.
-    _lacked_only_time = False
-
 
 class BackpressureError(RayError):
     """This process has too many unfinished tasks, or keeps too many for reruns. The refused task will never run."""

@@ -96,6 +96,14 @@ def wait_too_long_for_a_future():
     Future().result(timeout=0)
 
 
+def have_a_subtask_wait_too_long():
+    treadle.get(treadle.remote(wait_too_long).remote())
+
+
+def wait_too_long_for_a_subtasks_future():
+    treadle.remote(lambda: time.sleep(1)).remote().future().result(timeout=0)
+
+
 def wrap_a_lack():
     raise RuntimeError from ExceptionGroup("All failed.", [MemoryError()])
 
@@ -105,6 +113,8 @@ def wrap_a_lack():
     [
         wait_too_long,
         wait_too_long_for_a_future,
+        wait_too_long_for_a_subtasks_future,
+        have_a_subtask_wait_too_long,
         have_a_subtask_time_out,
         have_a_subtask_crash,
         have_a_helper_crash,
@@ -123,12 +133,14 @@ def test_a_rerun_that_meets_a_fault_or_a_time_limit_is_tried_again(log, hindranc
         assert get_eventually(ref) == VALUE
 
 
-def test_a_rerun_that_gave_up_on_a_subtask_is_not_tried_again_until_that_has_ended(tmp_path, log):
+@pytest.mark.parametrize("is_awaited", [True, False], ids=["awaited", "sibling"])
+def test_a_rerun_that_gave_up_on_a_subtask_is_not_tried_again_until_that_has_ended(tmp_path, log, is_awaited):
     gate = Gate(tmp_path / "subtask")
 
     def make():
         if log.add() > 1 and len(gate.arrivals()) < 3:
-            treadle.get(treadle.remote(lambda: gate.hold()).remote(), timeout=0)
+            subtask = treadle.remote(lambda: gate.hold()).remote()
+            treadle.get(subtask if is_awaited else treadle.remote(num_cpus=0)(lambda: None).remote(), timeout=0)
         return VALUE
 
     with connected_fleet(2, cpus=1) as fleet:
@@ -140,6 +152,20 @@ def test_a_rerun_that_gave_up_on_a_subtask_is_not_tried_again_until_that_has_end
         assert len(gate.arrivals()) == 1
         assert treadle.get(treadle.remote(lambda: "the other CPU is free").remote(), timeout=30)
         gate.open()
+        assert get_eventually(ref) == VALUE
+
+
+def test_a_rerun_that_timed_out_lets_its_subtask_have_the_resource_that_it_holds(log):
+    def make():
+        if log.add() == 2:
+            treadle.get(treadle.remote(resources={"rare": 1})(lambda: None).remote(), timeout=0.1)
+        return VALUE
+
+    with connected_fleet(1) as fleet:
+        [doomed] = fleet.start(resources="rare=1")
+        ref = saved_only_on(doomed, make, resources={"rare": 1})
+        fleet.kill(doomed)
+        fleet.start(resources="rare=1")
         assert get_eventually(ref) == VALUE
 
 

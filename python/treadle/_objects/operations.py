@@ -3,18 +3,13 @@
 from __future__ import annotations
 
 from typing import Any, Literal, TypeVar, overload
-from weakref import WeakKeyDictionary
 
 from treadle import _native, _options
 from treadle._native import ObjectRef
 from treadle._objects.generator import ObjectRefGenerator
-from treadle.exceptions import GetTimeoutError
 
 T = TypeVar("T")
 Waitable = TypeVar("Waitable", bound=ObjectRef[Any] | ObjectRefGenerator[Any])
-
-# What each `get` that timed out had waited for. As an attribute of the error, the refs would travel with it.
-awaited_by: WeakKeyDictionary[GetTimeoutError, list[ObjectRef[Any]]] = WeakKeyDictionary()
 
 
 def put(value: T, *, copies: Literal[1, 2] = 2) -> ObjectRef[T]:
@@ -45,10 +40,6 @@ def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     except ValueError:  # Testing for a generator beforehand would slow every other call.
         if isinstance(object_refs, ObjectRefGenerator):
             return object_refs
-        raise
-    except GetTimeoutError as error:
-        if type(error) is GetTimeoutError:
-            awaited_by[error] = [object_refs] if isinstance(object_refs, ObjectRef) else list(object_refs)
         raise
 
 

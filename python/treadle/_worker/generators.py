@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 from treadle import _native
 from treadle._serialization import errors
 from treadle._submission.templates import CallDetails, UnreadLimits
-from treadle._worker.lacks import is_a_lack, judge_timeouts
+from treadle._worker.lacks import is_a_lack
 
 
 def adapted(function: Callable[..., Any], details: CallDetails) -> Callable[..., Any]:
@@ -68,7 +68,6 @@ def _with_error_as_last_item(
     try:
         yield from function(*args, **kwargs)
     except Exception as error:
-        judge_timeouts(task, error)
         if (
             errors.interruption_behind(error)
             or isinstance(error, details.retried)

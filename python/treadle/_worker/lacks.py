@@ -3,52 +3,40 @@
 from __future__ import annotations
 
 import errno
-from typing import Any
+import time
 
 from treadle import _native, exceptions
-from treadle._objects.operations import awaited_by
 from treadle._serialization.errors import with_causes
 
 FAULTS_OF_A_MACHINE = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+# A subtask may be meant to run for ever, and must not keep its parent's result from being computed again.
+_LONGEST_WAIT_FOR_SUBTASKS_S = 300
 _LACKS = (
     MemoryError,
+    TimeoutError,
     exceptions.OutOfMemoryError,
     exceptions.ObjectStoreFullError,
     exceptions.RuntimeEnvSetupError,
     exceptions.BackpressureError,
     exceptions.PendingCallsLimitExceeded,
-    exceptions.TaskTimeoutError,
     exceptions.WorkerCrashedError,
     exceptions.NodeDiedError,
     exceptions.ActorUnavailableError,
 )
 
 
-def judge_timeouts(task: _native.Task, error: BaseException) -> None:
-    """Marks the timeouts behind this error whose `get` has no task left to wait for.
+def wait_for_subtasks_after_a_timeout(task: _native.Task, error: BaseException) -> None:
+    """Holds up a rerun that has timed out until its subtasks have ended, or each further try could leave more of them.
 
-    A rerun first waits for those tasks. Otherwise each further try could leave one more that never ends.
+    Only CPUs can be lent, so a rerun that holds anything else does not wait, since its subtasks may need that.
     """
-    limit = None if task.kind == "function" and task.restarted else 0
-    for link in with_causes(error):
-        if type(link) is exceptions.GetTimeoutError and link in awaited_by:
-            link._lacked_only_time = all(_stops_running(ref, limit) for ref in awaited_by[link])
-
-
-def _stops_running(ref: _native.ObjectRef[Any], limit: float | None) -> bool:
-    try:
-        return bool(_native.wait([ref], 1, limit)[0])
-    except Exception as error:
-        return isinstance(error, exceptions.ObjectLostError)
-
-
-def is_a_rerun_out_of_time(task: _native.Task, error: BaseException) -> bool:
-    """Whether a rerun has itself met any time limit, such as a future's, and has left nothing running."""
-    if task.kind != "function" or not task.restarted or task.has_unfinished_children():
-        return False
-    return any(
-        isinstance(it, TimeoutError) and not isinstance(it, exceptions.RayTaskError) for it in with_causes(error)
-    )
+    is_rerun = task.kind == "function" and task.restarted
+    has_timed_out = is_rerun and any(isinstance(link, TimeoutError) for link in with_causes(error))
+    if has_timed_out and task.resources.keys() <= {"CPU"} and task.has_unfinished_children():
+        task.lend_cpus()
+        deadline = time.monotonic() + _LONGEST_WAIT_FOR_SUBTASKS_S
+        while task.has_unfinished_children() and not task.cancelled and time.monotonic() < deadline:
+            time.sleep(0.1)
 
 
 def is_a_lack(error: BaseException) -> bool:
@@ -57,8 +45,6 @@ def is_a_lack(error: BaseException) -> bool:
 
 
 def _is_itself_a_lack(error: BaseException) -> bool:
-    if isinstance(error, exceptions.GetTimeoutError):
-        return error._lacked_only_time
     if isinstance(error, exceptions.ActorDiedError):
         # A later run creates its own actors afresh, but would meet any other actor dead again.
         is_own = str(getattr(error, "actor_id", "")).startswith(_native.identity()["owner_id"])

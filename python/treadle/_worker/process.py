@@ -18,7 +18,7 @@ from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
-from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, is_a_rerun_out_of_time, judge_timeouts
+from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, wait_for_subtasks_after_a_timeout
 from treadle._worker.wind_down import wind_down
 from treadle.exceptions import DuplicateAttemptError
 
@@ -156,11 +156,10 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
         return None
     if isinstance(error, SystemExit):
         _crash(error)
-    judge_timeouts(task, error)
-    is_hindered = is_a_lack(error) or is_a_rerun_out_of_time(task, error)
+    wait_for_subtasks_after_a_timeout(task, error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
     is_duplicate = task.kind == "function" and type(error) is DuplicateAttemptError
-    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate, is_hindered
+    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate, is_a_lack(error)
 
 
 def _ends_actor(task: Task, error: BaseException) -> bool:

@@ -205,6 +205,12 @@ impl Task {
         Ok(self.session.with(|owner| owner.has_unfinished_children(self.record))?)
     }
 
+    fn lend_cpus(&self) -> PyResult<()> {
+        self.session.with(|owner| owner.set_blocked(true))?;
+        self.session.flush();
+        Ok(())
+    }
+
     fn note_error_item(&self, is_a_lack: bool) -> PyResult<()> {
         let item = if is_a_lack { ErrorItem::Hindered } else { ErrorItem::Raised };
         Ok(self.session.with(|owner| owner.note_error_item(self.record, item))?)
