@@ -19,7 +19,8 @@ is tied to the same nodes itself, so a loop on one node keeps no more than befor
 
 ## The cost
 
-Such inputs stay in the stores for as long as the results that were made from them, or until the disks are full.
+Such inputs stay in the stores for as long as the results that were made from them, or until the disks are full. A loop that alternated
+between two named nodes with small disks took 36 s, against 6 s with a soft affinity.
 
 ## The test
 

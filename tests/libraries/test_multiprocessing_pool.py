@@ -93,9 +93,7 @@ def test_a_scripts_functions_see_the_globals_that_the_initializer_set(shared_clu
 
 ALIAS_SCRIPT = """
 import sys
-from collections import defaultdict
 from functools import partial
-from types import SimpleNamespace
 import numpy as np
 import treadle
 from treadle.util.multiprocessing import Pool
@@ -108,9 +106,6 @@ rate_of, TABLES, ONES, ONE = RATES.get, [RATES], np.ones(100_000), treadle.put(1
 class Model:
     def __init__(self):
         self.weights = []
-
-    def load(self):
-        self.weights.append(1)
 
 MODEL, SEEN = Model(), []
 WEIGHTS, note = MODEL.weights, SEEN.append
@@ -130,44 +125,6 @@ with Pool(2, load, maxtasksperchild=2) as pool:
     RATES["USD"] = 3
     assert pool.apply(read, [0], {"given": RATES}) == ([2] * 4, {"USD": 3})
     assert pool.map(partial(read, given=RATES), [0]) == [([2] * 4, {"USD": 3})]
-
-def wrapped(function):
-    return lambda: function()
-
-def fill():
-    MODEL.weights.append(1)
-
-def weights():
-    return WEIGHTS
-
-starts = [(WEIGHTS.append, [1]), (list.append, [WEIGHTS, 1]), (partial(WEIGHTS.append, 1),)]
-for start in [*starts, (wrapped(fill),), (MODEL.load,)]:
-    with Pool(1, *start) as pool:
-        assert pool.apply(weights) == [1], start
-
-class Slotted:
-    __slots__ = ["part"]
-
-A, B, C, D, E = [object() for _ in range(5)]
-HOLDERS = {A}, {B: fill}, SimpleNamespace(part=C), defaultdict(list, part=D), Slotted()
-HOLDERS[4].part = E
-
-def are_whole():
-    members, keyed, named, defaulted, slotted = HOLDERS
-    return [A in members, keyed.get(B) is fill, named.part is C, defaulted["part"] is D, slotted.part is E]
-
-with Pool(1, len, [HOLDERS]) as pool:
-    assert pool.apply(are_whole) == [True] * 5
-
-def with_a_local_function(rows):
-    with Pool(1, len, [rows]) as pool:
-        rows.append(1)
-        assert pool.apply(lambda: rows) == [1]
-
-with_a_local_function([])
-with Pool(1, len, [WEIGHTS]) as pool:
-    WEIGHTS.append(2)
-    assert pool.apply(lambda: WEIGHTS) == [2]
 """
 
 

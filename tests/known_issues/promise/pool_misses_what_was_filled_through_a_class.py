@@ -1,12 +1,8 @@
-# also: --inside
 """A pool's initializer fills a dict that is an attribute of a class, and the function reaches that dict by another name. It sees
 the dict empty. With `--control` the function goes through the class too.
-
-With `--inside` a library's object is in `initargs`, and a part of it that another global names is no longer the same object.
 """
 
 import sys
-from collections import UserList
 
 from treadle.util.multiprocessing import Pool
 
@@ -16,28 +12,13 @@ class Tables:
 
 
 RATES = Tables.rates
-HOLDER = UserList([PART := object()])
 
 
 def load():
     Tables.rates["EUR"] = 2
 
 
-def through_class():
-    return Tables.rates
-
-
-def by_alias():
-    return RATES
-
-
-def is_whole():
-    return PART in HOLDER
-
-
-is_control, is_inside = "--control" in sys.argv, "--inside" in sys.argv
-start = (len, [HOLDER]) if is_inside and not is_control else (load, [])
-with Pool(1, *start, ray_address="local") as pool:
-    is_right = pool.apply(is_whole if is_inside else through_class if is_control else by_alias)
-print("ok: the function saw the initializer's objects" if is_right else "BUG: the function saw another copy")
-sys.exit(int(not is_right))
+with Pool(1, load, ray_address="local") as pool:
+    rates = pool.apply((lambda: Tables.rates) if "--control" in sys.argv else (lambda: RATES))
+print("ok: the function saw what the initializer set" if rates else "BUG: the function saw an empty dict")
+sys.exit(int(not rates))

@@ -6,12 +6,9 @@ default argument. So the objects travel once, with the initializer, and a functi
 
 from __future__ import annotations
 
-import gc
-from argparse import Namespace
-from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable
 from functools import partial
-from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import BuiltinMethodType, FunctionType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -20,33 +17,33 @@ from treadle._serialization.imports import loads
 from treadle._serialization.pickling import SubstitutingPickler, has_python_reducer
 
 _UNCHANGING = {str, bytes, int, float, complex, bool, type(None), ModuleType}
-_CONTAINERS = {dict, list, tuple, set, frozenset, Counter, OrderedDict, defaultdict, deque, Namespace, SimpleNamespace}
 
 # In a pool's process, this has the copies of `Shared.objects`.
 received: list[object] = []
 
 
 class Shared:
-    """The objects that an initializer and its arguments lead to, through a script's objects and plain containers."""
+    """The objects that a script's initializer leads to, through the script's own objects and plain containers."""
 
-    def __init__(self, initializer: object, arguments: tuple[object, ...]) -> None:
+    def __init__(self, initializer: object) -> None:
         self.objects: list[object] = []
-        pending, seen = [initializer, *arguments], set[int]()
+        pending, seen = [initializer.func if type(initializer) is partial else initializer], set[int]()
+        pending = list(filter(_travels_by_value, pending))
         while pending:
             kind = type(found := pending.pop())
             if kind in _UNCHANGING or issubclass(kind, type) or id(found) in seen:
                 continue
             seen.add(id(found))
             pending += _parts_of(found)
-            if kind not in (CellType, tuple, frozenset):
+            if kind not in (FunctionType, tuple, frozenset):
                 self.objects.append(found)
         self._numbers = {id(found): number for number, found in enumerate(self.objects)}
 
     def link(self, function: Any) -> Any:
         """Returns what to send in place of the function. The arguments of a `partial` are copied, as any others are."""
-        if self.objects and type(function) is partial and _is_top_level(function.func):
+        if self.objects and type(function) is partial and _travels_by_value(function.func):
             return partial(self.link(function.func), *function.args, **function.keywords)
-        return _Linked(function, self._stand_in) if self.objects and _is_top_level(function) else function
+        return _Linked(function, self._stand_in) if self.objects and _travels_by_value(function) else function
 
     def _stand_in(self, value: object) -> object:
         number = self._numbers.get(id(value))
@@ -83,11 +80,6 @@ def _travels_by_value(function: object) -> bool:
     return type(function) is FunctionType and not cloudpickle._should_pickle_by_reference(function)
 
 
-def _is_top_level(function: Any) -> bool:
-    """The standard pool refuses a lambda or a local function. As in Ray, that is sent with its present variables."""
-    return _travels_by_value(function) and "<" not in function.__qualname__
-
-
 def _is_pickled_as_its_attributes(kind: Any) -> bool:
     return kind.__reduce__ is object.__reduce__ and not has_python_reducer(kind)
 
@@ -95,24 +87,11 @@ def _is_pickled_as_its_attributes(kind: Any) -> bool:
 def _parts_of(value: Any) -> Iterable[object]:
     """Returns only objects that are sure to be in the value's pickle, since any other may not be picklable."""
     if _travels_by_value(value):
-        used = cloudpickle._function_getstate(value)[1]["__globals__"].values()
-        named = [*(value.__kwdefaults__ or {}).values(), *vars(value).values()]
-        return [*used, *named, value.__defaults__, *(value.__closure__ or ())]
-    if type(value) is CellType:
-        return gc.get_referents(value)
-    if type(value) is MethodType:
-        return [value.__func__, value.__self__]
-    if type(value) is partial:
-        return [value.func, *value.args, *value.keywords.values()]
+        return [*cloudpickle._function_getstate(value)[1]["__globals__"].values(), value.__defaults__]
     if type(value) is BuiltinMethodType:
         return [value.__self__] if type(value.__self__) in (dict, list, set) else ()
-    kind = type(value)
-    if kind not in _CONTAINERS and not (kind.__module__ == "__main__" and _is_pickled_as_its_attributes(kind)):
-        return value if isinstance(value, tuple) and hasattr(kind, "_fields") else ()
-    parts = list(value) if isinstance(value, dict | list | tuple | set | frozenset | deque) else []
-    parts += value.values() if isinstance(value, dict) else ()
-    if kind.__module__ in ("__main__", "argparse", "types"):
-        state: Any = object.__getstate__(value)  # An instance with slots has a pair of dicts.
-        for attributes in state if type(state) is tuple else [state]:
-            parts += (attributes or {}).values()
-    return parts
+    if type(value).__module__ == "__main__" and _is_pickled_as_its_attributes(type(value)):
+        return list(getattr(value, "__dict__", {}).values())
+    if type(value) is dict:
+        return list(value.values())
+    return list(value) if type(value) in (list, tuple) else ()
