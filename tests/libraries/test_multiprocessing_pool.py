@@ -412,3 +412,12 @@ def test_terminate_ends_a_process_that_is_stuck_in_an_exit_handler(job, tmp_path
     eventually((tmp_path / "begun").exists)
     pool.terminate()
     eventually(lambda: is_gone(pid))
+
+
+def test_an_initializer_may_use_a_dict_whose_keys_are_its_attributes(job):
+    script = {"__name__": "__main__"}
+    exec("class Settings(dict): pass\nSETTINGS = Settings()\ndef start(): SETTINGS.values.append(1)", script)
+    script["SETTINGS"].__dict__ = script["SETTINGS"]
+    script["SETTINGS"]["values"] = []
+    with Pool(1, script["start"]) as pool:
+        assert pool.apply(abs, [-1]) == 1

@@ -91,7 +91,7 @@ def _parts_of(value: Any) -> Iterable[object]:
     if type(value) is BuiltinMethodType:
         return [value.__self__] if type(value.__self__) in (dict, list, set) else ()
     if type(value).__module__ == "__main__" and _is_pickled_as_its_attributes(type(value)):
-        return list(getattr(value, "__dict__", {}).values())
+        return list(dict.values(getattr(value, "__dict__", {})))
     if type(value) is dict:
         return list(value.values())
     return list(value) if type(value) in (list, tuple) else ()
