@@ -421,3 +421,11 @@ def test_an_initializer_may_use_a_dict_whose_keys_are_its_attributes(job):
     script["SETTINGS"]["values"] = []
     with Pool(1, script["start"]) as pool:
         assert pool.apply(abs, [-1]) == 1
+
+
+def test_a_lambda_has_the_present_value_of_an_object_that_the_initializer_uses(job):
+    script = {"__name__": "__main__"}
+    exec("RATES = [1]\ndef start(): len(RATES)\nread = lambda rates=RATES: rates", script)
+    with Pool(1, script["start"]) as pool:
+        script["RATES"].append(2)
+        assert pool.apply(script["read"]) == [1, 2]

@@ -18,7 +18,15 @@ def load():
     Tables.rates["EUR"] = 2
 
 
+def through_class():
+    return Tables.rates
+
+
+def by_alias():
+    return RATES
+
+
 with Pool(1, load, ray_address="local") as pool:
-    rates = pool.apply((lambda: Tables.rates) if "--control" in sys.argv else (lambda: RATES))
+    rates = pool.apply(through_class if "--control" in sys.argv else by_alias)
 print("ok: the function saw what the initializer set" if rates else "BUG: the function saw an empty dict")
 sys.exit(int(not rates))

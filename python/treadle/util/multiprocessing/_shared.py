@@ -41,9 +41,9 @@ class Shared:
 
     def link(self, function: Any) -> Any:
         """Returns what to send in place of the function. The arguments of a `partial` are copied, as any others are."""
-        if self.objects and type(function) is partial and _travels_by_value(function.func):
+        if self.objects and type(function) is partial and _is_top_level(function.func):
             return partial(self.link(function.func), *function.args, **function.keywords)
-        return _Linked(function, self._stand_in) if self.objects and _travels_by_value(function) else function
+        return _Linked(function, self._stand_in) if self.objects and _is_top_level(function) else function
 
     def _stand_in(self, value: object) -> object:
         number = self._numbers.get(id(value))
@@ -78,6 +78,11 @@ def _received_object(number: int) -> object:
 
 def _travels_by_value(function: object) -> bool:
     return type(function) is FunctionType and not cloudpickle._should_pickle_by_reference(function)
+
+
+def _is_top_level(function: Any) -> bool:
+    """The standard pool refuses a lambda or a local function. As in Ray, that is sent with its present variables."""
+    return _travels_by_value(function) and "<" not in function.__qualname__
 
 
 def _is_pickled_as_its_attributes(kind: Any) -> bool:
