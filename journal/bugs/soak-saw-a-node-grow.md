@@ -13,8 +13,8 @@ ten minutes after that. [The log of soaks](../runs/soaks.md) has the figures.
 
 ## The fix
 
-The history is bounded, and needs none. But one of three nodes was still rising slowly, and a later soak was too noisy to
-show a small leak, so this is still open.
+The history is bounded, and needs none. One of three nodes was still rising slowly at first, but in
+[a later soak that held the history equal](../runs/soaks.md#with-the-history-held-equal-the-heap-is-nearly-level) the heaps were nearly level.
 
 ## The cost
 
