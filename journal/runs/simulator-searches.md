@@ -233,14 +233,14 @@ first three rows are all of the range with slow machines. Those of the last two 
 | 3074002338 | [A drain waited for a task whose input's owner had vanished.](../bugs/drain-waits-for-a-task-whose-input-has-vanished.md) | Open, staged |
 | 5072003491, 5075001238 | [A `wait` met one fault after another.](../bugs/waiter-meets-one-fault-after-another.md) | Open, staged |
 | 5074003973 | [A driver's answer about an actor's name was held up under packet loss](../bugs/news-of-a-result-is-held-up-under-packet-loss.md), while that driver moved nine times. | Open, staged |
-| 5072004171, 5074000013, 5074002585, 5075000018 | An error that is not final came while a driver moved among nodes of which several had faults. | Open, and not traced further |
+| 5072004171, 5074000013, 5074002585, 5075000018 | [An error that is not final came while a driver moved among nodes of which several had faults.](../bugs/driver-moves-among-lossy-nodes.md) | Open, seeds pinned |
 | 3074001914, 6074000743 | [A result waited for a peer's stalled disk, although its own node had room again.](../bugs/result-waits-for-a-peers-stalled-disk.md) Nothing was lost. | Open, staged |
 | 5074001933 | The node with the only copy of a `copies=1` result was killed while the news of it was on its way. The promises allow the loss, but the oracle had never seen the result saved. | Oracle unchanged |
-| 5075001736 | Two of three nodes left while the third was cut off. Its driver took itself to be the one that was cut off, and kept what it had sent them, as in 5031000556. | Oracle unchanged |
+| 5075001736 | Two of three nodes left while the third was cut off. Its driver took itself to be the one that was cut off, and kept what it had sent them, as in 5031000556. | [Open, seed pinned](../bugs/node-never-hears-that-its-peers-left.md) |
 | 7475000014 | An actor's last handle was dropped during its constructor. At the instant at which it was halted, the constructor saw its child cancelled. | Oracle unchanged |
 | 5071002392, 5072002282 | Every node had a fault. [A driver that lost its node did not try the one that had been given up on](../bugs/driver-does-not-try-a-node-that-was-given-up-on.md), and had an error that is not final. | Open, staged |
 | 5071000098 | An attempt on a lossy node met an error that is not final, and the task's waiters were given it while a later attempt's result was being stored. The promises allow that, but the oracle looks only at the latest attempt. | Oracle unchanged |
-| 7400000318 | [A rerun was given the handle of an actor that had ended.](../bugs/result-that-needs-an-ended-actor-is-not-recomputed.md) Its result was discarded, and the first one was not lost. | Allowed by the promises, and the oracle is unchanged |
+| 7400000318 | [A rerun was given the handle of an actor that had ended.](../bugs/result-that-needs-an-ended-actor-is-not-recomputed.md) Its result was discarded, and the first one was not lost. | Open, with a script |
 
 ## A review of the seeds that had been taken to be allowed
 
@@ -255,6 +255,34 @@ Four of the verdicts did not hold. The oracle was not changed.
 | 5074001933 | Allowed | The task had `copies=1` and `max_retries=0`, and its node was killed 1 ms after it had stored the result. |
 | 5071000098 | Allowed | A task that may be retried met an error that is not final on a node that had lost packets for 18 s. Its waiters may be given that error. |
 | 7475000014 | No promise is broken | Nobody had the actor's handle. Only the constructor saw the cancellation, in the turn in which its worker was halted and exited. |
+
+## The last searches, up to 0aa0c17e
+
+The ordinary seeds are from every range. The core is the same in the last two rows. No run gave a wrong answer or a panic, lost data that the
+promises protect, or freed an object that anybody wanted.
+
+| Code | Offset | Ordinary seeds | Failed | Storms | Failed |
+|---|---|---|---|---|---|
+| 4f8b5c53 | 76,000,000 | 2,415 | 0 | 2,400 | 0 |
+| 4f8b5c53, while timing how soon objects are freed | 77,000,000 | 900 | 1 | 500 | 0 |
+| 2e83a660 | 76,100,000 | 3,645 | 1 | 3,600 | 3 |
+| c4111215 | 76,200,000 | 3,645 | 0 | 3,600 | 3 |
+| 0aa0c17e | 76,300,000 | 2,235 | 0 | 2,400 | 3 |
+
+Each of these seeds fails in the same way at e6c4bfe1, so no later fix caused any of them. A pinned seed has a
+test in `crates/treadle-sim/tests/failing_seeds.rs`, which is expected to fail.
+
+| Seeds | What happened | State |
+|---|---|---|
+| 5076301335 | [A result waited for a peer's stalled disk.](../bugs/result-waits-for-a-peers-stalled-disk.md) | Open, staged |
+| 5076303583 | [An owner's news of a loss was held up on a driver's lossy link.](../bugs/news-of-a-result-is-held-up-under-packet-loss.md) | Open, staged |
+| 3076101005 | [A get that also waited for a task found late that an owner was out of reach.](../bugs/get-finds-a-loss-late-beside-a-slow-task.md) This run had only one fault. | Open, staged |
+| 5076204095 | [An actor was restarted, and its caller was cut off just then.](../bugs/waiter-meets-one-fault-after-another.md) | Open, staged |
+| 5076102299, 5076205183 | [An error that is not final came while a driver moved among lossy nodes.](../bugs/driver-moves-among-lossy-nodes.md) | Open, seeds pinned |
+| 5076100167, 5076204470 | The only living node that a driver knew was losing large packets, so the driver never heard of the nodes that joined. [A paused driver has the same trouble.](../bugs/paused-driver-cannot-find-restarted-nodes.md) | Open, seeds pinned |
+| 3077000394 | [A restarted node waited for nodes that had left.](../bugs/node-never-hears-that-its-peers-left.md) | Open, seed pinned |
+| 5076103091 | A driver's node was paused, and the only other node had not yet joined. The error was not final. | Allowed, seed pinned |
+| 5076301469 | The copy on the driver's own node was damaged, 0.3 s after that node's partition had ended. The error was not final, and came within the 5 s that the promises allow. | Allowed, seed pinned |
 
 ## What the searches before those left open
 
