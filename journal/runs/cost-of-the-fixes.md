@@ -71,3 +71,18 @@ its machine's first. The protocol's version became 13.
 | A shuffle of 700 by 700 pandas frames | 7.3 (6.1 to 9.0) | **8.2** (7.2 to 9.9) |
 
 The ranges overlap, but some slowing of frames is to be expected from [their repeatable schemas](../bugs/frame-with-dates-was-not-recomputed.md).
+
+## From a92818d to 0aa0c17e, after the last fix
+
+These were release builds, in turn, three times each, on a host whose speed varied. Every answer was right. The protocol's version became 14.
+
+| Seconds | a92818d | 0aa0c17e |
+|---|---|---|
+| The main job on 1 node | 2.5 (1.9 to 2.8) | 1.9 (1.9 to 2.3) |
+| On 32 nodes, warm | 3.3 (2.2 to 4.0) | 2.5 (2.5 to 3.0) |
+| With puts | 5.0 (4.3 to 6.1) | 4.4 (4.4 to 5.0) |
+| With pyarrow | 10.0 (7.6 to 12.1) | 9.3 (8.8 to 10.1) |
+| With Polars | 13.9 (10.0 to 16.6) | 13.8 (12.1 to 14.8) |
+| With pandas | 33 (24 to 37) | **61** (53 to 67) |
+
+Only the ranges for pandas do not overlap. That is the cost of frames that come back exactly, and that a rerun pickles the same.

@@ -266,3 +266,18 @@ Testers who wrote none of these changes compared each changed test with the one 
 
 The simulator's oracle now judges a worker's put by its node (c582c117), and excuses fewer losses on full disks (2517cbda). Both were
 accepted. The tests of fixes that were undone became known issues again.
+
+## Tests that changed between dbb4a843 and 0aa0c17e
+
+Testers who wrote none of these changes compared each with the test before.
+
+| Commit | Verdict |
+|---|---|
+| 36a60a61, 2d0742ca, fe2d8732, 2e83a660 | Each known issue's script became a test that is as strict. |
+| 732ac87d, 35139cf2 | The earlier tests are back, each with a stricter case. |
+| 678bbcb1 | The item must still be added once. But the repeat must now raise `AmbiguousPutError`, where the script expected it to return. |
+| b323a8a7 | A known issue's script that fails without showing its bug is now skipped, and not counted as an expected failure. |
+| b4f661b1 | The test waits until every node has saved the stop, so it is easier than the script that it replaced. Without the wait [it failed once in 48 runs](../bugs/stop-returns-before-every-node-has-saved-it.md), so that script is back as a known issue. |
+
+The fixes in bbac7872, 4d828303, b34df124 and a part of bcdd8112 were undone, with their tests, because each caused a worse bug. Those
+cases are known issues.

@@ -339,7 +339,6 @@ class Queue:
     If a put is cancelled, or raises an error that is not final, its item may still be added. If the next put of that
     thread or coroutine with this `Queue` object has the same item, that item is added only once. If the first has been
     added and the two cannot be compared, as when they have a lambda inside, the second raises `AmbiguousPutError`.
-    A `put_async` belongs to the coroutine that calls it, whichever task runs it.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
