@@ -90,6 +90,13 @@ def run(scratch: str, submission: Submission) -> int:
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM
         is_complete = _let_descendants_finish(woken, parent_gone)
+        if not submission.archive_bytes and (name := _first_file_in(scratch)):
+            print(
+                f"treadle: the job could not run in {submission.client_folder}, so the files that it has left in its "
+                f"current folder, such as {name}, are deleted. Write results by absolute paths, and remove the rest",
+                file=sys.stderr,
+            )
+            is_complete = False
         return status or (0 if is_complete else _OUTCOME_UNKNOWN)
     except (OSError, RuntimeEnvSetupError) as error:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
@@ -97,6 +104,10 @@ def run(scratch: str, submission: Submission) -> int:
     finally:
         _end_descendants()
         shutil.rmtree(scratch, ignore_errors=True)
+
+
+def _first_file_in(folder: str) -> str | None:
+    return next((name for _, _, names in os.walk(folder) for name in names), None)
 
 
 def _adopt_orphans() -> None:

@@ -14,6 +14,7 @@ import pytest
 import treadle
 from support import eventually
 from support.command import COMMAND, alive, ask, attempt, past_job, refusal, run, submit, up
+from support.needs import need
 from support.processes import is_gone
 from support.tools import running
 
@@ -284,3 +285,18 @@ def test_a_command_runs_in_a_current_folder_whose_name_is_not_text(tmp_path, mon
     monkeypatch.chdir(folder)
     run("submit", "--", "touch", "result")
     assert (folder / "result").exists()
+
+
+@pytest.mark.parametrize(
+    ("script", "status"),
+    [("mkdir out; echo 1 > out/result", 75), ("echo 1 > result; exit 3", 3), ("mkdir out; echo 1 > t; rm t", 0)],
+)
+def test_a_job_does_not_succeed_if_it_leaves_files_in_place_of_a_folder_that_its_node_lacks(script, status, tmp_path):
+    need(networked=True)
+    up()
+    hide = 'mount -t tmpfs none "$0" && mkdir "$0/own" && cd "$0/own" && exec "$@"'
+    command = ["unshare", "--mount", "sh", "-c", hide, tmp_path / "hidden", COMMAND, "submit", "--", "sh", "-c", script]
+    (tmp_path / "hidden").mkdir()
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert done.returncode == status
+    assert ("result" in done.stdout + done.stderr) == (status != 0)
