@@ -1,0 +1,24 @@
+# shows: sometimes
+"""One node of three has a link of 1 Mbit/s that its transfers keep full. It must not be given up on, but very rarely is.
+With `--control` its link is not slowed.
+"""
+
+import contextlib
+import sys
+
+import treadle
+from drills.packet_loss import make
+from drills.waiters import pinned
+from support import MIB
+from support.fleets import connected_fleet
+
+with connected_fleet(3, networked=True) as fleet:
+    *others, slow = fleet.members
+    if "--control" not in sys.argv:
+        fleet.network.throttle(slow.host, mbit_s=1)
+    refs = [pinned(make, node).options(max_retries=0).remote(MIB) for node in [slow] * 2 + others * 19]
+    with contextlib.suppress(treadle.exceptions.GetTimeoutError, treadle.exceptions.NodeDiedError):
+        treadle.get(refs, timeout=35)
+    given_up = fleet.total("peers_given_up_total")
+print("BUG: a node was given up on" if given_up else "ok: no node was given up on")
+sys.exit(int(given_up > 0))
