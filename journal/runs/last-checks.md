@@ -158,6 +158,7 @@ were not run again. No run had more than one real machine.
 | A node's death, three times on an idle machine | 83023e25 | Within every limit. Small gets beside a dead holder had a p99 of 137 ms (134 to 177), against 91 ms (71 to 95). On a busy machine, earlier commits twice missed that limit of 250 ms. |
 | Fan-out, re-entrancy and overload, once each | 83023e25 | Within every limit. |
 | The whole CI | 83023e25 | **One test failed:** [a node behind a very slow link was given up on](../bugs/a-node-behind-a-slow-link-is-still-given-up-on.md). |
+| The whole CI | 8c4a3527 | **Another test failed:** [a Dask graph stored too much at once](../bugs/dask-chunks-pile-up-before-their-readers.md). |
 
 ## Leads that nobody followed
 
