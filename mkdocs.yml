@@ -9,6 +9,7 @@ nav:
   - Running a cluster: cluster.md
   - Sharing a cluster: sharing.md
   - What Treadle promises: promises.md
+  - Known issues: known-issues.md
   - Coming from Ray: ray.md
   - API reference: api.md
   - Glossary: glossary.md

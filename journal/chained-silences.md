@@ -34,7 +34,7 @@ gave an error at once. It now remembers them for 2 s.
 ## What is left
 
 With only overlapping faults, 37 of 8,000 seeds failed before rule 1 was added, and 15 of 3,000 failed at f5017a5. The
-two figures do not differ, so these rules fix the staged cases and not the storms. [the README](../README.md#known-issues) has what fails there.
+two figures do not differ, so these rules fix the staged cases and not the storms. [the README](../docs/known-issues.md) has what fails there.
 The likeliest fix is to judge a driver's link by its progress, as links between nodes are.
 
 Errors may still go on for 5 s after a heal. On real processes, after one fault of about 25 s, the last error came 0.4 s

@@ -39,7 +39,7 @@ one fix was built in each case, and these alternatives were not.
   call that had succeeded into a failure for good. That node makes the second copy when it can.
 
 Long faults are injected in short runs again, and the check adds one targeted partial partition for each 200 s of other
-faults. What still fails is in [the README](../README.md#known-issues).
+faults. What still fails is in [the README](../docs/known-issues.md).
 
 ### Three allowances that were in doubt
 

@@ -1,7 +1,7 @@
-"""Runs the script of each open bug, and expects it to fail. The README's known issues describe these bugs.
+"""Runs the script of each open bug, and expects it to fail. docs/known-issues.md describes these bugs.
 
 A script prints `BUG:` and exits with 1, or prints `ok:` and exits with 0. With `--control` it leaves out its trigger,
-and passes. A run that fails in any other way has shown nothing, and is reported as skipped. When a script's bug is
+and passes. A run that fails in any other way has shown nothing, and fails the test. When a script's bug is
 fixed, a test in another folder takes its place. A script may begin with these lines:
 
     # also: FLAG          It is run a second time, with this flag.
@@ -29,13 +29,19 @@ ISOLATED += ["sh", "-c", 'ip link set lo up && "$@"', "sh"]
 pytestmark = [pytest.mark.treadle_only("these are Treadle's bugs"), pytest.mark.known_issue]
 
 
+class StillOpenError(Exception):
+    """The one failure that is expected, so that a script which breaks or times out is not taken for its bug."""
+
+
 def declared(script, word):
     return re.findall(rf"^# {word}: (\S+)$", script.read_text(), re.MULTILINE)
 
 
 def cases():
     for script in sorted(HERE.glob("*/*.py")):
-        expected = pytest.mark.xfail(reason="a known issue", strict=not declared(script, "shows"))
+        expected = pytest.mark.xfail(
+            reason="a known issue", raises=StillOpenError, strict=not declared(script, "shows")
+        )
         for flags in [[], *([flag] for flag in declared(script, "also"))]:
             yield pytest.param(script, flags, marks=expected, id="".join([script.stem, *flags]))
 
@@ -59,6 +65,6 @@ def test_a_known_issue(script, flags, tmp_path):
             output.seek(0)
             printed = output.read()
     print(printed)
-    if status != 0 and "BUG:" not in printed:
-        pytest.skip(f"{script.stem} did not get as far as its bug, and exited with {status}: {printed[-200:]}")
-    assert status == 0
+    if status != 0 and "BUG:" in printed:
+        raise StillOpenError(script.stem)
+    assert status == 0, f"{script.stem} did not get as far as its bug"
