@@ -3,10 +3,12 @@
     python floor.py refs                                          on the driver's host
     python floor.py exchange --start TIME --me N --hosts A B C    on every host, where N is its index in the list
     python floor.py grid_exchange ...                             on every host, with the same options
+    python floor.py own_python --night heavy --me N --hosts A B C
 
 `refs` makes a bare Python object for each piece, and transposes them. `exchange` moves the job's bytes from every host
 to every other, over plain TCP connections that were opened before the agreed time. `grid_exchange` moves them twice,
-along a row of hosts and then down a column, which takes far fewer connections.
+along a row of hosts and then down a column, which takes far fewer connections. `own_python` makes and
+checks this host's share of a night's pieces.
 
 A connection that could not be opened, or did not carry its share in time, is counted and left out from then on. The
 seconds of a round that has any such are those of a smaller exchange.
@@ -16,11 +18,16 @@ import argparse
 import math
 import resource
 import socket
+import sys
 import time
 from selectors import EVENT_READ, EVENT_WRITE, DefaultSelector
 
 from mesh import connect
-from timetable import parser, record, sleep_until
+from plans import plan
+from timetable import BENCH, parser, record, sleep_until
+
+sys.path.append(str(BENCH))
+from shuffle import Job, row_checksums
 
 CHUNK = memoryview(bytes(1 << 18))
 ROUNDS = 3
@@ -31,6 +38,14 @@ def make_and_transpose(size: int) -> float:
     rows = [[object() for _ in range(size)] for _ in range(size)]
     for _column in zip(*rows, strict=True):
         pass
+    return time.perf_counter() - started
+
+
+def own_python(args: argparse.Namespace) -> float:
+    started = time.perf_counter()
+    for seed, (size, mean_bytes) in enumerate(plan(args.night, args.size)):
+        for index in range((args.me + seed) % len(args.hosts), size, len(args.hosts)):
+            row_checksums(Job(size, size, mean_bytes, seed), index)
     return time.perf_counter() - started
 
 
@@ -75,7 +90,7 @@ def exchange(args: argparse.Namespace, hops: list[range]) -> None:
     peers = {peer for group in hops for peer in group} - {args.me}
     links = connect(args.hosts, args.me, peers, args.port, by=args.start)
     part, working = args.size**2 * args.mean_bytes // len(args.hosts), set(links.values())
-    for nth in range(ROUNDS):
+    for nth in range(args.rounds):
         due = args.start + nth * args.gap
         sleep_until(due)
         for group in hops:
@@ -84,12 +99,14 @@ def exchange(args: argparse.Namespace, hops: list[range]) -> None:
         seconds = round(time.time() - due, 3)
         unopened, unfinished = len(peers) - len(links), len(links) - len(working)
         record(args.part, round=nth, seconds=seconds, peers=len(peers), unopened=unopened, unfinished=unfinished)
-    sleep_until(args.start + ROUNDS * args.gap)  # Closing the links would slow those who are still being timed.
+    sleep_until(args.start + args.rounds * args.gap)  # Closing the links would slow those who are still being timed.
 
 
 def main() -> None:
     options = parser(__doc__)
-    options.add_argument("part", choices=["refs", "exchange", "grid_exchange"])
+    options.add_argument("part", choices=["refs", "exchange", "grid_exchange", "own_python"])
+    options.add_argument("--night", choices=["heavy", "quarter"])
+    options.add_argument("--rounds", type=int, default=ROUNDS)
     options.add_argument("--size", type=int, default=2000)
     options.add_argument("--mean-bytes", type=int, default=2048)
     options.add_argument("--hosts", nargs="+")
@@ -98,8 +115,11 @@ def main() -> None:
     options.add_argument("--gap", type=float, default=5, help="the seconds that a round is given")
     args = options.parse_args()
     if args.part == "refs":
-        for nth in range(ROUNDS):
+        for nth in range(args.rounds):
             record("refs", round=nth, seconds=round(make_and_transpose(args.size), 3))
+        return
+    if args.part == "own_python":
+        record("own_python", seconds=round(own_python(args), 3))
         return
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))

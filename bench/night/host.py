@@ -1,4 +1,4 @@
-"""Watches this host's memory and CPU, and its own nodes, from the agreed time until the time is up or it gets SIGTERM.
+"""Watches this host and its own nodes, from the agreed time until the time is up or it gets SIGTERM.
 
     python host.py --start TIME --seconds 60 [--metrics URL ...]
 
@@ -15,6 +15,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from machine import FIRST_HTTP_PORT, FIRST_PORT
+from timeline import follow_until
 from timetable import BENCH, parser, record, sleep_until
 
 sys.path.append(str(BENCH / "storms"))
@@ -103,6 +104,10 @@ def of_nodes(rounds: Rounds) -> dict:
         "peers_suspected": growth(rounds, "treadle_peers_suspected_total"),
         "found_slow": growth(rounds, "treadle_found_slow_total"),
         "transfers_hedged": growth(rounds, "treadle_transfers_hedged_total"),
+        "pushed_bytes": growth(rounds, "treadle_pushed_bytes_total"),
+        "fetched_bytes": growth(rounds, "treadle_fetched_bytes_total"),
+        "workers_killed_for_memory": growth(rounds, "treadle_workers_killed_for_memory_total"),
+        "spills_failed": growth(rounds, "treadle_spills_failed_total"),
         "peers_given_up": growth(rounds, GIVEN_UP),
         "connections": len(far_ends),
         "peers": len(set(far_ends)),
@@ -118,14 +123,18 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     sleep_until(args.start)
     kills, idle, available = figure("/proc/vmstat", "oom_kill"), idle_s(), []
-    rounds, looks = [], []
+    rounds, looks, timeline = [], [], {}
     scraper = threading.Thread(target=scrape_until, args=(stop, args.metrics, rounds))
+    follower = threading.Thread(target=follow_until, args=(stop, args.start, timeline))
     scraper.start()
+    follower.start()
     while len(available) < 2 or (not stop.wait(EVERY_S) and time.time() < args.start + args.seconds):
         looks.append((time.time() - args.start, stolen_s()))
         available.append(figure("/proc/meminfo", "MemAvailable"))
     stop.set()
     scraper.join()
+    follower.join()
+    record("timeline", **timeline)
     gap, at = max((later - earlier, earlier) for (earlier, _), (later, _) in pairwise(looks))
     record(
         "host",

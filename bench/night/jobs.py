@@ -31,7 +31,7 @@ def main() -> None:
     for seed in args.seeds:
         launched = time.time()
         result = run(seed, passed_on, args.start + args.patience - launched)
-        record("job", launched=round(launched, 2), exited=round(time.time(), 2), **result)
+        record("job", due=args.start, launched=round(launched, 2), exited=round(time.time(), 2), **result)
 
 
 if __name__ == "__main__":

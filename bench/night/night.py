@@ -16,10 +16,12 @@ import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from floor import ROUNDS
 from machine import FIRST_PORT, Machine
+from plans import plan
 from timetable import BENCH, parser, record, sleep_until
 
 import treadle
@@ -34,6 +36,7 @@ REJOIN_S = 5
 HALVES_APART_S = 60
 MIXED_SIZES = [1.0, 0.7, 0.5, 0.35, 0.2]
 ARRIVALS_OVER_S = 12
+FLOOR_GROUP = 10
 
 
 @dataclass
@@ -121,9 +124,33 @@ def many(run: Run) -> None:
 
 def mixed(run: Run) -> None:
     """Twice as many jobs, of mixed sizes, arrive over a while. The plan is the same in every run."""
-    plan = random.Random(run.machine.me)
+    arrivals = random.Random(run.machine.me)
     size = int(run.args.size * MIXED_SIZES[run.machine.me % len(MIXED_SIZES)])
-    run.jobs("--size", size, hosts=2 * run.args.jobs, after=plan.uniform(0, ARRIVALS_OVER_S))
+    run.jobs("--size", size, hosts=2 * run.args.jobs, after=arrivals.uniform(0, ARRIVALS_OVER_S))
+
+
+def uneven(night: str, run: Run) -> None:
+    """Beside the night's own jobs there are small tasks, and one more ordinary job that starts midway."""
+    jobs, me = plan(night, run.args.size), run.machine.me
+    if len(run.machine.hosts) <= len(jobs):
+        sys.exit(f"the {night} night needs more than {len(jobs)} hosts")
+    if me < len(jobs):
+        run.jobs("--size", jobs[me].size, "--mean-bytes", jobs[me].mean_bytes, hosts=len(jobs))
+    elif me == len(jobs):
+        run.jobs(hosts=me + 1, after=run.args.midway)
+    run.small_tasks(first_host=len(jobs) + 1)
+
+
+def uneven_floor(night: str, run: Run) -> None:
+    """Each host exchanges its share of the night's bytes in a group of ten, and then runs its share of the Python."""
+    hosts, me, size = run.machine.hosts, run.machine.me, run.args.size
+    group = hosts[me - me % FLOOR_GROUP :][:FLOOR_GROUP]
+    of_group = sum(job.size**2 * job.mean_bytes for job in plan(night, size)) * len(group) // len(hosts)
+    timing = ["--start", run.start + run.seconds * 0.05, "--gap", run.seconds * 0.7, "--rounds", 1]
+    share = ["--size", 1, "--mean-bytes", of_group, "--me", me % FLOOR_GROUP, "--hosts", *group]
+    run.launch("night/floor.py", "exchange", *timing, *share)
+    run.programs[-1].wait()
+    run.launch("night/floor.py", "own_python", "--night", night, "--size", size, "--me", me, "--hosts", *hosts)
 
 
 def troubled(run: Run) -> None:
@@ -183,6 +210,10 @@ RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
     "ten": (ten, 45),
     "many": (many, 120),
     "mixed": (mixed, 60),
+    "heavy": (partial(uneven, "heavy"), 300),
+    "quarter": (partial(uneven, "quarter"), 300),
+    "heavy_floor": (partial(uneven_floor, "heavy"), 100),
+    "quarter_floor": (partial(uneven_floor, "quarter"), 100),
     "troubled": (troubled, 140),
     "many_death": (many_death, 60),
     "many_slow": (many_slow, 60),
@@ -235,6 +266,7 @@ def main() -> None:
     options.add_argument("--jobs", type=int, default=ANALYSTS, help="how many are many")
     options.add_argument("--mid-job", type=float, default=1.5, help="seconds into one job at which harm comes")
     options.add_argument("--peak", type=float, default=15, help="the same, for many jobs")
+    options.add_argument("--midway", type=float, default=50, help="seconds into an uneven night for its late job")
     options.add_argument("--groups-of", type=int, help="divides the hosts into separate clusters of this many")
     args = options.parse_args()
     group_size = args.groups_of or len(args.hosts)

@@ -13,6 +13,7 @@ from collections import defaultdict
 from functools import cache
 from statistics import median
 
+from timeline import of_cluster
 from timetable import BENCH
 
 sys.path.append(str(BENCH))
@@ -36,9 +37,23 @@ def of_jobs(lines: list[dict]) -> dict:
         "run": len(lines),
         "right": sum(it["digest"] == right_digest(job) for it, job in zip(ended, jobs, strict=True)),
         "seconds": seconds,
+        "data_bytes": sum(job.maps * job.reduces * job.mean_bytes for job in jobs),
         "last_launched": max(it["launched"] for it in lines),
         "median_s": round(median(seconds), 3) if seconds else None,
         "driver_peak_mib": max((it["driver_peak_mib"] for it in ended), default=None),
+    } | (by_the_outside_clock(lines) if "due" in lines[0] else {})
+
+
+def by_the_outside_clock(lines: list[dict]) -> dict:
+    """From the agreed start until a job's process has exited. A night with a failed job has no time."""
+    start, by_kind = min(it["due"] for it in lines), defaultdict(list)
+    for it in lines:
+        kind = "failed" if "failed" in it else f"{it['maps']} x {it['mean_bytes']}"
+        by_kind[kind if it["due"] == start else f"{kind}, later"].append(round(it["exited"] - it["due"], 2))
+    night_s = max(it["exited"] for it in lines if it["due"] == start) - start
+    return {
+        "night_s": None if any("failed" in it for it in lines) else round(night_s, 2),
+        "until_exit_s": {kind: sorted(seconds) for kind, seconds in by_kind.items()},
     }
 
 
@@ -94,7 +109,8 @@ def of_nodes(lines: list[dict]) -> dict:
         return {}
     counts = ["peers_suspected", "peers_given_up", "heartbeats_answered", "heartbeats_slow", "heartbeats_missed"]
     counts += ["heartbeats_handled", "heartbeats_handled_late", "heartbeats_dropped", "failed_scrapes"]
-    counts += ["found_slow", "transfers_hedged"]
+    counts += ["found_slow", "transfers_hedged", "pushed_bytes", "fetched_bytes", "workers_killed_for_memory"]
+    counts += ["spills_failed"]
     summary = {name: sum(it[name] for it in lines) for name in counts if name in lines[0]}
     summary["stood_still"] = sum(it["stood_still"]["ms"] > HEARTBEAT_LIMIT_MS for it in lines if "stood_still" in it)
     for name in ("connections", "peers"):
@@ -129,6 +145,8 @@ SUMS = {
     "exchange": of_exchange,
     "grid_exchange": of_exchange,
     "host": of_hosts,
+    "timeline": lambda lines: of_cluster([{name: it[name] for name in it.keys() - {"host"}} for it in lines]),
+    "own_python": lambda lines: {"median_host_s": median(it["seconds"] for it in lines)},
     "harm": of_harms,
 }
 
@@ -141,6 +159,9 @@ def main() -> int:
     summary = {kind: SUMS.get(kind, list)(lines) for kind, lines in kinds.items()}
     if kinds["job"] and kinds["small_tasks"] and "due_s" in kinds["small_tasks"][0]:
         summary["small_tasks_beside_jobs"] = of_small_tasks_beside(kinds["small_tasks"], kinds["job"])
+    if "own_python" in summary and all(summary["exchange"]["whole"]):
+        exchange_s = min(summary["exchange"]["median_host_s"])
+        summary["floor_s"] = round(exchange_s + summary["own_python"]["median_host_s"], 1)
     print(json.dumps(summary))
     return int("job" in summary and summary["job"]["right"] < summary["job"]["run"])
 
