@@ -1,0 +1,152 @@
+"""Counts what each piece of a shuffle costs in system calls, in bytes that the kernel copies, and in Python calls.
+
+    python bench/counts.py                 every case
+    python bench/counts.py pandas spilled  some of them
+
+Unlike times, these hardly depend on the machine or its load, so tests/scale/test_counts.py holds them to limits. The
+job runs on two nodes, once to warm them up and once to be counted. It needs strace, and root for strace to attach.
+"""
+
+import argparse
+import contextlib
+import importlib
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import local
+import psutil
+import shuffle
+import tables
+
+import treadle
+
+NODES = 2
+
+# Calls that wait or wake are left out, since their number does depend on the load.
+COPYING = "read,readv,pread64,preadv,recvfrom,recvmsg,write,writev,pwrite64,pwritev,sendto,sendmsg"
+OTHERS = "openat,close,statx,fstat,unlink,mmap,munmap,memfd_create"
+
+
+@dataclass(frozen=True)
+class Case:
+    reduces: int
+    make: Callable[[int, int], list[Any]]  # From the number of reduces, and the map's index.
+    maps: int = 40
+    store: str = "1GiB"
+
+
+def byte_pieces(mean_bytes: int) -> Callable[[int, int], list[bytes]]:
+    return lambda reduces, index: shuffle.make_pieces(shuffle.Job(reduces, reduces, mean_bytes, 1), index)
+
+
+def table_pieces(frames: str) -> Callable[[int, int], list[Any]]:
+    def make(reduces: int, index: int) -> list[Any]:
+        job = tables.Job(reduces, 40, frames, "slice", 1)
+        return tables.split(job, *tables.make_table(job, index))
+
+    return make
+
+
+CASES = {
+    "bytes": Case(1000, byte_pieces(2048)),
+    "spilled": Case(1000, byte_pieces(2048), store="8MiB"),
+    "large_outputs": Case(800, byte_pieces(32_768), maps=8),
+    **{frames: Case(200, table_pieces(frames)) for frames in ("arrow", "polars", "pandas")},
+}
+
+
+class CallsBetweenTasks:
+    """Counts a worker's Python calls outside the tasks' own code, which are the runtime's encoding and decoding."""
+
+    count = 0
+
+    @classmethod
+    @contextlib.contextmanager
+    def in_task(cls) -> Iterator[None]:
+        sys.setprofile(None)
+        yield
+        sys.setprofile(cls.note)
+
+    @classmethod
+    def note(cls, _frame: object, event: str, _argument: object) -> None:
+        cls.count += event in ("call", "c_call")
+
+
+def worker_counter() -> type[CallsBetweenTasks]:
+    """The class as the worker has imported it, which outlasts a task, and not as this script would send it."""
+    return importlib.import_module("counts").CallsBetweenTasks
+
+
+def run(case: Case) -> tuple[int, dict[int, int]]:
+    """Returns the pieces' total size, and each worker's count of calls when it started its last reducer."""
+
+    @treadle.remote(num_returns=case.reduces)
+    def map_task(index: int) -> list[Any]:
+        with worker_counter().in_task():
+            return case.make(case.reduces, index)
+
+    @treadle.remote
+    def reduce_task(*pieces: Any) -> tuple[int, int, int]:
+        with worker_counter().in_task():
+            return sum(map(len, pieces)), os.getpid(), worker_counter().count
+
+    rows = [map_task.remote(index) for index in range(case.maps)]
+    results = treadle.get([reduce_task.remote(*column) for column in zip(*rows, strict=True)])
+    return sum(size for size, _, _ in results), dict(sorted((pid, calls) for _, pid, calls in results))
+
+
+@contextlib.contextmanager
+def tracing(pids: list[int]) -> Iterator[Counter[str]]:
+    """Yields the counts of these processes and their new children, which are whole at the end of the block."""
+    counts = Counter[str]()
+    with tempfile.TemporaryDirectory() as folder:
+        command = ["strace", "-ff", "-s0", "-e", "raw=all", f"--trace={COPYING},{OTHERS}", "-o", f"{folder}/thread"]
+        with subprocess.Popen([*command, *(f"-p{pid}" for pid in pids)], stderr=subprocess.PIPE, text=True) as strace:
+            for _ in pids:
+                if "attached" not in (line := strace.stderr.readline()):
+                    sys.exit(line)
+            yield counts
+            strace.send_signal(signal.SIGINT)
+            strace.communicate()
+        for thread in Path(folder).iterdir():
+            for call, result in re.findall(r"^(\w+)\(.* = (0x\w+|0)$", thread.read_text(), re.MULTILINE):
+                counts.update(calls=1, copied=int(result, 0) if call in COPYING.split(",") else 0)
+    if not counts:
+        sys.exit("strace saw no call")
+
+
+def measure(case: Case) -> dict[str, float]:
+    with local.cluster(NODES, f"--object-store-memory={case.store}") as address, treadle.init(address=address):
+        _, calls_before = run(case)
+        status = json.loads("".join(local.output_of(local.TREADLE, "status", "--json")))
+        nodes = [psutil.Process(node["pid"]) for node in status["nodes"]]
+        with tracing([it.pid for node in nodes for it in (node, *node.children(recursive=True))]) as system:
+            size, calls = run(case)
+    pieces = case.maps * case.reduces
+    assert size == sum(sum(map(len, case.make(case.reduces, index))) for index in range(case.maps))
+    return {
+        "system_calls": round(system["calls"] / pieces, 3),
+        "bytes_copied": round(system["copied"] / pieces),
+        "python_calls": round((Counter(calls) - Counter(calls_before)).total() / pieces, 2),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"any of {', '.join(CASES)}")
+    for name in parser.parse_args().cases or CASES:
+        print(json.dumps({"case": name, **measure(CASES[name])}), flush=True)
+
+
+if __name__ == "__main__":
+    main()

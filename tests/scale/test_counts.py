@@ -1,0 +1,33 @@
+"""What each piece of a shuffle costs, in counts that do not depend on the machine's speed. See bench/counts.py."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from support.needs import cannot_run
+
+pytestmark = pytest.mark.treadle_only("counts the calls of Treadle's own processes")
+
+SCRIPT = Path(__file__).parents[2] / "bench" / "counts.py"
+# Lower a limit when a change lowers its count. System calls get more slack, since batches form from what piles up.
+LIMITS = {
+    "bytes": {"system_calls": 0.4, "bytes_copied": 6_200, "python_calls": 0.7},
+    "spilled": {"system_calls": 1.8, "bytes_copied": 12_800, "python_calls": 0.7},
+    "large_outputs": {"system_calls": 2.6, "bytes_copied": 92_000, "python_calls": 3.3},
+    "arrow": {"system_calls": 0.7, "bytes_copied": 6_100, "python_calls": 1.0},
+    "polars": {"system_calls": 0.7, "bytes_copied": 6_700, "python_calls": 36},
+    "pandas": {"system_calls": 1.0, "bytes_copied": 7_200, "python_calls": 380},
+}
+
+
+@pytest.mark.parametrize("case", LIMITS)
+def test_a_piece_costs_no_more_than_it_did(case):
+    if os.geteuid() != 0 or not shutil.which("strace"):
+        cannot_run("counting system calls needs root and strace")
+    counts = json.loads(subprocess.check_output([sys.executable, SCRIPT, case]))
+    assert {name: counts[name] for name, limit in LIMITS[case].items() if not 0 < counts[name] <= limit} == {}
