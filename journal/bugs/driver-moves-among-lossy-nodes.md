@@ -31,4 +31,13 @@ None.
 
 ## The test
 
-The six seeds are pinned in `crates/treadle-sim/tests/failing_seeds.rs`, where they are expected to fail.
+The six seeds were pinned at first, and any change to the core gave them another course. Three staged faults in
+`crates/treadle-sim/tests/staged_faults/stranded.rs` have taken their place, and are expected to fail. Five seeds were replayed at d757a03a,
+and in each the driver had spent its one try at another node (`PacketLoss::tried_to_escape`). Which test stands for which seed is a
+judgement from that state and from the table above.
+
+| Cause | Seeds | Test |
+|---|---|---|
+| A driver tries only one other node in each episode of loss. | 5072004171, 5074002585, 5076205183 | `a_driver_that_moves_from_one_lossy_node_to_another_finds_the_healthy_one` |
+| A driver that has gone back stays for a minute. | 5074000013, 5075000018 | `a_driver_that_has_gone_back_to_a_lossy_node_leaves_it_once_the_others_are_healthy` |
+| An episode of loss outlasts the move that ended it. | 5076102299 | `a_driver_that_has_left_a_lossy_node_reads_a_result_that_its_new_node_has_just_saved` |

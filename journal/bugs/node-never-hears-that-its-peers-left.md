@@ -24,4 +24,4 @@ None.
 
 ## The test
 
-Both seeds are pinned in `crates/treadle-sim/tests/failing_seeds.rs`, where they are expected to fail.
+The last two tests in `crates/treadle-sim/tests/staged_faults/stranded.rs` stage the two seeds, and are expected to fail.

@@ -28,3 +28,5 @@ There is a new greeting, `Hello::SearchingDriver`. A round of dialling that has 
 
 `test_a_local_driver_finds_the_nodes_that_replaced_all_of_its_own_while_it_was_paused`, in `tests/faults/test_driver_failover.py`.
 `tests/known_issues/promise/paused_driver_cannot_find_new_nodes.py` shows what is open, and is expected to fail.
+So does `a_driver_whose_only_node_loses_packets_and_leaves_finds_the_node_that_has_joined_meanwhile` in the simulator's staged faults, for a
+driver that is kept from the news by packet loss.

@@ -119,7 +119,7 @@ fn a_result_that_found_no_room_on_its_node_does_not_wait_for_a_peers_stalled_dis
 }
 
 /// Returns a result that only this machine's node has, and that cannot be computed again.
-fn save_an_only_copy(cluster: &mut Cluster, machine: usize) -> ObjectId {
+pub fn save_an_only_copy(cluster: &mut Cluster, machine: usize) -> ObjectId {
     let template = Template { retries: 0, second_copy: false, ..cluster.template(machine, Returns::Fixed(1)) };
     let task = cluster.submit(cluster.driver, template);
     let worker = cluster.start_attempt(task);

@@ -23,7 +23,7 @@ fn cluster_with_remote_driver() -> Cluster {
 }
 
 /// Runs the cluster while a frame trickles to the driver, and returns the get's answer if that comes within the time.
-fn trickle(cluster: &mut Cluster, get: &Get, lost_of_three: u32, duration: Duration) -> Option<Answer> {
+pub fn trickle(cluster: &mut Cluster, get: &Get, lost_of_three: u32, duration: Duration) -> Option<Answer> {
     let (driver, end) = (cluster.driver, cluster.now + duration);
     let &Get::Waiting(reader, operation) = get else { panic!("the get must wait for the link") };
     while cluster.now < end {

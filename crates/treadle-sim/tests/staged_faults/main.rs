@@ -16,6 +16,7 @@ mod overlapping_faults;
 mod partitions;
 mod passing_errors;
 mod reruns;
+mod stranded;
 mod streams;
 mod unstored_puts;
 mod vanished_owners;
