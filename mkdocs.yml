@@ -10,6 +10,7 @@ nav:
   - Sharing a cluster: sharing.md
   - What Treadle promises: promises.md
   - Known issues: known-issues.md
+  - Performance: performance.md
   - Coming from Ray: ray.md
   - API reference: api.md
   - Glossary: glossary.md
