@@ -44,6 +44,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [scrubbing](scrubbing.md) | Replicas are verified before a planned departure, and in the background. | A drain or a rolling restart could take the last intact replica. |
 | [borrow-barrier](borrow-barrier.md) | A dead process's references are released after a job-wide barrier. | 14 of 20,000 simulated runs failed before, and none after. |
 | [job-history](job-history.md) | Three nodes keep the history of jobs, and any node that has a record offers it to them. | No rival was built. It adds 0.2 cores to 400 idle nodes, and listing takes 0.1 s. |
+| [job-endings](job-endings.md) | A submitted job ends with its last process, and fails if a file that it wrote is deleted. | Four rounds of guessing from `/proc` left two silent losses. |
 
 ## Detecting and surviving failures
 

@@ -32,5 +32,5 @@ Servers that read named pipes are ended one at a time, a second apart.
 
 ## The test
 
-`test_a_pipeline_in_the_background_is_ended_as_a_whole`, and the last three scripts of
-`test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_name`, in `tests/operations/test_submit.py`.
+These guesses and their tests are gone: [a job now ends with its last process](../job-endings.md). The test of that is
+`test_a_job_waits_for_its_last_process_and_says_so_apart_from_its_output`, in `tests/operations/test_submit.py`.

@@ -29,4 +29,5 @@ None.
 
 ## The test
 
-`tests/known_issues/hang/here_document_keeps_its_job.py`, which is expected to fail.
+These guesses and their tests are gone: [a job now ends with its last process](../job-endings.md). The test of that is
+`test_a_job_waits_for_its_last_process_and_says_so_apart_from_its_output`, in `tests/operations/test_submit.py`.

@@ -30,6 +30,5 @@ which no process of the job writes looks like one. The first version
 
 ## The test
 
-`test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_name` and
-`test_a_job_does_not_succeed_if_its_filter_has_to_be_ended`, in `tests/operations/test_submit.py`.
-`tests/known_issues/loss/submitted_job_ends_a_filter_that_closed_its_pipe.py` shows what is open, and is expected to fail.
+These guesses and their tests are gone: [a job now ends with its last process](../job-endings.md). The test of that is
+`test_a_job_waits_for_its_last_process_and_says_so_apart_from_its_output`, in `tests/operations/test_submit.py`.

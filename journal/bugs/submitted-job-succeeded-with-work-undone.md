@@ -31,6 +31,5 @@ A job that leaves `server > log &` running now fails, as does one whose server h
 
 ## The test
 
-`test_a_job_does_not_succeed_if_a_process_is_ended_with_its_output_unfinished`, in `tests/operations/test_submit.py`.
-`submitted_job_ends_a_filter_that_closed_its_pipe.py` and `submitted_job_ends_a_producer_that_has_not_begun.py`, in
-`tests/known_issues/loss`, show what is open.
+These guesses and their tests are gone: [a job now ends with its last process](../job-endings.md). The test of that is
+`test_a_job_waits_for_its_last_process_and_says_so_apart_from_its_output`, in `tests/operations/test_submit.py`.

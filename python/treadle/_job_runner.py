@@ -3,10 +3,13 @@
 `python -m treadle._job_runner pack FOLDER` writes an archive of a job's working folder to standard output.
 
 `python -m treadle._job_runner run SCRATCH` is how a node runs a submitted job. The runner reads a `Submission` and
-the archive from its standard input, runs the command, and exits with the command's status. If its standard input closes
-first, because the job was stopped or the node is gone, it ends the command. In both cases it also ends every process
-that the command has started, and removes the folder SCRATCH. If the command has exited by itself, those processes are
-first given time to finish, and the job does not succeed if one has to be ended with its output unfinished.
+the archive from its standard input, and runs the command. When the last of the job's processes has exited, it removes
+the folder SCRATCH, and exits with the command's status. If its standard input closes first, because the job was stopped
+or the node is gone, it ends those processes.
+
+The job's output is the runner's standard output. Its standard error is for notices, one to a line, which the node shows
+apart from that output. A notice that begins with `error: ` fails the job. The job's own processes can add one through
+the path in `TREADLE_JOB_FAILURES`.
 
 The runner is two processes, each of which adopts orphans, and ends the command if the other is killed.
 """
@@ -20,25 +23,23 @@ import os
 import select
 import shutil
 import signal
-import stat
 import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TextIO
 
 from treadle._runtime_env import archives
 from treadle._runtime_env.places import Places
+from treadle._worker import descendants
 from treadle.exceptions import RuntimeEnvSetupError
 
 _PR_SET_CHILD_SUBREAPER = 36
 _SECONDS_BEFORE_KILL = 3.0
-# After the command has exited, what it has left running gets this long to finish. A filter gets longer.
-_SECONDS_TO_FINISH, _MINUTES_FOR_FILTERS = 3.0, 10
+_SECONDS_BEFORE_NOTICE = 3.0
 _POLL_SECONDS = 0.02
 # These are the statuses that a shell gives.
 _CANNOT_RUN, _NOT_FOUND, _SIGNAL_BASE = 126, 127, 128
-_OUTCOME_UNKNOWN = 75
 
 
 class Submission(NamedTuple):
@@ -49,15 +50,8 @@ class Submission(NamedTuple):
     client_folder: str
     client_folder_identity: str | None
     client_user: str | None
-
-
-class _Descendant(NamedTuple):
-    pid: int
-    group: int
-    root: int
-    """The runner's child that this process is, or descends from."""
-    birth: tuple[int, int]
-    """This is greater for a younger process."""
+    kill_leftovers: bool
+    discard_files: bool
 
 
 def pack(folder: str) -> None:
@@ -69,7 +63,7 @@ def pack(folder: str) -> None:
         sys.exit(str(error))
 
 
-def run(scratch: str, submission: Submission) -> int:
+def run(scratch: str, submission: Submission, notices: TextIO) -> int:
     command = submission.command
     # A process that signals its parent must not end the runner. Unlike SIG_IGN, a handler is not inherited.
     for number in (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
@@ -86,18 +80,19 @@ def run(scratch: str, submission: Submission) -> int:
         woken, wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)
         variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission)
+        variables["TREADLE_JOB_FAILURES"] = f"/proc/{os.readlink('/proc/self')}/fd/{notices.fileno()}"
         status = _wait(_spawn(command, variables), woken, parent_gone)
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM
-        is_complete = _let_descendants_finish(woken, parent_gone)
-        if not submission.archive_bytes and (name := _first_file_in(scratch)):
-            print(
-                f"treadle: the job could not run in {submission.client_folder}, so the files that it has left in its "
-                f"current folder, such as {name}, are deleted. Write results by absolute paths, and remove the rest",
-                file=sys.stderr,
-            )
-            is_complete = False
-        return status or (0 if is_complete else _OUTCOME_UNKNOWN)
+        if submission.kill_leftovers:
+            if names := _name_descendants():
+                print(f"Ending what the command has left running: {names}.", file=notices)
+            _end_descendants()
+        elif not _wait_for_descendants(status, woken, parent_gone, notices):
+            return _SIGNAL_BASE + signal.SIGTERM
+        if not submission.discard_files and (written := next(archives.written_files(scratch), None)):
+            print(f"error: {_describe_deletion(written, submission)}", file=notices)
+        return status
     except (OSError, RuntimeEnvSetupError) as error:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
         return _NOT_FOUND if isinstance(error, FileNotFoundError) else _CANNOT_RUN
@@ -106,8 +101,14 @@ def run(scratch: str, submission: Submission) -> int:
         shutil.rmtree(scratch, ignore_errors=True)
 
 
-def _first_file_in(folder: str) -> str | None:
-    return next((name for _, _, names in os.walk(folder) for name in names), None)
+def _describe_deletion(written: str, submission: Submission) -> str:
+    folder = "a copy of its --working-dir"
+    if not submission.archive_bytes:
+        folder = f"an empty folder, as it could not run in {submission.client_folder!r}"
+    return (
+        f"The job ran in {folder}, and the files that it wrote there, such as {written!r}, are deleted. Write results "
+        "by absolute paths, or submit with --discard-files if those files are not needed."
+    )
 
 
 def _adopt_orphans() -> None:
@@ -189,151 +190,28 @@ def _sleep_while_wanted(woken: int, parent_gone: int, seconds: float | None = No
     return ready in ([], [woken])
 
 
-def _let_descendants_finish(woken: int, parent_gone: int) -> bool:
-    """Waits for what the command has left running, and returns False if the job's output may be incomplete.
+def _wait_for_descendants(status: int, woken: int, parent_gone: int, notices: TextIO) -> bool:
+    """Waits for what the command has left running. Returns False if the job is no longer wanted before that has exited.
 
-    A shell exits without waiting for a filter such as `>(gzip > file)`, which may have much left to write. Any other
-    process may be what keeps a filter's input from ending, so the others are ended first.
+    A forgotten server cannot be told from a filter that has yet to write its file, so neither is ended.
     """
-    exited_at, was_finishing, is_complete = time.monotonic(), True, True
+    notice_at: float | None = time.monotonic() + _SECONDS_BEFORE_NOTICE
     while _has_children():
-        processes = list(_descendants())
-        unwanted, is_finishing, cuts_input_short = _plan_ending(processes)
-        waited = time.monotonic() - exited_at
-        # A single look can miss the moment at which one filter's exit ends the next one's input.
-        if waited >= _SECONDS_TO_FINISH and not is_finishing and not was_finishing:
-            pids = {process.pid for process in processes if process.root in unwanted}
-            if is_complete and (names := _unfinished_writers(pids, processes)):
-                is_complete = False
-                print(
-                    "treadle: the job's output may be incomplete, because processes that wrote to a file or a pipe "
-                    f"still ran after the command's exit, and were ended: {', '.join(sorted(names))}. Make the command "
-                    "wait for them, or end them itself",
-                    file=sys.stderr,
-                )
-            if len(pids) == len(processes):
-                break
-            if cuts_input_short and is_complete:
-                is_complete = False
-                print(
-                    "treadle: the job's output may be incomplete, because a process that wrote to a named pipe still "
-                    "ran after the command's exit, and was ended. Make the command wait for it",
-                    file=sys.stderr,
-                )
-            _end_only(pids)
-            is_finishing = True
-        elif waited >= 60 * _MINUTES_FOR_FILTERS:
+        if notice_at is not None and time.monotonic() >= notice_at and (names := _name_descendants()):
+            notice_at = None
             print(
-                f"treadle: the job's output may be incomplete, because a process that reads a pipe still ran "
-                f"{_MINUTES_FOR_FILTERS} minutes after the command's exit, and was ended. Make the command wait for "
-                "it, or give it /dev/null as its standard input",
-                file=sys.stderr,
+                f"The command has exited with status {status}, and the job is waiting for what it left running: "
+                f"{names}. To have such processes ended, submit with --kill-leftovers.",
+                file=notices,
             )
+        seconds = None if notice_at is None else max(notice_at - time.monotonic(), _POLL_SECONDS)
+        if not _sleep_while_wanted(woken, parent_gone, seconds):
             return False
-        was_finishing = is_finishing
-        if _has_children() and not _sleep_while_wanted(woken, parent_gone, seconds=0.5):
-            return False
-    return is_complete
+    return True
 
 
-class _Plan(NamedTuple):
-    unwanted: set[int]
-    """The roots to end first."""
-    is_finishing: bool
-    """Whether some process's input has no writer left in the job."""
-    cuts_input_short: bool
-    """Whether what is spared may be a pipeline's later stage, joined to an unwanted one by a named pipe."""
-
-
-def _plan_ending(processes: list[_Descendant]) -> _Plan:
-    """A filter is a root that reads a pipe, as its standard input or by name.
-
-    It is started before what writes to it, unlike a later stage of a pipeline, which shares the fate of the stage
-    before it, or it would take that stage's end for the end of the data.
-    """
-    inputs, writers = [], dict[tuple[int, int], dict[int, bool]]()
-    for process in sorted(processes, key=lambda process: process.birth):
-        for descriptor, pipe, is_named, is_written in _pipes_of(process.pid):
-            if is_written:
-                is_output = writers.setdefault(pipe, {})
-                is_output[process.root] = is_output.get(process.root, False) or descriptor == 1
-            elif is_named or descriptor == 0:
-                inputs.append((process, pipe, is_named))
-    births = {process.pid: process.birth for process in processes}
-    filters, feeders, producers, stages = set[int](), set[int](), set[int](), dict[int, set[int]]()
-    for reader, pipe, is_named in inputs:
-        roots = writers.get(pipe, {})
-        earlier = {root for root in roots if births[root] < births[reader.root]}
-        if is_named:
-            filters.add(reader.root)
-            feeders.update(roots)
-            producers.update(root for root in earlier if roots[root])
-        elif reader.pid == reader.root and earlier <= filters:
-            filters.add(reader.root)
-            feeders.update(roots.keys() - earlier)
-            stages[reader.root] = earlier
-    others = {process.root for process in processes} - filters
-    # If only filters are left, and each waits for another, the youngest of those that are waited for gives way.
-    unwanted = others or set(sorted(feeders, key=births.__getitem__)[-1:])
-    for stage, earlier in stages.items():
-        if earlier & unwanted:
-            unwanted.add(stage)
-    return _Plan(unwanted, any(pipe not in writers for _, pipe, _ in inputs), bool(producers & unwanted))
-
-
-def _unfinished_writers(pids: set[int], processes: list[_Descendant]) -> set[str]:
-    """Names those of `pids` that have a file open for writing, or have begun to write and feed another's input.
-
-    A process that has never written anything may only have inherited its pipe. A deleted file is nobody's output.
-    `sleep` has no output, and a watchdog that its script has killed leaves one behind.
-    """
-    readers, names = dict[tuple[int, int], set[int]](), set[str]()
-    for process in processes:
-        for descriptor, pipe, is_named, is_written in _pipes_of(process.pid):
-            if not is_written and (is_named or descriptor == 0):
-                readers.setdefault(pipe, set()).add(process.pid)
-    for pid in pids:
-        with contextlib.suppress(OSError):
-            outputs = [file for _, _, file, is_written in _open_files_of(pid) if is_written]
-            has_file = any(stat.S_ISREG(file.st_mode) and file.st_nlink for file in outputs)
-            has_reader = any(readers.get((file.st_dev, file.st_ino), set()) - {pid} for file in outputs)
-            if has_file or (has_reader and "wchar: 0\n" not in Path(f"/proc/{pid}/io").read_text()):
-                names.add(Path(f"/proc/{pid}/comm").read_text(errors="replace").strip())
-    return names - {"sleep"}
-
-
-def _pipes_of(pid: int) -> Iterator[tuple[int, tuple[int, int], bool, bool]]:
-    """Yields each open pipe's descriptor and identity, whether it has a name, and whether it is open for writing."""
-    for descriptor, path, file, is_written in _open_files_of(pid):
-        if stat.S_ISFIFO(file.st_mode):
-            yield descriptor, (file.st_dev, file.st_ino), path.is_absolute(), is_written
-
-
-def _open_files_of(pid: int) -> Iterator[tuple[int, Path, os.stat_result, bool]]:
-    """Yields each open file's descriptor, path and status, and whether it is open for writing."""
-    with contextlib.suppress(OSError):
-        for descriptor in os.listdir(f"/proc/{pid}/fd"):
-            with contextlib.suppress(OSError):
-                link = Path(f"/proc/{pid}/fd/{descriptor}")
-                yield int(descriptor), link.readlink(), link.stat(), bool(link.lstat().st_mode & stat.S_IWUSR)
-
-
-def _end_only(pids: set[int]) -> None:
-    """Sends these descendants SIGTERM, and SIGKILL if they are still there a few seconds later."""
-    kill_at = time.monotonic() + _SECONDS_BEFORE_KILL
-    _signal_together(pids, signal.SIGTERM)
-    while pids and _has_children() and time.monotonic() < kill_at:
-        time.sleep(_POLL_SECONDS)
-        pids = pids & {process.pid for process in _descendants()}
-    _signal_together(pids & {process.pid for process in _descendants()}, signal.SIGKILL)
-
-
-def _signal_together(pids: set[int], number: int) -> None:
-    """Stops the processes first, so that none can see another's end before it has its own signal."""
-    for each in (signal.SIGSTOP, number, signal.SIGCONT):
-        for pid in pids:
-            with contextlib.suppress(OSError):
-                os.kill(pid, each)
+def _name_descendants() -> str:
+    return descendants.name_processes([pid for pid, _ in _descendants()]) if _has_children() else ""
 
 
 def _end_descendants() -> None:
@@ -343,7 +221,7 @@ def _end_descendants() -> None:
     time on a CPU.
     """
     kill_at, groups = time.monotonic() + _SECONDS_BEFORE_KILL, set()
-    for _, group, *_ in _descendants() if _has_children() else ():
+    for _, group in _descendants() if _has_children() else ():
         if group not in groups:
             groups.add(group)
             _signal_group(group, signal.SIGTERM)
@@ -351,7 +229,7 @@ def _end_descendants() -> None:
             break
     while _has_children():
         if time.monotonic() >= kill_at:
-            for _, group, *_ in _descendants():
+            for _, group in _descendants():
                 _signal_group(group, signal.SIGKILL)
         time.sleep(_POLL_SECONDS)
 
@@ -366,23 +244,22 @@ def _has_children() -> bool:
     return True
 
 
-def _descendants() -> Iterator[_Descendant]:
-    """Yields each descendant after its parent. Most pids follow this one's, so those come first."""
+def _descendants() -> Iterator[tuple[int, int]]:
+    """Yields each descendant's pid and group, after its parent's. Most pids follow this one's, so those come first."""
     me = os.getpid()
-    roots, unplaced = dict[int, int](), dict[int, list[tuple[int, int, int, int]]]()
+    family, unplaced = {me}, dict[int, list[tuple[int, int]]]()
     for pid in sorted(map(int, filter(str.isdigit, os.listdir("/proc"))), key=lambda pid: (pid < me, pid)):
         try:
             with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
-                fields = file.read(1024).rpartition(b")")[2].split()
-            parent, group, started = int(fields[1]), int(fields[2]), int(fields[19])
-        except (OSError, IndexError):  # The process has exited meanwhile.
+                parent, group = map(int, file.read(1024).rpartition(b")")[2].split()[1:3])
+        except (OSError, ValueError):  # The process has exited meanwhile.
             continue
-        unplaced.setdefault(parent, []).append((pid, group, parent, started))
-        found = unplaced.pop(parent) if parent == me or parent in roots else []
-        for descendant, its_group, its_parent, its_start in found:
-            roots[descendant] = roots.get(its_parent, descendant)
+        unplaced.setdefault(parent, []).append((pid, group))
+        found = unplaced.pop(parent) if parent in family else []
+        for descendant, its_group in found:
+            family.add(descendant)
             found += unplaced.pop(descendant, [])
-            yield _Descendant(descendant, its_group, roots[descendant], (its_start, descendant))
+            yield descendant, its_group
 
 
 def _signal_group(group: int, number: int) -> None:
@@ -401,4 +278,6 @@ if __name__ == "__main__":
                 sys.exit(_SIGNAL_BASE + signal.SIGTERM)
             fields = json.loads(line)
             fields["client_folder"] = os.fsdecode(bytes(fields["client_folder"]))
-            sys.exit(run(scratch, Submission(**fields)))
+            with open(os.dup(2), "w", buffering=1, encoding="utf-8", errors="backslashreplace") as to_node:
+                os.dup2(1, 2)
+                sys.exit(run(scratch, Submission(**fields), to_node))

@@ -3,7 +3,6 @@
 import contextlib
 import getpass
 import gzip
-import json
 import os
 import signal
 import subprocess
@@ -44,14 +43,6 @@ stubborn = subprocess.Popen(["sh", "-c", "trap '' TERM; exec sleep 600"])
 daemon = subprocess.check_output("setsid env -i sleep 600 >/dev/null 2>&1 & echo $!", shell=True)
 print(os.getpid(), treadle.get(actor.pid.remote()), stubborn.pid, int(daemon))
 time.sleep(600)
-"""
-# This is a job's runner whose limit for filters is shortened.
-HASTY_RUNNER = """
-import json, sys
-from treadle import _job_runner as runner
-
-runner._MINUTES_FOR_FILTERS = 0.02
-sys.exit(runner.run(sys.argv[1], runner.Submission(json.loads(sys.argv[2]), 0, sys.argv[1], None, None)))
 """
 
 
@@ -188,86 +179,65 @@ def test_the_drivers_that_one_command_starts_are_one_job():
     assert treadle.get_runtime_context().get_job_id() not in [job["job_id"], *drivers]
 
 
-@pytest.mark.parametrize("seconds", [0.5, 5])
-def test_a_filter_finishes_its_file_after_the_command_has_exited_and_a_server_is_ended(seconds, tmp_path):
+def test_a_job_waits_for_its_last_process_and_says_so_apart_from_its_output(tmp_path):
     up()
-    file = tmp_path / "out.gz"
-    script = f"sleep 600 & echo $!; seq 1000 > >(sleep {seconds}; gzip > {file})"
-    assert is_gone(int(run("submit", "--", "bash", "-c", script)))
-    assert gzip.decompress(file.read_bytes()).split() == [b"%d" % number for number in range(1, 1001)]
-
-
-def test_a_filter_finishes_although_a_server_holds_its_pipe_or_the_pipe_has_a_name(tmp_path):
-    up()
+    late = wait_for_file(tmp_path / "go")
     scripts = [
-        "exec > >(gzip > out.gz); sleep 600 & echo saved",
-        "exec > >(tee >(sleep 12; gzip > out.gz) > /dev/null); (trap '' TERM; sleep 600; true) & echo saved",
-        "mkfifo pipe; (sleep 5; gzip > out.gz) < pipe & echo saved > pipe",
-        "mkfifo pipe; (exec 3< pipe; sleep 5; gzip <&3 > out.gz) & exec > pipe; sleep 600 & echo saved",
-        "mkfifo pipe; sort < pipe | gzip > out.gz & exec > pipe; sleep 600 & echo saved",
-        "exec > >(gzip > out.gz); mkfifo orders; exec 3<> orders; while read; do :; done < orders & echo saved",
-        "mkfifo orders; exec 3<> orders; exec > >(gzip > out.gz); while read; do :; done < orders & echo saved",
+        f"echo saved > >({late}; gzip > out.gz)",
+        f"exec > >(gzip > out.gz); ({late}; echo saved) &",
+        f"mkfifo pipe; (read line < pipe; {late}; echo $line | gzip > out.gz) & echo saved > pipe",
+        f"mkfifo data; (gzip > new; mv new out.gz) < data & ({late}; echo saved) > data &",
+        f"setsid env -i sh -c '{late}; echo saved | gzip > out.gz' < /dev/null > /dev/null 2>&1 &",
+        f"python - <<EOF\nimport subprocess; subprocess.Popen('{late}; echo saved | gzip > out.gz', shell=True)\nEOF",
     ]
     with contextlib.ExitStack() as stack:
         clients = {}
         for number, script in enumerate(scripts):
             (folder := tmp_path / str(number)).mkdir()
-            clients[folder] = stack.enter_context(following("--", "bash", "-c", f"cd {folder}; {script}"))
-        for folder, client in clients.items():
-            assert client.wait() == 0
+            command = ["bash", "-c", f"cd {folder}; {script}\nexit {number % 2}"]
+            clients[folder] = stack.enter_context(following("--", *command))
+        for client in clients.values():
+            assert any("the job is waiting for" in line and "(pid " in line for line in client.stderr)
+        assert len(ask("jobs")["jobs"]) == len(scripts)
+        (tmp_path / "go").touch()
+        for number, (folder, client) in enumerate(clients.items()):
+            assert (client.stdout.read(), client.wait()) == ("", number % 2)
             assert gzip.decompress((folder / "out.gz").read_bytes()) == b"saved\n"
 
 
+def test_leftovers_are_ended_and_named_if_the_user_asks_for_that():
+    up()
+    done = attempt("submit", "--kill-leftovers", "--", "python", "-c", SPRAWLING.replace("time.sleep(600)", ""))
+    assert done.returncode == 0
+    assert all(is_gone(int(pid)) and f"(pid {pid})" in done.stderr for pid in done.stdout.split()[2:])
+
+
 @pytest.mark.parametrize(
-    "first", ["sleep 600", "exec > >(cat > log); sleep 600", "mkfifo orders; exec 3<> orders; sleep 600 < orders"]
+    ("script", "lost"),
+    [
+        ("mkdir out; echo 1 > out/result", "out/result"),
+        ("echo 2 > data", "data"),
+        ("(sleep 0.2; echo 1 > ignored) &", "ignored"),
+        ("echo 1 > t; rm t data; mkdir out; mkfifo pipe; env -u PYTHONDONTWRITEBYTECODE python -c 'import m'", None),
+    ],
 )
-def test_a_pipeline_in_the_background_is_ended_as_a_whole(first, tmp_path):
+def test_a_job_does_not_succeed_if_a_file_that_it_wrote_is_deleted(script, lost, home, tmp_path):
     up()
-    script = f"cd {tmp_path}; {first} | (cat; touch complete) 3>&- & sleep 600 | sleep 600 &"
-    run("submit", "--", "bash", "-c", script)
-    assert not (tmp_path / "complete").exists()
+    (project := tmp_path / "project").mkdir()
+    for name, text in {"data": "1\n", "m.py": "", ".gitignore": "ignored"}.items():
+        (project / name).write_text(text)
+    done = attempt("submit", "--name=job", "--working-dir", project, "--", "sh", "-c", script)
+    assert done.returncode == (75 if lost else 0)
+    if lost:
+        assert repr(lost) in done.stderr and repr(lost) in past_job("job")["exception"]
+        run("submit", "--discard-files", "--working-dir", project, "--", "sh", "-c", script)
+    assert list(home.glob("*/treadle-submitted/*")) == []
 
 
-def test_a_job_does_not_succeed_if_a_producer_that_writes_to_a_named_pipe_has_to_be_ended(tmp_path):
+def test_one_of_a_jobs_processes_can_fail_it():
     up()
-    ended = attempt("submit", "--", "bash", "-c", f"cd {tmp_path}; mkfifo data; sleep 600 > data & cat < data &")
-    assert ended.returncode == 75
-
-
-def test_a_job_does_not_succeed_if_a_process_is_ended_with_its_output_unfinished(tmp_path):
-    up()
-    statuses = {
-        "mkfifo data; (cat > new; mv new out) < data & (echo 1; sleep 600; echo 2) > data &": 75,
-        "exec > >(gzip > out.gz); (echo 1; sleep 600; echo 2) &": 75,
-        "(echo 1; sleep 600; echo 2) | sort &": 75,
-        "mkfifo pipe; (read line < pipe; sleep 600; echo $line) > out & echo saved > pipe": 75,
-        "sleep 600 > out & exit 3": 3,
-        "sleep 600 > log & kill $!": 0,
-        "exec > log; (sh -c 'touch started; exec sleep 600'; kill $$) & " + wait_for_file("started") + "; kill $!": 0,
-        "(echo serving; sleep 600; true) &": 0,
-        "exec 3> scratch; rm scratch; sleep 600 > /dev/null &": 0,
-    }
-    with contextlib.ExitStack() as stack:
-        clients = {}
-        for number, script in enumerate(statuses):
-            (folder := tmp_path / str(number)).mkdir()
-            clients[script] = stack.enter_context(following("--", "bash", "-c", f"cd {folder}; {script}"))
-        assert {script: client.wait() for script, client in clients.items()} == statuses
-
-
-def test_servers_whose_pipes_would_never_end_are_not_waited_for(tmp_path):
-    up()
-    servers = ["(sleep 600 | sleep 600)", "sleep 600 | cat", "sleep 600 <> own", "cat < ring | cat > ring"]
-    run("submit", "--", "bash", "-c", f"cd {tmp_path}; mkfifo own ring; {' & '.join(servers)} &")
-
-
-@pytest.mark.parametrize(("status", "reported"), [(0, 75), (3, 3)])
-def test_a_job_does_not_succeed_if_its_filter_has_to_be_ended(status, reported, tmp_path):
-    command = json.dumps(["bash", "-c", f"echo saved > >(sleep 600; cat); exit {status}"])
-    arguments = [sys.executable, "-c", HASTY_RUNNER, tmp_path / "scratch", command]
-    with running(*arguments, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as runner:
-        assert "output may be incomplete" in runner.stderr.read()
-        assert runner.wait() == reported
+    done = attempt("submit", "--name=job", "--", "sh", "-c", 'echo "error: it came late" >> $TREADLE_JOB_FAILURES')
+    assert (done.returncode, done.stdout, past_job("job")["exception"]) == (75, "", "it came late")
 
 
 def test_stop_ends_a_filter_that_has_outlived_the_command():

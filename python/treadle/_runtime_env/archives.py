@@ -6,6 +6,7 @@ or that could write outside its folder, is refused both when it is packed and wh
 
 from __future__ import annotations
 
+import contextlib
 import io
 import os
 import shutil
@@ -22,6 +23,8 @@ MOST_FILES = 50_000
 _NEVER_WANTED = (".git", "__pycache__")
 _IGNORE_FILES = (".gitignore", ".rayignore")
 _LARGEST_NAMED = 3
+# Every unpacked file is dated 1 January 2001, so a file with any other time has been written since.
+_UNPACKED_TIME = 978_307_200
 
 # Each rule has the name of its source, a folder, and the gitignore patterns that apply under that folder.
 _Rules = Sequence[tuple[str, Path, IgnoreFile]]
@@ -58,6 +61,17 @@ def unpack(archive: bytes, folder: str) -> None:
                 with opened.open(entry) as source, target.open("wb") as copy:
                     shutil.copyfileobj(source, copy)
                 target.chmod(_mode(entry.external_attr >> 16))
+                os.utime(target, (_UNPACKED_TIME, _UNPACKED_TIME))
+
+
+def written_files(folder: str) -> Iterator[str]:
+    """Yields the files under `folder` that are not as `unpack` left them, apart from Python's cache of bytecode."""
+    for parent, subfolders, names in os.walk(folder):
+        subfolders[:] = [name for name in subfolders if name != "__pycache__"]
+        for path in (os.path.join(parent, name) for name in names):
+            with contextlib.suppress(FileNotFoundError):
+                if stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_mtime != _UNPACKED_TIME:
+                    yield os.path.relpath(path, folder)
 
 
 def folders_in(archive: bytes) -> set[str]:

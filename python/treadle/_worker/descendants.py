@@ -12,11 +12,12 @@ import contextlib
 import os
 import resource
 import signal
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from pathlib import Path
 
 _RLIMIT_LOCKS = 10
 _MOST_WORKERS = 1 << 32
+_MOST_NAMED = 5
 
 
 def mark_this_worker(number: int) -> None:
@@ -48,3 +49,12 @@ def kill_orphans(living_workers: Container[int]) -> list[int]:
                     os.kill(pid, signal.SIGKILL)
                     killed.append(pid)
     return killed
+
+
+def name_processes(pids: Sequence[int]) -> str:
+    """Names the first few by their programs, on one line. Their arguments may hold secrets."""
+    names = []
+    for pid in pids[:_MOST_NAMED]:
+        with contextlib.suppress(OSError):
+            names.append(f"{Path(f'/proc/{pid}/comm').read_text(errors='replace').strip()!r} (pid {pid})")
+    return ", ".join(names) + (f" and {len(pids) - len(names)} more" if len(pids) > _MOST_NAMED else "")

@@ -17,8 +17,6 @@ pub fn run() -> Result<(), Error> {
     close_inherited_descriptors();
     let mut input = Vec::new();
     stdin().read_to_end(&mut input).map_err(Error::Launch)?;
-    // A submitted job would take a process that reads a pipe for an unfinished filter.
-    let _ = fs::File::open("/dev/null").map(rustix::stdio::dup2_stdin);
     let courier: Courier = wire::from_bytes(&input).map_err(|_| Error::Reported)?;
     let _ = env::set_current_dir("/");
     let key_file = courier.key.file().filter(|file| file.exists()).map(ToOwned::to_owned);

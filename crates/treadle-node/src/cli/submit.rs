@@ -17,9 +17,9 @@ use treadle_net::trust;
 use treadle_node::daemon::admin::{Follower, Submission};
 use treadle_node::{exact_text, processes};
 
-use super::Error;
 use super::cluster::{Admin, ClusterOptions};
 use super::history::{History, KEEP_TRYING_FOR};
+use super::{Error, text};
 
 /// This many nodes are compared when a job may run on any node.
 const CANDIDATES: usize = 3;
@@ -37,6 +37,12 @@ pub struct Submit {
     /// Print the job's id and return, instead of printing its output and exiting with its status
     #[arg(long)]
     no_wait: bool,
+    /// When the command exits, end the processes that it has left running, instead of waiting for them
+    #[arg(long)]
+    kill_leftovers: bool,
+    /// Let the job succeed although files that it wrote in the copy of its folder are deleted
+    #[arg(long)]
+    discard_files: bool,
     /// The Python that packs --working-dir.
     #[arg(long, hide = true, env = "TREADLE_PYTHON", default_value = "python3")]
     python: PathBuf,
@@ -65,6 +71,8 @@ impl Submit {
             client_folder_identity: trust::identity(Path::new(".")),
             client_user: trust::this_user(),
             is_followed: !self.no_wait,
+            kill_leftovers: self.kill_leftovers,
+            discard_files: self.discard_files,
         })?;
         let (node_id, address) = (node.member().id, node.member().address());
         tell!("Job {job} is running at {address}. It goes on if you hang up, and `treadle stop {job}` ends it.");
@@ -137,12 +145,14 @@ impl OutputStreamer {
     /// Prints the job's output, and returns the job's last state and its exit status. While the job's own node does not
     /// answer, the other nodes are asked what has become of the job.
     fn follow(&mut self, node: Admin) -> Result<(JobState, Option<i32>), Error> {
-        let (mut link, mut last_answer) = (Some(node), Instant::now());
+        let (mut link, mut last_answer, mut notices_shown) = (Some(node), Instant::now(), 0);
         loop {
             while let Some(live) =
                 link.as_mut().and_then(|node| node.live_output(self.job, self.position, Follower::Submitter))
             {
                 self.print(&live.output);
+                live.notices.iter().skip(notices_shown).for_each(|notice| tell!("{}", text::escape_controls(notice)));
+                notices_shown = live.notices.len();
                 last_answer = Instant::now();
                 if let Some(ending) = live.ending {
                     return Ok(ending);

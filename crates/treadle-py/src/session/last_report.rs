@@ -140,7 +140,8 @@ pub fn finish_with_exit_status(status: i32) {
     };
     for delivery in own.into_iter().map(under_way).collect::<Vec<_>>() {
         delivery.wait_until(delivery.began_at + HOLD_UP_EXIT_FOR);
-        if !delivery.has_ended() {
+        // A submitted job would wait for that process, and its outcome is its command's in any case.
+        if !delivery.has_ended() && delivery.last_report.courier.report.origin.submission.is_none() {
             let _ = delivery.last_report.leave_to_another_process();
         }
     }

@@ -14,9 +14,9 @@ use std::{io, mem};
 
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::unix::pipe;
-use tokio::process::{Child, Command};
+use tokio::process::{Child, ChildStderr, Command};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -51,6 +51,10 @@ const TIME_TO_STOP: Duration = Duration::from_millis(3500);
 /// The runner and the processes that the command starts have the job's id in this environment variable.
 const JOB_VARIABLE: &str = "TREADLE_SUBMISSION";
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
+/// A notice that begins like this fails its job, with this status if the command's own was 0.
+const ERROR_PREFIX: &str = "error: ";
+const STATUS_OF_LOST_WORK: i32 = 75;
+const MOST_NOTICES: usize = 32;
 const TRACEBACK_HEADING: &str = "Traceback (most recent call last):\n";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +71,10 @@ pub struct Submission {
     pub client_user: Option<String>,
     /// Whether the client is going to print the command's output.
     pub is_followed: bool,
+    /// The user has asked that what the command leaves running be ended, and not waited for.
+    pub kill_leftovers: bool,
+    /// The user has said that the files which the job writes in its copies are not needed.
+    pub discard_files: bool,
 }
 
 /// Who asks for a command's output.
@@ -86,6 +94,8 @@ impl Submission {
             "client_folder": self.client_folder,
             "client_folder_identity": self.client_folder_identity,
             "client_user": self.client_user,
+            "kill_leftovers": self.kill_leftovers,
+            "discard_files": self.discard_files,
         });
         [format!("{header}\n").as_bytes(), &self.working_dir].concat().into()
     }
@@ -105,6 +115,8 @@ pub enum SubmitError {
 pub struct LiveOutput {
     /// The text stands for exactly the bytes that the command printed. See [`exact_text`].
     pub output: OutputTail,
+    /// All that Treadle has had to say about the job. It is kept out of the output, which may be data.
+    pub notices: Vec<String>,
     /// The job's state and exit status. They are set once the job has ended, and no output follows `output`.
     pub ending: Option<(JobState, Option<i32>)>,
 }
@@ -184,7 +196,8 @@ impl SubmittedJobs {
         let _ = timeout(LONGEST_WAIT_FOR_OUTPUT, live.wait_for(has_news)).await;
         let live = live.borrow();
         let output = live.output.range(from, OUTPUT_BYTES_IN_A_REPLY);
-        Some(LiveOutput { ending: live.ending.filter(|_| output.end() == live.output.end()), output })
+        let ending = live.ending.filter(|_| output.end() == live.output.end());
+        Some(LiveOutput { output, notices: live.notices.clone(), ending })
     }
 
     fn handles(&self) -> MutexGuard<'_, Map<JobId, Handle>> {
@@ -204,7 +217,7 @@ impl SubmittedJobs {
         command.envs(self.environment.clone());
         command.env("TREADLE_ADDRESS", address).env("TREADLE_JOB_NAME", &submission.name);
         command.env(JOB_VARIABLE, job.to_string()).process_group(0);
-        command.stdin(Stdio::piped()).stdout(far_end.try_clone()?).stderr(far_end);
+        command.stdin(Stdio::piped()).stdout(far_end).stderr(Stdio::piped());
         let apply_mark = move || {
             mark.apply();
             Ok(())
@@ -263,15 +276,17 @@ struct Supervisor {
 }
 
 impl Supervisor {
-    async fn run(self, runner: Child, output: pipe::Receiver, input: Blob) {
+    async fn run(self, mut runner: Child, output: pipe::Receiver, input: Blob) {
         self.report_running_count().await;
         let exit_status = {
             let has_exited = watch::Sender::new(false);
-            let mut relay = Box::pin(self.relay_output(output, has_exited.subscribe()));
+            let (output, notices) =
+                (self.relay_output(output, has_exited.subscribe()), self.relay_notices(runner.stderr.take()));
+            let mut relay = Box::pin(async { tokio::join!(output, notices) });
             let exit = self.await_exit(runner, input);
             tokio::pin!(exit);
             tokio::select! {
-                () = &mut relay => exit.await,
+                _ = &mut relay => exit.await,
                 exit_status = &mut exit => {
                     has_exited.send_replace(true);
                     // The pipe has closed unless a process has escaped from the runner.
@@ -283,8 +298,11 @@ impl Supervisor {
         let interruption = *self.handle.interruption.borrow();
         let ending = match interruption {
             Some(state) => JobEnding::new((state == JobState::Lost).then_some(NODE_LEFT), None),
-            None if exit_status == 0 => JobEnding::new(None, Some(0)),
-            None => JobEnding::new(self.last_traceback().as_deref(), Some(exit_status)),
+            None if exit_status != 0 => JobEnding::new(self.last_traceback().as_deref(), Some(exit_status)),
+            None => match self.noticed_error() {
+                Some(error) => JobEnding::new(Some(&error), Some(STATUS_OF_LOST_WORK)),
+                None => JobEnding::new(None, Some(0)),
+            },
         };
         let state = interruption.unwrap_or(JobState::after(&ending));
         let (jobs, exit_status) = (&self.context.jobs, ending.exit_status);
@@ -344,6 +362,25 @@ impl Supervisor {
             }
         }
         self.add_output(&undecoded);
+    }
+
+    async fn relay_notices(&self, from_runner: Option<ChildStderr>) -> Option<()> {
+        let mut lines = BufReader::new(from_runner?).split(b'\n');
+        loop {
+            let notice = String::from_utf8_lossy(&lines.next_segment().await.ok()??).into_owned();
+            tracing::warn!(job = %self.job, "{notice}");
+            self.add_notice(notice);
+        }
+    }
+
+    fn add_notice(&self, notice: String) {
+        let is_first_error = notice.starts_with(ERROR_PREFIX) && self.noticed_error().is_none();
+        let has_room = is_first_error || self.handle.live.borrow().notices.len() < MOST_NOTICES;
+        self.handle.live.send_modify(|live| live.notices.extend(has_room.then_some(notice)));
+    }
+
+    fn noticed_error(&self) -> Option<String> {
+        self.handle.live.borrow().notices.iter().find_map(|notice| Some(notice.strip_prefix(ERROR_PREFIX)?.to_owned()))
     }
 
     fn add_output(&self, bytes: &[u8]) {
