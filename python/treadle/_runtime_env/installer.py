@@ -9,6 +9,7 @@ holds a slot during a build.
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import hashlib
 import json
 import math
@@ -33,6 +34,7 @@ from treadle.exceptions import RuntimeEnvSetupError
 _DEFAULT_CACHE_GIB = "10"
 _LONGEST_MESSAGE = 4000
 # This file describes the local files that an environment's packages came from although no requirement names them.
+_MFD_CLOEXEC = 1
 _FURTHER_SOURCES = "further-sources.json"
 # With this ending, that file matches no description, so its environment is not used again.
 _UNKNOWN = "\n"
@@ -155,7 +157,10 @@ def _process_group() -> Iterator[int]:
 @contextlib.contextmanager
 def _file_in_memory() -> Iterator[Path]:
     """Gives the path of a file that this user's other processes can open, and that a full disk cannot cut short."""
-    with open(os.memfd_create("uv.log"), "rb") as file:
+    # `os` has this call only if Python was built against a recent C library, which conda's is not.
+    if (descriptor := ctypes.CDLL(None, use_errno=True).memfd_create(b"uv.log", _MFD_CLOEXEC)) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    with open(descriptor, "rb") as file:
         yield Path(f"/proc/{os.readlink('/proc/self')}/fd/{file.fileno()}")
 
 
