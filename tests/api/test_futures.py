@@ -4,6 +4,8 @@ import asyncio
 import concurrent.futures
 import gc
 import queue
+import subprocess
+import sys
 import weakref
 
 import pytest
@@ -144,3 +146,30 @@ def test_a_caller_that_has_caught_a_refs_error_is_freed_without_the_collector(wa
         eventually(lambda: local() is None, within_s=10)
     finally:
         gc.enable()
+
+
+LATE_THREAD = """
+import asyncio, sys, threading, treadle
+from treadle.util.multiprocessing import Pool
+
+async def awaited(ref):
+    return await ref
+
+def later():
+    threading.main_thread().join()
+    treadle.init(address="local", num_cpus=1)
+    one = treadle.remote(lambda: 1)
+    print(one.remote().future().result(), asyncio.run(awaited(one.remote())))
+    pool = Pool(1)
+    print(pool.map(abs, [-1]), list(pool.imap(abs, [-2])))
+    pool.close()
+    pool.join()
+
+threading.Thread(target=later).start()
+"""
+
+
+@pytest.mark.treadle_only("it starts a node of its own")
+def test_futures_and_pools_work_in_a_thread_that_outlives_the_main_one():
+    done = subprocess.run([sys.executable, "-c", LATE_THREAD], capture_output=True, text=True, timeout=120)
+    assert done.stdout == "1 1\n[1] [2]\n", done.stderr

@@ -23,6 +23,7 @@ from typing import Any, TypeVar
 from treadle import _native
 from treadle._native import ObjectRef
 from treadle._session import lifecycle
+from treadle._threads import DaemonThread
 from treadle.exceptions import RaySystemError
 
 T = TypeVar("T")
@@ -59,7 +60,7 @@ class _ElasticThreadPool:
         queued, running = self._queue.qsize(), len(self._threads)
         if not running or time.monotonic() - self._last_progress > _STUCK_SECONDS:
             for _ in range(min(queued, max(running, 1), _MOST_THREADS - running)):
-                thread = threading.Thread(target=self._run, name=f"{_THREAD_NAME}-runner", daemon=True)
+                thread = DaemonThread(self._run, f"{_THREAD_NAME}-runner")
                 self._threads.add(thread)
                 try:
                     thread.start()
@@ -111,7 +112,7 @@ class _Dispatcher:
     def _start_threads(self) -> None:
         for target in _drain(self._unstarted.pop) if self._unstarted else ():
             try:
-                threading.Thread(target=target, name=_THREAD_NAME, daemon=True).start()
+                DaemonThread(target, _THREAD_NAME).start()
             except BaseException:
                 self._unstarted.append(target)
                 raise

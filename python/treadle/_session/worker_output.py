@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import contextlib
 import sys
-import threading
+from functools import partial
 
 from treadle import _native
 from treadle._runtime_env import job_setup, package_versions
 from treadle._terminal import escape_for_terminal
+from treadle._threads import DaemonThread
 
 _FINISH_SECONDS = 2.0
 # Treadle's own warnings are shown whatever `log_to_driver` says.
@@ -19,9 +20,7 @@ class OutputPrinter:
     """Prints the lines of one session. They go through Python's own streams, so that a notebook shows them too."""
 
     def __init__(self, shows_task_output: bool) -> None:
-        self._thread = threading.Thread(
-            target=_run, args=[_native.PrintedLinesReceiver(), shows_task_output], name="treadle-echo", daemon=True
-        )
+        self._thread = DaemonThread(partial(_run, _native.PrintedLinesReceiver(), shows_task_output), "treadle-echo")
         self._thread.start()
 
     def finish(self) -> None:

@@ -19,6 +19,7 @@ from typing import Any, Self
 
 import treadle
 from treadle._runtime_env.drift import Drift
+from treadle._threads import DaemonThread
 from treadle.exceptions import ClusterUnreachableError
 from treadle.util.multiprocessing._processes import (
     CHECK_SECONDS,
@@ -260,7 +261,7 @@ class Pool:
         start_actor = partial(actor_class.remote, drift, [start])
         self._processes = Processes(size, maxtasksperchild or None, start_actor)
         self._feeds: set[_Feed] = set()
-        self._closer = threading.Thread(target=self._finish_feeds, name="treadle-pool-closer", daemon=True)
+        self._closer = DaemonThread(self._finish_feeds, "treadle-pool-closer")
         self._callback_lock = threading.RLock()
         self._is_open = True
         self._is_terminated = False
