@@ -1,5 +1,6 @@
 """A table that was read gives the answers that the original gives, and belongs to its reader alone."""
 
+import ctypes
 import datetime
 import decimal
 import io
@@ -113,6 +114,12 @@ def test_every_pandas_frame_can_be_changed_and_only_that_frame_changes(rows):
         assert pair[0].iloc[2, 0] == frame.iloc[2, 0]
 
 
+def add_anyway(array, index):
+    """Writes as native code may, without looking at the array's flags."""
+    ctypes.c_double.from_address(array[index:].ctypes.data).value += 1
+    assert array[index] == 1
+
+
 HOLDERS = {
     "array": (lambda array: array, lambda value: value),
     "dict": (lambda array: {"a": array}, lambda value: value["a"]),
@@ -128,15 +135,15 @@ def test_a_write_that_ignores_the_read_only_flag_changes_only_that_readers_array
     @treadle.remote(max_retries=0)
     def meddle(first, second, refs):
         third = treadle.get(refs[0])
-        np.add.at(unwrap(first), [0, 0, 1], 1)
-        np.add.at(unwrap(treadle.get(refs[0])), [2], 1)
+        add_anyway(unwrap(first), 0)
+        add_anyway(unwrap(treadle.get(refs[0])), 2)
         own = treadle.put(wrap(np.zeros(length)))
-        np.add.at(unwrap(treadle.get(own)), [2], 1)
+        add_anyway(unwrap(treadle.get(own)), 2)
         return [unwrap(value).any() for value in (second, third, treadle.get(refs[0]), treadle.get(own))]
 
     for ref in (treadle.put(wrap(np.zeros(length))), on("b", treadle.remote(lambda: wrap(np.zeros(length)))).remote()):
         assert treadle.get(on("b", meddle).remote(ref, ref, [ref])) == [False] * 4
-        np.add.at(unwrap(treadle.get(ref)), [0], 1)
+        add_anyway(unwrap(treadle.get(ref)), 0)
         assert not unwrap(treadle.get(ref)).any()
 
 

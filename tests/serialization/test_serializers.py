@@ -110,7 +110,9 @@ class TestReusedPicklers:
 
         return dumps
 
-    def test_each_pickle_is_what_cloudpickle_writes_whatever_came_before(self, dumps):
+    def test_each_pickle_is_what_a_new_pickler_writes_whatever_came_before(self, dumps):
+        from treadle._serialization.pickling import _Pickler
+
         class Local:
             def method(self):
                 return Colour
@@ -124,7 +126,9 @@ class TestReusedPicklers:
         for value in [*values, *reversed(values)]:
             with pytest.raises(TypeError):
                 dumps([value, threading.Lock()])
-            assert dumps(value) == dumps(value) == cloudpickle.dumps(value, 5)
+            assert dumps(value) == dumps(value) == _Pickler(out_of_band=False).parts(value)[0]
+        for value in values[:7] + values[13:20] + values[21:]:  # Cloudpickle writes code and unions in other ways.
+            assert dumps(value) == cloudpickle.dumps(value, 5)
 
     def test_a_module_that_is_registered_with_cloudpickle_travels_by_value(self, dumps):
         cloudpickle.register_pickle_by_value(fractions)

@@ -293,14 +293,18 @@ def test_what_lies_under_a_null_or_past_the_last_row_is_not_stored():
 
 @each_library
 def test_another_process_with_another_history_writes_the_same_bytes(library):
-    store = treadle.remote(lambda pickled: stored(pickle.loads(pickled)))
+    def as_result(pickled):
+        """Any other pickle says which equal strings are one object, and from Python 3.12 that depends on history."""
+        return [bytes(part) for part in pickling._ResultPickler(out_of_band=False).parts(pickle.loads(pickled))]
+
+    store = treadle.remote(as_result)
 
     @settings(generated, max_examples=generated.max_examples // 2)
     @given(VALUES[library])
     def check(value):
         pickled = stored(value)
         repr(value)  # This fills the caches of the library's types, here and not in the worker.
-        assert stored(pickle.loads(pickled)) == treadle.get(on("b", store).remote(pickled))
+        assert as_result(pickled) == treadle.get(on("b", store).remote(pickled))
         assert stored(value) == pickled
 
     check()

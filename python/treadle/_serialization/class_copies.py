@@ -16,6 +16,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from treadle import _native
+from treadle._serialization import classes
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
@@ -40,7 +41,10 @@ def _make_unless_known(make: Callable[..., type], *arguments: Any) -> type:
 
 def _set_state_of_copy(kind: type, state: Any) -> Any:
     is_own = kind not in _copies and not (_native.is_connected() and _native.identity()["is_worker"])
-    return kind if is_own else cloudpickle._class_setstate(kind, state)
+    if not is_own:
+        cloudpickle._class_setstate(kind, state)
+        classes.set_extras(kind, state[1])
+    return kind
 
 
 # What Treadle's unpickler calls in place of these functions of cloudpickle.

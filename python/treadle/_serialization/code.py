@@ -19,6 +19,7 @@ from typing import Any
 
 import cloudpickle
 
+from treadle._serialization import type_hints
 from treadle._serialization.imports import import_module
 
 _PLACEHOLDER = "<dynamic-code>"
@@ -127,6 +128,7 @@ def is_new_class(definition: object) -> bool:
 def describe_class(kind: type) -> tuple[Any, ...]:
     """Returns a reduction that holds all of the class but gives it no id. It serves only for a digest."""
     reduced = type, (type(kind), kind.__name__, kind.__bases__), cloudpickle.cloudpickle._class_getstate(kind)
+    type_hints.add_annotations(kind, reduced[2][0])
     remove_history(reduced)
     return reduced
 
@@ -135,7 +137,8 @@ def remove_history(reduced: Any) -> None:
     """Takes what cloudpickle returned for a class or a function that travels by value."""
     match reduced:
         case (_, _, (dict(members), dict(slots)), *_):
-            if not slots:  # It is a class, whose module is given earlier, and is here only if it is a separate string.
+            # A class's module is given earlier, and is here only if it is a separate string.
+            if "__globals__" not in slots:
                 members.pop("__module__", None)
             members.pop("__slotnames__", None)  # Python adds this when it first pickles or copies an instance.
             if submodules := slots.get("_cloudpickle_submodules"):

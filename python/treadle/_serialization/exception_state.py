@@ -19,11 +19,13 @@ State = tuple[tuple[Any, ...], dict[str, Any], dict[str, Any]]
 _HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 _CONSTRUCTORS = ("__new__", "__init__")
 _UNSET = object()
+# The builtin exceptions that have attributes which may be set apart from their `args`.
+_WITH_SLOTS = (AttributeError, NameError, OSError, StopIteration, SyntaxError, SystemExit, UnicodeError)
 _AUTOMATIC_OBJ = vars(AttributeError)["obj"]
 
 
 def is_needed_for(kind: type) -> bool:
-    """Whether Python code constructs this exception or gives it slots, and nothing says how to pickle it."""
+    """Whether Python code constructs this exception or it has slots, and nothing says how to pickle it."""
     if not issubclass(kind, BaseException) or kind in copyreg.dispatch_table:
         return False
     bases = [base for base in kind.__mro__ if base.__module__ != "builtins"]
@@ -32,7 +34,9 @@ def is_needed_for(kind: type) -> bool:
     constructors = [getattr(base, name) for base in bases for name in _CONSTRUCTORS if name in vars(base)]
     # An extension's constructor may set state that Python cannot see.
     is_visible = all(isinstance(constructor, FunctionType) for constructor in constructors)
-    return is_visible and (bool(constructors) or any(vars(base).get("__slots__") for base in bases))
+    has_slots = issubclass(kind, _WITH_SLOTS) or any(vars(base).get("__slots__") for base in bases)
+    # The count of characters that a `BlockingIOError` has is in no slot, and only its own constructor sets it.
+    return is_visible and (bool(constructors) or (has_slots and not issubclass(kind, BlockingIOError)))
 
 
 def reduce(error: BaseException, may_send: Callable[[object], bool]) -> tuple[Any, ...]:

@@ -18,7 +18,7 @@ from types import ModuleType
 from typing import Any
 
 from treadle._serialization.class_copies import STAND_INS
-from treadle.exceptions import RaySystemError
+from treadle.exceptions import RaySystemError, SerializationError
 
 # The thread whose turn it is may be waiting for this one, in a finalizer or in the code of a module. So a thread waits
 # only this long, and then relies on Python's own locks.
@@ -96,8 +96,17 @@ class _Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str, /) -> Any:
         if module == "cloudpickle.cloudpickle" and name in STAND_INS:
             return STAND_INS[name]
-        import_module(module)
-        return super().find_class(module, name)
+        try:
+            import_module(module)
+            return super().find_class(module, name)
+        except (ImportError, AttributeError) as error:
+            package = module.partition(".")[0]
+            if (version := getattr(sys.modules.get(package), "__version__", None)) is None or package == "__main__":
+                raise
+            raise SerializationError(
+                f"This value needs {module}.{name}, which {package} {version} in this process cannot give: {error}. "
+                f"Install the same version of {package} wherever the value is made and read."
+            ) from error
 
     def persistent_load(self, value: Any, /) -> Any:
         """The pickler of results gives a string, a set or a dtype as its own persistent id."""

@@ -1,9 +1,9 @@
 """Pickles the values that the extension has no faster encoding for.
 
-The result is what cloudpickle would write, except for tables, for code and where a serializer is registered. A task
-may return thousands of small values, so picklers are reused, and the common case (an instance of an importable class)
-is decided here, before cloudpickle's slower checks. The extension collects the refs inside a value, and lays out its
-buffers.
+The result is what cloudpickle would write, except for tables, for code, for state that it would leave out, and where a
+serializer is registered. A task may return thousands of small values, so picklers are reused, and the common case (an
+instance of an importable class) is decided here, before cloudpickle's slower checks. The extension collects the refs
+inside a value, and lays out its buffers.
 
 A task's result has a pickler of its own, because a rerun is accepted only if it gives the same bytes.
 """
@@ -23,7 +23,7 @@ from typing import Any, TypeVar
 import cloudpickle
 
 from treadle._native import ObjectRef, Task, current_task
-from treadle._serialization import code, exception_state, file_views, sets, tables
+from treadle._serialization import classes, code, exception_state, file_views, instances, sets, tables, type_hints
 from treadle._serialization.imports import import_module, loads
 from treadle.exceptions import SerializationError
 
@@ -36,6 +36,9 @@ _SETS = (set, frozenset)
 _NUMPY_MODULES = ("numpy", "numpy.rec")
 # Cloudpickle's reducers for the types that pickle refuses, such as modules and code. Other libraries add to it.
 _CLOUDPICKLE_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle.Pickler.dispatch_table.maps[0]
+_OWN_REDUCERS: dict[type, Callable[[Any], Any]] = {memoryview: instances.reduce_view}
+# Each of these takes any object whose class is in that module, and returns None for those that need nothing special.
+_REDUCERS_BY_MODULE = {"dataclasses": classes.reduce_marker, **dict.fromkeys(type_hints.MODULES, type_hints.reduce)}
 
 # The registered serializers, as reducers. The extension looks here before it encodes an array or a table by itself.
 serializers: dict[type, Callable[[Any], Any]] = {}
@@ -100,11 +103,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._forget()
 
     def _dump_with_obj_if_possible(self, value: object) -> None:
-        """Plain pickle leaves out the `obj` of an `AttributeError`, so that must not make a value unpicklable."""
+        """What plain pickle leaves out must not make a value unpicklable, as the `obj` of an `AttributeError` could."""
         try:
             self.dump(value)
         except Exception as error:  # Pickling runs the value's own code, which may raise anything.
-            if _is_too_deep(error) or not any(issubclass(kind, AttributeError) for kind in self._kinds):
+            if _is_too_deep(error) or not any(map(_has_optional_parts, self._kinds)):
                 raise
             self._forget()
             self._is_sendable = {}
@@ -132,15 +135,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is FunctionType or issubclass(kind, type):
             if _is_importable(obj):
                 return NotImplemented
-            if code.is_new_class(obj):
-                _name_classes_from(obj)
-            if (reduced := super().reducer_override(obj)) is not NotImplemented:
-                return code.with_readers_variables(reduced) if kind is FunctionType else code.with_slots(obj, reduced)
+            if (reduced := self._reduce_by_value(obj)) is not NotImplemented:
+                return reduced
         if kind is CodeType:
             return code.reduce_code(obj)
         if (kind is MethodType or kind is BuiltinMethodType) and (reduced := code.reduce_random_function(obj)):
             return reduced
-        if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
+        if (own := _REDUCERS_BY_MODULE.get(str(kind.__module__))) and kind not in serializers and (reduced := own(obj)):
+            return reduced
+        if reducer := serializers.get(kind) or _OWN_REDUCERS.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
             self._kinds.add(kind)
             return reducer(obj)
         if kind.__module__ == code.NUMPY_RANDOM and (reduced := code.reduce_random_state(obj)):
@@ -152,11 +155,26 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:
             tables.check_subclass(obj)
         self._kinds.add(kind)
-        return exception_state.reduce(obj, self._may_send) if exception_state.is_needed_for(kind) else NotImplemented
+        if exception_state.is_needed_for(kind):
+            return exception_state.reduce(obj, self._may_send)
+        return instances.reduce(obj, self._may_send) or NotImplemented
+
+    def _reduce_by_value(self, definition: Any) -> Any:
+        """Returns `NotImplemented` for a function or a class that cloudpickle sends by name after all."""
+        if type(definition) is FunctionType:
+            if type_hints.is_deferred_annotator(definition):
+                return type_hints.reduce_annotator(definition)
+            reduced = type_hints.reduce_function(definition, super().reducer_override)
+            return reduced if reduced is NotImplemented else code.with_readers_variables(reduced)
+        if code.is_new_class(definition):
+            _name_classes_from(definition)
+        if (reduced := super().reducer_override(definition)) is NotImplemented:
+            return reduced
+        return code.with_slots(definition, classes.completed(definition, reduced))
 
 
 class _Trial(_Pickler):
-    """Tries an exception's `obj`. That of any exception inside it has a trial of its own."""
+    """Tries a part that may be left out. Any such part inside it has a trial of its own."""
 
     def can_pickle(self, obj: object) -> bool:
         try:
@@ -318,7 +336,8 @@ class _ResultPickler(_Pickler):
             code.name_if_new(definition, f"{self.result_name}.{self._definitions}.{definition.__name__}")
         reduced = super().reducer_override(definition)
         code.remove_history(reduced)
-        return code.without_folder(definition, reduced) if type(definition) is FunctionType else reduced
+        has_code = type(definition) is FunctionType and not type_hints.is_deferred_annotator(definition)
+        return code.without_folder(definition, reduced) if has_code else reduced
 
 
 def _first_equal_dtype(obj: Any, firsts: dict[object, object]) -> object:
@@ -476,6 +495,10 @@ def _with_items_as(convert: Callable[[Any], Any], reduced: Any) -> Any:
     return *reduced[:3], *(None if items is None else convert(items) for items in reduced[3:5]), *reduced[5:]
 
 
+def _has_optional_parts(kind: type) -> bool:
+    return issubclass(kind, AttributeError) or instances.is_forgetful_subclass(kind)
+
+
 def _is_definition(kind: type) -> bool:
     return kind is FunctionType or kind is TypeVar or issubclass(kind, type)
 
@@ -507,10 +530,10 @@ _idle_picklers: dict[bool, list[_Pickler]] = {False: [], True: []}
 _idle_result_picklers: list[_ResultPickler] = []
 
 
-def pickle_parts(value: object, classes: dict[type, PickledClass | None] | None, result_name: str | None) -> list[Any]:
+def pickle_parts(value: object, cache: dict[type, PickledClass | None] | None, result_name: str | None) -> list[Any]:
     """Returns the value's pickle as `bytes`, followed by a `PickleBuffer` for each out-of-band buffer.
 
-    `classes` is a cache that results may share if no class can change between them. A class that travels by value is
+    Results may share a `cache` if no class can change between them. A class that travels by value is
     then pickled once for all the values that are instances of it, or are lists or tuples that start with one. Each
     pickle still contains its own copy of the class.
     """
@@ -521,13 +544,13 @@ def pickle_parts(value: object, classes: dict[type, PickledClass | None] | None,
     except IndexError:
         pickler = _ResultPickler()
     pickler.result_name = result_name
-    if classes is not None:
+    if cache is not None:
         kind = type(value[0] if (type(value) is list or type(value) is tuple) and value else value)
-        if kind not in classes:
-            classes[kind] = PickledClass.of(kind, result_name)
-        if (start := classes[kind]) is not None:
+        if kind not in cache:
+            cache[kind] = PickledClass.of(kind, result_name)
+        if (start := cache[kind]) is not None:
             pickler.continue_from(start)
-    parts = pickler.parts_at_any_depth(value, is_one_of_several=classes is not None)
+    parts = pickler.parts_at_any_depth(value, is_one_of_several=cache is not None)
     _idle_result_picklers.append(pickler)
     return parts
 

@@ -3,11 +3,18 @@
 from __future__ import annotations
 
 import inspect
+import sys
 from collections.abc import Callable
 from inspect import Parameter
 from typing import Any
 
 _MOST_SHAPES = 64
+_UNEVALUATED: dict[str, Any] = {}
+if sys.version_info >= (3, 14):
+    import annotationlib
+
+    # An annotation may name what is defined later, or only for a type checker.
+    _UNEVALUATED["annotation_format"] = annotationlib.Format.STRING
 
 
 class Signature:
@@ -15,7 +22,7 @@ class Signature:
 
     def __init__(self, name: str, function: Callable[..., object], skip_self: bool = False) -> None:
         try:
-            parameters = list(inspect.signature(function).parameters.values())
+            parameters = list(inspect.signature(function, **_UNEVALUATED).parameters.values())
         except (TypeError, ValueError):  # A native function may not declare its parameters.
             parameters = [Parameter("args", Parameter.VAR_POSITIONAL), Parameter("kwargs", Parameter.VAR_KEYWORD)]
         if skip_self and parameters and parameters[0].kind != Parameter.VAR_POSITIONAL:
