@@ -1,5 +1,6 @@
 # make build   builds the daemon and the extension into python/treadle, for use through .venv
 # make test    checks both languages: format, lints, types, tests
+# make -j test-quick  leaves out the fault tests and the simulator's seeds, for everyday work
 # make test-known-issues  runs the script of each open bug, and expects it to fail; needs root
 # make demo    runs the main job on a few local nodes
 # make docs    builds the documents as a site, in site/
@@ -15,8 +16,9 @@
 PYTHON ?= python3
 # `quick` is optimised and incremental. Measure with PROFILE=release, which is what a wheel holds.
 PROFILE ?= quick
-# A test starts several nodes and their workers, so each gets a few cores.
-TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) * 3 / 8 )))
+# A test starts several nodes and their workers, but mostly waits for them.
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) * 9 / 16 )))
+FEW_JOBS = $(shell echo $$(( ($(TEST_JOBS) + 3) / 4 )))
 NODES ?= 5
 CLUSTERS ?= $(if $(filter 5,$(NODES)),3,1)
 DURATION ?= 540
@@ -27,8 +29,14 @@ OLDER ?= 73a7cff
 
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
+PYTEST = $(BIN)/pytest --dist worksteal --numprocesses
+# Under `make -j` the stages run side by side. Those that only compute give way to those that wait on real clocks, and
+# those that flood the machine have it to themselves.
+SHARING := flock --close --shared .venv
+COMPUTING := $(SHARING) nice -n 19
+ALONE := flock --close --exclusive .venv
 
-.PHONY: build test lint test-rust test-python test-known-issues check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
+.PHONY: build test test-quick lint test-rust test-python test-known-issues check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -41,24 +49,28 @@ $(BIN)/treadle: pyproject.toml packaging/develop.py
 
 test: lint docs test-rust test-python
 
+test-quick: lint
+	$(COMPUTING) cargo test --profile checked --workspace --exclude treadle-py --exclude treadle-sim
+	$(SHARING) $(PYTEST) $(TEST_JOBS) --ignore tests/faults -m "not disruptive and not known_issue"
+
 lint: build
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- --deny warnings
-	cargo check --package treadle-core
+	$(COMPUTING) cargo clippy --workspace --all-targets -- --deny warnings
+	$(COMPUTING) cargo check --package treadle-core
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
-	$(BIN)/mypy
+	$(COMPUTING) $(BIN)/mypy
 	$(BIN)/python -m mypy.stubtest treadle._native --mypy-config-file pyproject.toml
 
-test-rust:
-	cargo test --profile checked --workspace --exclude treadle-py
+test-rust: $(BIN)/treadle
+	$(COMPUTING) cargo test --profile checked --workspace --exclude treadle-py
 
 test-python: build
-	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal -m "not disruptive and not known_issue"
-	$(BIN)/pytest --numprocesses $$(( $(TEST_JOBS) / 3 )) --dist worksteal -m disruptive
+	$(SHARING) $(PYTEST) $(TEST_JOBS) -m "not disruptive and not known_issue"
+	$(ALONE) $(PYTEST) $$(( $(TEST_JOBS) / 4 )) -m disruptive
 
 test-known-issues: build
-	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal tests/known_issues
+	$(SHARING) $(PYTEST) $(FEW_JOBS) tests/known_issues
 
 check-promises: build
 	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --nodes $(NODES) --large-machine $(LARGE_MACHINE) --seconds $(DURATION) --seed $(SEED)
@@ -69,10 +81,9 @@ soak: build
 fuzz:
 	FUZZ_SECONDS=$$(( $(MINUTES) * 60 )) cargo test --profile checked --package treadle-net --test fuzz -- --test-threads 16 --show-output
 
-# The floods run afterwards, because they would take the CPUs from the attacks that are timed.
 check-attacks: build
-	PYTHONPATH=tests $(BIN)/pytest --numprocesses $(TEST_JOBS) check/attack --ignore check/attack/test_floods.py
-	PYTHONPATH=tests $(BIN)/pytest --numprocesses $(TEST_JOBS) check/attack/test_floods.py
+	PYTHONPATH=tests $(SHARING) $(PYTEST) $(FEW_JOBS) check/attack --ignore check/attack/test_floods.py
+	PYTHONPATH=tests $(ALONE) $(PYTEST) $(TEST_JOBS) check/attack/test_floods.py
 
 check-libraries: build
 	test -x .venv-libraries/bin/pip || $(PYTHON) -m venv .venv-libraries
@@ -81,7 +92,7 @@ check-libraries: build
 	PYTHONPATH=tests .venv-libraries/bin/pytest check/libraries
 
 check-wheel: build
-	TREADLE_PROFILE=$(PROFILE) PYTHONPATH=tests $(BIN)/pytest check/wheel
+	TREADLE_PROFILE=$(PROFILE) PYTHONPATH=tests $(COMPUTING) $(BIN)/pytest check/wheel
 
 check-versions: build
 	rm -rf target/older && mkdir -p target/older
