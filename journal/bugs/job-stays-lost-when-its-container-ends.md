@@ -20,10 +20,17 @@ that cannot be wrong.
 A longer wait for the first process of a container is no fix either. It breaks the promise of 12 s, a partition may outlast any limit,
 and a container may be killed while it waits. Nor can the driver report before its program has ended, since it may yet fail.
 
+Two more were considered. A report that is left in a file has no reader, since the container's files end with it. And an exit that waits for the
+heal is right in the end, but a driver cannot know that it is in a container: under `sh -c` or `tini` it is not the first process. So every driver
+would have to wait, for up to an hour, for the sake of a line in the history, while its own exit status already tells its launcher the truth.
+
+So the case is now loud, and [a stated limit](../../docs/promises.md#what-no-node-can-know-about-a-job). A driver that exits unheard says so on its standard error, and
+`treadle jobs JOB` says that a lost job may have succeeded.
+
 ## The cost
 
 None.
 
 ## The test
 
-`tests/known_issues/promise/job_stays_lost_when_its_container_ends.py`, which is expected to fail.
+`test_a_driver_whose_container_ends_in_a_partition_says_that_no_node_knows_its_outcome`, in `tests/faults/test_job_endings.py`.

@@ -13,12 +13,18 @@ Found by a review of that test.
 
 ## The fix
 
-None has been tried. `stop` would need an acknowledgement from every node, and could have none from a node that is down or cut off.
+The node that `stop` talks to asks every other to save the stop, and `stop` returns when all have. The requests go through the router, so they also work
+through a tunnel and round a partial partition. A node that gives no answer for 3 s, or whose disk has not taken the stop in 15 s, is named in a warning.
+So is a dead one that has not been replaced at its address, since its disk may come back.
+
+The rival was to refuse every driver after a full restart, by an epoch that is never saved. It needs no disk, but it ends every healthy job whenever
+a cluster of one node restarts, which works today. A stop that every disk has lost is therefore [a limit](../../docs/promises.md#what-no-node-can-know-about-a-job).
 
 ## The cost
 
-None.
+One round trip and one synced file for each node, all at once. A node that has just fallen silent holds `stop` up for 3 s more.
 
 ## The test
 
-`tests/known_issues/promise/stopped_job_runs_after_a_prompt_restart.py` is that first script. It is expected to fail, but does only sometimes.
+`test_stop_waits_for_every_disk_and_names_the_nodes_that_do_not_answer`, in `tests/faults/test_job_history_faults.py`. The test of a restart before it no
+longer waits for the disks itself.

@@ -31,5 +31,4 @@ A node that starts logs each of the last hour's stops again. Each node keeps up 
 ## The test
 
 `test_after_a_restart_a_node_with_no_history_refuses_a_stopped_job_although_the_historys_replicas_have_gone`, in
-`tests/faults/test_job_history_faults.py`. `tests/known_issues/promise/stopped_job_runs_after_a_restart.py` shows what is open,
-and is expected to fail.
+`tests/faults/test_job_history_faults.py`. What is open is [a stated limit](../../docs/promises.md#what-no-node-can-know-about-a-job).

@@ -142,6 +142,22 @@ def test_a_job_whose_driver_exits_in_a_partition_gets_its_outcome_at_the_heal(fa
         eventually(lambda: endings(other) == [("failed", 3) if status else ("succeeded", None)], 35)
 
 
+def test_a_driver_whose_container_ends_in_a_partition_says_that_no_node_knows_its_outcome():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        [node] = fleet.start()
+        program = f"import treadle; treadle.init({node.address!r}); input()"
+        command = ["unshare", "--pid", "--fork", "--mount-proc", sys.executable, "-c", program]
+        pipe = subprocess.PIPE
+        with subprocess.Popen(command, stdin=pipe, stderr=pipe, env=fleet.remote_environment(), text=True) as job:
+            eventually(lambda: endings(node) == [("running", None)])
+            fleet.cut_off(node)
+            _, warnings = job.communicate("\n", timeout=40)
+        [listed] = ask("jobs", "--all", "--address", node.address)["jobs"]
+        assert job.returncode == 0 and f"no node has heard how job {listed['job_id']} ended" in warnings
+        eventually(lambda: "It may have succeeded" in run("jobs", listed["job_id"], "--address", node.address), 60)
+
+
 @pytest.mark.parametrize(("status", "ending"), [(0, ("succeeded", None)), (3, ("failed", 3))])
 @pytest.mark.parametrize("is_forked", [False, True])
 def test_an_immediate_exit_is_listed_with_its_status_and_lets_no_other_thread_go_on(is_forked, status, ending):

@@ -1,11 +1,13 @@
 """The job history while nodes die, restart, are cut off or lose their disks."""
 
+import json
 import os
 import shutil
 import signal
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -288,13 +290,32 @@ def test_after_a_restart_a_node_with_no_history_refuses_a_stopped_job_although_t
                     eventually(lambda: all(listed["state"] in ("alive", "dead") for listed in nodes[-1].membership()))
                     fleet.kill(*nodes[:-1])
                 else:
-                    eventually(lambda: all(any(history_folder(node).glob("stopped-*")) for node in nodes))
+                    assert all(any(history_folder(node).glob("stopped-*")) for node in nodes)
                     fleet.kill(*nodes)
                     for records in history_folder(nodes[-1]).glob("*.redb"):
                         records.unlink()
                     fleet.restart(nodes[-1], seeds=None)
             runaway.resume()
             assert runaway.hear() == "stopped"
+
+
+def test_stop_waits_for_every_disk_and_names_the_nodes_that_do_not_answer():
+    need(disk=True)
+    with Fleet() as fleet:
+        disk = fleet.add_disk(32 * MIB)
+        [first, silent], [slow] = fleet.start(2), fleet.start(dir=disk.path / "node")
+        with driver(f"treadle.init({first.address!r}); say(treadle.get_runtime_context().get_job_id()); input()") as it:
+            job = it.hear()
+            silent.freeze()
+            disk.stall()
+            with ThreadPoolExecutor() as pool:
+                stop = pool.submit(attempt, "stop", job, "--address", first.address, "--json")
+                eventually(lambda: (history_folder(first) / f"stopped-{job}").exists())
+                has_not_waited = wait([stop], timeout=7).done
+                disk.resume()
+                done = stop.result()
+        assert not has_not_waited and (history_folder(slow) / f"stopped-{job}").exists()
+        assert json.loads(done.stdout)["not_saved_on"] == [silent.address] and silent.address in done.stderr
 
 
 def test_a_node_that_a_driver_has_left_does_not_log_its_job_as_lost(monkeypatch):

@@ -167,6 +167,19 @@ def test_a_drain_waits_for_a_submitted_job_until_its_timeout(tmp_path):
     assert run("logs", "--job=endless", "--output") == "last words\n"
 
 
+def test_down_names_the_living_jobs_whose_objects_it_discards(monkeypatch):
+    up()
+    run("submit", "--name=finished", "--", "python", "-c", "import treadle; ref = treadle.put(bytes(1 << 20))")
+    assert attempt("down").stderr == ""
+    monkeypatch.setenv("TREADLE_JOB_NAME", "notebook")
+    treadle.init(up())
+    treadle.wait([_ref := treadle.put(bytes(1 << 20))])
+    jobs = {"notebook": treadle.get_runtime_context().get_job_id(), "nightly": submit("nightly", "sleep 600")}
+    done = attempt("down")
+    assert done.returncode == 0
+    assert all(f"job {job} ({name}) has not ended" in done.stderr for name, job in jobs.items())
+
+
 def test_the_drivers_that_one_command_starts_are_one_job():
     address = up()
     program = "import treadle; treadle.get(treadle.remote(lambda: 0).options(name='f').remote());"

@@ -59,7 +59,7 @@ use self::schedule::Ticker;
 use self::sharing::Sharing;
 use self::store::Store;
 use self::subscriptions::Subscriptions;
-use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::ids::{AttemptId, JobId, NodeId};
 use crate::protocol::job::JobStats;
 use crate::protocol::member::{Isolation, Member, MemberState, MemberStatus};
 use crate::protocol::report::NodeReport;
@@ -197,6 +197,10 @@ impl Node {
         // A job whose driver has lost its node may have nothing left but its objects.
         let silent = self.store.jobs().filter(|&job| self.cluster.is_driver_silent(job));
         self.executor.job_stats(self.cluster.peers(), silent.collect())
+    }
+
+    pub fn jobs_with_replicas(&self) -> Vec<JobId> {
+        self.store.jobs().collect()
     }
 
     /// Returns each incident since the last call, with how often it happened.

@@ -12,7 +12,9 @@ use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
-use treadle_node::daemon::admin::{Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Submission};
+use treadle_node::daemon::admin::{
+    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Submission, UnsavedStop,
+};
 use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
 
@@ -160,6 +162,14 @@ impl Admin {
     pub fn stop_job(&mut self, job: JobId) -> Result<(), Error> {
         let Reply::Accepted = self.ask(Request::StopJob(job))? else { return Err(self.wrong_reply()) };
         Ok(())
+    }
+
+    pub fn save_stops_everywhere(&mut self, jobs: &[JobId]) -> Result<UnsavedStop, Error> {
+        let usual = std::mem::replace(&mut self.time_limit, PROMISED_LIMIT);
+        let reply = self.ask(Request::Jobs(JobRequest::SaveStopsEverywhere(jobs.to_vec())));
+        self.time_limit = usual;
+        let Reply::Jobs(JobReply::StopsSavedExcept(unsaved)) = reply? else { return Err(self.wrong_reply()) };
+        Ok(unsaved)
     }
 
     pub fn submit(&mut self, submission: Submission) -> Result<JobId, Error> {

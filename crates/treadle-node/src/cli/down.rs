@@ -1,16 +1,20 @@
 //! `treadle down`: stops this machine's nodes and removes their processes and files, whether the nodes are running,
 //! paused or already dead.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use treadle_core::Map;
+use treadle_core::protocol::ids::JobId;
+use treadle_net::ClusterKey;
 use treadle_net::discovery::{Entry, Home};
 use treadle_node::processes::{self, Process};
 
+use super::cluster::{Directory, TIMEOUT_FOR_EACH_NODE, in_parallel};
 use super::folder::{self, Folder};
-use super::{Error, count_nodes, say};
+use super::{Error, count_nodes, say, text};
 
 const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
 const TIME_TO_DIE: Duration = Duration::from_secs(30);
@@ -31,12 +35,41 @@ impl Down {
         let chosen =
             |entry: &Entry| names.is_empty() || names.contains(&entry.node_id) || names.contains(&entry.address);
         let live: Vec<Entry> = home.live()?.into_iter().filter(|entry| runs_here(entry) && chosen(entry)).collect();
+        warn_of_living_jobs(&live);
         interrupt(live.iter().map(|entry| entry.pid))?;
 
         let mut folders = if names.is_empty() { Folder::all_in(&home)? } else { Vec::new() };
         folders.extend(live.iter().map(|entry| entry.folder.clone()));
         sweep(&home, chosen, folders)?;
         say(format_args!("Stopped {}.", count_nodes(live.len())))
+    }
+}
+
+/// Names the jobs that have something on these nodes. A job's objects are freed when it ends, so these are living.
+fn warn_of_living_jobs(nodes: &[Entry]) {
+    let ask = |entry: &Entry| {
+        let directory = Directory::new(ClusterKey::load(&entry.key_file).ok()?, vec![entry.clone()]);
+        directory.connect(&entry.node_id, &entry.address, TIMEOUT_FOR_EACH_NODE).ok()?.node_status().ok()
+    };
+    let (mut jobs, mut origins) = (BTreeSet::new(), Map::default());
+    for (entry, status) in nodes.iter().zip(in_parallel(nodes, ask)) {
+        let Some(status) = status else {
+            tell!("warning: the node at {} does not answer. Any objects and work on it are discarded", entry.address);
+            continue;
+        };
+        jobs.extend(status.jobs_with_replicas);
+        jobs.extend(status.job_stats.iter().map(|stats| stats.job).chain(status.commands.iter().map(|(job, _)| *job)));
+        origins.extend(status.job_stats.into_iter().filter_map(|stats| Some((stats.job, stats.origin?))));
+        origins.extend(status.commands);
+    }
+    let listed_id = |job: JobId| origins.get(&job).and_then(|origin| origin.submission).unwrap_or(job);
+    for job in jobs.into_iter().map(listed_id).collect::<BTreeSet<_>>() {
+        let name = origins.get(&job).map(|it| format!(" ({})", text::escape_controls(&it.name))).unwrap_or_default();
+        tell!(
+            "warning: job {job}{name} has not ended, and its objects and work on {} are discarded. `treadle drain` \
+             would move its objects to other nodes first",
+            if nodes.len() == 1 { "this node" } else { "these nodes" }
+        );
     }
 }
 

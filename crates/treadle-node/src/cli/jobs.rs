@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use treadle_core::job_history::JobState;
 use treadle_core::protocol::ids::JobId;
+use treadle_node::daemon::admin::UnsavedStop;
 use treadle_node::job_view::JobView;
 use treadle_node::overview::{JobRow, Overview};
 
@@ -127,6 +128,11 @@ fn describe(job: &JobView) -> Result<(), Error> {
     for (label, fact) in facts.into_iter().filter_map(|(label, fact)| Some((label, fact?))) {
         say(format_args!("{label:<12} {}", text::escape_controls(&fact)))?;
     }
+    if job.outcome == JobState::Lost {
+        say(
+            "\nNo node knows this job's outcome. It may have succeeded, so check its results before you run it again.",
+        )?;
+    }
     if !job.functions.is_empty() {
         let rows = job.functions.iter().map(|function| {
             let counts = [function.tasks.submitted, function.tasks.succeeded, function.tasks.failed];
@@ -149,6 +155,16 @@ fn warn_of_silence(overview: &Overview) {
     history::warn_of_silence(overview.nodes.iter().filter(|node| node.state != "dead" && node.usage.is_none()).count());
 }
 
+fn warn_of_unsaved_stop(addresses: &[String], reason: &str) {
+    if !addresses.is_empty() {
+        tell!(
+            "warning: the stop may not be saved at {}, which {reason}. If you restart the whole cluster while the job's \
+             driver lives, start another node first",
+            text::escape_controls(&addresses.join(", "))
+        );
+    }
+}
+
 #[derive(Debug, clap::Args)]
 pub struct Stop {
     /// The job's id, or its name if no other has it, as `treadle jobs` lists them
@@ -165,6 +181,9 @@ impl Stop {
         let mut node = self.cluster.connect_to_cluster()?;
         let (ids, job) = self.choose(self.cluster.overview(&mut node)?.jobs)?;
         ids.iter().try_for_each(|&id| node.stop_job(id))?;
+        let UnsavedStop { not_answering, with_bad_disks } = node.save_stops_everywhere(&ids)?;
+        warn_of_unsaved_stop(&not_answering, "did not answer");
+        warn_of_unsaved_stop(&with_bad_disks, "could not write to the history's disk");
         let deadline = Instant::now() + TIMEOUT;
         loop {
             let overview = self.cluster.overview(&mut node)?;
@@ -177,7 +196,8 @@ impl Stop {
             sleep(POLL);
         }
         if self.json {
-            return say(format_args!("{:#}", serde_json::json!({ "stopped": job })));
+            let not_saved_on = [not_answering, with_bad_disks].concat();
+            return say(format_args!("{:#}", serde_json::json!({ "stopped": job, "not_saved_on": not_saved_on })));
         }
         say(format_args!("Stopped job {}. If its driver is still running, its calls raise JobStoppedError.", ids[0]))
     }

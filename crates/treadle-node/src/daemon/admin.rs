@@ -16,7 +16,7 @@ use treadle_core::protocol::report::{DrainReport, NodeReport};
 use treadle_net::{Hello, Link};
 
 use super::accept::with_handshake_timeout;
-pub use super::jobs::{Follower, JobReply, JobRequest, LiveOutput, Submission, SubmitError};
+pub use super::jobs::{Follower, JobReply, JobRequest, LiveOutput, Submission, SubmitError, UnsavedStop};
 use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};
 
@@ -65,6 +65,7 @@ pub enum Reply {
 pub struct NodeStatus {
     pub report: NodeReport,
     pub job_stats: Vec<JobStats>,
+    pub jobs_with_replicas: Vec<JobId>,
     /// The submitted jobs whose commands are running on this node.
     pub commands: Vec<(JobId, JobOrigin)>,
     pub incidents: Vec<RecentIncident>,

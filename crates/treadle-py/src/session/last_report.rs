@@ -143,6 +143,14 @@ pub fn finish_with_exit_status(status: i32) {
         // A submitted job would wait for that process, and its outcome is its command's in any case.
         if !delivery.has_ended() && delivery.last_report.courier.report.origin.submission.is_none() {
             let _ = delivery.last_report.leave_to_another_process();
+            if *lock(&delivery.stage) == Stage::Unheard {
+                let _nobody_to_tell = writeln!(
+                    io::stderr(),
+                    "treadle: no node has heard how job {} ended. A `treadle last-report` process goes on trying. If that \
+                     is ended too, as with a container, the job stays listed as lost, whatever its outcome was.",
+                    delivery.last_report.courier.job
+                );
+            }
         }
     }
 }

@@ -33,6 +33,7 @@ pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
 pub(super) use self::routed::receive;
 use self::stops::Stops;
+pub use self::stops::UnsavedStop;
 use self::submitted::SubmittedJobs;
 pub use self::submitted::{Follower, LiveOutput, Submission, SubmitError};
 use super::{Config, Context, admin};
@@ -57,6 +58,10 @@ pub enum JobRequest {
     Store(Vec<Arc<JobRecord>>),
     /// From a node that is joining: asks for a reading of the history's clock. Answered by `Clock`.
     Clock,
+    /// Has every node save that these jobs were stopped. Answered by `StopsSavedExcept`.
+    SaveStopsEverywhere(Vec<JobId>),
+    /// From that node to each other. Answered by `StopsSaved`, within a second.
+    SaveStops(Vec<JobId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +81,15 @@ pub enum JobReply {
     Clock(Stamp),
     /// The replica is draining, so the sender must not count on it.
     Leaving,
+    StopsSavedExcept(UnsavedStop),
+    StopsSaved(bool),
+}
+
+impl JobReply {
+    /// Whether there is no use in asking again.
+    fn is_finished(&self) -> bool {
+        !matches!(self, Self::StopsSaved(false))
+    }
 }
 
 #[derive(Debug)]
@@ -311,6 +325,8 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
             if is_leaving(context).await { JobReply::Leaving } else { JobReply::Stored(jobs.read_clock()) }
         }
         JobRequest::Clock => JobReply::Clock(jobs.read_clock()),
+        JobRequest::SaveStopsEverywhere(ids) => JobReply::StopsSavedExcept(stops::save_everywhere(context, ids).await),
+        JobRequest::SaveStops(ids) => JobReply::StopsSaved(jobs.stops.save_within(&ids, LONGEST_WAIT_FOR_DISK).await),
     }
 }
 

@@ -1,16 +1,23 @@
 //! Carries requests about job records over the core's channels, which get round a partial partition as no dial can.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
 use treadle_core::Map;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::member::MemberState;
 use treadle_core::protocol::wire::{self, Blob};
 use treadle_net::random;
 
 use super::{Context, JobReply, JobRequest, answer};
+
+/// A node that has not finished says so after a second. The rest is for the way there and back.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Message {
@@ -35,6 +42,31 @@ pub async fn ask(context: &Context, node: NodeId, request: JobRequest) -> Option
     context.jobs.routed.awaited().insert(id, reply);
     send(context, node, Message::Request(id, request)).await;
     replied.await.ok()
+}
+
+/// Asks every other member, and asks again for as long as it answers that it has not finished, up to `patience`. Returns each
+/// one's last reply, or `None` if it has stopped answering.
+pub async fn ask_all_others(
+    context: &Arc<Context>,
+    request: JobRequest,
+    patience: Duration,
+) -> Vec<(MemberState, Option<JobReply>)> {
+    let give_up_at = Instant::now() + patience;
+    let ask_one = |state: MemberState| {
+        let (context, request) = (context.clone(), request.clone());
+        async move {
+            while state.status.is_running()
+                && let Ok(Some(reply)) = timeout(TIME_TO_ANSWER, ask(&context, state.member.id, request.clone())).await
+            {
+                if reply.is_finished() || Instant::now() >= give_up_at {
+                    return (state, Some(reply));
+                }
+            }
+            (state, None)
+        }
+    };
+    let members = context.inbox.membership().await.unwrap_or_default().into_iter();
+    members.filter(|it| it.member.id != context.member.id).map(ask_one).collect::<JoinSet<_>>().join_all().await
 }
 
 pub async fn receive(context: Arc<Context>, from: NodeId, message: Blob) {

@@ -8,22 +8,35 @@ use std::fs::{self, File};
 use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_net::discovery::private_folder;
 
 use super::database::{Error, PAUSE_AFTER_FAILURE};
-use super::{Context, LONGEST_WAIT_FOR_DISK};
+use super::{Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, routed};
 
 const PREFIX: &str = "stopped-";
 const MOST_STOPS: usize = 2000;
+/// A disk that takes longer than this is reported as stalled or full.
+const TIME_TO_SAVE: Duration = Duration::from_secs(15);
+
+/// The addresses of the nodes that may not have a stop on their disks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UnsavedStop {
+    pub not_answering: Vec<String>,
+    pub with_bad_disks: Vec<String>,
+}
 
 #[derive(Debug)]
 pub struct Stops {
+    has_disk: bool,
     /// This is `None` until the disk has answered.
     saved: watch::Sender<Option<Set<JobId>>>,
     unsaved: watch::Sender<Set<JobId>>,
@@ -31,7 +44,7 @@ pub struct Stops {
 
 impl Stops {
     pub fn new(has_disk: bool) -> Self {
-        Self { saved: watch::Sender::new((!has_disk).then(Set::default)), unsaved: Default::default() }
+        Self { has_disk, saved: watch::Sender::new((!has_disk).then(Set::default)), unsaved: Default::default() }
     }
 
     pub fn add(&self, job: JobId) {
@@ -42,10 +55,40 @@ impl Stops {
         self.saved.borrow().as_ref().is_some_and(|saved| saved.contains(&job))
     }
 
+    /// Returns whether these stops have reached the disk within the time.
+    pub async fn save_within(&self, jobs: &[JobId], time: Duration) -> bool {
+        jobs.iter().filter(|&&job| !self.is_saved(job)).for_each(|&job| self.add(job));
+        let has_all =
+            |saved: &Option<Set<JobId>>| saved.as_ref().is_some_and(|it| jobs.iter().all(|job| it.contains(job)));
+        !self.has_disk || timeout(time, self.saved.subscribe().wait_for(has_all)).await.is_ok()
+    }
+
     /// Waits until the disk has been read, or has proved too slow.
     pub async fn await_loaded(&self) {
         let _ = timeout(LONGEST_WAIT_FOR_DISK, self.saved.subscribe().wait_for(Option::is_some)).await;
     }
+}
+
+/// Returns once every node that answers has these stops on its disk, or has proved unable to save them.
+pub async fn save_everywhere(context: &Arc<Context>, jobs: Vec<JobId>) -> UnsavedStop {
+    let (is_saved_here, others) = tokio::join!(
+        context.jobs.stops.save_within(&jobs, TIME_TO_SAVE),
+        routed::ask_all_others(context, JobRequest::SaveStops(jobs.clone()), TIME_TO_SAVE)
+    );
+    let is_dead = |state: &MemberState| state.status == MemberStatus::Dead;
+    let living = others.iter().filter(|(state, _)| !is_dead(state)).map(|(state, _)| state.member.address());
+    let in_use: Set<String> = living.chain([context.member.address()]).collect();
+    let mut unsaved = UnsavedStop::default();
+    unsaved.with_bad_disks.extend((!is_saved_here).then(|| context.member.address()));
+    for (state, reply) in others {
+        match reply {
+            Some(JobReply::StopsSaved(true)) => {}
+            Some(_) => unsaved.with_bad_disks.push(state.member.address()),
+            None if is_dead(&state) && in_use.contains(&state.member.address()) => {} // It has been restarted.
+            None => unsaved.not_answering.push(state.member.address()),
+        }
+    }
+    unsaved
 }
 
 pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
@@ -75,7 +118,7 @@ fn save(folder: &Path, new: &Set<JobId>) -> Result<Set<JobId>, Error> {
     }
     let folder = private_folder(folder)?;
     for job in new {
-        File::create(folder.join(format!("{PREFIX}{job}")))?;
+        File::create(folder.join(format!("{PREFIX}{job}")))?.sync_all()?;
         File::open(&folder)?.sync_all()?;
     }
     let job_of = |file: &fs::DirEntry| JobId::parse(file.file_name().to_str()?.strip_prefix(PREFIX)?);
