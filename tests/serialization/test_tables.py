@@ -1,6 +1,5 @@
 """The values of pyarrow, Polars and pandas come back equal, store only their rows, and always give the same bytes."""
 
-import os
 import pickle
 import subprocess
 import sys
@@ -12,11 +11,12 @@ import polars.testing
 import polars.testing.parametric
 import pyarrow as pa
 import pytest
-from hypothesis import HealthCheck, given, settings
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 import treadle
 from support import KIB, ON_RAY, frames
+from support.frames import generated
 from support.tasks import echo, on
 
 if ON_RAY:
@@ -26,16 +26,6 @@ from treadle import _native
 from treadle._serialization import pickling
 
 pytestmark = pytest.mark.usefixtures("job")
-
-# Set TABLE_EXAMPLES to search further, with fresh seeds.
-EXAMPLES = int(os.environ.get("TABLE_EXAMPLES", 0))
-generated = settings(
-    max_examples=EXAMPLES or 100,
-    derandomize=not EXAMPLES,
-    deadline=None,
-    database=None,
-    suppress_health_check=list(HealthCheck),
-)
 
 
 @st.composite

@@ -2,14 +2,25 @@
 
 import datetime as dt
 import decimal
+import os
 import uuid
 
 import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
-from hypothesis import reject
+from hypothesis import HealthCheck, reject, settings
 from hypothesis import strategies as st
+
+# Set TABLE_EXAMPLES to search further, with fresh seeds.
+_EXAMPLES = int(os.environ.get("TABLE_EXAMPLES", 0))
+generated = settings(
+    max_examples=_EXAMPLES or 100,
+    derandomize=not _EXAMPLES,
+    deadline=None,
+    database=None,
+    suppress_health_check=list(HealthCheck),
+)
 
 MOST_ROWS = 20
 # These strings are empty, short enough to fit in the twelve bytes inside a string view, or longer than that.
@@ -108,6 +119,10 @@ _PANDAS_TYPES = [
     ("object", st.none() | st.lists(SMALL, max_size=2)),
     ("interval[int64, right]", SMALL.map(lambda start: pd.Interval(start, start + 1))),
     *[("object", st.none() | values) for values in (TEXT, HUNDREDTHS, st.dates(), st.booleans())],
+    ("object", st.none() | st.decimals(-1, 1, places=2) | st.just(decimal.Decimal("-0.00"))),
+    ("object", st.sampled_from(["1E+2", "0E+2", "-3E+2", "9" * 38 + "E+2", "9" * 39 + "E+2"]).map(decimal.Decimal)),
+    ("object", st.none() | st.binary(max_size=3)),
+    *_each(["float16", "Float32"], st.sampled_from([-0.0, 0.0, 0.5, np.inf, np.nan])),
     ("object", st.none() | TEXT | SMALL | st.just(uuid.UUID(int=1))),
 ]
 _LABELS = st.sampled_from([None, "a", "b", 0, 1, 1.0, True, ("x", 1)])
@@ -137,8 +152,8 @@ def _made_by_operations(draw, rows):
     return pd.Series(choices[draw(st.integers(0, len(choices) - 1))])
 
 
-def _has_no_lists(series):
-    return list not in map(type, series.tolist())
+def _can_be_an_index(series):
+    return series.dtype != "float16" and list not in map(type, series.tolist())
 
 
 @st.composite
@@ -148,7 +163,7 @@ def _pandas_indexes(draw, rows):
         st.just(pd.RangeIndex(3 * rows, 0, -3)),
         st.just(pd.date_range("2020-01-01", periods=rows, tz="UTC")),
         st.just(pd.Index([f"label {row}" for row in range(rows)])),
-        _pandas_values(rows).filter(_has_no_lists).map(lambda series: pd.Index(series, dtype=series.dtype)),
+        _pandas_values(rows).filter(_can_be_an_index).map(lambda series: pd.Index(series, dtype=series.dtype)),
     ]
     if draw(st.integers(0, 9)) == 9:
         return pd.MultiIndex.from_arrays([range(rows), [row % 2 for row in range(rows)]], names=["outer", None])
@@ -170,6 +185,10 @@ def pandas_values(draw):
         value.attrs["unit"] = "metres"
     ends = st.none() | st.integers(0, rows)
     return value.iloc[draw(ends) : draw(ends) : draw(st.sampled_from([1, 1, 2, -1]))]
+
+
+def frames_of_any_arrow_type():
+    return arrow_columns().map(lambda column: pd.DataFrame({"value": pd.arrays.ArrowExtensionArray(column)}))
 
 
 _FLAT_POLARS_TYPES = [

@@ -29,6 +29,7 @@ from treadle._serialization import pickling
 # A field's name says how its column is restored.
 _NUMPY, _OBJECTS, _AS_META, _OWN_DTYPE = "numpy", "objects", "meta", "dtype"
 _ARROW_TYPES = {str: pa.large_string(), bytes: pa.large_binary(), datetime.date: pa.date32()}
+_ARROW_BYTES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
 _DECIMAL_DIGITS = 38
 _BACKED_BY_ARROW = (pd.arrays.ArrowExtensionArray, pd.arrays.ArrowStringArray)
 _MASKED = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
@@ -69,7 +70,7 @@ def split(frame: Any, wanted: Sequence[int], layout: Layout, is_first: bool) -> 
     order = np.argsort(targets.astype(np.min_scalar_type(len(counts))), kind="stable")
     starts, lengths = (counts.cumsum() - counts).tolist(), counts.tolist()
     try:
-        cut = _to_table(frame, layout).take(order).slice
+        cut = _to_table(frame, order, layout).slice
     except (_InexactError, pa.ArrowException, UnicodeError):
         rows = (frame.take(order).reset_index(drop=True) if layout.ignore_index else frame.take(order)).iloc
 
@@ -98,28 +99,30 @@ def _columns_of(frame: Any, ignore_index: bool) -> list[Any]:
     return [column for _, column in frame.items()] + [index.get_level_values(level) for level in levels]
 
 
-def _to_table(frame: Any, layout: Layout) -> Any:
+def _to_table(frame: Any, order: Any, layout: Layout) -> Any:
+    """Returns the rows of the frame in the given order."""
     meta = layout.meta
-    has_same_index = layout.ignore_index or (frame.index.names == meta.index.names and _is_plain(frame.index))
+    has_same_index = layout.ignore_index or (frame.index.names == meta.index.names and _is_plain(frame.index, order))
     if (
         type(frame) is not pd.DataFrame
         or frame.attrs
+        or not frame.flags.allows_duplicate_labels
         or not frame.columns.identical(meta.columns)
         or not has_same_index
     ):
         raise _InexactError
     fields, arrays = zip(*map(_to_arrow, _columns_of(frame, layout.ignore_index), layout.dtypes), strict=True)
-    return pa.Table.from_arrays(arrays, schema=pa.schema(fields))
+    return pa.Table.from_arrays(arrays, schema=pa.schema(fields)).take(order)
 
 
-def _is_plain(index: Any) -> bool:
+def _is_plain(index: Any, order: Any) -> bool:
     """Whether the index can be rebuilt from the values of its levels.
 
     A `MultiIndex` with only one level cannot. Nor can one that lacks a value in a level of integers, as pandas gives
-    the others as floats.
+    the others as floats. Nor can an index of times that keeps its frequency in the new order.
     """
     if not isinstance(index, pd.MultiIndex):
-        return True
+        return getattr(index, "freq", None) is None or index.take(order).freq is None
     levels = zip(index.levels, index.codes, strict=True)
     return index.nlevels > 1 and not any(level.dtype.kind in "iu" and -1 in codes for level, codes in levels)
 
@@ -134,14 +137,30 @@ def _to_arrow(column: Any, expected_dtype: Any) -> tuple[Any, Any]:
         # Equal dtypes may list their categories in different orders.
         if dtype != expected_dtype or not dtype.categories.identical(expected_dtype.categories):
             raise _InexactError
+        if column.array.codes.dtype != pd.Categorical.from_codes([], dtype=dtype).codes.dtype:
+            raise _InexactError
         name, array = _AS_META, pa.array(column.array.codes)
-    elif type(column.array) in _BACKED_BY_ARROW + _MASKED or isinstance(dtype, pd.DatetimeTZDtype):
+    elif _survives_arrow(column.array):
         name, array = _AS_META, _extension_to_arrow(column.array)
         if type(dtype) is not type(expected_dtype) or dtype != expected_dtype:
             name, metadata = _OWN_DTYPE, {_OWN_DTYPE: pickle.dumps(dtype)}
     else:
         raise _InexactError
     return pa.field(name, array.type, metadata=metadata), array
+
+
+def _survives_arrow(values: Any) -> bool:
+    if type(values) in _BACKED_BY_ARROW:
+        return _is_proved(values._pa_array.type)
+    return type(values) in _MASKED or isinstance(values.dtype, pd.DatetimeTZDtype)
+
+
+def _is_proved(kind: Any) -> bool:
+    """Whether arrays of the type can be cut and joined unchanged. Joining dictionaries renumbers them, or fails."""
+    types = pa.types
+    if types.is_list(kind) or types.is_large_list(kind) or types.is_struct(kind):
+        return all(_is_proved(kind.field(index).type) for index in range(kind.num_fields))
+    return kind in _ARROW_BYTES or types.is_primitive(kind) or types.is_decimal(kind)
 
 
 def _extension_to_arrow(values: Any) -> Any:
@@ -164,7 +183,9 @@ def _objects_to_arrow(values: Any) -> Any:
         return pa.array(values, _ARROW_TYPES[kind], from_pandas=False)
     if not others and kind is decimal.Decimal:
         numbers = [number for number in values if number is not None]
-        if numbers[0].is_finite() and all(map(numbers[0].same_quantum, numbers)):
+        # Arrow's decimals are integers with one scale, and so have no negative zero.
+        has_negative_zero = any(map(decimal.Decimal.is_signed, filter(decimal.Decimal.is_zero, numbers)))
+        if numbers[0].is_finite() and all(map(numbers[0].same_quantum, numbers)) and not has_negative_zero:
             scale = -numbers[0].as_tuple().exponent
             if abs(scale) <= _DECIMAL_DIGITS:
                 return pa.array(values, pa.decimal128(_DECIMAL_DIGITS, scale), from_pandas=False)
