@@ -31,7 +31,7 @@ converts every frame, and casts it to the dtypes that it expected. We did not wa
 **We fuse tasks ourselves.** Chains are fused, and so are the nodes for the same chunk of equally chunked collections.
 
 **Everything is submitted without waiting for its inputs**, in the order of `dask.order`, since an owner waits for the
-inputs of a thousand siblings at once. Only tasks with no inputs are held back, to two for each CPU, so that data is not
+inputs of a thousand siblings at once. Only tasks with no inputs are held back, [while earlier chunks are unread](bugs/dask-chunks-pile-up-before-their-readers.md), so that data is not
 read long before it is used. A test checks that chunks are freed while the graph runs.
 
 ### Results

@@ -14,12 +14,27 @@ readers caused the failure in the CI is an inference from its first reading, whi
 
 ## The fix
 
-None has been tried. The test is unchanged, and can fail again.
+A root also waits while two chunks for each CPU have been made and have readers that are unfinished (`_dask/backlog.py`).
+Only stages whose turn has come count as readers. They need no later root, so the wait always ends, and a shuffle's maps
+are not held back for its reducers. The graph above stored 156 MiB, where 0.1.0 stored 612 (one run each).
+
+These counts were rejected on paper:
+
+| Count | Why not |
+|---|---|
+| Every unfinished task | One long chain fills it, so independent chains run one after another. |
+| Tasks whose inputs are all ready | Chunks pile up when every reader also needs one slow input. |
+| Only the roots' own chunks | The pile moves one step down the graph. |
+| Unread chunks alone | One slow task with many inputs leaves the cluster idle. |
+
+So the backlog is the smaller of two numbers: the unread chunks, and the tasks that keep one.
 
 ## The cost
 
-None.
+A few dictionary operations for each edge of the graph, but none for a shuffle's pieces. If the readers queue behind slow
+tasks on one node, other nodes now idle where they used to make more chunks.
 
 ## The test
 
-`tests/known_issues/promise/dask_chunks_pile_up_before_their_readers.py`, which is expected to fail in most runs.
+`test_chunks_are_not_made_while_earlier_ones_are_unread` in `tests/libraries/test_dask.py`, and the two tests of the
+backlog in `test_dask_parts.py`.

@@ -13,6 +13,7 @@ Found by the independent review of a92818d.
 ## The fix
 
 Any option but the size of a local pool, and any annotation that restricts where a task runs, raises `UnsupportedError`.
+That [refused too much](xarray-could-not-save.md).
 
 ## The cost
 

@@ -1,11 +1,16 @@
 """Dask's collections give on Treadle what NumPy and pandas give, and their chunks stay on the cluster."""
 
+import contextlib
+import csv
+import decimal
 import gc
 import itertools
 import json
 import operator
 import os
+import threading
 import time
+import warnings
 
 import dask
 import dask.array as da
@@ -14,11 +19,12 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 from pandas.testing import assert_frame_equal
 
 import treadle
 from support import MIB, eventually, metrics
-from treadle.exceptions import UnsupportedError
+from treadle.exceptions import SerializationError, UnsupportedError
 from treadle.util.dask import disable_dask_on_treadle, enable_dask_on_treadle, get
 
 pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
@@ -220,6 +226,96 @@ def test_chunks_are_freed_while_the_graph_runs(enabled):
     assert firsts == list(range(200))
     assert 0 < max(stored) < 300 * MIB
     eventually(lambda: metrics.stored_bytes() == 0)
+
+
+def test_chunks_are_not_made_while_earlier_ones_are_unread(enabled, log):
+    """Every reader also needs one slow input, which says how many chunks were made while it ran."""
+
+    def count_chunks(_ready):
+        time.sleep(1)
+        return len(log.lines())
+
+    limit = 2 * int(treadle.cluster_resources()["CPU"])
+    slow = dask.delayed(count_chunks)(dask.delayed(abs)(0))
+    chunks = [dask.delayed(log.add)("made") for _ in range(4 * limit)]
+    assert max(dask.compute(*(dask.delayed(lambda _, made: made)(chunk, slow) for chunk in chunks))) <= 2 * limit
+
+
+def failing(log, name, times):
+    def call(value=0):
+        log.add(name)
+        if log.lines().count(name) <= times:
+            raise ConnectionError(name)
+        return value
+
+    return call
+
+
+def test_a_task_has_exactly_the_retries_of_its_annotation(enabled, log):
+    before = dask.delayed(failing(log, "before", 0))()
+    with dask.annotate(retries=2):
+        second = dask.delayed(failing(log, "second", 2))(dask.delayed(failing(log, "first", 2))(before))
+        hopeless = dask.delayed(failing(log, "hopeless", 3))()
+    with pytest.raises(ConnectionError, match="after"):
+        dask.delayed(failing(log, "after", 1))(second).compute()
+    with pytest.raises(ConnectionError, match="hopeless"):
+        hopeless.compute()
+    assert log.lines() == ["before", *["first"] * 3, *["second"] * 3, "after", *["hopeless"] * 3]
+
+
+def test_retries_survive_dasks_optimisers_and_may_be_given_for_a_whole_graph(enabled, log):
+    table = sales(20)
+    with dask.annotate(retries=1):
+        array = da.ones(4, chunks=2).map_blocks(failing(log, "array", 1), meta=np.empty(0))
+        bag = dask.bag.range(4, npartitions=2).map(failing(log, "bag", 1))
+    with dask.annotate(retries=lambda _key: 1):
+        part = dask.delayed(failing(log, "part", 1))(table)
+    assert (array + 1)[1:].sum().compute() == bag.map(abs).sum().compute() == 6
+    assert len(dd.from_delayed([part], meta=table.iloc[:0]).compute()) == 20
+    frame = dd.from_pandas(table, npartitions=2)
+    assert len(frame.map_partitions(failing(log, "option", 1), meta=table).shuffle("row").compute(retries=1)) == 20
+    with dask.annotate(retries=1):
+        assert len(frame.map_partitions(failing(log, "block", 1), meta=table).persist()) == 20
+
+
+def test_tasks_have_the_drivers_settings_and_leave_none_in_their_workers(enabled, monkeypatch):
+    class Stale(Warning): ...
+
+    def look():
+        with contextlib.suppress(Stale):
+            warnings.warn("old", Stale, stacklevel=1)
+            return "only warned"
+
+    def settings():
+        options = pd.get_option("future.distinguish_nan_and_na"), dask.config.get("array.chunk-size")
+        numbers = round(decimal.Decimal("0.125"), 2), np.geterr()["divide"], str(np.array([1 / 3]))
+        return *options, *numbers, csv.field_size_limit(), time.localtime(0).tm_hour, xr.get_options()["keep_attrs"]
+
+    defaults, limit = treadle.get(treadle.remote(settings).remote()), csv.field_size_limit(5)
+    with (
+        contextlib.ExitStack() as undoing,
+        monkeypatch.context() as patch,
+        decimal.localcontext(rounding=decimal.ROUND_HALF_UP),
+        pd.option_context("future.distinguish_nan_and_na", True),
+        dask.config.set({"array.chunk-size": "1kB"}),
+        np.errstate(divide="raise"),
+        np.printoptions(precision=2),
+        xr.set_options(keep_attrs=False),
+        warnings.catch_warnings(action="error", category=Stale),
+    ):
+        undoing.callback(csv.field_size_limit, limit)
+        undoing.callback(time.tzset)
+        patch.setenv("TZ", "EAST-9")
+        time.tzset()
+        assert not any(map(operator.eq, settings(), defaults))
+        assert dask.compute(dask.delayed(settings)(), dask.delayed(look)()) == (settings(), None)
+    assert treadle.get([treadle.remote(settings).remote() for _ in range(8)]) == [defaults] * 8
+    assert dask.compute(dask.delayed(settings)(), dask.delayed(look)()) == (defaults, "only warned")
+
+
+def test_a_setting_that_cannot_be_sent_is_refused(enabled):
+    with dask.config.set(mine=threading.Lock()), pytest.raises(SerializationError, match="one for Dask"):
+        dask.delayed(abs)(1).compute()
 
 
 def test_the_first_error_is_raised_and_the_other_tasks_are_cancelled(enabled, gate):

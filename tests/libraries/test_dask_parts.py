@@ -8,9 +8,15 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 from dask._task_spec import Task, TaskRef
+from dask.dataframe.core import _concat
+from dask.dataframe.dispatch import group_split_dispatch
+from hypothesis import given, reject
+from hypothesis import strategies as st
 from pandas.testing import assert_frame_equal
 
+from support import frames as generated_frames
 from treadle._dask import pieces
+from treadle._dask.backlog import Backlog
 from treadle._dask.plan import plan
 
 pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
@@ -18,7 +24,7 @@ pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
 
 def stages_of(sources, outputs):
     graph = {key: Task(key, print, *map(TaskRef, inputs)) for key, inputs in sources.items()}
-    return {frozenset(node.key for node in stage.nodes) for stage in plan(graph, outputs)}
+    return {frozenset(node.key for node in stage.nodes) for stage in plan(graph, outputs, {})}
 
 
 def test_a_chain_is_one_stage_and_independent_branches_are_not():
@@ -37,6 +43,28 @@ def test_the_nodes_of_one_chunk_are_one_stage():
 def test_a_cycle_is_reported():
     with pytest.raises(RuntimeError, match="cycle"):
         stages_of({"a": "b", "b": "a"}, ["a"])
+
+
+def backlog_of(sources, finished):
+    backlog = Backlog(limit=2)
+    for key, inputs in sources.items():
+        backlog.add(key, inputs, is_root=not inputs)
+    for key in finished:
+        backlog.finish(key)
+    return backlog
+
+
+def test_unread_chunks_fill_the_backlog_however_far_they_are_from_a_root():
+    sources = {"a": "", "b": "a", "c": "b", "x": "", "y": "x", "z": "y"}
+    for finished in ("", "ax", "axby", "byax"):
+        assert backlog_of(sources, finished).is_full()
+    assert not backlog_of(sources, "axbyc").is_full()
+    assert backlog_of({"slow": "", "a": "", "x": "", "b": ["a", "slow"], "y": ["x", "slow"]}, "ax").is_full()
+
+
+def test_one_wide_stage_or_one_shared_chunk_does_not_fill_the_backlog():
+    assert not backlog_of({"a": "", "b": "", "c": "", "sum": "abc"}, "abc").is_full()
+    assert not backlog_of({"a": "", "x": "a", "y": "a", "z": "a"}, "a").is_full()
 
 
 def objects(*values):
@@ -65,13 +93,14 @@ AS_FRAMES = {
     "mixed": objects("a", 1, np.nan),
     "uneven decimals": objects(Decimal("1.5"), Decimal("1.50"), Decimal("NaN")),
     "tiny decimals": objects(Decimal("1E-50"), Decimal("2E-50"), Decimal("3E-50")),
+    "negative zeros": objects(Decimal("1.50"), Decimal("-0.00"), Decimal("0.00")),
     "surrogates": objects("\ud800", "a", "b"),
     "complex": pd.Series([1j, 2, 3]),
     "periods": pd.Series(pd.period_range("2020", periods=3, freq="M")),
 }
 COLUMNS = THROUGH_ARROW | AS_FRAMES
 # pandas cannot index by these, or infers another dtype when it concatenates such indexes.
-UNFIT_FOR_AN_INDEX = ("arrow", "mixed", "surrogates", "uneven decimals")
+UNFIT_FOR_AN_INDEX = ("arrow", "mixed", "negative zeros", "surrogates", "uneven decimals")
 
 
 def shuffled(frames, meta, ignore_index=False):
@@ -83,8 +112,11 @@ def shuffled(frames, meta, ignore_index=False):
 
 
 def assert_same(actual, expected):
-    assert_frame_equal(actual, expected, check_exact=True)
-    assert repr(actual.to_numpy().tolist()) == repr(expected.to_numpy().tolist())
+    assert actual.dtypes.tolist() == expected.dtypes.tolist()
+    # pyarrow aborts the process when pandas compares some of its nested types.
+    plain = [not isinstance(dtype, pd.ArrowDtype) for dtype in expected.dtypes]
+    assert_frame_equal(actual.loc[:, plain], expected.loc[:, plain], check_exact=True)
+    assert repr([*actual.itertuples(name=None)]) == repr([*expected.itertuples(name=None)])
 
 
 @pytest.mark.parametrize(
@@ -102,6 +134,29 @@ def test_a_shuffle_keeps_every_value_its_dtype_and_its_order(name, index):
     if not index:
         kinds = {type(piece) for piece in cut if piece is None or len(piece)}
         assert kinds == {type(None), pa.Table if name in THROUGH_ARROW else pd.DataFrame}
+
+
+@generated_frames.generated
+@given(generated_frames.pandas_values() | generated_frames.frames_of_any_arrow_type(), st.booleans(), st.data())
+def test_a_generated_frame_is_shuffled_as_dask_shuffles_it(value, ignore_index, data):
+    frame, rows = pd.DataFrame(value), len(value)
+    targets = data.draw(st.lists(st.integers(0, 3), min_size=rows, max_size=rows))
+    middle = data.draw(st.integers(0, rows))
+    try:
+        frame.columns = [*map(str, range(frame.shape[1]))]
+        frame["_partitions"] = np.array(targets, np.uint8)
+        frames = [frame.iloc[:middle], frame.iloc[middle:]]
+        groups = [group_split_dispatch(it, it["_partitions"], 4, ignore_index) for it in frames]
+        expected = {number: _concat([it[number] for it in groups], ignore_index) for number in set(targets)}
+        for part in expected.values():
+            assert_same(part, part.copy())
+            assert ignore_index or part.index.dtype == frame.index.dtype
+    except Exception:
+        reject()  # pandas cannot cut, join or compare every type, and may infer another for an index that it joins.
+    meta = frame.iloc[:0].reset_index(drop=True) if ignore_index else frame.iloc[:0]
+    parts, _ = shuffled(frames, meta, ignore_index)
+    for number, part in expected.items():
+        assert_same(parts[number], part.reset_index(drop=True) if ignore_index else part)
 
 
 @pytest.mark.parametrize("levels", [[1, 2], [1, 0]], ids=str)
@@ -127,6 +182,19 @@ def test_partitions_whose_dtypes_are_not_the_expected_ones_are_concatenated_as_b
         parts, _ = shuffled(frames[:count], frames[0].iloc[:0], ignore_index=True)
         assert_same(parts[1], pd.concat(frames[:count], ignore_index=True))
         parts[1].iloc[0, 0] = 7
+
+
+def test_dictionaries_whose_labels_together_overflow_their_codes_are_shuffled():
+    kind = pa.dictionary(pa.int8(), pa.string())
+    columns = [pa.array([f"{day}-{number}" for number in range(100)], kind) for day in range(3)]
+    frames = [pd.DataFrame({"value": pd.arrays.ArrowExtensionArray(it), "_partitions": 0}) for it in columns]
+    assert shuffled(frames, frames[0].iloc[:0])[0][0].value.tolist() == pa.chunked_array(columns).to_pylist()
+
+
+def test_a_shuffle_keeps_a_frames_flags():
+    frame = pd.DataFrame({"_partitions": [0, 0]})
+    parts, _ = shuffled([frame.set_flags(allows_duplicate_labels=False)], frame.iloc[:0])
+    assert not parts[0].flags.allows_duplicate_labels
 
 
 def test_categories_in_another_order_keep_their_values():

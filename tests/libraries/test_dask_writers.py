@@ -15,6 +15,7 @@ import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
 import pytest
+import xarray as xr
 from dask._task_spec import Task, TaskRef, convert_legacy_graph
 from dask.dataframe.io.parquet import create_metadata_file
 from fsspec.implementations.local import LocalFileSystem
@@ -331,3 +332,18 @@ def test_options_that_would_not_be_obeyed_are_refused(enabled):
                         method(optimize_graph=optimize)
     with dask.annotate(priority=1):
         assert dask.delayed(abs)(-1).compute(num_workers=2) == 1
+
+
+def test_options_that_libraries_pass_on_are_ignored_as_by_dasks_own_schedulers(enabled):
+    target = np.zeros(4)
+    da.store(da.ones(4, chunks=2), target, flush=True)
+    assert target.all()
+
+
+@pytest.mark.parametrize("compute", [True, False])
+def test_xarray_saves_a_file_whole(enabled, tmp_path, compute):
+    dataset = xr.Dataset({"t": ("x", np.arange(10.0))}).chunk(x=5)
+    writing = dataset.to_netcdf(tmp_path / "out.nc", engine="scipy", compute=compute)
+    dask.compute(writing)
+    saved = xr.load_dataset((tmp_path / "out.nc").read_bytes(), engine="scipy")
+    assert saved.t.values.tolist() == list(range(10))

@@ -10,6 +10,9 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `pieces` | Cuts a partition into the pieces of a shuffle, and concatenates them again. |
 | `writers` | Finds the nodes that write files or arrays, and makes them safe to run on a cluster. |
 | `staging` | Keeps the files of a task's attempts apart, and moves those of the accepted one into place. |
+| `annotations` | Finds each node's retries, and refuses the options that would not be obeyed. |
+| `settings` | Carries the driver's settings, such as pandas' options, to the tasks. |
+| `backlog` | Holds back the tasks that make chunks while earlier chunks are unread. |
 | `plan` | Turns a graph into a list of tasks. It needs no cluster. |
 | `run` | Submits those tasks, and holds each ref for only as long as it is needed. |
 """

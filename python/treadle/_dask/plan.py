@@ -28,6 +28,8 @@ class Stage(NamedTuple):
     """The key of each exchange that this stage reads, with the index of the pieces that it reads there."""
     pieces: int | None
     """If the stage ends in a `Split`, the number of pieces that it returns. Each piece is a separate object."""
+    retries: int
+    """How many times the stage is run again if it raises."""
 
     @property
     def key(self) -> Key:
@@ -42,7 +44,7 @@ class Transposition(NamedTuple):
     inputs: list[Key]
 
 
-def plan(graph: Mapping[Key, Any], outputs: Collection[Key]) -> list[Stage | Transposition]:
+def plan(graph: Mapping[Key, Any], outputs: Collection[Key], retries: Mapping[Key, int]) -> list[Stage | Transposition]:
     """Returns the work that the outputs need, inputs first, in the order that Dask expects to take the least memory."""
     nodes = _needed(graph, outputs)
     readers: dict[Key, list[Key]] = {key: [] for key in nodes}
@@ -55,7 +57,7 @@ def plan(graph: Mapping[Key, Any], outputs: Collection[Key]) -> list[Stage | Tra
 
     steps: dict[Key, Stage | Transposition] = {}
     sources: dict[Key, set[Key]] = {}
-    for key, members in _fused(nodes, readers, {*outputs, *exchanges, *widths}).items():
+    for key, members in _fused(nodes, readers, {*outputs, *exchanges, *widths}, retries).items():
         sources[key] = {source for node in members for source in node.dependencies}
         sources[key].difference_update(node.key for node in members)
         if key in exchanges:
@@ -64,7 +66,8 @@ def plan(graph: Mapping[Key, Any], outputs: Collection[Key]) -> list[Stage | Tra
         # Sibling stages list their inputs in the same order, which lets their owner wait for all of them at once.
         columns = [(node.exchange, node.index) for node in members if not exchanges.isdisjoint(node.dependencies)]
         columns.sort(key=lambda column: position(column[0]))
-        steps[key] = Stage(members, sorted(sources[key] - exchanges, key=position), columns, widths.get(key))
+        inputs = sorted(sources[key] - exchanges, key=position)
+        steps[key] = Stage(members, inputs, columns, widths.get(key), retries.get(key, 0))
     rank = order({key: Task(key, tuple, *map(TaskRef, inputs)) for key, inputs in sources.items()})
     return [steps[key] for key in sorted(steps, key=rank.__getitem__)]
 
@@ -90,7 +93,9 @@ def _needed(graph: Mapping[Key, Any], outputs: Collection[Key]) -> dict[Key, Any
     return nodes
 
 
-def _fused(nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], stored: set[Key]) -> dict[Key, list[Any]]:
+def _fused(
+    nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], stored: set[Key], retries: Mapping[Key, int]
+) -> dict[Key, list[Any]]:
     """Returns each stage's nodes, by the key of its last node. A key in `stored` is always the last of its stage."""
     chunk_counts = Counter(key[0] for key in nodes if type(key) is tuple and key)
 
@@ -103,6 +108,9 @@ def _fused(nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], stored: s
         """Whether a node may join its reader's stage. Other inputs stay separate, so that they run in parallel."""
         if isinstance(nodes[reader], InDriver):
             return False
+        if key in retries or reader in retries:
+            # A stage is retried whole, so only the operations on one chunk share their retries, as they do in Dask.
+            return retries.get(key) == retries.get(reader) and is_same_chunk(key, reader)
         return is_same_chunk(key, reader) or (len(nodes[reader].dependencies) == 1 and len(readers[key]) == 1)
 
     last_of: dict[Key, Key] = {}

@@ -1,8 +1,8 @@
 """Submits the stages of a plan, and holds each ref only while a stage that has yet to be submitted needs it.
 
 A stage is submitted without waiting for its inputs, because the owner does that waiting. Only root stages, which have
-no inputs to wait for, are held back. Otherwise all of a job's data would be read or generated before any of it was used
-and freed.
+no inputs to wait for, are held back, while the `Backlog` is full. Otherwise all of a job's data would be read or
+generated before any of it was used and freed.
 """
 
 from __future__ import annotations
@@ -13,7 +13,7 @@ import sys
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Sequence
 from types import GeneratorType
-from typing import Any
+from typing import Any, NamedTuple
 
 from dask._task_spec import Alias, DataNode
 from dask.tokenize import normalize_token, tokenize
@@ -21,16 +21,19 @@ from dask.utils import key_split
 
 import treadle
 from treadle import _native
+from treadle._dask import settings
+from treadle._dask.backlog import Backlog
 from treadle._dask.nodes import InDriver, Key, Persisted, Write
 from treadle._dask.plan import Stage, Transposition
 from treadle._dask.staging import Staging, collecting
 from treadle._native import ObjectRef
 from treadle._serialization.imports import import_module
+from treadle.exceptions import RayTaskError
 
 Step = Stage | Transposition
 
-# Each CPU runs one root stage while the next is on its way to it.
-_ROOTS_FOR_EACH_CPU = 2
+# Each CPU works on one chunk while the next is on its way to it.
+_CHUNKS_FOR_EACH_CPU = 2
 _BATCH = 1024
 
 # A bag's `groupby` finds a key's partition by its token, and Dask's own token of a frozen set depends on the order of
@@ -49,7 +52,10 @@ def run(steps: Sequence[Step], outputs: Collection[Key], staging: Staging) -> di
 
 
 class _Submitter:
-    """Submits each step in turn. A step that follows a writer is put aside until the writer has had its effect."""
+    """Submits each step in turn.
+
+    A step is put aside while it follows a writer that has yet to have its effect, or a stage that may yet be retried.
+    """
 
     def __init__(self, steps: Sequence[Step], outputs: Collection[Key], tasks: _PendingTasks, staging: Staging) -> None:
         self._steps, self._outputs, self._tasks, self._staging = steps, outputs, tasks, staging
@@ -60,16 +66,35 @@ class _Submitter:
         # The steps that were put aside, by a key that each still lacks, with the keys that are yet to be looked for.
         self._put_aside: defaultdict[Key, list[tuple[Step, list[Key]]]] = defaultdict(list)
         self._released: deque[tuple[Step, list[Key]]] = deque()
+        self._backlog = Backlog(_CHUNKS_FOR_EACH_CPU * max(1, int(treadle.cluster_resources().get("CPU", 0))))
+        self._settings = settings.capture()
 
     def submit_all(self) -> dict[Key, ObjectRef[Any]]:
         for step in self._steps:
+            if isinstance(step, Stage):
+                self._admit(step)
             self._released.append((step, _sources_of(step)))
-            self._submit_released()
-        while self._tasks or self._released:
-            self._submit_released()
-            if self._tasks:
-                self._tasks.forget_finished(timeout=None)
+            self._advance(timeout=0)
+        while self._tasks:
+            self._advance(timeout=None)
         return {key: self._held[key] for key in self._outputs}
+
+    def _admit(self, stage: Stage) -> None:
+        """Enters the stage in the backlog. A root first waits for room there."""
+        chunks = [key for key in stage.inputs if key not in self._ready_from_start]
+        if _is_data(stage) or (_is_alias(stage) and not chunks):
+            self._ready_from_start.add(stage.key)
+        elif _is_alias(stage):
+            self._backlog.add_alias(stage.key, chunks[0])
+        else:
+            is_root = not chunks and not stage.columns
+            while is_root and self._backlog.is_full():
+                self._advance(timeout=None)
+            self._backlog.add(stage.key, chunks, is_root)
+
+    def _advance(self, timeout: float | None) -> None:
+        self._tasks.handle_finished(timeout)
+        self._submit_released()
 
     def _submit_released(self) -> None:
         while self._released:
@@ -92,39 +117,66 @@ class _Submitter:
     def _submit(self, step: Step) -> None:
         if isinstance(step, Transposition):
             self._hold(step.key, list(map(self._use, step.inputs)))
-        elif isinstance(step.nodes[-1], DataNode | Persisted):
+        elif _is_data(step):
             self._hold(step.key, _store(step.nodes[-1]))
-            self._ready_from_start.add(step.key)
+        elif _is_alias(step):
+            self._hold(step.key, self._use(step.inputs[0]))
         elif isinstance(step.nodes[-1], InDriver):
             inputs = list(map(self._use, step.inputs))
             self._tasks.after(inputs, functools.partial(self._run_here, step, inputs))
-        elif all(isinstance(node, Alias) for node in step.nodes):
-            self._hold(step.key, self._use(step.inputs[0]))
-            if step.inputs[0] in self._ready_from_start:
-                self._ready_from_start.add(step.key)
         else:
-            self._submit_task(step)
+            # A split's refs are dropped together after its last reader, which is far cheaper than one at a time.
+            columns = [[pieces[index] for pieces in self._use(exchange)] for exchange, index in step.columns]
+            self._start(step, list(map(len, columns)), [*itertools.chain(*columns, map(self._use, step.inputs))])
 
-    def _submit_task(self, stage: Stage) -> None:
-        is_root = not stage.columns and self._ready_from_start.issuperset(stage.inputs)
-        self._tasks.wait_for_room() if is_root else self._tasks.forget_finished()
-        # A split's refs are dropped together after its last reader, which is far cheaper than one at a time.
-        columns = [[pieces[index] for pieces in self._use(exchange)] for exchange, index in stage.columns]
-        returned = _start(stage, list(map(self._use, stage.inputs)), columns)
-        self._tasks.add(returned if stage.pieces is None else returned[0], is_root)
+    def _start(self, stage: Stage, column_lengths: list[int], arguments: list[ObjectRef[Any]]) -> None:
+        named = stage.nodes[-1 if stage.pieces is None or len(stage.nodes) == 1 else -2]
+        function = _function_for(key_split(named.key), stage.pieces or 1, self._settings)
+        returned = function.remote(stage, column_lengths, *arguments)
+        first = returned if stage.pieces in (None, 1) else returned[0]
+        if stage.pieces is not None:
+            # The garbage collector soon stops tracking a tuple of refs, whereas it would walk a list again and again.
+            returned = (returned,) if stage.pieces == 1 else tuple(returned)
+        retry = None
+        if stage.retries:
+            # Treadle's own `retry_exceptions` would share one number between exceptions and crashes.
+            retry = functools.partial(self._start, stage._replace(retries=stage.retries - 1), column_lengths, arguments)
         if isinstance(stage.nodes[-1], Write):
-            self._tasks.after([returned], functools.partial(self._commit, stage.key, returned))
+            self._tasks.add(first, functools.partial(self._commit, stage.key, returned), retry)
+        elif retry:
+            self._tasks.add(first, functools.partial(self._finish, stage.key, returned), retry)
         else:
+            self._tasks.add(first, functools.partial(self._backlog.finish, stage.key), retry)
             self._hold(stage.key, returned)
+
+    def _finish(self, key: Key, value: Any) -> None:
+        self._backlog.finish(key)
+        self._hold(key, value)
 
     def _commit(self, key: Key, written: ObjectRef[Any]) -> None:
         value, files = treadle.get(written)
         self._staging.commit(files)
         # The value is stored anew, so that losing it can never make the writer run again.
-        self._hold(key, treadle.put(value))
+        self._finish(key, treadle.put(value))
 
     def _run_here(self, stage: Stage, inputs: list[ObjectRef[Any]]) -> None:
-        self._hold(stage.key, treadle.put(_execute(stage, [], *treadle.get(inputs))))
+        for retries_left in range(stage.retries, -1, -1):
+            values = treadle.get(inputs)
+            try:
+                result = _execute(stage, [], *values)
+            except Exception:
+                if not retries_left:
+                    raise
+            else:
+                return self._finish(stage.key, treadle.put(result))
+
+
+def _is_data(stage: Stage) -> bool:
+    return isinstance(stage.nodes[-1], DataNode | Persisted)
+
+
+def _is_alias(stage: Stage) -> bool:
+    return all(isinstance(node, Alias) for node in stage.nodes)
 
 
 def _sources_of(step: Step) -> list[Key]:
@@ -136,20 +188,18 @@ def _store(node: Any) -> ObjectRef[Any]:
     return value if isinstance(value, ObjectRef) else treadle.put(value)
 
 
-def _start(stage: Stage, inputs: list[ObjectRef[Any]], columns: list[list[ObjectRef[Any]]]) -> Any:
-    named = stage.nodes[-1 if stage.pieces is None or len(stage.nodes) == 1 else -2]
-    function = _function_for(key_split(named.key), stage.pieces or 1)
-    returned = function.remote(stage, list(map(len, columns)), *itertools.chain(*columns, inputs))
-    if stage.pieces is None:
-        return returned
-    # The garbage collector soon stops tracking a tuple of refs, whereas it would walk a list again and again.
-    return (returned,) if stage.pieces == 1 else tuple(returned)
-
-
 @functools.lru_cache(maxsize=1024)
-def _function_for(name: str, returns: int) -> Any:
-    """Returns a remote function for one kind of stage, since an owner estimates a task's duration by its function."""
-    return treadle.remote(name=name, num_returns=returns)(_execute)
+def _function_for(name: str, returns: int, drivers_settings: settings.Captured) -> Any:
+    """Returns a remote function for one kind of stage, since an owner estimates a task's duration by its function.
+
+    The settings are part of the function, so they are not sent again with each task.
+    """
+    return treadle.remote(name=name, num_returns=returns)(functools.partial(_execute_under, drivers_settings))
+
+
+def _execute_under(drivers_settings: settings.Captured, *arguments: Any) -> Any:
+    with settings.applied(drivers_settings):
+        return _execute(*arguments)
 
 
 def _execute(stage: Stage, column_lengths: list[int], *arguments: Any) -> Any:
@@ -174,19 +224,24 @@ def _execute(stage: Stage, column_lengths: list[int], *arguments: Any) -> Any:
     return iter(list(result)) if isinstance(result, GeneratorType) else result
 
 
+class _Running(NamedTuple):
+    ref: ObjectRef[Any]
+    """One of the task's returns."""
+    on_success: Callable[[], None]
+    retry: Callable[[], None] | None
+
+
 class _PendingTasks:
     """The tasks of one graph that have been submitted, and have not been seen to end."""
 
     def __init__(self) -> None:
-        self._most_roots = _ROOTS_FOR_EACH_CPU * max(1, int(treadle.cluster_resources().get("CPU", 0)))
         self._completions = _native.CompletionQueue()
         self._tokens = itertools.count()
-        self._refs: dict[int, ObjectRef[Any]] = {}  # One return of each task, by its token.
-        self._roots: set[int] = set()  # The tokens of the tasks that had no inputs to wait for.
+        self._running: dict[int, _Running] = {}
         self._sequels: dict[int, tuple[list[ObjectRef[Any]], Callable[[], None]]] = {}
 
     def __bool__(self) -> bool:
-        return bool(self._refs or self._sequels)
+        return bool(self._running or self._sequels)
 
     def after(self, refs: list[ObjectRef[Any]], sequel: Callable[[], None]) -> None:
         """Has the sequel called in this thread once all the refs are ready."""
@@ -197,30 +252,28 @@ class _PendingTasks:
         else:
             sequel()
 
-    def add(self, ref: ObjectRef[Any], is_root: bool) -> None:
+    def add(self, ref: ObjectRef[Any], on_success: Callable[[], None], retry: Callable[[], None] | None) -> None:
         token = next(self._tokens)
-        self._refs[token] = ref
+        self._running[token] = _Running(ref, on_success, retry)
         self._completions.watch(ref, token)
-        if is_root:
-            self._roots.add(token)
 
-    def forget_finished(self, timeout: float | None = 0) -> None:
-        """Forgets the tasks that have ended, and raises the error of any that failed."""
+    def handle_finished(self, timeout: float | None) -> None:
+        """Calls what follows each task that has ended, and raises the error of any that failed and has no retry."""
         for token in self._completions.take(_BATCH, timeout):
             if token in self._sequels:
                 refs, sequel = self._sequels.pop(token)
                 self.after(refs[:-1], sequel)
                 continue
-            self._roots.discard(token)
-            ref = self._refs.pop(token)
-            if _native.failure_of(ref):
-                treadle.get(ref)
-
-    def wait_for_room(self) -> None:
-        self.forget_finished()
-        while len(self._roots) >= self._most_roots:
-            self.forget_finished(timeout=None)
+            ref, sequel, retry = self._running.pop(token)
+            try:
+                if _native.failure_of(ref):
+                    treadle.get(ref)
+            except RayTaskError:
+                if retry is None:
+                    raise
+                sequel = retry
+            sequel()
 
     def cancel(self) -> None:
-        while self._refs and treadle.is_initialized():
-            treadle.cancel(self._refs.popitem()[1])
+        while self._running and treadle.is_initialized():
+            treadle.cancel(self._running.popitem()[1].ref)

@@ -42,7 +42,12 @@ _OF_PARQUET = "dask.dataframe.io.parquet.core.ToParquetFunctionWrapper"
 _OF_ARRAYS = "numpy.save"
 _OF_FILES = {*_OF_OPEN_FILES, *_OF_FOLDERS, _OF_PARQUET, _OF_ARRAYS}
 _STORE = "dask.array.core.load_store_chunk"
-_IN_PLACE = {_STORE, "dask.dataframe.io.hdf._pd_to_hdf", "dask.dataframe.io.sql._to_sql_chunk"}
+_IN_PLACE = {
+    _STORE,
+    "dask.dataframe.io.hdf._pd_to_hdf",
+    "dask.dataframe.io.sql._to_sql_chunk",
+    "xarray.backends.api._finalize_store",  # This flushes and closes the file that the driver has stored into.
+}
 _WRITERS = _OF_FILES | _IN_PLACE
 # These call their first argument.
 _CALLERS = {"dask.utils.apply", "dask.dataframe.io.sql._extra_deps"}

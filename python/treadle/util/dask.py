@@ -8,14 +8,13 @@ from contextvars import ContextVar
 from typing import Any
 
 import dask
-from dask._expr import Expr
 from dask._task_spec import convert_legacy_graph
 from dask.core import flatten
-from dask.highlevelgraph import HighLevelGraph
 from dask.local import nested_get
 from dask.utils import is_dataframe_like, is_series_like
 
 import treadle
+from treadle._dask.annotations import refuse_demands, retries_of
 from treadle._dask.keys import with_checks
 from treadle._dask.nodes import Key, Persisted
 from treadle._dask.plan import plan
@@ -35,10 +34,6 @@ __all__ = [
 ]
 
 _SHUFFLE_METHOD = "dataframe.shuffle.method"
-# These options only size the pool of a local scheduler.
-_HINTS = {"num_workers", "chunksize"}
-# These annotations restrict where a task may run.
-_DEMANDS = {"ray_remote_args", "resources", "workers", "executor"}
 _is_building_graph = ContextVar("is_building_graph", default=False)
 
 
@@ -61,7 +56,7 @@ def get(graph: Any, keys: Any, **options: object) -> Any:
     """Computes the keys of a Dask graph on the cluster. Pass it to `compute` or `persist` as their `scheduler`.
 
     Only the results come to this process, and every other chunk is freed once the tasks that read it have ended. The
-    first task that fails has its error raised here, and the rest are cancelled.
+    first task that fails with no `retries` left has its error raised here, and the rest are cancelled.
     """
     refs = _compute(graph, keys, options)
     return nested_get(keys, dict(zip(refs, map(_writable, treadle.get(list(refs.values()))), strict=True)))
@@ -82,38 +77,15 @@ get.persist = _persist  # type: ignore[attr-defined]  # This is where Dask looks
 
 
 def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, ObjectRef[Any]]:
-    _refuse_options(graph, options)
+    refuse_demands(graph, options)
     with _building_graph():
         nodes = convert_legacy_graph(dict(graph.__dask_graph__() if hasattr(graph, "__dask_graph__") else graph))
     _refuse_shuffles_on_disk(nodes)
     outputs = dict.fromkeys(flatten([keys]))
     nodes, folders = make_safe(with_checks(nodes))
-    steps = plan(nodes, outputs)
+    steps = plan(nodes, outputs, retries_of(nodes, graph, options))
     with Staging(folders) as staging:
         return run(steps, outputs, staging)
-
-
-def _refuse_options(graph: Any, options: dict[str, object]) -> None:
-    """Refuses what says where or how a task must run, since Treadle would not obey it."""
-    annotations = {*dask.get_annotations(), *_annotations_in(graph)}
-    refused = {name for name, value in options.items() if value is not None} - _HINTS
-    if refused := refused | (annotations & _DEMANDS):
-        raise UnsupportedError(
-            f"Treadle's scheduler for Dask does not support {', '.join(map(repr, sorted(refused)))}. Remove it. Work "
-            "that needs a resource or a certain node can be a Treadle task, which a Dask task may call."
-        )
-
-
-def _annotations_in(graph: Any) -> Iterator[str]:
-    """Reads the graph as it was built, because Dask's optimisers drop annotations."""
-    if isinstance(graph, HighLevelGraph):
-        for layer in graph.layers.values():
-            yield from layer.annotations or ()
-    elif isinstance(graph, Expr):
-        for expression in graph.walk():
-            for operand in expression.operands:
-                if isinstance(operand, HighLevelGraph):
-                    yield from _annotations_in(operand)
 
 
 def _refuse_shuffles_on_disk(nodes: dict[Key, Any]) -> None:
