@@ -15,10 +15,12 @@ A put counts as its caller's next one when it runs, and the caller is then taken
 None. bcdd8112 ordered puts by when they were called. A coroutine that had prepared three puts then lost a confirmed one, which is worse, so
 c4111215 undid that.
 
+Since then a queue has stopped guessing which put repeats which: [a put that raises has added nothing](../queue-ledgers.md).
+
 ## The cost
 
 None.
 
 ## The test
 
-`tests/known_issues/promise/put_repeated_after_a_prepared_put_adds_its_item_twice.py`, which is expected to fail.
+`test_a_put_that_was_cancelled_adds_nothing_whoever_repeats_it_and_whatever_its_item` in `tests/libraries/test_queue_writers.py`.

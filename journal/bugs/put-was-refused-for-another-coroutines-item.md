@@ -35,4 +35,4 @@ None.
 ## The test
 
 `test_coroutines_that_repeat_their_own_puts_add_each_item_once`, and the tests after it, in `tests/libraries/test_queue_readers.py`.
-`tests/known_issues/promise/put_repeated_in_a_new_task_adds_its_item_twice.py` shows what is left.
+All of this has given way to [staging](../queue-ledgers.md), which `tests/libraries/test_queue_writers.py` tests.

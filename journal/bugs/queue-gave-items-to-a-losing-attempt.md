@@ -22,7 +22,7 @@ The rule about the queue's size, with its costs, has since given way to [a claim
 
 Giving each attempt the same items again would need the actor to keep every item for ever.
 
-**Still open.** The error fails a task that has retries left, which the promises do not allow. Letting the retry read on is the
+This was left open. The error fails a task that has retries left, which the promises do not allow. Letting the retry read on is the
 bug above, and keeping the items has not been built, since the queue [is never told](queue-remembers-every-reader.md) when a task can no longer run again.
 
 ## The cost
@@ -36,4 +36,4 @@ has read it. `AttemptResult` has a new variant, `Duplicate`.
 
 `test_a_reader_that_runs_twice_at_once_gets_every_item` and
 `test_a_retry_does_not_pass_over_the_items_that_its_task_has_lost` in `tests/libraries/test_queue_readers.py`.
-`tests/known_issues/promise/queue_reader_cannot_be_retried.py` shows what is open, and is expected to fail.
+The refusal and the claim have since given way to [a log that the attempts share](queue-reader-could-not-be-retried.md).

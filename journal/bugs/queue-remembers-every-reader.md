@@ -13,14 +13,13 @@ never told that a task cannot run again, which may be hours after it has finishe
 
 ## The fix
 
-**This is open.** Nothing was built. A limit on the number or the age of the notes would let a late retry silently miss the items that are
-gone, which is worse than the memory. The queue would have to ask each task's owner, or its heir, whether the task and all that it
-started are gone for good.
+The queue [asks each task's owner](../queue-ledgers.md) whether the task may run again, and forgets it once it cannot. A limit on the number
+or the age of the notes would have let a late retry silently miss the items that are gone.
 
 ## The cost
 
-None.
+One question a second to each owner that has a reader running, and fewer for tasks that are kept only for a rerun.
 
 ## The test
 
-`tests/known_issues/promise/queue_remembers_every_reader.py`, which is expected to fail.
+`test_a_queue_forgets_the_tasks_that_cannot_run_again` in `tests/libraries/test_queue_readers.py`.

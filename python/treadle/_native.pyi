@@ -73,11 +73,11 @@ class Hooks(Protocol):
     def lost_error(self, refs: list[ObjectRef[Any]], failure: Failure, /) -> BaseException:
         """Returns the exception that `wait` raises when these refs are lost. `failure` is that of the first ref."""
 
-    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None, bool, bool] | None:
+    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None, bool] | None:
         """Encodes the error that a task raised.
 
         Returns the `Failure.payload`, whether to retry the task, the `Failure.interruption` that caused the error, if
-        one did, whether the attempt was refused as a duplicate, and whether it lacked memory, disk space or packages.
+        one did, and whether the attempt lacked memory, disk space or packages.
         Returns `None` to end the actor for good.
 
         This is also called when the arguments cannot be decoded, when the results cannot be encoded, and when there are
@@ -493,9 +493,6 @@ class Task:
     def note_error_item(self, is_a_lack: bool) -> None:
         """Says that the last item will be an exception, so that the result waits for any other attempt in flight."""
 
-    def refuse(self, error: BaseException) -> None:
-        """Lets the attempt run on, but has it fail with `error` in place of its next item, its result or its error."""
-
     def fail_on_this_node(self, error: bytes) -> None:
         """Ends a task that this machine could not prepare for. The error counts only if no other node can run it."""
 
@@ -553,17 +550,21 @@ def set_concurrency(limits: Sequence[int]) -> None:
 def current_task() -> Task | None:
     """Returns the task that this thread is running, or else its coroutine's task, or else the main thread's task."""
 
-def ancestry() -> list[tuple[str, bytes]]:
-    """Returns the attempts on whose behalf this thread is running, outermost first, each after the id of its task."""
+def ancestry() -> list[tuple[str, bytes, bytes]]:
+    """Returns the attempts that this thread works for, outermost first, each as its task, its owner and itself."""
 
-def claim_attempt(attempt: bytes, is_first_to_ask: bool) -> bool:
-    """Has the attempt's owner let no other attempt's result count while this one runs. Returns false if it has lost.
+def this_process() -> bytes:
+    """Returns the name of this process for `ask_about_attempts`."""
 
-    A rerun is refused unless it is the first attempt at its task to ask the caller. This waits until the owner answers,
-    or is dead or given up on.
+def ask_about_attempts(process: bytes, attempts: Sequence[bytes]) -> tuple[str, list[tuple[str, str]]]:
+    """Waits to learn whether a process is "alive", "dead" or "silent", which means that it has been given up on.
+
+    If it is alive, this also returns the `Fate` of each of these attempts at its tasks, and that task's `Prospect`.
     """
 
-@final
+def call_for_no_task(submit: Callable[[], Any]) -> Any:
+    """Calls `submit`. What that submits is no task's child, and so is not cancelled with one."""
+
 class Submitter:
     """The task on whose behalf this thread submits. What any thread submits inside `with` is a child of that task."""
 

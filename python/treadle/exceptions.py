@@ -146,18 +146,7 @@ class GeneratorDivergedError(RayError):
 
 
 class DuplicateAttemptError(RayError):
-    """The task, or one that started it, was run again, and asked a `Queue` that another attempt had already read.
-
-    The attempt fails with it even if it is caught. It is the task's outcome only if the other attempt can give none.
-    """
-
-
-class AmbiguousPutError(RayError):
-    """A put to a `Queue` has added nothing, because it may repeat one that had no answer and did add its item.
-
-    The two items cannot be compared, since each has a lambda, an actor's handle or an object with a reducer of its own
-    inside. If they are different items, put this one again.
-    """
+    """A `Queue` was read for an attempt that has failed or been given up on. Its task's retry gets the items."""
 
 
 class ObjectRefStreamEndOfStreamError(RayError):

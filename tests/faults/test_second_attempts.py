@@ -179,7 +179,7 @@ def test_a_running_generators_lost_item_is_computed_again_although_the_first_try
 
 
 @pytest.mark.parametrize("obstacle", ["its input is lost", "it reads a queue"])
-def test_a_running_generator_goes_on_and_its_reader_is_told_if_a_lost_item_cannot_be_repeated(obstacle):
+def test_a_running_generator_goes_on_whether_or_not_a_lost_item_can_be_repeated(obstacle):
     @treadle.remote(_generator_backpressure_num_objects=2)
     def items(source):
         for _ in range(10):
@@ -196,7 +196,10 @@ def test_a_running_generator_goes_on_and_its_reader_is_told_if_a_lost_item_canno
         treadle.wait([ref], fetch_local=False)
         time.sleep(2)  # The item is freed in this time.
         fleet.kill(node)
-        assert ref.future().exception(60).is_final
+        if obstacle == "its input is lost":
+            assert ref.future().exception(60).is_final
+        else:
+            assert get_patiently(ref) == bytes(len(VALUE)) + b"!"
         assert [treadle.get(item, timeout=30) for item in stream] == [VALUE] * 9
 
 

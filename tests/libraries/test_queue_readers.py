@@ -1,20 +1,15 @@
-"""A `Queue` gives an item only to a reader that is still there to receive it."""
+"""A `Queue` gives an item only to a reader that is still there to receive it, and a retry misses none."""
 
 import asyncio
 import concurrent.futures
 import contextlib
-import inspect
 import os
-import signal
 import sys
 import threading
 import time
-from pathlib import Path
 from queue import SimpleQueue
 from types import SimpleNamespace
-from urllib.parse import urlsplit
 
-import pandas as pd
 import pytest
 
 import treadle
@@ -126,8 +121,7 @@ def test_a_reader_that_runs_twice_at_once_gets_every_item(fleet, log, before_the
     reading = collect.options(scheduling_strategy=there).remote(queue)
     log.wait_for(2)
     node.freeze()
-    # An attempt that has taken items is given no rival.
-    time.sleep(4) if before_the_pause else log.wait_for(3)
+    log.wait_for(4)
     node.thaw()
     for item in range(before_the_pause, 40):
         queue.put(item)
@@ -136,21 +130,72 @@ def test_a_reader_that_runs_twice_at_once_gets_every_item(fleet, log, before_the
     assert treadle.get(reading, timeout=30) == list(range(40))
 
 
-def test_a_retry_does_not_pass_over_the_items_that_its_task_has_lost(fleet, tmp_path):
-    @treadle.remote(max_retries=-1)
-    def collect(queue, taken_before_crash):
-        if not (crashed := tmp_path / str(taken_before_crash)).exists():
-            crashed.touch()
-            queue.get_nowait_batch(taken_before_crash)
-            os._exit(1)
-        return list(iter(queue.get, "end"))
+@pytest.mark.parametrize("reader", ["itself", "a thread", "a coroutine", "a child", "an actor"])
+def test_a_retry_is_given_what_a_crashed_attempt_took_and_reads_on_after_an_exception(fleet, log, reader):
+    def read(queue, count):
+        if reader == "a thread":
+            with concurrent.futures.ThreadPoolExecutor(1) as thread:
+                return thread.submit(queue.get_nowait_batch, count).result()
+        if reader == "a coroutine":
+            return [asyncio.run(queue.get_async()) for _ in range(count)]
+        if reader == "a child":
+            return treadle.get(treadle.remote(lambda: queue.get_nowait_batch(count)).remote())
+        if reader == "an actor":
+            return treadle.get(Keeper.remote().call.remote(lambda _: queue.get_nowait_batch(count)))
+        return [queue.get() for _ in range(count)]
+
+    @treadle.remote(retry_exceptions=True)
+    def collect(queue):
+        attempt = len(log.lines())
+        log.add(str(items := read(queue, [4, 1, 4, 2][attempt])))
+        if attempt == 1:
+            raise ConnectionError
+        return items if attempt == 3 else os._exit(1)
 
     queue = Queue()
-    queue.put_nowait_batch([0, 1, "end"] * 2)
-    assert treadle.get(collect.remote(queue, 0)) == [0, 1]
-    with pytest.raises(treadle.exceptions.RayError, match="run again"):
-        treadle.get(collect.remote(queue, 1))
-    assert drained(queue) == [1, "end"]
+    queue.put_nowait_batch(range(7))
+    assert treadle.get(collect.remote(queue), timeout=30) == [1, 2]
+    assert log.lines() == ["[0, 1, 2, 3]", "[0]", "[1, 2, 3, 4]", "[1, 2]"]
+    assert drained(queue) == [3, 4, 5, 6]
+
+
+def in_actor(queue, look):
+    return treadle.get(queue.actor.__ray_call__.remote(look))
+
+
+def test_the_items_of_a_long_read_wait_in_the_store_and_return_if_the_retry_does_not_ask(fleet, gate, log):
+    @treadle.remote
+    def collect(queue):
+        if (attempt := log.add()) < 3:
+            assert treadle.get(queue.get_nowait_batch(attempt + 1)) == list(range(attempt + 1))
+            gate.hold()
+            os._exit(1)
+
+    queue = Queue()
+    queue.put_nowait_batch(map(treadle.put, range(4)))
+    reading = collect.remote(queue)
+    gate.wait_for()
+    eventually(lambda: in_actor(queue, lambda it: not any(task.ledger.log.recent for task in it._tasks.values())))
+    gate.open()
+    treadle.get(reading, timeout=30)
+    assert treadle.get(drained(queue)) == list(range(4))
+
+
+def test_a_task_that_is_cancelled_has_consumed_its_items(fleet, gate):
+    queue = Queue()
+    queue.put_nowait_batch(range(3))
+    reading = treadle.remote(lambda: (queue.get(), gate.hold())).remote()
+    gate.wait_for()
+    treadle.cancel(reading, force=True)
+    eventually(lambda: in_actor(queue, lambda it: not it._tasks))
+    assert drained(queue) == [1, 2]
+
+
+def test_a_queue_forgets_the_tasks_that_cannot_run_again(fleet):
+    queue, take = Queue(), treadle.remote(lambda queue: queue.get())
+    queue.put_nowait_batch(range(50))
+    assert sorted(treadle.get([take.remote(queue) for _ in range(50)])) == list(range(50))
+    eventually(lambda: in_actor(queue, lambda it: not any(v for v in vars(it).values() if isinstance(v, dict | set))))
 
 
 def start_beside_the_queue(fleet, task, queue, earlier_task=None):
@@ -166,7 +211,7 @@ def start_beside_the_queue(fleet, task, queue, earlier_task=None):
 
 
 @pytest.mark.parametrize("way", ["finds none", "waits on a thread", "never asks"])
-def test_an_attempt_that_has_no_items_does_not_win_against_one_that_has(fleet, log, tmp_path, way):
+def test_an_attempt_that_wins_with_no_items_loses_none_that_its_rival_has_taken(fleet, log, tmp_path, way):
     @treadle.remote
     def poll(queue):
         items = []
@@ -177,7 +222,7 @@ def test_an_attempt_that_has_no_items_does_not_win_against_one_that_has(fleet, l
             with contextlib.suppress(Empty):
                 items.append(queue.get_nowait())
         elif way == "waits on a thread":
-            threading.Thread(target=queue.get, daemon=True).start()
+            threading.Thread(target=lambda: (tmp_path / "taken").write_text(str(queue.get())), daemon=True).start()
         (tmp_path / "started").touch()
         log.add("asked")
         count = len(items)
@@ -196,9 +241,12 @@ def test_an_attempt_that_has_no_items_does_not_win_against_one_that_has(fleet, l
     (tmp_path / "0").touch()
     node.thaw()
     log.wait_for(4)
-    treadle.wait([polling], timeout=1)
+    assert treadle.get(polling, timeout=30) == []
     (tmp_path / "1").touch()
-    assert treadle.get(polling, timeout=30) == [1]
+    if way == "waits on a thread":
+        eventually(lambda: (tmp_path / "taken").exists() and (tmp_path / "taken").read_text() == "1")
+    else:
+        assert queue.get(timeout=30) == 1
 
 
 @pytest.mark.parametrize("reader", ["a grandchild", "an actor", "an actor that another calls", "a kept thread's"])
@@ -289,28 +337,6 @@ def test_a_retry_can_use_a_shared_actor_to_read(fleet, actor):
     assert treadle.get(drain.remote(queue, None if actor == "named" else Keeper.remote()), timeout=30) == [0, 1]
 
 
-@pytest.mark.parametrize("ending", ["return", "yield", "raise"])
-def test_a_refused_attempt_gives_no_result_although_only_its_thread_saw_the_error(fleet, tmp_path, ending):
-    def collect(queue):
-        if not (crashed := tmp_path / "crashed").exists():
-            crashed.touch()
-            queue.get()
-            os._exit(1)
-        items = []
-        (reader := threading.Thread(target=lambda: items.append(queue.get()))).start()
-        reader.join()
-        return items[0] if ending == "raise" else items
-
-    def stream(queue):
-        yield collect(queue)
-
-    queue = Queue()
-    queue.put_nowait_batch([0, 1])
-    result = treadle.remote(max_retries=1)(stream if ending == "yield" else collect).remote(queue)
-    with pytest.raises(treadle.exceptions.DuplicateAttemptError):
-        treadle.get(next(result) if ending == "yield" else result, timeout=30)
-
-
 def test_a_wait_times_out_although_the_queues_actor_cannot_start(fleet):
     @treadle.remote
     def poll(queue):
@@ -343,7 +369,7 @@ def test_a_ticket_is_given_back_once_although_the_queue_is_out_of_reach():
 
     calls, queue = [], object.__new__(Queue)
     queue.actor = SimpleNamespace(give_back=SimpleNamespace(remote=give_back))
-    with pytest.raises(KeyboardInterrupt), queue._ticket() as ticket:
+    with pytest.raises(KeyboardInterrupt), queue._ticket("give_back") as ticket:
         raise KeyboardInterrupt
     assert calls == [ticket]
 
@@ -387,8 +413,8 @@ def test_the_child_of_an_attempt_that_has_lost_takes_nothing_after_its_task_has_
     assert treadle.get(reader, timeout=30) == [0, 1]
 
 
-@pytest.mark.parametrize("source", ["a new queue", "the queue that it found empty"])
-def test_a_rerun_takes_items_only_from_a_queue_that_its_task_has_not_asked(fleet, source):
+@pytest.mark.parametrize("source", ["a new queue", "a queue that it found empty", "a queue that had an item"])
+def test_a_rerun_is_given_what_its_task_was_and_takes_nothing_more(fleet, source):
     def new_queue(_):
         queue = Queue(actor_options={"resources": {"reader": 0.1}})
         queue.put(1)
@@ -401,19 +427,16 @@ def test_a_rerun_takes_items_only_from_a_queue_that_its_task_has_not_asked(fleet
 
     service, shared = Keeper.remote(), Queue()
     treadle.get([service.pid.remote(), shared.actor.empty.remote()])
+    shared.put_nowait_batch([1] * (source == "a queue that had an item"))
     [node] = fleet.start()
     eventually(lambda: len(treadle.nodes()) == 2)
     there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
     ref = load.options(scheduling_strategy=there).remote(service, None if source == "a new queue" else shared)
     treadle.wait([ref], fetch_local=False)
-    shared.put(1)
+    shared.put(2)
     node.kill()
-    if source == "a new queue":
-        assert treadle.get(ref, timeout=60)[0] == 1
-    else:
-        with pytest.raises(treadle.exceptions.ObjectLostError):
-            treadle.get(ref, timeout=60)
-    assert drained(shared) == [1]
+    assert treadle.get(ref, timeout=60)[0] == (source != "a queue that it found empty")
+    assert drained(shared) == [2]
 
 
 def test_a_reader_that_was_killed_for_memory_does_not_go_on_without_its_items(gate, log):
@@ -438,241 +461,4 @@ def test_a_reader_that_was_killed_for_memory_does_not_go_on_without_its_items(ga
         [pid] = log.wait_for(1)
         eventually(lambda: is_gone(int(pid)))
         gate.open()
-        with pytest.raises(treadle.exceptions.DuplicateAttemptError):
-            treadle.get(reading, timeout=30)
-
-
-@pytest.mark.parametrize("ending", ["an error that is not final", "a cancellation"])
-def test_a_put_that_is_repeated_because_it_had_no_answer_adds_its_item_once(fleet, ending):
-    [host] = fleet.start(resources='{"queue": 1}')
-    queue = Queue(actor_options={"resources": {"queue": 1}})
-    queue.put([0])
-    host.freeze()
-    if ending == "a cancellation":
-        with pytest.raises(TimeoutError):
-            asyncio.run(asyncio.wait_for(queue.put_async([1]), 0.5))
-    else:
-        with pytest.raises(treadle.exceptions.ActorUnreachableError):
-            queue.put([1])
-    host.thaw()
-
-    def put_again():
-        with contextlib.suppress(treadle.exceptions.ActorUnreachableError):
-            queue.put([1])
-            return True
-
-    eventually(put_again)
-    queue.put([1])
-    assert drained(queue) == [[0], [1], [1]]
-
-
-def test_a_later_put_is_not_taken_for_the_repeat_of_one_that_was_given_up(fleet):
-    [host] = fleet.start(resources='{"queue": 1}')
-    queue = Queue(actor_options={"resources": {"queue": 1}})
-    queue.size()
-    host.freeze()
-    with pytest.raises(TimeoutError):
-        asyncio.run(asyncio.wait_for(queue.put_async(0), 0.5))
-    host.thaw()
-    treadle.get(treadle.put(queue)).put(0)
-    queue.put(1)
-    queue.put(0)
-    assert drained(queue) == [0, 0, 1, 0]
-
-
-def test_a_put_is_no_repeat_if_its_item_has_changed_since_an_unanswered_put_sent_it(fleet):
-    async def report():
-        reporter = asyncio.create_task(queue.put_async(state))
-        await asyncio.sleep(0.1)
-        state["done"] = True
-        reporter.cancel()
-        await asyncio.wait([reporter])
-
-    [host] = fleet.start(resources='{"queue": 1}')
-    queue, state = Queue(actor_options={"resources": {"queue": 1}}), {"done": False}
-    queue.size()
-    host.freeze()
-    asyncio.run(report())
-    host.thaw()
-    queue.put(state)
-    assert drained(queue) == [{"done": False}, {"done": True}]
-
-
-def test_a_put_is_sent_again_if_the_unanswered_one_has_been_cancelled(fleet, log):
-    @treadle.remote
-    class Sender:
-        def __init__(self, queue):
-            self.queue = queue
-
-        async def send(self):
-            asyncio.get_running_loop().call_soon(log.add)
-            await self.queue.put_async("tick")
-
-    queue = Queue(actor_options={"resources": {"queue": 1}})
-    sender = Sender.remote(queue)
-    first = sender.send.remote()
-    log.wait_for(1)
-    treadle.cancel(first)
-    treadle.wait([first], timeout=30)
-    fleet.start(resources='{"queue": 1}')
-    treadle.get(sender.send.remote(), timeout=30)
-    assert drained(queue) == ["tick"]
-
-
-def test_a_put_runs_its_items_reducer_once(fleet):
-    class Item:
-        def __reduce__(self):
-            return int, (next(numbers),)
-
-    queue, numbers = Queue(), iter(range(2))
-    queue.put(Item())
-    assert drained(queue) == [0]
-
-
-def test_a_repeated_put_is_known_although_a_library_pickles_its_item_in_python(fleet):
-    queue = Queue(actor_options={"resources": {"queue": 1}})
-    item = [Path("part-0"), signal.SIGINT, urlsplit("file:///"), pd.DataFrame({"rows": [1]})]
-    with pytest.raises(TimeoutError):
-        asyncio.run(asyncio.wait_for(queue.put_async(item), 0.2))
-    fleet.start(resources='{"queue": 1}')
-    queue.put(item)
-    assert queue.size() == 1
-
-
-class _Opaque:
-    def __init__(self, number):
-        self.number = number
-
-    def __reduce__(self):
-        return int, (self.number,)
-
-
-async def time_out(queue, item):
-    with pytest.raises(TimeoutError):
-        async with asyncio.timeout(0.2):
-            await queue.put_async(item)
-
-
-@pytest.mark.parametrize("is_async", [False, True])
-def test_a_put_that_may_be_a_repeat_is_refused_once_if_its_item_cannot_be_compared(fleet, is_async):
-    def put(item):
-        asyncio.run(queue.put_async(item)) if is_async else queue.put(item)
-
-    queue, item = Queue(actor_options={"resources": {"queue": 1}}), _Opaque(1)
-    asyncio.run(time_out(queue, item))
-    asyncio.run(time_out(queue, item))
-    fleet.start(resources='{"queue": 1}')
-    with pytest.raises(treadle.exceptions.RayError, match="may be a repeat"):
-        put(item)
-    assert queue.size() == 1
-    put(_Opaque(2))
-    assert drained(queue) == [1, 2]
-
-
-def test_an_item_that_cannot_be_compared_is_put_again_if_it_had_found_no_room(fleet):
-    [host] = fleet.start(resources='{"queue": 1}')
-    queue = Queue(maxsize=1, actor_options={"resources": {"queue": 1}})
-    queue.put(0)
-    host.freeze()
-    asyncio.run(time_out(queue, _Opaque(1)))
-    host.thaw()
-    assert queue.get() == 0
-    queue.put(_Opaque(1))
-    assert drained(queue) == [1]
-
-
-@pytest.mark.parametrize("kind", [int, _Opaque])
-def test_a_coroutines_repeat_is_known_although_another_has_put_meanwhile(fleet, kind):
-    async def put_unless_refused(number):
-        with contextlib.suppress(treadle.exceptions.RayError):
-            return await queue.put_async(kind(number)) is None
-
-    async def put_another():
-        assert await put_unless_refused(2) or await put_unless_refused(2)
-
-    async def repeat():
-        await time_out(queue, kind(1))
-        fleet.start(resources='{"queue": 1}')
-        await asyncio.create_task(put_another())
-        assert await put_unless_refused(1) or kind is _Opaque
-
-    queue = Queue(actor_options={"resources": {"queue": 1}})
-    asyncio.run(repeat())
-    assert drained(queue) == [1, 2]
-
-
-@pytest.mark.parametrize("has_own_task", [False, True])
-@pytest.mark.parametrize("kind", [int, _Opaque])
-def test_coroutines_that_repeat_their_own_puts_add_each_item_once(fleet, kind, has_own_task):
-    async def produce(number):
-        put = queue.put_async(kind(number))
-        with pytest.raises(TimeoutError):
-            async with asyncio.timeout(0.2):
-                await (asyncio.create_task(put) if has_own_task else put)
-        timed_out.append(number)
-        await has_started.wait()
-        with contextlib.suppress(treadle.exceptions.AmbiguousPutError):
-            await queue.put_async(kind(number))
-
-    async def produce_all():
-        producers = []
-        for number in range(3):
-            producers.append(asyncio.create_task(produce(number)))
-            while number not in timed_out and not producers[-1].done():
-                await asyncio.sleep(0.05)
-        fleet.start(resources='{"queue": 1}')
-        has_started.set()
-        await asyncio.gather(*producers)
-
-    queue, timed_out, has_started = Queue(actor_options={"resources": {"queue": 1}}), [], asyncio.Event()
-    asyncio.run(produce_all())
-    assert drained(queue) == [0, 1, 2]
-
-
-def test_put_async_passes_for_a_coroutine_function_and_can_be_sent(fleet):
-    queue = Queue()
-    assert inspect.iscoroutinefunction(queue.put_async)
-    treadle.get(treadle.remote(lambda put: asyncio.run(put(1))).remote(queue.put_async))
-    assert drained(queue) == [1]
-
-
-def test_an_actor_that_is_a_queue_has_put_async(fleet):
-    actor = treadle.remote(Queue).remote()
-    treadle.get(actor.put_async.remote(1))
-    assert treadle.get(actor.get_async.remote()) == 1
-
-
-@pytest.mark.parametrize("kind", [int, _Opaque])
-def test_threads_that_repeat_their_puts_through_one_loop_add_each_item_once(fleet, kind):
-    def put(number, timeout):
-        limited = asyncio.wait_for(queue.put_async(kind(number)), timeout)
-        with contextlib.suppress(TimeoutError, treadle.exceptions.AmbiguousPutError):
-            asyncio.run_coroutine_threadsafe(limited, loop).result()
-
-    queue, loop = Queue(actor_options={"resources": {"queue": 1}}), asyncio.new_event_loop()
-    with concurrent.futures.ThreadPoolExecutor(1) as other, concurrent.futures.ThreadPoolExecutor(1) as server:
-        server.submit(loop.run_forever)
-        try:
-            put(0, 0.2)
-            other.submit(put, 1, 0.2).result()
-            fleet.start(resources='{"queue": 1}')
-            other.submit(put, 1, 30).result()
-            put(0, 30)
-        finally:
-            loop.call_soon_threadsafe(loop.stop)
-    loop.close()
-    assert drained(queue) == [0, 1]
-
-
-def test_a_put_is_no_repeat_if_another_came_between_although_all_were_called_beforehand(fleet):
-    async def send():
-        first, *others = map(queue.put_async, ["on", "off", "on"])
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(first, 0.2)
-        fleet.start(resources='{"queue": 1}')
-        for put in others:
-            await put
-
-    queue = Queue(actor_options={"resources": {"queue": 1}})
-    asyncio.run(send())
-    assert drained(queue) == ["on", "off", "on"]
+        assert treadle.get(reading, timeout=30) == [0, 1]

@@ -67,7 +67,8 @@ mod _native {
     use crate::worker::{
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_last_calls, exit_actor, hand_over, keep_named_actors, serve, set_concurrency},
-        task::{Task, ancestry::ancestry, ancestry::claim_attempt, running::Submitter, running::current_task},
+        task::ancestry::{ancestry, ask_about_attempts, this_process},
+        task::{Task, running::Submitter, running::call_for_no_task, running::current_task},
         zeroed_arrays::zero_new_arrays,
     };
 

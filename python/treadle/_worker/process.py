@@ -20,7 +20,6 @@ from treadle._worker import generators, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, wait_for_subtasks_after_a_timeout
 from treadle._worker.wind_down import wind_down
-from treadle.exceptions import DuplicateAttemptError
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -149,7 +148,7 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
     return ActorHost(cls) if details.concurrency == (1,) else ThreadedHost(cls, details.concurrency)
 
 
-def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None, bool, bool] | None:
+def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None, bool] | None:
     """Implements `Hooks.encode_error`."""
     if _ends_actor(task, error):
         current.actor_is_exiting = True
@@ -158,8 +157,7 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
         _crash(error)
     wait_for_subtasks_after_a_timeout(task, error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
-    is_duplicate = task.kind == "function" and type(error) is DuplicateAttemptError
-    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_duplicate, is_a_lack(error)
+    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_a_lack(error)
 
 
 def _ends_actor(task: Task, error: BaseException) -> bool:

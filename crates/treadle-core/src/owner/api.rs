@@ -241,11 +241,10 @@ impl Owner {
         result
     }
 
-    /// Asks a task's owner to let no other attempt's result count while this one is in flight. Call this before giving the
-    /// attempt something that cannot be given twice. The answer is `Claimed` or `Unanswered`.
-    pub fn claim_attempt(&mut self, attempt_id: AttemptId, is_first_to_ask: bool) -> Step {
-        let question = |operation| OwnerToOwner::ClaimAttempt { operation, attempt_id, is_first_to_ask };
-        Step::Pending(self.ctx.ask_process(attempt_id.record.owner, question))
+    /// Asks a process what has become of some attempts at its tasks. With no attempts, this asks only whether it lives. The
+    /// answer is `Fates` or `Unanswered`.
+    pub fn ask_about_attempts(&mut self, owner: OwnerId, attempts: Vec<AttemptId>) -> Step {
+        Step::Pending(self.ctx.ask_process(owner, |operation| OwnerToOwner::AskAboutAttempts(operation, attempts)))
     }
 
     /// Returns the next item of a stream to whose record the caller has a ref, with one ref to that item. The item fails with

@@ -295,11 +295,11 @@ impl Owner {
                 let children = worker.children_left_by(task, force);
                 self.cancel_children(children);
             }
-            ClaimAttempt { operation, attempt_id, is_first_to_ask } => {
-                let is_granted = tasks.claim(ctx, objects, placement, attempt_id, is_first_to_ask);
-                ctx.send_to_owner(from, AttemptClaimed(operation, is_granted));
+            AskAboutAttempts(operation, attempts) => {
+                let fates = attempts.into_iter().map(|it| tasks.fate_of(objects, it)).collect();
+                ctx.send_to_owner(from, AttemptFates(operation, fates));
             }
-            AttemptClaimed(operation, is_granted) => ctx.answer(operation, Answer::Claimed(is_granted)),
+            AttemptFates(operation, fates) => ctx.answer(operation, Answer::Fates(fates)),
 
             SubscribeToActor(actor) => actors.on_subscribe(ctx, from, actor),
             ActorState { actor, actor_state } => tasks.on_actor_state(actor, actor_state),

@@ -14,7 +14,7 @@ use crate::protocol::message::{Explanation, HistoryPage, LineageEntry, NamedActo
 use crate::protocol::piece::IdHash;
 use crate::protocol::report::NodeReport;
 use crate::protocol::segment::Segment;
-use crate::protocol::task::{Function, Template};
+use crate::protocol::task::{Fate, Function, Prospect, Template};
 use crate::protocol::wire::Blob;
 
 /// Something that the shell must do for the owner. Effects come out of [`Owner::poll`](super::Owner::poll).
@@ -150,8 +150,8 @@ pub enum Answer {
     WindingDown(bool),
     /// Whether an actor lives.
     ActorLives(bool),
-    /// Whether an attempt's claim was granted.
-    Claimed(bool),
+    /// What has become of each attempt that was asked about, and of its task.
+    Fates(Vec<(Fate, Prospect)>),
     /// The process that was asked is dead or silent.
     Unanswered(Loss),
 }
@@ -203,10 +203,6 @@ pub enum Ending {
     Hindered {
         error: Blob,
         retryable: bool,
-    },
-    /// The task raised `error` because only another of its attempts may go on.
-    Duplicate {
-        error: Blob,
     },
     /// The task was not run, because this machine's disk refused its environment with `error`.
     NodeUnfit {

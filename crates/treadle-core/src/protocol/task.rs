@@ -171,3 +171,26 @@ pub struct Job {
     /// What a worker needs before its first task, such as the driver's module path. Only Python reads it.
     pub setup: Blob,
 }
+
+/// What has become of an attempt at a function.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Running,
+    /// It is running, but only to repeat a result that was lost.
+    Repeating,
+    /// Its code raised an exception, and its task was retried.
+    Raised,
+    /// It crashed, was interrupted or given up on, or lost to another attempt.
+    Lost,
+    /// Its result is the task's, or the task has failed for good.
+    Counted,
+}
+
+/// Whether a task may have further attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Prospect {
+    Undecided,
+    /// It has its outcome, and is run again if that is lost.
+    MayRerun,
+    Over,
+}

@@ -106,7 +106,6 @@ impl Executor {
                 | AttemptResult::NodeUnfit { .. }
                 | AttemptResult::Interrupted { .. }
                 | AttemptResult::Hindered { .. }
-                | AttemptResult::Duplicate(_)
                 | AttemptResult::InputMissingOutOfOrder(_),
                 Kind::Method,
             ) => {}

@@ -85,13 +85,17 @@ impl Tasks {
             Some(_) => *is_cancelled,
             None => objects[id].is_pending() && self.has_repeatable_items(id),
         };
-        if objects[id].is_pending() {
+        let is_outcome = objects[id].is_pending();
+        if is_outcome {
             self.resolve(ctx, objects, id, RecordState::Failed(failure));
         } else {
             // A rerun that fails does not change the outcome. It only ends the hope of computing the object again.
             objects.examine_soon(id);
         }
         self.finish(ctx, objects, placement, id, is_repeatable);
+        if is_outcome {
+            self.losers.forget(id);
+        }
     }
 
     pub fn fail_one_unschedulable_task(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {

@@ -33,6 +33,7 @@ mod calls;
 mod cycles;
 mod delays;
 mod ending;
+mod fates;
 mod inherited_tasks;
 mod launching;
 mod lineage;

@@ -11,7 +11,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
 use crate::protocol::message::{AttemptReport, AttemptResult, ErrorItem, TaskOutput};
-use crate::protocol::task::{Kind, Strategy};
+use crate::protocol::task::{Fate, Kind, Strategy};
 
 /// A task that has been handed back this often stops looking for a fit node, because every node may be unfit.
 const MOST_HAND_BACKS: u8 = 64;
@@ -45,9 +45,6 @@ impl Tasks {
         let result = match self.refuse_if_unreplicated(ctx, objects, attempt_id, result) {
             AttemptResult::Hindered { error, retryable } if !self.is_wanted_rerun(objects, id) => {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }
-            }
-            AttemptResult::Duplicate(error) if self.in_flight.get(attempt_id).is_some_and(|it| it.is_held_back) => {
-                AttemptResult::Failed { failure: Failure::Raised(error), retryable: true }
             }
             result => result,
         };
@@ -85,6 +82,11 @@ impl Tasks {
         if let Some((actor, dropped)) = self.table[id].target.actor().zip(dropped) {
             self.take_back_calls(ctx, objects, placement, actor, dropped);
         }
+        let fate = match result {
+            AttemptResult::Failed { failure: Failure::Raised(_), .. } => Some(Fate::Raised),
+            AttemptResult::Failed { .. } => Some(Fate::Lost),
+            _ => (took.is_some() || borrower.is_some()).then_some(Fate::Lost),
+        };
         if ends_in_error && objects[id].is_pending() && self.may_other_attempt_succeed(ctx, id) {
             self.discard_held_items(ctx, objects, attempt_id);
             objects.discard_result(ctx, attempt_id, result);
@@ -95,8 +97,8 @@ impl Tasks {
             self.act_on_result(ctx, objects, placement, node, attempt_id, result);
         }
         let is_undecided = |task: &Task| task.template.kind == Kind::Function && objects[id].is_pending();
-        if (took.is_some() || borrower.is_some()) && self.table.get(id).is_some_and(is_undecided) {
-            self.losers.add(attempt_id);
+        if let Some(fate) = fate.filter(|_| self.table.get(id).is_some_and(is_undecided)) {
+            self.losers.insert(attempt_id, fate);
         }
     }
 
@@ -170,10 +172,6 @@ impl Tasks {
             (AttemptResult::Hindered { .. }, _) => {
                 self.prefer_other_nodes(ctx, placement, id, node);
                 self.put_off_rerun(ctx, objects, placement, id);
-            }
-            (AttemptResult::Duplicate(_), _) if self.in_flight.has_any(id.serial) => {}
-            (AttemptResult::Duplicate(error), _) => {
-                self.retry_or_fail(ctx, objects, placement, id, Failure::Raised(error), false)
             }
             (AttemptResult::InputMissing(miss) | AttemptResult::InputMissingOutOfOrder(miss), _) => {
                 self.on_input_missing(ctx, objects, placement, id, node, miss);

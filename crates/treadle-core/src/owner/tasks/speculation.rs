@@ -1,8 +1,7 @@
 //! Speculative execution, and attempts on nodes or workers that have fallen silent.
 //!
 //! An attempt on a suspect node is a straggler: it stays in flight, and another attempt is queued without spending a retry.
-//! An attempt on a node that has been given up on, or has died, is abandoned. An attempt that has been claimed has no rival
-//! until then.
+//! An attempt on a node that has been given up on, or has died, is abandoned.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -10,7 +9,7 @@ use std::sync::Arc;
 use super::Tasks;
 use super::state::in_flight::AttemptInFlight;
 use super::state::table::{Task, TaskState};
-use crate::owner::objects::{Objects, Record};
+use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
@@ -139,50 +138,10 @@ impl Tasks {
 
     fn speculate(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, straggler: AttemptId) {
         // No other attempt may add to a stream while its source is in flight.
-        if self.source_of_stream(straggler.record) != Some(straggler.attempt) && !self.is_claimed(straggler) {
+        if self.source_of_stream(straggler.record) != Some(straggler.attempt) {
             self.in_flight.mark_straggler(straggler);
             self.try_again(ctx, objects, placement, straggler.record);
         }
-    }
-
-    /// Makes this the only attempt whose result can count while it is in flight. Returns false if it cannot count at all.
-    /// An attempt of a finished task is taken to have won unless it is known to have lost. A rerun can only repeat an
-    /// earlier run, so it must be the first attempt at its task to ask this source.
-    pub fn claim(
-        &mut self,
-        ctx: &mut Context,
-        objects: &mut Objects,
-        placement: &mut Placement,
-        attempt_id: AttemptId,
-        is_first_to_ask: bool,
-    ) -> bool {
-        let id = attempt_id.record;
-        let is_pending = objects.get(id).is_some_and(Record::is_pending);
-        if !self.in_flight.contains(attempt_id) {
-            return !is_pending && !self.losers.contains(attempt_id);
-        }
-        // The stream's source may yet come to ask, and only its items can count.
-        if self.has_other_source(attempt_id) {
-            self.in_flight.note_refusal(attempt_id, is_first_to_ask);
-            return false;
-        }
-        if !is_pending || self.table[id].template.replaces.is_some() {
-            return is_first_to_ask;
-        }
-        // The attempts beside a stream's source only repeat its lost items.
-        if self.source_of_stream(id) != Some(attempt_id.attempt) {
-            for rival in self.in_flight.of(id.serial).to_vec().iter().filter(|it| it.attempt != attempt_id.attempt) {
-                self.abandon(ctx, objects, placement, rival.attempt_id(id));
-            }
-            self.in_flight.mark_claimed(attempt_id);
-            self.table[id].set_state(TaskState::Placed);
-            self.set_blocked_by(ctx, objects, id, None);
-        }
-        true
-    }
-
-    fn is_claimed(&self, attempt_id: AttemptId) -> bool {
-        self.in_flight.get(attempt_id).is_some_and(|attempt| attempt.is_claimed)
     }
 
     /// Whether to ignore a failure, and wait for the task's other attempts. An attempt can fail just because another has
@@ -251,7 +210,7 @@ impl Tasks {
         let has_one_replica = locations.moved.iter().any(|(_, holders)| holders[..] == [node]);
         let may_run_again = |task: &Task| task.template.kind == Kind::Function && task.retries_left > 0;
         let is_at_risk = has_one_replica && ctx.health(node) != Health::Healthy && self.in_flight.contains(attempt_id);
-        if !is_at_risk || self.is_claimed(attempt_id) || !self.table.get(attempt_id.record).is_some_and(may_run_again) {
+        if !is_at_risk || !self.table.get(attempt_id.record).is_some_and(may_run_again) {
             return result;
         }
         objects.discard_result(ctx, attempt_id, result);

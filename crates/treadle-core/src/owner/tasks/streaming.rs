@@ -154,7 +154,6 @@ impl Tasks {
             || matches!(result, AttemptResult::Failed { .. } | AttemptResult::Hindered { .. })
                 && self.has_repeated_all(objects, id, yielded.count);
         let has_failed = matches!(result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. });
-        let is_duplicate = matches!(result, AttemptResult::Duplicate(_));
         let (is_replacement, yields_items) =
             (self.table[id].template.replaces.is_some(), self.table[id].template.returns.yields_items());
         if is_replacement && (has_returned || (has_raised && yields_items)) {
@@ -183,7 +182,7 @@ impl Tasks {
                 self.forget_items_after(objects, id, yielded.count);
                 self.finish(ctx, objects, placement, id, true);
             }
-            Some(_) if (has_returned || is_duplicate) && self.has_other_source(attempt_id) => {
+            Some(_) if has_returned && self.has_other_source(attempt_id) => {
                 self.forget_missing_items(objects, id, yielded.count)
             }
             Some(_) if has_failed && self.has_other_source(attempt_id) => {

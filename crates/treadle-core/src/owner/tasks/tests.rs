@@ -145,24 +145,6 @@ fn a_straggler_costs_no_retry_and_only_the_first_result_counts() {
 }
 
 #[test]
-fn a_duplicate_attempt_is_not_replaced_and_fails_its_task_only_if_it_is_the_last() {
-    for last_result in [inline_result("done"), AttemptResult::Duplicate(Vec::new().into())] {
-        let mut driver = Submitter::new();
-        driver.ctx.set_member(1, MemberStatus::Draining);
-        let task = driver.submit_function(3, &[]);
-        let straggler = driver.only_attempt();
-        driver.set_health(straggler.0, Health::Suspect);
-        let speculative = driver.only_attempt();
-        driver.report(speculative, AttemptResult::Duplicate(Vec::new().into()));
-        assert!(driver.poll().is_empty() && driver.objects[task].is_pending());
-        let has_succeeded = matches!(last_result, AttemptResult::Succeeded(_));
-        driver.report(straggler, last_result);
-        assert!(driver.poll().is_empty() && !driver.objects[task].is_pending());
-        assert_eq!(driver.objects[task].piece(0).is_some(), has_succeeded);
-    }
-}
-
-#[test]
 fn a_speculative_attempt_that_fails_is_not_retried_beside_the_first() {
     let raised = AttemptResult::Failed { failure: Failure::Raised(Vec::new().into()), retryable: true };
     for failure in [raised, crash()] {
@@ -182,28 +164,28 @@ fn a_speculative_attempt_that_fails_is_not_retried_beside_the_first() {
 }
 
 #[test]
-fn a_claimed_attempt_has_no_rival_until_it_is_given_up_on() {
-    for is_rival_sent in [false, true] {
+fn an_owner_tells_an_attempt_that_raised_from_one_that_was_lost_until_the_task_fails_for_good() {
+    use crate::protocol::task::{Fate, Prospect};
+    let raised = || AttemptResult::Failed { failure: Failure::Raised(Vec::new().into()), retryable: true };
+    for (last_result, fates) in
+        [(inline_result("done"), [Fate::Raised, Fate::Lost, Fate::Counted]), (crash(), [Fate::Counted; 3])]
+    {
         let mut driver = Submitter::new();
-        driver.ctx.set_member(1, MemberStatus::Draining);
-        let task = driver.submit_function(3, &[]);
-        let claim = |Submitter { ctx, objects, placement, tasks }: &mut Submitter, (_, attempt_id)| {
-            tasks.claim(ctx, objects, placement, attempt_id, true)
-        };
-        let first = driver.only_attempt();
-        driver.set_health(first.0, Health::Suspect);
-        let rival = is_rival_sent.then(|| driver.only_attempt());
-        assert!(claim(&mut driver, first));
-        if let Some(rival) = rival {
-            assert!(!claim(&mut driver, rival));
-            driver.report(rival, inline_result("nothing"));
-        }
-        driver.set_health(first.0, Health::Suspect);
-        assert!(driver.poll().is_empty() && driver.objects[task].is_pending());
-        driver.set_health(first.0, Health::GivenUp);
-        let retry = driver.only_attempt();
-        driver.report(retry, inline_result("done"));
-        assert!(claim(&mut driver, retry) && !claim(&mut driver, first));
+        driver.submit_function(2, &[]);
+        let attempts = [raised(), crash(), last_result].map(|result| {
+            let attempt = driver.only_attempt();
+            assert_eq!(driver.tasks.fate_of(&driver.objects, attempt.1), (Fate::Running, Prospect::Undecided));
+            driver.report(attempt, result);
+            let Submitter { ctx, objects, placement, tasks } = &mut driver;
+            tasks.advance_one(ctx, objects, placement);
+            ctx.pass_time(GIVE_UP_AFTER / 4);
+            tasks.start_checking_parked_tasks();
+            while tasks.has_parked_tasks_to_check() {
+                tasks.check_one_parked_task(ctx, objects, placement);
+            }
+            attempt.1
+        });
+        assert_eq!(attempts.map(|it| driver.tasks.fate_of(&driver.objects, it).0), fates);
     }
 }
 

@@ -425,7 +425,6 @@ impl Worker {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }
             }
             Ending::Hindered { error, retryable } => AttemptResult::Hindered { error, retryable },
-            Ending::Duplicate { error } => AttemptResult::Duplicate(error),
             Ending::NodeUnfit { error } => {
                 AttemptResult::NodeUnfit { failure: Failure::Raised(error), retryable: false }
             }

@@ -14,6 +14,7 @@ use super::{ActorState, ChildPolicy, ExplainTarget, Explanation, IdRuns, Inherit
 use crate::protocol::failure::{Failure, Loss};
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::outcome::Outcome;
+use crate::protocol::task::{Fate, Prospect};
 use crate::protocol::wire::Blob;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,11 +80,10 @@ pub enum OwnerToOwner {
     Cancel { record: RecordId, force: bool, children: ChildPolicy },
     /// From a task's owner to a worker in which an attempt has ended: cancels the children that the attempt has left.
     CancelChildrenOf { task: RecordId, force: bool },
-    /// From any process to a task's owner: asks that no other attempt's result count while this one is in flight. Answered
-    /// by `AttemptClaimed`.
-    ClaimAttempt { operation: OperationId, attempt_id: AttemptId, is_first_to_ask: bool },
-    /// Answers `ClaimAttempt`, with whether the claim was granted.
-    AttemptClaimed(OperationId, bool),
+    /// From any process to the owner of some tasks: asks what has become of these attempts. Answered by `AttemptFates`.
+    AskAboutAttempts(OperationId, Vec<AttemptId>),
+    /// Answers `AskAboutAttempts`, in the order of the question.
+    AttemptFates(OperationId, Vec<(Fate, Prospect)>),
 
     /// From a caller to an actor's owner. Answered by `ActorState`, at once and whenever the state changes.
     SubscribeToActor(RecordId),

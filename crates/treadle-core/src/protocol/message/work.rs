@@ -136,8 +136,7 @@ impl AttemptReport {
             }
             AttemptResult::Failed { failure: Failure::Raised(error), .. }
             | AttemptResult::Interrupted { error, .. }
-            | AttemptResult::Hindered { error, .. }
-            | AttemptResult::Duplicate(error) => error.len(),
+            | AttemptResult::Hindered { error, .. } => error.len(),
             _ => 0,
         }
     }
@@ -187,9 +186,6 @@ pub enum AttemptResult {
     ActorGone {
         may_have_run: bool,
     },
-    /// The task raised this error because another of its attempts has done something that cannot be repeated. No further
-    /// attempt could help, so the error is the task's outcome unless another attempt is still in flight.
-    Duplicate(Blob),
 }
 
 impl AttemptResult {

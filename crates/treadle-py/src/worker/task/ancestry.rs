@@ -2,7 +2,7 @@
 //!
 //! A function or an unnamed actor descends from the code that submitted it. A named actor descends from nothing, since every
 //! attempt can find it. A call descends from what its actor does, except for an attempt whose rival has made the call. What
-//! any thread submits descends from the running task, since a needless refusal is better than work that is silently split. Only
+//! any thread submits descends from the running task, so that a retry misses nothing that a thread has taken. Only
 //! the tasks that may run twice are listed. The list travels with a task's arguments.
 //!
 //! So does the fact that the code works for a program that is winding down, which lets it find the actors that were kept for that
@@ -14,9 +14,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
 use serde::{Deserialize, Serialize};
 use treadle_core::owner::{Answer, Target};
+use treadle_core::protocol::failure::Loss;
 use treadle_core::protocol::ids::{AttemptId, RecordId};
 use treadle_core::protocol::task::Kind;
 use treadle_core::protocol::wire;
@@ -99,16 +99,36 @@ pub fn of_child(py: Python<'_>, session: &Session, target: &Target) -> PyResult<
     Ok((is_for_an_ending || !ancestors.is_empty()).then(|| wire::to_bytes(&(ancestors, is_for_an_ending))))
 }
 
+/// An attempt's task, its owner and itself.
+type Described = (String, Vec<u8>, Vec<u8>);
+
 #[pyfunction]
-pub fn ancestry(py: Python<'_>) -> PyResult<Vec<(String, Bound<'_, PyBytes>)>> {
-    let describe = |it: Ancestor| (it.task().to_string(), PyBytes::new(py, &wire::to_bytes(&(it.attempt_id, it.pid))));
+pub fn ancestry(py: Python<'_>) -> PyResult<Vec<Described>> {
+    let describe = |it: Ancestor| {
+        (it.task().to_string(), wire::to_bytes(&it.attempt_id.record.owner), wire::to_bytes(&(it.attempt_id, it.pid)))
+    };
     Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get)).into_iter().map(describe).collect())
 }
 
 #[pyfunction]
-pub fn claim_attempt(py: Python<'_>, attempt: &[u8], is_first_to_ask: bool) -> PyResult<bool> {
-    let (attempt_id, _pid): (AttemptId, u32) =
-        wire::from_bytes(attempt).map_err(|_| PyValueError::new_err("This does not name an attempt."))?;
-    let answer = session::connect::current(py)?.ask(py, |owner| owner.claim_attempt(attempt_id, is_first_to_ask))?;
-    Ok(!matches!(answer, Answer::Claimed(false)))
+pub fn this_process(py: Python<'_>) -> PyResult<Vec<u8>> {
+    Ok(wire::to_bytes(&session::connect::current(py)?.with(|owner| owner.id())?))
+}
+
+type Fates = Vec<(String, String)>;
+
+#[pyfunction]
+pub fn ask_about_attempts(py: Python<'_>, process: &[u8], attempts: Vec<Vec<u8>>) -> PyResult<(&'static str, Fates)> {
+    let malformed = |_| PyValueError::new_err("This does not name a process and its attempts.");
+    let process = wire::from_bytes(process).map_err(malformed)?;
+    let attempts =
+        attempts.iter().map(|it| wire::from_bytes::<(AttemptId, u32)>(it).map(|(attempt_id, _pid)| attempt_id));
+    let attempts = attempts.collect::<Result<_, _>>().map_err(malformed)?;
+    Ok(match session::connect::current(py)?.ask(py, |owner| owner.ask_about_attempts(process, attempts))? {
+        Answer::Fates(fates) => {
+            ("alive", fates.iter().map(|(fate, prospect)| (format!("{fate:?}"), format!("{prospect:?}"))).collect())
+        }
+        Answer::Unanswered(Loss::OwnerDied) => ("dead", Vec::new()),
+        _ => ("silent", Vec::new()),
+    })
 }

@@ -216,10 +216,6 @@ impl Task {
         Ok(self.session.with(|owner| owner.note_error_item(self.record, item))?)
     }
 
-    fn refuse(&self, error: Py<PyAny>) {
-        lock(&self.refusal).get_or_insert(error);
-    }
-
     fn fail_on_this_node(&self, py: Python<'_>, error: Vec<u8>) -> PyResult<()> {
         finish::end(py, self, Ending::NodeUnfit { error: error.into() })
     }

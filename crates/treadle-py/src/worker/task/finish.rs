@@ -26,13 +26,13 @@ use crate::worker::output::drain_output;
 use crate::worker::priority;
 use crate::{clock, hooks, threads};
 
-/// The pickled exception, whether the task should be retried, the non-final loss that caused it, if one did, whether
-/// the attempt was refused as a duplicate, and whether it lacked something that a later run may have.
-type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>, bool, bool);
+/// The pickled exception, whether the task should be retried, the non-final loss that caused it, if one did, and whether
+/// the attempt lacked something that a later run may have.
+type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>, bool);
 type Values = SmallVec<[Encoded; 1]>;
 
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
-    check_result_counts(value.py(), task)?;
+    check_result_counts(task)?;
     let ended = || PyValueError::new_err("A task that has ended cannot yield.");
     let item = task.session.with(|owner| owner.next_yield_id(task.record))?.ok_or_else(ended)?;
     let item = RecordId { item: item.item, ..record_made_by(task) };
@@ -53,8 +53,8 @@ pub(super) fn record_made_by(task: &Task) -> RecordId {
 
 pub fn with_value(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
     let record = record_made_by(task.get());
-    let encoded = encode_returns(task.get(), record, value)
-        .and_then(|values| check_result_counts(task.py(), task.get()).map(|()| values));
+    let encoded =
+        encode_returns(task.get(), record, value).and_then(|values| check_result_counts(task.get()).map(|()| values));
     match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), record, &mut values)?, values))) {
         Ok((output, _holding_the_nested_refs)) => end(task.py(), task.get(), Ending::Returned(output)),
         Err(error) => with_error(task, error),
@@ -63,18 +63,13 @@ pub fn with_value(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<(
 
 /// Raises if the task is a cancelled method or generator. Such a task obeys a cancellation by stopping early, so what
 /// it returns afterwards is not a valid result. A plain function is interrupted instead, and if it catches the
-/// interruption, its result counts. This also raises if the attempt has been refused.
-fn check_result_counts(py: Python<'_>, task: &Task) -> PyResult<()> {
+/// interruption, its result counts.
+fn check_result_counts(task: &Task) -> PyResult<()> {
     let stops_itself = task.template.kind == Kind::Method || task.template.returns.yields_items();
     if stops_itself && task.cancellation.is_requested() {
         return Err(interruption());
     }
-    refusal_of(py, task).map_or(Ok(()), Err)
-}
-
-fn refusal_of(py: Python<'_>, task: &Task) -> Option<PyErr> {
-    let refusal = lock(&task.refusal).as_ref().map(|error| error.bind(py).clone());
-    refusal.map(PyErr::from_value)
+    Ok(())
 }
 
 pub fn with_error(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
@@ -83,11 +78,8 @@ pub fn with_error(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
     let ending = if task.get().cancellation.is_requested() && interrupted() {
         Ending::Cancelled
     } else {
-        // A refusal that has escaped from the function is kept, for the sake of its traceback.
-        let error = refusal_of(py, task.get()).filter(|it| !it.get_type(py).is(error.get_type(py))).unwrap_or(error);
         match hooks::call(py, "encode_error", (task, error.into_value(py)))?.extract::<Option<EncodedError>>()? {
-            Some((error, _, _, true, _)) => Ending::Duplicate { error: error.into() },
-            Some((error, retryable, interruption, _, is_hindered)) => {
+            Some((error, retryable, interruption, is_hindered)) => {
                 match interruption.and_then(|it| wire::from_bytes(&it).ok()) {
                     Some(by) => Ending::Blocked { error: error.into(), retryable, by, has_started: true },
                     None if is_hindered => Ending::Hindered { error: error.into(), retryable },

@@ -41,8 +41,6 @@ pub struct Task {
     input_ids: IdHash,
     /// When the task's own work began. Loading its function does not count, since later tasks will not pay for that.
     started: Mutex<Option<Time>>,
-    /// The error with which this attempt ends, whatever its function goes on to do.
-    refusal: Mutex<Option<Py<PyAny>>>,
     /// The attempts that a function or a call's caller descends from, once its arguments have been decoded.
     ancestors: Mutex<Vec<ancestry::Ancestor>>,
     serves_an_ending: AtomicBool,
@@ -65,7 +63,6 @@ impl Task {
             undecoded: Mutex::new(Some((arguments, inputs))),
             input_ids,
             started: Mutex::new(None),
-            refusal: Mutex::new(None),
             ancestors: Mutex::default(),
             serves_an_ending: AtomicBool::new(false),
             ended: AtomicBool::new(false),

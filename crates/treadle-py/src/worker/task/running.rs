@@ -1,6 +1,6 @@
 //! Tracks which task each thread is running, and raises the interruption in a task that has been cancelled.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -14,6 +14,7 @@ use crate::sync::lock;
 use crate::{hooks, interpreter, session, threads};
 
 thread_local! {
+    static WORKS_FOR_NO_TASK: Cell<bool> = const { Cell::new(false) };
     static RUNNING: RefCell<Option<Py<Task>>> = const { RefCell::new(None) };
     /// The tasks that have given this thread its work, through a thread pool or as a future's callback, innermost last.
     static WORKS_FOR: RefCell<Vec<Option<RecordId>>> = const { RefCell::new(Vec::new()) };
@@ -35,12 +36,24 @@ pub fn note_leftover_threads(py: Python<'_>, task: RecordId) {
 /// The task on whose behalf this thread submits. What a leftover thread submits is not cancelled with a later task,
 /// unless that task has given it the work through a thread pool or a future.
 pub fn submitting_task(py: Python<'_>) -> PyResult<Option<RecordId>> {
+    if WORKS_FOR_NO_TASK.get() {
+        return Ok(None);
+    }
     let left_by = || lock(&LEFTOVER_THREADS).get(&rustix::thread::gettid().as_raw_nonzero().get()).copied();
     let given_by = || WORKS_FOR.with_borrow(|tasks| *tasks.last()?);
     match RUNNING.with_borrow(Option::is_none).then(|| given_by().or_else(left_by)).flatten() {
         Some(task) => Ok(Some(task)),
         None => Ok(current_task(py)?.map(|task| task.get().record())),
     }
+}
+
+/// What `submit` submits is no task's child, and so is not cancelled with one.
+#[pyfunction]
+pub fn call_for_no_task<'py>(submit: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    let before = WORKS_FOR_NO_TASK.replace(true);
+    let result = submit.call0();
+    WORKS_FOR_NO_TASK.set(before);
+    result
 }
 
 /// The task on whose behalf a thread submitted when it made this object.

@@ -30,10 +30,6 @@ pub struct AttemptInFlight {
     pub is_unacknowledged: bool,
     /// Whether the attempt has fallen silent, so that a speculative attempt has been queued.
     pub is_straggler: bool,
-    /// Whether the attempt may have been given something that no other attempt could have, so that it must have no rival.
-    pub is_claimed: bool,
-    /// Whether the attempt's last claim was refused only because its stream's source is still running.
-    pub is_held_back: bool,
     /// Whether the attempt's worker has exited, and has kept no ref from the arguments.
     pub has_released_arguments: bool,
     pub yielded: Yielded,
@@ -107,8 +103,6 @@ impl InFlight {
             bytes,
             is_unacknowledged: false,
             is_straggler: false,
-            is_claimed: false,
-            is_held_back: false,
             has_released_arguments: false,
             yielded,
         };
@@ -153,15 +147,6 @@ impl InFlight {
     pub fn mark_straggler(&mut self, attempt_id: AttemptId) {
         self.get_mut(attempt_id).expect("the caller has seen the attempt").is_straggler = true;
         self.speculative_attempts += 1;
-    }
-
-    pub fn mark_claimed(&mut self, attempt_id: AttemptId) {
-        let attempt = self.get_mut(attempt_id).expect("the caller has seen the attempt");
-        (attempt.is_claimed, attempt.is_straggler) = (true, false);
-    }
-
-    pub fn note_refusal(&mut self, attempt_id: AttemptId, is_held_back: bool) {
-        self.get_mut(attempt_id).expect("the caller has seen the attempt").is_held_back = is_held_back;
     }
 
     pub fn check_invariants(&self, ctx: &Context, table: &TaskTable) {

@@ -1,0 +1,47 @@
+# A queue stages its puts, and keeps a log for each reading task
+
+## The problem
+
+`Queue` had two guesses, and sixteen entries in `bugs/` came from them. A put that had raised might still add its item, so the next put was
+compared with it by a digest of its pickle and the identity of its coroutine. Two ways of calling still added an item twice. And an item that
+a lost attempt had taken was gone, so the queue claimed one attempt at its owner and refused all others. One crash then failed a task that
+had retries left, and the queue remembered every reader for ever.
+
+## Puts
+
+**A put that raises has added nothing.** `stage` takes room and shows nothing. The producer then sends `publish` and returns, or sends
+`withdraw` and raises, with no wait in between. Neither call is a child of the running task, or a recursive cancellation would drop it.
+
+| Question | Options | Choice |
+|---|---|---|
+| May a published item pass a staged one? | Passing holds nobody up. But a driver that waits for a producer and then puts "end" could overtake its last `publish`. | No. A reader also waits for staged puts before it hears "empty" or a size. |
+| The producer has died. | Its put may have returned, and cannot have been repeated by it. | Publish. |
+| The producer is given up on. | Publishing breaks the rule if it wakes and raises. Dropping loses an item. Waiting stops the queue for an hour. | Set the put aside, so that others pass it. It is settled when the producer wakes or is proved dead. |
+
+## Reads
+
+| Option | Why not |
+|---|---|
+| Put a lost attempt's items back at the front. | Another reader may get them, so a generator's retry would yield other items. A lost attempt that wakes must still be fenced, which needs the claims. |
+| Have the failing worker tell the queue that it raised. | It does not know which queues its subtasks have read, and its message races with the retry. |
+| Send each attempt the number of earlier exceptions. | That does not say when the task is over, so nothing could be forgotten or given back. |
+| **All attempts read one log, each at its own position.** | Chosen. |
+
+Two attempts that run at once see the same items, so nothing has to be claimed or refused, and a task that has read can have a backup. A subtask's
+log draws on its parent's position, so a parent's retry is given what its children took. The owner only answers a question that changes nothing:
+what has become of this attempt, and may its task run again? That deleted the claim, `AttemptResult::Duplicate` and a worker's recorded refusal.
+
+- After an exception, later attempts start where that one stopped.
+- When the task has its outcome, what the counting attempt has not read goes back to the front. A task that fails for good has consumed what it
+  took, as one without retries has. Giving those back was the first plan, but cancelling a consumer would then have had all its items handled twice.
+- A rerun is given what the task was and nothing more, so a result that was made from items can now be recomputed.
+- What a failed attempt has left running is refused, since nobody wants its results. This is all that remains of `DuplicateAttemptError`.
+
+A reader that never ends would have filled the actor's memory, and killed the queue. So the log moves to the object store after a second, where
+it can spill. It still grows until the task ends, which the rule makes unavoidable. `max_retries=0` keeps nothing.
+
+## What is left
+
+- The queue hears of an attempt's end within a second, or when its retry first asks. Until then a child of an attempt that raised can go on taking
+  items, if it has taken one before, and the retry is not given those. Items that a retry never asks for come back that much late.
+- A task that its node restarts after a kill for memory keeps its attempt's id. If the second run never asks the queue, the first run's items count as consumed.

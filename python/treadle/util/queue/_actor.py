@@ -1,0 +1,274 @@
+"""The actor that keeps a queue's items. A call that waits changes nothing, since its caller may have gone meanwhile."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import contextvars
+import time
+import weakref
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import treadle
+from treadle import _native
+from treadle.exceptions import DuplicateAttemptError, RayError
+from treadle.util.queue._ledgers import Attempt, Fate, Items, Ledger, Prospect, Source
+
+# Each blocked `put` or `get` is a running call of the actor. If blocked calls could use up the actor's concurrency, the
+# call that would unblock them could never start.
+_CONCURRENCY = 1_000_000
+# How often the actor asks after the tasks that have read it, and the producers that have not finished their puts.
+_SWEEP_S = 1.0
+# A task that is kept only for a rerun may be kept for hours, so it is asked after ever less often.
+_LONGEST_PAUSE_S = 60.0
+
+# The attempts on whose behalf a reader is running, outermost first, each as its task, its owner and itself.
+Ancestry = Sequence[tuple[str, bytes, bytes]]
+
+
+@dataclass(slots=True)
+class _Put:
+    items: list[Any]
+    producer: bytes
+    staged_at: float = field(default_factory=time.monotonic)
+    is_published: bool = False
+
+
+@dataclass(slots=True)
+class _Task:
+    ledger: Ledger
+    known_since: float = field(default_factory=time.monotonic)
+    due_at: float = 0.0
+
+
+class _QueueActor:
+    def __init__(self, maxsize: int) -> None:
+        self._maxsize = maxsize
+        self._items = Items()
+        # Items become readable in the order in which they were staged, so that none overtakes a put that has returned.
+        self._staged: dict[bytes, _Put] = {}
+        # The puts of producers that were given up on. They may yet go either way, but hold nobody up.
+        self._set_aside: dict[bytes, _Put] = {}
+        self._reserved = 0
+        # The items that were taken and may not have reached their reader, by the reader's ticket.
+        self._taken: dict[bytes, tuple[list[Any], Source]] = {}
+        # The tickets that were withdrawn or given back before their call had started.
+        self._void: set[bytes] = set()
+        self._tasks: dict[str, _Task] = {}
+        self._contested: set[str] = set()
+        # These attempts need no ledger, since another attempt at their tasks makes a queue of its own.
+        self._creators = _native.ancestry()
+        # A reader's later calls must not overtake one that waits for an owner's answer.
+        self._turns: weakref.WeakValueDictionary[object, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._changed = asyncio.Event()
+        self._chores: dict[object, asyncio.Task[None]] = {}
+
+    async def qsize(self, reader: Ancestry = ()) -> int:
+        await self._catch_up(reader)
+        return self._source_for(reader).available()
+
+    async def empty(self) -> bool:
+        return not await self.qsize()
+
+    async def full(self) -> bool:
+        return 0 < self._maxsize <= await self.qsize()
+
+    async def wait_for_items(self, count: int, reader: Ancestry, timeout: float) -> bool:
+        await self._catch_up(reader)
+        return await self._wait_until(lambda: self._source_for(reader).available() >= count, timeout)
+
+    async def wait_for_room(self, timeout: float) -> None:
+        await self._wait_until(lambda: self._has_room_for(1), timeout)
+
+    def stage(self, ticket: bytes, producer: bytes, item: Any) -> bool:
+        return self.stage_batch(ticket, producer, [item])
+
+    def stage_batch(self, ticket: bytes, producer: bytes, items: list[Any]) -> bool:
+        """Takes room for the items, but shows them to no reader."""
+        if self._is_void(ticket) or not self._has_room_for(len(items)):
+            return False
+        self._staged[ticket] = _Put(items, producer)
+        self._reserved += len(items)
+        self._start_chore("sweep", self._sweep)
+        return True
+
+    def publish(self, ticket: bytes) -> None:
+        if ticket in self._set_aside:
+            self._staged[ticket] = self._set_aside.pop(ticket)
+        if ticket in self._staged:
+            self._staged[ticket].is_published = True
+            self._release_published()
+
+    def withdraw(self, ticket: bytes) -> None:
+        if put := self._staged.pop(ticket, None) or self._set_aside.pop(ticket, None):
+            self._reserved -= len(put.items)
+            self._release_published()
+        else:
+            self._void.add(ticket)
+
+    async def take(self, ticket: bytes, count: int, reader: Ancestry) -> list[Any] | None:
+        async with self._turns.setdefault(tuple(reader), asyncio.Lock()):
+            await self._admit(reader)
+            # What is left of an attempt that has raised must take nothing, since the retry would not be given that.
+            if self._source_for(reader).available() >= count > 0:
+                await self._ask_about(task for task, attempt in self._attempts_of(reader) if _is_new(attempt))
+            source = self._source_for(reader)
+            if self._is_void(ticket) or source.available() < count:
+                return None
+            items = source.take(count)
+            self._taken[ticket] = items, source
+            self._note_change()
+            return items
+
+    def confirm(self, ticket: bytes) -> None:
+        self._taken.pop(ticket, None)
+
+    def give_back(self, ticket: bytes) -> None:
+        if ticket in self._taken:
+            items, source = self._taken.pop(ticket)
+            source.put_back(items)
+            self._note_change()
+        else:
+            self._void.add(ticket)
+
+    def _is_void(self, ticket: bytes) -> bool:
+        was_void = ticket in self._void
+        self._void.discard(ticket)
+        return was_void
+
+    def _has_room_for(self, count: int) -> bool:
+        return not 0 < self._maxsize < len(self._items) + self._reserved + count
+
+    def _release_published(self) -> None:
+        while self._staged and self._staged[first := next(iter(self._staged))].is_published:
+            items = self._staged.pop(first).items
+            self._reserved -= len(items)
+            self._items += items
+        self._note_change()
+
+    def _note_change(self) -> None:
+        self._changed.set()
+        self._changed.clear()
+
+    async def _wait_until(self, holds: Callable[[], bool], timeout: float | None) -> bool:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while not holds():
+                    await self._changed.wait()
+        return holds()
+
+    async def _catch_up(self, reader: Ancestry) -> None:
+        """Waits for the puts that may have returned, and for the items that retried tasks may have left unread."""
+        pending = list(self._staged)
+        await self._admit(reader)
+        await self._ask_about(self._contested - {task for task, _, _ in reader})
+        await self._wait_until(lambda: not any(ticket in self._staged for ticket in pending), None)
+
+    def _attempts_of(self, reader: Ancestry) -> list[tuple[str, Attempt]]:
+        found: list[tuple[str, Attempt]] = []
+        for task, owner, name in reader:
+            if (task, owner, name) in self._creators:
+                continue
+            if task not in self._tasks:
+                self._tasks[task] = _Task(Ledger(found[-1][1] if found else self._items))
+                self._start_chore("sweep", self._sweep)
+            if name not in (ledger := self._tasks[task].ledger).attempts:
+                ledger.add(name, owner)
+            found.append((task, ledger.attempts[name]))
+        return found
+
+    async def _admit(self, reader: Ancestry) -> None:
+        """Where a retry begins depends on how the earlier attempts have ended."""
+        attempts = self._attempts_of(reader)
+        await self._ask_about(task for task, it in attempts if _is_new(it) and len(it.ledger.attempts) > 1)
+
+    def _source_for(self, reader: Ancestry) -> Source:
+        attempts = [attempt for _, attempt in self._attempts_of(reader)]
+        if any(attempt.fate in (Fate.RAISED, Fate.LOST) for attempt in attempts):
+            raise DuplicateAttemptError(
+                "This reader was started by an attempt that has failed or been given up on, so the queue keeps its "
+                "items for that task's retry. To outlive the attempt, a reader must be a named actor."
+            )
+        return attempts[-1] if attempts else self._items
+
+    def _by_owner(self, tasks: Iterable[str]) -> dict[bytes, list[tuple[str, bytes, Attempt]]]:
+        questions = defaultdict(list)
+        for task in tasks:
+            for name, attempt in self._tasks[task].ledger.attempts.items():
+                questions[attempt.owner].append((task, name, attempt))
+        return questions
+
+    async def _ask_about(self, tasks: Iterable[str]) -> None:
+        for owner, attempts in self._by_owner(tasks).items():
+            await self._ask(owner, attempts)
+
+    async def _ask(self, process: bytes, attempts: list[tuple[str, bytes, Attempt]]) -> None:
+        state, answers = await asyncio.to_thread(_native.ask_about_attempts, process, [it[1] for it in attempts])
+        if state == "dead":
+            # If it has crashed, the ledger of the task that it was running still has the items.
+            answers = [(Fate.COUNTED if it.is_running else it.fate, Prospect.OVER) for _, _, it in attempts]
+        for (_, _, attempt), (fate, prospect) in zip(attempts, answers, strict=False):
+            attempt.ledger.learn(attempt, Fate(fate), Prospect(prospect))
+        for task, _, attempt in attempts:
+            if task in self._tasks and (ledger := self._tasks[task].ledger) is attempt.ledger:
+                ledger.close_if_decided()
+                (self._contested.add if ledger.may_give_back else self._contested.discard)(task)
+        if state != "alive":
+            self._give_up_on_puts(process, is_dead=state == "dead")
+        self._note_change()
+
+    def _give_up_on_puts(self, producer: bytes, *, is_dead: bool) -> None:
+        for ticket, put in (self._set_aside | self._staged).items():
+            if put.producer != producer or put.is_published:
+                continue
+            if is_dead:
+                self.publish(ticket)  # The put may have returned.
+            elif ticket in self._staged:
+                self._set_aside[ticket] = self._staged.pop(ticket)
+        self._release_published()
+
+    async def _sweep(self) -> None:
+        while self._tasks or self._staged or self._set_aside:
+            await asyncio.sleep(_SWEEP_S)
+            now = time.monotonic()
+            self._tasks = {name: task for name, task in self._tasks.items() if task.ledger.is_needed}
+            due = [name for name, task in self._tasks.items() if task.due_at <= now]
+            for task in (self._tasks[name] for name in due):
+                if task.ledger.is_closed:
+                    task.due_at = now + min((now - task.known_since) / 4, _LONGEST_PAUSE_S)
+                if task.ledger.log.recent and now - task.known_since > _SWEEP_S:
+                    self._start_chore(task.ledger, _store_recent, task.ledger)
+            questions = self._by_owner(due)
+            for put in (self._set_aside | self._staged).values():
+                if now - put.staged_at > _SWEEP_S:
+                    questions.setdefault(put.producer, [])
+            for process, attempts in questions.items():
+                self._start_chore(process, self._ask, process, attempts)
+
+    def _start_chore(self, key: object, chore: Callable[..., Coroutine[Any, Any, None]], *arguments: Any) -> None:
+        """Runs it apart from any call, unless the last one with this key is still running."""
+
+        async def run() -> None:
+            try:
+                with contextlib.suppress(RayError):  # The store is full, say. The next sweep tries again.
+                    await chore(*arguments)
+            finally:
+                del self._chores[key]
+
+        if key not in self._chores:
+            self._chores[key] = asyncio.create_task(run(), context=contextvars.Context())
+
+
+def _is_new(attempt: Attempt) -> bool:
+    return attempt.is_running and not attempt.has_read
+
+
+async def _store_recent(ledger: Ledger) -> None:
+    items = ledger.log.recent.copy()
+    ledger.log.note_stored(await asyncio.to_thread(treadle.put, items), len(items))
+
+
+QUEUE_ACTOR = treadle.remote(max_concurrency=_CONCURRENCY)(_QueueActor)

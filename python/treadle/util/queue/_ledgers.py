@@ -1,0 +1,181 @@
+"""What each task has taken from a queue, so that its retry can be given the same.
+
+A task that may run twice reads through a `Ledger`, which is a log that all its attempts share. Each `Attempt` has its
+own position there, and draws from the ledger's source only at the log's end. So attempts never split the items between
+them, even if they run at once. The source is the queue, or the attempt that started the task. Once the task has its
+outcome, what the attempt that counts has not read goes back to the source.
+
+Nothing here waits. The queue's actor asks the tasks' owners what has become of the attempts, and reports it here.
+"""
+
+from __future__ import annotations
+
+import bisect
+from collections import deque
+from enum import StrEnum
+from typing import Any, Protocol
+
+import treadle
+
+
+class Fate(StrEnum):
+    """As in `protocol/task.rs`."""
+
+    RUNNING = "Running"
+    REPEATING = "Repeating"
+    RAISED = "Raised"
+    LOST = "Lost"
+    COUNTED = "Counted"
+
+
+class Prospect(StrEnum):
+    UNDECIDED = "Undecided"
+    MAY_RERUN = "MayRerun"
+    OVER = "Over"
+
+
+class Source(Protocol):
+    def available(self) -> int: ...
+
+    def take(self, count: int) -> list[Any]: ...
+
+    def put_back(self, items: list[Any]) -> None: ...
+
+
+class Items(deque[Any]):
+    """The items that nobody has taken."""
+
+    def available(self) -> int:
+        return len(self)
+
+    def take(self, count: int) -> list[Any]:
+        return [self.popleft() for _ in range(count)]
+
+    def put_back(self, items: list[Any]) -> None:
+        self.extendleft(reversed(items))
+
+
+class Log:
+    """A list whose older items are in the object store, which can spill them. A long read must not fill the actor."""
+
+    def __init__(self) -> None:
+        self.recent: list[Any] = []
+        self._parts: list[treadle.ObjectRef[list[Any]]] = []
+        self._starts = [0]  # The position of each part, and then that of `recent`.
+        self._loaded: tuple[int, list[Any]] = (-1, [])
+
+    def __len__(self) -> int:
+        return self._starts[-1] + len(self.recent)
+
+    def note_stored(self, part: treadle.ObjectRef[list[Any]], count: int) -> None:
+        self._parts.append(part)
+        self._starts.append(self._starts[-1] + count)
+        del self.recent[:count]
+
+    def read(self, start: int, stop: int) -> list[Any]:
+        items: list[Any] = []
+        while (position := start + len(items)) < stop:
+            index = bisect.bisect_right(self._starts, position) - 1
+            if index < len(self._parts) and index != self._loaded[0]:
+                self._loaded = index, treadle.get(self._parts[index])
+            part, first = self.recent if index == len(self._parts) else self._loaded[1], self._starts[index]
+            items += part[position - first : stop - first]
+        return items
+
+
+class Attempt:
+    """One attempt's place in its task's log. It is the source of the tasks and actors that it starts, too."""
+
+    def __init__(self, ledger: Ledger, owner: bytes) -> None:
+        self.ledger, self.owner = ledger, owner
+        self.fate = Fate.RUNNING
+        self.is_rerun = self.has_read = False
+        self.position = 0
+        self.returned = Items()  # These were taken and given back, and come before the rest of the log.
+
+    @property
+    def is_running(self) -> bool:
+        return self.fate in (Fate.RUNNING, Fate.REPEATING)
+
+    def available(self) -> int:
+        if self._has_counted():
+            return self.ledger.source.available()
+        unread = len(self.returned) + self.ledger.end - self.position
+        return unread if self.ledger.is_closed else unread + self.ledger.source.available()
+
+    def take(self, count: int) -> list[Any]:
+        ledger = self.ledger
+        if self._has_counted():
+            return ledger.source.take(count)
+        returned = min(count, len(self.returned))
+        stop = self.position + count - returned
+        if stop > ledger.end:
+            ledger.log.recent += ledger.source.take(stop - ledger.end)
+            ledger.end = stop
+        logged = ledger.log.read(self.position, stop)
+        self.position, self.has_read = stop, True
+        return self.returned.take(returned) + logged
+
+    def put_back(self, items: list[Any]) -> None:
+        is_past_them = self._has_counted() or self.fate is Fate.RAISED
+        (self.ledger.source if is_past_them else self.returned).put_back(items)
+
+    def _has_counted(self) -> bool:
+        """What such an attempt has left running reads for itself."""
+        return self.fate is Fate.COUNTED and self.ledger.is_closed
+
+
+class Ledger:
+    def __init__(self, source: Source) -> None:
+        self.source = source
+        self.log = Log()
+        self.end = 0
+        self.attempts: dict[bytes, Attempt] = {}
+        self.prospect = Prospect.UNDECIDED
+        # Whether the task has its outcome. A rerun is given what the task was, and nothing more.
+        self.is_closed = False
+        # Where the last attempt that raised left off.
+        self._start: tuple[int, list[Any]] = (0, [])
+
+    @property
+    def may_give_back(self) -> bool:
+        """Whether an attempt is known that may not count."""
+        attempts = self.attempts.values()
+        return not self.is_closed and (len(attempts) > 1 or any(it.fate is not Fate.RUNNING for it in attempts))
+
+    def add(self, name: bytes, owner: bytes) -> None:
+        self.attempts[name] = attempt = Attempt(self, owner)
+        self._start_over(attempt)
+
+    def learn(self, attempt: Attempt, fate: Fate, prospect: Prospect) -> None:
+        if fate in (Fate.RUNNING, Fate.REPEATING) and not attempt.is_running:
+            return  # A later answer has overtaken this one.
+        attempt.is_rerun |= fate is Fate.REPEATING
+        if attempt.is_rerun and fate is not Fate.REPEATING:
+            fate = Fate.LOST
+        if fate is Fate.RAISED and attempt.is_running and attempt.has_read and not self.is_closed:
+            self._start = attempt.position, list(attempt.returned)
+            for other in self.attempts.values():
+                if not other.has_read:
+                    self._start_over(other)
+        attempt.fate, self.prospect = fate, prospect
+
+    def close_if_decided(self) -> None:
+        attempts = self.attempts.values()
+        if self.is_closed or self.prospect is Prospect.UNDECIDED:
+            return
+        # A rerun of a task that is not known here only borrows items, as from a queue that was made for it.
+        if any(it.is_running for it in attempts if it.has_read) or all(it.fate is Fate.REPEATING for it in attempts):
+            return
+        counted = [it for it in attempts if it.fate is Fate.COUNTED]
+        position, returned = (counted[-1].position, list(counted[-1].returned)) if counted else self._start
+        self.source.put_back(returned + self.log.read(position, self.end))
+        self.end, self.is_closed = position, True
+
+    @property
+    def is_needed(self) -> bool:
+        may_be_rerun = self.prospect is not Prospect.OVER and not all(it.is_rerun for it in self.attempts.values())
+        return may_be_rerun or not self.is_closed
+
+    def _start_over(self, attempt: Attempt) -> None:
+        attempt.position, attempt.returned = self._start[0], Items(self._start[1])
