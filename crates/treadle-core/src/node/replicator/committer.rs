@@ -49,21 +49,92 @@ pub(super) struct Committer {
 #[derive(Debug)]
 struct Commit {
     locations: ReplicaLocations,
-    /// The pushes that have not ended, plus one while the store has not decided on the first replica. It is zero only
-    /// while the commit is stalled.
-    answers_awaited: u32,
-    /// What the store has decided about the first replica.
-    admission: Option<Admission>,
+    /// The pushes that have not ended.
+    pushes: u32,
+    first_replica: FirstReplica,
+    /// It is an error once some second replica has found the other nodes full. The commit then only waits to fail.
+    second_replicas: Result<(), NoRoom>,
     /// The result's bytes, which are kept until the store has admitted them.
     segment: Option<Segment>,
-    /// The store has refused the first replica, and its stripes have been offered to other nodes.
-    is_first_replica_pushed: bool,
-    lacks_first_replica: bool,
-    /// A second replica could not be placed because the nodes were full, so the commit will fail.
-    lacks_room_for_second_replica: bool,
-    has_asked_for_room: bool,
     second_copy: bool,
     is_already_saved: bool,
+}
+
+/// What has become of the replica that this node should keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum FirstReplica {
+    /// The store has yet to decide.
+    Offered(Offer),
+    Stored,
+    /// The store has refused it. It is pushed once the second replicas have their holders, to be kept apart from them.
+    Refused(Refusal),
+    /// Its stripes are being pushed, and none has failed to find a holder.
+    Pushed(Refusal),
+    /// Some stripe has no holder. Once the pushes have ended, the commit waits for this node's disk, or fails.
+    Unplaced(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Offer {
+    Plain,
+    /// Every node was full, so the store has been asked to make room at the cost of lineage.
+    WithRequestForRoom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Refusal {
+    of: Offer,
+    admission: Admission,
+}
+
+impl Refusal {
+    /// A disk that is no longer full is tried again too, since room may have been made after the refusal.
+    fn next_offer(self) -> Option<Offer> {
+        match (self.admission, self.of) {
+            // After a stall the search for room begins again, since other nodes may have some by now.
+            (Admission::Stalled, _) => Some(Offer::Plain),
+            (_, Offer::Plain) => Some(Offer::WithRequestForRoom),
+            (_, Offer::WithRequestForRoom) => None,
+        }
+    }
+}
+
+impl Commit {
+    fn awaits_an_answer(&self) -> bool {
+        self.pushes > 0 || matches!(self.first_replica, FirstReplica::Offered(_))
+    }
+
+    fn other_holders(&self, stripe: u32) -> Holders {
+        self.locations.holders(stripe).into_iter().filter(|&node| node != self.locations.home).collect()
+    }
+
+    /// Whether some stripe has no second replica, although the commit had nodes to push it to.
+    fn lacks_a_second_replica(&self) -> bool {
+        !self.locations.row.is_empty() && (0..self.locations.stripes()).any(|it| self.other_holders(it).is_empty())
+    }
+
+    fn refused_segment(&self) -> &Segment {
+        self.segment.as_ref().expect("a refused replica is kept")
+    }
+
+    fn refusal_of_stalled(&self) -> Refusal {
+        let FirstReplica::Unplaced(refusal) = self.first_replica else { unreachable!("only such a commit stalls") };
+        refusal
+    }
+
+    fn push_first_replica(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &Store,
+        pusher: &mut Pusher,
+        (attempt_id, stripe): (AttemptId, u32),
+    ) {
+        let replica = Replica::slice(attempt_id, self.refused_segment(), self.locations.indices_of(stripe));
+        let set = ReplicaSet::new(self.other_holders(stripe), self.second_copy);
+        pusher.push_first_replica(ctx, peers, store, replica, (stripe, self.is_already_saved), &set);
+        self.pushes += 1;
+    }
 }
 
 impl Committer {
@@ -105,13 +176,10 @@ impl Committer {
 
         let commit = Commit {
             locations,
-            answers_awaited: 1 + stripes.len() as u32,
-            admission: None,
+            pushes: stripes.len() as u32,
+            first_replica: FirstReplica::Offered(Offer::Plain),
+            second_replicas: Ok(()),
             segment: Some(segment.clone()),
-            is_first_replica_pushed: false,
-            lacks_first_replica: false,
-            lacks_room_for_second_replica: false,
-            has_asked_for_room: false,
             second_copy,
             is_already_saved,
         };
@@ -136,9 +204,15 @@ impl Committer {
         admission: Admission,
     ) {
         let commit = self.commit_mut(attempt_id);
-        commit.admission = Some(admission);
+        let FirstReplica::Offered(of) = commit.first_replica else {
+            unreachable!("the store decides once on an offer")
+        };
+        commit.first_replica = match admission {
+            Admission::Admitted => FirstReplica::Stored,
+            Admission::Full | Admission::Stalled => FirstReplica::Refused(Refusal { of, admission }),
+        };
         commit.segment.take_if(|_| admission == Admission::Admitted);
-        self.on_push_or_store_ended(ctx, peers, store, pusher, attempt_id);
+        self.advance(ctx, peers, store, pusher, attempt_id);
     }
 
     pub fn on_push_ended(
@@ -150,32 +224,37 @@ impl Committer {
         ended: EndedPush,
     ) {
         let (attempt_id, holder) = (ended.stripe.attempt_id, ended.holder);
-        let Commit { locations, lacks_first_replica, lacks_room_for_second_replica, .. } = self.commit_mut(attempt_id);
+        let commit = self.commit_mut(attempt_id);
+        commit.pushes -= 1;
         match ended.reason {
             PushReason::SecondReplica { stripe, is_optional, .. } => {
+                let locations = &mut commit.locations;
                 if holder != locations.second_holder(stripe) {
                     locations.set_holders(stripe, holder.into_iter().chain([locations.home]).collect());
                 }
                 // One replica is enough if the other nodes are gone, but not if they are full.
-                *lacks_room_for_second_replica |= holder.is_none() && ended.met_full_nodes && !is_optional;
+                if holder.is_none() && ended.met_full_nodes && !is_optional {
+                    commit.second_replicas = Err(NoRoom);
+                }
             }
             PushReason::FirstReplica { stripe, .. } => {
-                let others = locations.holders(stripe).into_iter().filter(|&node| node != locations.home);
-                locations.set_holders(stripe, others.chain(holder).collect());
-                *lacks_first_replica |= holder.is_none();
+                let holders = commit.other_holders(stripe).into_iter().chain(holder).collect();
+                commit.locations.set_holders(stripe, holders);
+                if let (None, FirstReplica::Pushed(refusal)) = (holder, commit.first_replica) {
+                    commit.first_replica = FirstReplica::Unplaced(refusal);
+                }
             }
             PushReason::Repair(_) => unreachable!("a repair belongs to no commit"),
         }
-        self.on_push_or_store_ended(ctx, peers, store, pusher, attempt_id);
+        self.advance(ctx, peers, store, pusher, attempt_id);
     }
 
     fn commit_mut(&mut self, attempt_id: AttemptId) -> &mut Commit {
         self.under_way.get_mut(&attempt_id).expect("a commit lasts until all its answers have come")
     }
 
-    /// Notes that one of a commit's pushes, or the store's decision, has ended. The commit ends with the last of them,
-    /// unless its first replica was refused and must now be pushed too.
-    fn on_push_or_store_ended(
+    /// Takes a commit to its next state, once its pushes have ended and the store has decided.
+    fn advance(
         &mut self,
         ctx: &mut Context,
         peers: &mut Peers,
@@ -184,43 +263,35 @@ impl Committer {
         attempt_id: AttemptId,
     ) {
         let commit = self.commit_mut(attempt_id);
-        commit.answers_awaited -= 1;
-        if commit.answers_awaited > 0 {
+        if commit.awaits_an_answer() {
             return;
         }
-        // A first replica that the store refused is pushed only now, so that it can be kept apart from the second.
-        if let Some(segment) = &commit.segment
-            && !commit.lacks_room_for_second_replica
-            && !commit.is_first_replica_pushed
-        {
-            let locations = &commit.locations;
-            let second = |stripe| locations.holders(stripe).into_iter().find(|&node| node != locations.home);
-            commit.lacks_first_replica = commit.has_asked_for_room
-                || (!locations.row.is_empty() && (0..locations.stripes()).any(|stripe| second(stripe).is_none()));
-            if !commit.lacks_first_replica {
-                (commit.answers_awaited, commit.is_first_replica_pushed) = (locations.stripes(), true);
-                for stripe in 0..locations.stripes() {
-                    let replica = Replica::slice(attempt_id, segment, locations.indices_of(stripe));
-                    let others = locations.holders(stripe).into_iter().filter(|&node| node != locations.home);
-                    let set = ReplicaSet::new(others, commit.second_copy);
-                    pusher.push_first_replica(ctx, peers, store, replica, (stripe, commit.is_already_saved), &set);
+        if let (FirstReplica::Refused(refusal), Ok(())) = (commit.first_replica, &commit.second_replicas) {
+            if refusal.of == Offer::Plain && !commit.lacks_a_second_replica() {
+                commit.first_replica = FirstReplica::Pushed(refusal);
+                for stripe in 0..commit.locations.stripes() {
+                    commit.push_first_replica(ctx, peers, store, pusher, (attempt_id, stripe));
                 }
                 return;
             }
+            commit.first_replica = FirstReplica::Unplaced(refusal);
         }
-        // A disk that is no longer full is tried again too, since room may have been made after the refusal.
-        let may_get_room = commit.admission == Some(Admission::Stalled) || !commit.has_asked_for_room;
-        if commit.lacks_first_replica && may_get_room && !commit.is_already_saved {
-            self.stalled.insert(attempt_id);
-        } else {
-            self.end(attempt_id);
+        match commit.first_replica {
+            FirstReplica::Unplaced(refusal) if refusal.next_offer().is_some() && !commit.is_already_saved => {
+                self.stalled.insert(attempt_id);
+            }
+            _ => self.end(attempt_id),
         }
     }
 
     fn end(&mut self, attempt_id: AttemptId) {
         let commit = self.under_way.remove(&attempt_id).expect("only a commit that is under way ends");
-        let lacks_room = commit.lacks_first_replica || commit.lacks_room_for_second_replica;
-        self.ended.push_back((attempt_id, if lacks_room { Err(NoRoom) } else { Ok(commit.locations) }));
+        let result = match commit.first_replica {
+            FirstReplica::Stored | FirstReplica::Pushed(_) => commit.second_replicas.map(|()| commit.locations),
+            FirstReplica::Refused(_) | FirstReplica::Unplaced(_) => Err(NoRoom),
+            FirstReplica::Offered(_) => unreachable!("a commit waits for the store's decision"),
+        };
+        self.ended.push_back((attempt_id, result));
     }
 
     /// Offers the first replicas that no node took again, since a node may have come back while the disk is stalled.
@@ -231,22 +302,17 @@ impl Committer {
         self.offer_again_at = ctx.now() + RETRY_REPAIR_AFTER;
         for attempt_id in std::mem::take(&mut self.stalled) {
             let commit = self.commit_mut(attempt_id);
-            let (locations, segment) = (&commit.locations, commit.segment.as_ref().expect("a refused replica is kept"));
-            let wanted = if locations.row.is_empty() { 1 } else { 2 };
-            (commit.is_first_replica_pushed, commit.lacks_first_replica) = (true, false);
-            for stripe in 0..locations.stripes() {
-                let others: Holders =
-                    locations.holders(stripe).into_iter().filter(|&it| it != locations.home).collect();
-                // A stripe that lacks both of its replicas gets one now, and the other the next time.
-                commit.lacks_first_replica |= others.len() + 1 < wanted;
-                if others.len() < wanted {
-                    let replica = Replica::slice(attempt_id, segment, locations.indices_of(stripe));
-                    let set = ReplicaSet::new(others, commit.second_copy);
-                    pusher.push_first_replica(ctx, peers, store, replica, (stripe, false), &set);
-                    commit.answers_awaited += 1;
+            let (refusal, wanted) = (commit.refusal_of_stalled(), if commit.locations.row.is_empty() { 1 } else { 2 });
+            // A stripe that lacks both of its replicas gets one now, and the other the next time.
+            if !commit.lacks_a_second_replica() {
+                commit.first_replica = FirstReplica::Pushed(refusal);
+            }
+            for stripe in 0..commit.locations.stripes() {
+                if commit.other_holders(stripe).len() < wanted {
+                    commit.push_first_replica(ctx, peers, store, pusher, (attempt_id, stripe));
                 }
             }
-            if commit.answers_awaited == 0 {
+            if !commit.awaits_an_answer() {
                 self.end(attempt_id);
             }
         }
@@ -266,24 +332,20 @@ impl Committer {
                 continue;
             }
             let commit = self.commit_mut(attempt_id);
-            // After a stall the search for room begins again, since other nodes may have some by now.
-            commit.has_asked_for_room = commit.admission == Some(Admission::Full);
-            if commit.has_asked_for_room {
+            let offer = commit.refusal_of_stalled().next_offer().expect("a commit stalls only to make another offer");
+            if offer == Offer::WithRequestForRoom {
                 store.on_no_room_anywhere(ctx, attempt_id);
             }
-            (commit.answers_awaited, commit.admission) = (1, None);
-            (commit.is_first_replica_pushed, commit.lacks_first_replica) = (false, false);
-            let (locations, home) = (&mut commit.locations, ctx.me());
-            for stripe in 0..locations.stripes() {
+            commit.first_replica = FirstReplica::Offered(offer);
+            for stripe in 0..commit.locations.stripes() {
                 // A first replica that another node took meanwhile is surplus, but its holder has announced it.
-                let others: Holders = locations.holders(stripe).into_iter().filter(|&node| node != home).collect();
-                locations.set_holders(stripe, others.iter().copied().chain([home]).collect());
-                let id = StripeId { attempt_id, indices: locations.indices_of(stripe) };
+                let others = commit.other_holders(stripe);
+                commit.locations.set_holders(stripe, others.iter().copied().chain([ctx.me()]).collect());
+                let id = StripeId { attempt_id, indices: commit.locations.indices_of(stripe) };
                 stripes.push((id, ReplicaSet::new(others, commit.second_copy)));
             }
-            let (whole, segment) = (StripeId { attempt_id, indices: 0..locations.pieces }, commit.segment.clone());
-            let segment = segment.expect("a refused replica is kept");
-            store.insert(ctx, whole, segment, Role::Primary, ReplyTo::Commit(attempt_id));
+            let whole = StripeId { attempt_id, indices: 0..commit.locations.pieces };
+            store.insert(ctx, whole, commit.refused_segment().clone(), Role::Primary, ReplyTo::Commit(attempt_id));
         }
         stripes
     }
@@ -294,9 +356,9 @@ impl Committer {
             *pushes.entry(stripe.attempt_id).or_default() += 1;
         }
         for (attempt_id, commit) in &self.under_way {
-            let coming = pushes.remove(attempt_id).unwrap_or(0) + u32::from(commit.admission.is_none());
-            let will_end = (coming > 0) != self.stalled.contains(attempt_id);
-            assert!(will_end && coming == commit.answers_awaited, "a commit would never end: {attempt_id:?}");
+            let will_end = commit.awaits_an_answer() != self.stalled.contains(attempt_id);
+            let coming = pushes.remove(attempt_id).unwrap_or(0);
+            assert!(will_end && coming == commit.pushes, "a commit would never end: {attempt_id:?}");
         }
         assert!(pushes.is_empty(), "a push has outlived its commit: {pushes:?}");
     }
