@@ -158,6 +158,7 @@ impl Node {
             worker_memory_bytes: options.memory,
             socket,
             spill: folder.join(folder::SPILL),
+            spill_limit_bytes: options.spill_limit,
             logs: folder.to_owned(),
             history: self.history_dir(folder),
             is_history_lasting: options.history_dir.is_some(),

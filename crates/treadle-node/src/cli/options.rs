@@ -41,6 +41,9 @@ pub struct NodeOptions {
     /// Memory for each node's objects, as in 4GiB or 10%; more spills to disk [default: 40%, shared out]
     #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
     pub object_store_memory: Option<u64>,
+    /// Disk for each node's spilled objects, as in 100GiB [default: all but a tenth of the disk, or 2 GiB if that is less]
+    #[arg(long, value_name = "SIZE", value_parser = disk_bytes)]
+    pub spill_limit: Option<u64>,
     /// Memory for each node's workers, as in 8GiB or 50%; beyond it, a task is killed [default: all that is free]
     #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
     pub memory: Option<u64>,
@@ -154,6 +157,7 @@ impl NodeOptions {
             flag("resources", self.resources.as_ref().map(|amounts| serde_json::json!(amounts))),
             flag("labels", Some(self.labels()).filter(|it| !it.is_empty()).map(|it| serde_json::json!(it))),
             flag("object-store-memory", self.object_store_memory),
+            flag("spill-limit", self.spill_limit),
             flag("memory", self.memory),
             flag("nodes-on-machine", Some(self.nodes_on_machine)),
             flag("join", (!self.join.is_empty()).then(|| self.join.join(","))),
@@ -167,6 +171,10 @@ impl NodeOptions {
         ];
         flags.into_iter().flatten()
     }
+}
+
+fn disk_bytes(text: &str) -> Result<u64, String> {
+    text.parse().map(|size: ByteSize| size.as_u64()).map_err(|_| "give a size, as in 100GiB".to_owned())
 }
 
 fn default_store(nodes: u16) -> u64 {

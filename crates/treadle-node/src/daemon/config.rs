@@ -30,6 +30,8 @@ pub struct Config {
     pub socket: PathBuf,
     /// The folder for spill files. The daemon deletes its contents at start.
     pub spill: PathBuf,
+    /// The most that the spill files may take up together. They always leave a reserve of their disk free.
+    pub spill_limit_bytes: Option<u64>,
     /// The folder from which the daemon serves requests for its logs.
     pub logs: PathBuf,
     /// The folder in which the daemon saves the job history, if it saves it at all. The daemon creates this folder when

@@ -16,6 +16,7 @@ use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::Buffer;
 
 use super::direct_io;
+use super::spill_quota::SpillQuota;
 
 const MOST_OPEN_FILES: usize = 256;
 /// While this many reads of a file hang, further reads of it fail at once. The core cannot apply this rule, because it does
@@ -29,6 +30,7 @@ const MOST_MAPPED_BYTES: usize = 16 << 20;
 
 pub struct Disk {
     folder: PathBuf,
+    quota: SpillQuota,
     open: Mutex<Map<FileId, OpenFile>>,
     /// The file of each read that is under way, and when that read began.
     reads: Mutex<Vec<(FileId, Instant)>>,
@@ -42,24 +44,30 @@ struct OpenFile {
 }
 
 impl Disk {
-    pub fn wiped(folder: &Path) -> io::Result<Self> {
+    pub fn wiped(folder: &Path, limit: Option<u64>) -> io::Result<Self> {
         if folder.try_exists()? {
             fs::remove_dir_all(folder)?;
         }
         fs::create_dir_all(folder)?;
-        Ok(Self { folder: folder.to_owned(), open: Mutex::default(), reads: Mutex::default() })
+        Ok(Self {
+            folder: folder.to_owned(),
+            quota: SpillQuota::new(limit),
+            open: Mutex::default(),
+            reads: Mutex::default(),
+        })
     }
 
     /// Performs the job, and calls `on_progress` after each step that it reads or writes.
     pub fn perform(&self, job: IoJob, on_progress: &dyn Fn()) -> Vec<IoResult> {
         match job {
             IoJob::Spill { file, extents, caching } => {
-                let written = match (&extents[..], caching) {
+                let size = extents.iter().map(Extent::bytes).sum();
+                let written = self.quota.spend(&self.folder, (file, size), || match (&extents[..], caching) {
                     ([Extent::Memory(bytes)], Caching::Only(cached)) => {
                         direct_io::write(&self.path(file), bytes, cached, STEP_BYTES, on_progress).map_err(failed_write)
                     }
                     _ => self.write(file, &extents, on_progress),
-                };
+                });
                 vec![written.map(|()| Bytes::new()).inspect_err(|_| self.delete(file))]
             }
             IoJob::Load(extents) => runs(&extents).flat_map(|run| self.load_together(run, on_progress)).collect(),
@@ -186,6 +194,7 @@ impl Disk {
     pub fn delete(&self, file: FileId) {
         // A file that cannot be removed now is removed with the folder when the node exits.
         let _ = fs::remove_file(self.path(file));
+        self.quota.release(file);
         let _closed_with_the_rest_unlocked = self.open_files().remove(&file);
     }
 
@@ -265,7 +274,7 @@ mod tests {
     #[test]
     fn what_was_spilled_is_read_back_until_it_is_deleted() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path()).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let file = FileId(7);
         let on_disk = |range| Extent::Disk { file, range };
         spill(&disk, file, "warp and weft");
@@ -282,7 +291,7 @@ mod tests {
     #[test]
     fn an_open_file_that_someone_else_has_deleted_or_moved_stays_readable_however_many_others_are_opened() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path()).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let read = |file| disk.run(IoJob::Pack(vec![Extent::Disk { file, range: 0..4 }]));
         let files = Vec::from_iter((0..3 * MOST_OPEN_FILES as u64).map(FileId));
         let (deleted, others) = files.split_at(MOST_OPEN_FILES / 4);
@@ -298,7 +307,7 @@ mod tests {
     #[test]
     fn an_error_other_than_a_missing_or_short_file_is_transient() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path()).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let file = FileId(7);
         fs::create_dir(disk.path(file)).unwrap();
         assert_eq!(disk.run(IoJob::Load(vec![Extent::Disk { file, range: 0..1 }])), [Err(IoError::Transient)]);
@@ -307,7 +316,7 @@ mod tests {
     #[test]
     fn an_extent_that_cannot_be_read_does_not_fail_those_that_are_loaded_with_it() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path()).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let (bad, good) = (FileId(7), FileId(8));
         fs::create_dir(disk.path(bad)).unwrap();
         spill(&disk, good, "weft");
@@ -318,7 +327,7 @@ mod tests {
     #[test]
     fn a_file_that_is_deleted_as_it_is_read_does_not_stay_open() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path()).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let together = Barrier::new(2);
         for file in (0..2000).map(FileId) {
             spill(&disk, file, "weft");
@@ -335,8 +344,9 @@ mod tests {
     fn files_of_an_earlier_run_are_never_read() {
         let folder = tempfile::tempdir().unwrap();
         let file = FileId(0);
-        spill(&Disk::wiped(folder.path()).unwrap(), file, "old");
-        let loaded = Disk::wiped(folder.path()).unwrap().run(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
+        spill(&Disk::wiped(folder.path(), None).unwrap(), file, "old");
+        let loaded =
+            Disk::wiped(folder.path(), None).unwrap().run(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
         assert_eq!(loaded, [Err(IoError::Damaged)]);
     }
 }

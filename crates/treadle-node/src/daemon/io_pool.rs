@@ -23,8 +23,8 @@ pub struct IoPool {
 }
 
 impl IoPool {
-    pub fn new(folder: &Path, inbox: Inbox) -> Result<Self, Error> {
-        let disk = Disk::wiped(folder).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
+    pub fn new(folder: &Path, limit: Option<u64>, inbox: Inbox) -> Result<Self, Error> {
+        let disk = Disk::wiped(folder, limit).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
         Ok(Self { disk: Arc::new(disk), deleting: Arc::new(Semaphore::new(MOST_DELETES_AT_ONCE)), inbox })
     }
 

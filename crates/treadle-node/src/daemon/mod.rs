@@ -30,6 +30,7 @@ mod readiness;
 mod sampler;
 mod sockets;
 mod speed_test;
+mod spill_quota;
 mod threads;
 mod zygote;
 mod zygotes;

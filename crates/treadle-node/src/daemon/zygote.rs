@@ -276,6 +276,7 @@ pub(super) mod tests {
             labels,
             store_bytes,
             worker_memory_bytes: None,
+            spill_limit_bytes: None,
             socket,
             spill,
             history: None,
