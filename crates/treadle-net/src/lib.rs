@@ -17,6 +17,7 @@ mod key;
 mod link;
 mod machine;
 pub mod memory;
+pub mod memory_limits;
 mod socket;
 mod spin;
 mod system;

@@ -5,6 +5,5 @@ pub mod daemon;
 pub mod exact_text;
 pub mod job_view;
 pub mod logs;
-pub mod memory_limits;
 pub mod overview;
 pub mod processes;

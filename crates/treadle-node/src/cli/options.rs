@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use treadle_core::protocol::labels::{ACCELERATOR_TYPE_LABEL, Labels};
 use treadle_core::protocol::resources::{CPU, GPU, MEMORY, Resources};
+use treadle_net::memory_limits;
 use treadle_net::{ClusterKey, discovery};
-use treadle_node::memory_limits;
 
 use super::{labels, machine};
 

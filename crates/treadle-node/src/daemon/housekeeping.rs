@@ -8,7 +8,7 @@ use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::NODE_KEEPS_FREED_PAGES_FOR;
 use treadle_net::memory;
 
-use crate::memory_limits;
+use treadle_net::memory_limits;
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// A period with fewer inputs than this counts as quiet.

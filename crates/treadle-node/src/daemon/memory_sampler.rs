@@ -18,7 +18,7 @@ use treadle_core::protocol::time::Time;
 use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
 use super::speed_test::thread_cpu_time;
-use crate::memory_limits;
+use treadle_net::memory_limits;
 
 /// The next sample is due before workers that each grow this fast could reach the limit.
 const FASTEST_GROWTH_BYTES_PER_SECOND: f64 = 2e9;

@@ -99,7 +99,7 @@ fn group(folder: &Path, names: &Names) -> Option<MemoryLimit> {
 }
 
 /// Returns the number that follows `name` at the start of a line.
-pub(crate) fn field(text: &str, name: &str) -> Option<u64> {
+pub fn field(text: &str, name: &str) -> Option<u64> {
     let mut lines = text.lines().map(str::split_whitespace);
     lines.find_map(|mut words| if words.next()? == name { words.next()?.parse().ok() } else { None })
 }
