@@ -2,6 +2,7 @@
 # make test    checks both languages: format, lints, types, tests
 # make -j test-quick  leaves out the fault tests and the simulator's seeds, for everyday work
 # make test-known-issues  runs the script of each open bug, and expects it to fail; needs root
+# make test-newest-python runs the tests of serialisation and of the API on NEWEST_PYTHON; needs micromamba
 # make demo    runs the main job on a few local nodes
 # make docs    builds the documents as a site, in site/
 # make check-promises  deals faults to CLUSTERS clusters of NODES for DURATION, from SEED, and checks what their clients saw
@@ -14,6 +15,7 @@
 # make format  rewrites what the format checks would refuse
 
 PYTHON ?= python3
+NEWEST_PYTHON ?= 3.15
 # `quick` is optimised and incremental. Measure with PROFILE=release, which is what a wheel holds.
 PROFILE ?= quick
 # A test starts several nodes and their workers, but mostly waits for them.
@@ -36,7 +38,7 @@ SHARING := flock --close --shared .venv
 COMPUTING := $(SHARING) nice -n 19
 ALONE := flock --close --exclusive .venv
 
-.PHONY: build test test-quick lint test-rust test-python test-known-issues check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
+.PHONY: build test test-quick lint test-rust test-python test-newest-python test-known-issues check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -68,6 +70,15 @@ test-rust: $(BIN)/treadle
 test-python: build
 	$(SHARING) $(PYTEST) $(TEST_JOBS) -m "not disruptive and not known_issue"
 	$(ALONE) $(PYTEST) $$(( $(TEST_JOBS) / 4 )) -m disruptive
+
+.venv-newest/bin/treadle: pyproject.toml packaging/develop.py
+	micromamba create --quiet --yes --prefix $(CURDIR)/target/newest-python --channel conda-forge python=$(NEWEST_PYTHON)
+	target/newest-python/bin/python -m venv --clear .venv-newest
+	.venv-newest/bin/python packaging/develop.py
+
+test-newest-python: private BIN := .venv-newest/bin
+test-newest-python: .venv-newest/bin/treadle | build
+	$(SHARING) $(PYTEST) $(FEW_JOBS) -m "not disruptive" tests/serialization tests/api
 
 test-known-issues: build
 	$(SHARING) $(PYTEST) $(FEW_JOBS) tests/known_issues
@@ -112,4 +123,4 @@ format: $(BIN)/treadle
 	$(BIN)/ruff format
 
 clean:
-	rm -rf .cache .venv .venv-libraries site target python/treadle/bin python/treadle/*.so
+	rm -rf .cache .venv .venv-libraries .venv-newest site target python/treadle/bin python/treadle/*.so
