@@ -23,15 +23,12 @@ too many parts even then, it keeps only the first and the last ones.
 A class's own `__str__` or `__repr__` may need a part that was replaced, and would then raise or mislead. So their texts
 are sent too, and if the class no longer gives them, the cause is an instance of a subclass of the same name that does.
 
-**Still open.** On Ray the reader gets every part. Sending them all is the bug above, and the cost below says why they are not stored.
+All that trimming has since been deleted, because [the exception is now stored](large-exception-lost-its-parts.md).
 
 ## The cost
 
-The reader of such an exception does not get its bulky parts. Storing it as a value would keep them, but would let an
-outcome be lost.
+The reader of such an exception did not get its bulky parts.
 
 ## The test
 
-`test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk` in `tests/faults/test_small_memory.py`, and
-`test_an_exception_that_loses_its_bulk_keeps_its_class` and the tests after it in `tests/api/test_task_errors.py`.
-`tests/known_issues/promise/large_exception_loses_its_bulk.py` shows what is open, and is expected to fail.
+`test_an_exception_that_is_larger_than_a_node_is_whole_for_the_readers_that_have_room` in `tests/faults/test_small_memory.py`.

@@ -12,6 +12,7 @@ from treadle._serialization.pickling import pickle_parts
 from treadle._serialization.tables import polars_frame_maker, polars_survives_arrow
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
+from treadle._worker.captured_refs import refs_inside
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import follow_thread_pools
 
@@ -35,6 +36,7 @@ __all__ = [
     "problem_error",
     "ref_asyncio_future",
     "ref_future",
+    "refs_inside",
 ]
 
 T = TypeVar("T")

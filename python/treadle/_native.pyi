@@ -58,6 +58,9 @@ class Hooks(Protocol):
         `result_name` is given for a task's result, whose bytes must be the same in every run, as the name itself is.
         """
 
+    def refs_inside(self, functions: list[object], /) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
+        """Returns the refs that only these cached functions lead to, and those that something else leads to as well."""
+
     def polars_frame_maker(self) -> Callable[[Any], Any]:
         """Returns a function that makes a Polars frame from an object with `__arrow_c_stream__`."""
 
@@ -453,7 +456,7 @@ class Task:
         """Returns a weak ref to this constructor's actor. This works after the constructor has ended too."""
 
     def function(self) -> Any:
-        """Returns the function or class, which is cached unless it has captured refs. Pass any error to `fail`."""
+        """Returns the function or class, which is loaded once in a worker. Pass any error to `fail`."""
 
     def run(self, function: Callable[..., object]) -> None:
         """Runs the whole task on this thread: decodes the arguments, calls `function`, streams its items and finishes.
@@ -495,6 +498,9 @@ class Task:
 
     def fail_on_this_node(self, error: bytes) -> None:
         """Ends a task that this machine could not prepare for. The error counts only if no other node can run it."""
+
+    def with_stored_cause(self, error: bytes, cause: ObjectRef[Any]) -> bytes:
+        """Returns an encoded error that keeps `cause`, which this process has put, alive while it is wanted."""
 
     def wait_for_environment(self, error: bytes, interruption: bytes) -> None:
         """Ends an attempt whose shipped code is out of reach. The task runs when that is back, and needs no retry."""

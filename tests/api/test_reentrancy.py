@@ -278,16 +278,20 @@ def test_a_finalizer_may_wait_for_the_future_that_its_thread_is_settling(gate, m
 
 @pytest.mark.parametrize("caller", ["a finalizer", "a signal handler"])
 def test_a_worker_may_wait_for_a_task_between_two_of_its_own(log, caller):
-    captured = [treadle.put("A function that has captured a ref is dropped after each task.")]
+    captured, thresholds = treadle.put(None), gc.get_threshold()
 
     class Resource:
         def __del__(self):
+            gc.set_threshold(*thresholds)
             log.add(treadle.get(echo.options(resources={"a": 1}).remote("released")))
 
     @treadle.remote(resources={"a": 1})
     def work():
         if caller == "a finalizer":
-            captured.append(Resource())
+            # The worker's next collection is in its own code, as it looks through a function that has captured a ref.
+            resource = Resource()
+            resource.cycle = resource, captured
+            gc.set_threshold(1)
         else:
             signal.signal(signal.SIGALRM, lambda *_: Resource())
             signal.setitimer(signal.ITIMER_REAL, 0.3)

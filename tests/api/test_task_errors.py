@@ -4,11 +4,14 @@ import asyncio
 import dataclasses
 import errno
 import os
+import signal
 import threading
 
 import pytest
 
 import treadle
+from support import eventually
+from support.processes import is_gone
 from support.tasks import Boom, Keeper, echo, fail, on
 from treadle import exceptions
 from treadle.exceptions import RayError, RayTaskError
@@ -264,92 +267,68 @@ def test_the_error_for_an_unreachable_actor_names_the_ref():
     assert "0b1ec7" in str(error)
 
 
-@pytest.mark.parametrize("shape", ["a group", "many parts"])
-def test_an_exception_that_loses_its_bulk_keeps_its_class(shape):
-    store = max(node["store_bytes"] for node in treadle._native.membership())
-    parts = max(store // 16, 8 << 20) // 500_000 + 2
-
-    @treadle.remote
-    def fail():
-        if shape == "a group":
-            raise ExceptionGroup("several", [ValueError(7, bytes(parts * 500_000)), KeyError(8)])
-        raise ValueError(7, *(bytes(500_000) for _ in range(parts)))
-
-    with pytest.raises(ExceptionGroup if shape == "a group" else ValueError) as caught:
-        treadle.get(fail.remote())
-    error = caught.value.cause
-    if shape == "a group":
-        error, other = error.exceptions
-        assert type(other) is KeyError and other.args == (8,)
-    assert type(error) is ValueError and error.args[0] == 7 and b"left out" in error.args[1]
-
-
-def bytes_too_many_to_send():
-    return max(max(node["store_bytes"] for node in treadle._native.membership()) // 16, 8 << 20) + 1_000_000
-
-
-@pytest.mark.treadle_only("the limit is Treadle's own")
-@pytest.mark.parametrize("parts", ["attributes", "arguments", "members"])
-def test_an_exception_of_very_many_tiny_parts_keeps_its_class(parts):
-    count = bytes_too_many_to_send() // 800
-
-    @treadle.remote
-    def fail():
-        rows = [os.urandom(800) for _ in range(count)]
-        if parts == "members":
-            raise ExceptionGroup("several", [KeyError(row) for row in rows])
-        error = KeyError("bad rows", *rows if parts == "arguments" else ())
-        vars(error).update({f"row_{number}": row for number, row in enumerate(rows) if parts == "attributes"})
-        raise error
-
-    with pytest.raises(ExceptionGroup if parts == "members" else KeyError) as caught:
-        treadle.get(fail.remote())
-    assert "left out" in str(caught.value)
-    assert caught.value.cause.args[0] == ("several" if parts == "members" else "bad rows")
+LARGE = 9 << 20
 
 
 class BadBatchError(Exception):
     def __init__(self, batch):
         super().__init__()
-        self.batch = batch
+        self.batch, self.itself = batch, self
 
     def __str__(self):
         return f"batch {self.batch['name']} is bad"
 
-    def __repr__(self):
-        return f"BadBatchError({len(self.batch)} fields)"
+
+def bad_batch(*_):
+    raise BadBatchError({"name": "seven", "rows": bytes(LARGE)})
 
 
-@pytest.mark.treadle_only("the limit is Treadle's own")
-def test_an_exception_that_loses_its_bulk_prints_as_it_did():
-    size = bytes_too_many_to_send()
-
-    @treadle.remote
-    def fail():
-        raise BadBatchError({"name": "seven", "rows": bytes(size)})
-
-    relay = treadle.remote(lambda: treadle.get(fail.remote()))
-    for task in (fail, relay):
-        with pytest.raises(BadBatchError, match="left out") as caught:
-            treadle.get(task.remote())
-        assert str(caught.value.cause) == "batch seven is bad"
-        assert repr(caught.value.cause) == "BadBatchError(2 fields)"
-
-
-@pytest.mark.treadle_only("the limit is Treadle's own")
-def test_a_bulky_exception_that_refers_to_itself_keeps_its_class():
-    size = bytes_too_many_to_send()
+@pytest.mark.parametrize("shape", ["a group", "many arguments", "a message"])
+def test_a_large_exception_keeps_all_its_parts(shape):
+    def make():
+        if shape == "a group":
+            return ExceptionGroup("several", [ValueError(7, bytes(LARGE)), KeyError(8)])
+        return ValueError("x" * LARGE) if shape == "a message" else KeyError(*map(str, range(LARGE // 8)))
 
     @treadle.remote
     def fail():
-        error = KeyError("bad rows")
-        error.inner = ValueError(7)
-        error.rows, error.inner.outer = bytes(size), error
-        raise error
+        raise make()
 
-    with pytest.raises(KeyError, match="left out") as caught:
+    with pytest.raises(type(make())) as caught:
         treadle.get(fail.remote())
-    assert caught.value.inner.args == (7,)
+    assert repr(caught.value.cause) == repr(make())
+    assert str(make()) in str(caught.value)
+
+
+@pytest.mark.parametrize("way", ["relayed", "an input", "several returns", "a stream", "dynamic", "constructor"])
+def test_a_large_exception_arrives_whole_however_it_travels(way):
+    def items():
+        yield bad_batch()
+
+    fail = treadle.remote(bad_batch)
+    ref = {
+        "relayed": lambda: treadle.remote(lambda: treadle.get(fail.remote())).remote(),
+        "an input": lambda: treadle.get(treadle.remote(lambda: echo.remote(fail.remote())).remote()),
+        "several returns": lambda: fail.options(num_returns=3).remote()[2],
+        "a stream": lambda: next(treadle.remote(items).remote()),
+        "dynamic": lambda: [*treadle.get(treadle.remote(num_returns="dynamic")(items).remote())][-1],
+        "constructor": lambda: (
+            treadle.remote(type("Broken", (), {"__init__": bad_batch})).remote().__ray_ready__.remote()
+        ),
+    }[way]()
+    for _ in range(2):
+        with pytest.raises(exceptions.ActorDiedError if way == "constructor" else BadBatchError) as caught:
+            treadle.get(ref)
+        cause = caught.value.cause.cause if way == "constructor" else caught.value.cause
+        assert cause.batch["rows"] == bytes(LARGE) and cause.itself is cause
+
+
+def test_a_large_exception_outlives_its_worker(log):
+    ref = treadle.remote(lambda: bad_batch(log.add(os.getpid()))).remote()
+    treadle.wait([ref])
+    os.kill(worker := int(log.lines()[0]), signal.SIGKILL)
+    eventually(lambda: is_gone(worker))
+    assert ref.future().exception().batch["rows"] == bytes(LARGE)
 
 
 @pytest.mark.treadle_only("Ray calls `__init__` again")

@@ -172,7 +172,7 @@ def test_the_closures_of_finished_tasks_do_not_fill_a_node():
 
 
 @pytest.mark.parametrize("where", ["message", "attribute"])
-def test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk(where):
+def test_an_exception_that_is_larger_than_a_node_is_whole_for_the_readers_that_have_room(where):
     @treadle.remote(resources={"large": 1})
     def fail():
         error = ValueError("x" * LIMIT if where == "message" else "bad row")
@@ -180,9 +180,16 @@ def test_an_exception_that_is_larger_than_a_node_arrives_without_its_bulk(where)
         raise error
 
     with small_nodes(with_large_node=True, attach_to=0):
-        with pytest.raises(ValueError, match="left out") as raised:
-            treadle.get(fail.remote(), timeout=60)
-        assert raised.value.row == 7
+        ref = fail.remote()
+        with pytest.raises(OutOfMemoryError, match=r"ValueError: (bad row|xxx)"):
+            treadle.get(ref, timeout=60)
+
+        @treadle.remote(resources={"large": 1})
+        def read(refs):
+            error = refs[0].future().exception()
+            return error.row, len(error.args[0]), len(error.table)
+
+        assert treadle.get(read.remote([ref]), timeout=60) == ((7, LIMIT, 0) if where == "message" else (7, 7, LIMIT))
 
 
 @pytest.mark.parametrize("need", ["memory", "inputs"])

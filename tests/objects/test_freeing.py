@@ -240,3 +240,19 @@ def test_the_closures_of_finished_tasks_do_not_pile_up():
         state = treadle.remote(lambda state, batch=batch: batch[:4] + state[4:]).remote(state)
         assert treadle.get(state)[:4] == step.to_bytes(4)
     assert private_bytes() - before < 700 * MIB
+
+
+@pytest.mark.parametrize("retries", [0, 2])
+def test_a_large_exception_is_freed_with_the_last_failure_that_has_it(retries):
+    @treadle.remote(retry_exceptions=True, max_retries=retries)
+    def fail_largely():
+        raise KeyError(bytes(9 * MIB))
+
+    failed = on("b", fail_largely).remote()
+    dependent = echo.remote(failed)
+    treadle.wait([dependent])
+    del failed
+    treadle.get(on("b", echo).remote(None))
+    assert dependent.future().exception().args == (bytes(9 * MIB),)
+    del dependent
+    assert_freed()

@@ -10,6 +10,7 @@
 use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -41,14 +42,20 @@ struct Record {
 pub struct ObjectRef {
     record: Arc<Record>,
     index: u32,
+    /// The ref has given up its count for now, as one in a worker's cached function does between that function's tasks.
+    is_parked: AtomicBool,
 }
 
 const _: () = assert!(size_of::<ObjectRef>() == 16, "with Python's header, a ref fits the allocator's 32-byte class");
 
 impl ObjectRef {
+    fn new(record: Arc<Record>, index: u32) -> Self {
+        Self { record, index, is_parked: AtomicBool::new(false) }
+    }
+
     /// Makes a ref that takes over a reference count which the owner has already added.
     pub fn adopt(session: &Session, object: ObjectId) -> Self {
-        Self { record: Record::counted(session, object.record), index: object.index }
+        Self::new(Record::counted(session, object.record), object.index)
     }
 
     /// Makes a list of refs, each of which takes over a reference count that the owner has already added.
@@ -57,7 +64,7 @@ impl ObjectRef {
         for span in spans {
             let record = Record::counted(session, span.record);
             for index in span.indices() {
-                refs.append(Self { record: Arc::clone(&record), index })?;
+                refs.append(Self::new(Arc::clone(&record), index))?;
             }
         }
         Ok(refs)
@@ -71,7 +78,37 @@ impl ObjectRef {
     }
 
     fn uncounted(object: ObjectId) -> Self {
-        Self { record: Arc::new(Record { id: object.record, drop_queue: None }), index: object.index }
+        Self::new(Arc::new(Record { id: object.record, drop_queue: None }), object.index)
+    }
+
+    /// Gives up the ref's count. It cannot be used until it is unparked.
+    pub fn park(&self) {
+        self.release();
+        self.is_parked.store(true, Ordering::Relaxed);
+    }
+
+    pub fn unpark(&self, session: &Session) -> PyResult<()> {
+        session.acquire(&[self.object().span()], Vec::new())?;
+        self.is_parked.store(false, Ordering::Relaxed);
+        session.flush_later();
+        Ok(())
+    }
+
+    #[inline]
+    fn release(&self) {
+        if let Some(drop_queue) = self.record.drop_queue.as_ref().filter(|_| !self.is_parked()) {
+            drop_queue.release(self.object().span());
+        }
+    }
+
+    #[inline]
+    fn is_parked(&self) -> bool {
+        self.is_parked.load(Ordering::Relaxed)
+    }
+
+    #[inline]
+    pub fn is_counted(&self) -> bool {
+        self.record.drop_queue.as_ref().is_some_and(|drop_queue| drop_queue.is_open()) && !self.is_parked()
     }
 
     #[inline]
@@ -88,10 +125,7 @@ impl ObjectRef {
     /// Raises if the ref is nil, or does not belong to the current session.
     #[inline]
     pub fn check(&self) -> PyResult<()> {
-        match &self.record.drop_queue {
-            Some(drop_queue) if drop_queue.is_open() => Ok(()),
-            _ => Err(self.stale()),
-        }
+        if self.is_counted() { Ok(()) } else { Err(self.stale()) }
     }
 
     /// Returns the object's id and the current session, or raises if the ref is nil or stale.
@@ -103,6 +137,7 @@ impl ObjectRef {
     fn stale(&self) -> PyErr {
         let why = match self.record.drop_queue {
             _ if self.is_nil() => "is nil, and stands for no object",
+            _ if self.is_parked() => "was captured by another function than the running one. Pass it as an argument",
             None => "belongs to a cluster that this process was not connected to. Compute the object again here",
             Some(_) => "was made before the last shutdown(), or before this process forked. Compute the object again",
         };
@@ -118,9 +153,7 @@ impl Record {
 
 impl Drop for ObjectRef {
     fn drop(&mut self) {
-        if let Some(drop_queue) = &self.record.drop_queue {
-            drop_queue.release(self.object().span());
-        }
+        self.release();
     }
 }
 

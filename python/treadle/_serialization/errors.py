@@ -5,11 +5,10 @@ from __future__ import annotations
 import contextlib
 import os
 import pickle
-import sys
 import traceback
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from types import FunctionType
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native, exceptions
 from treadle._serialization import exception_state
@@ -18,19 +17,14 @@ from treadle._serialization.pickling import dumps
 from treadle.exceptions import ObjectLostError, RayError, RayTaskError
 
 if TYPE_CHECKING:
-    from treadle._native import Failure, ObjectRef
+    from treadle._native import Failure, ObjectRef, Task
 
 _PACKAGE_FOLDER = os.path.dirname(exceptions.__file__) + os.sep
 _REFS_NAMED = 10
 _ITEM_DIGITS = 8
-# An exception travels in one message, which no node can refuse or spill. So it may be only this large, or this share of
-# the smallest node's store. A larger one gets the first of `_CUTS` that is enough.
-_BYTES_ALWAYS_SENT = 8 << 20
-_STORE_DIVISOR = 16
-_BULKY_BYTES = 1 << 20
-# Each cut gives the size of the largest part that is kept, and how many arguments, attributes or members are kept.
-_CUTS = ((_BULKY_BYTES, sys.maxsize), (1 << 10, sys.maxsize), (1 << 10, 1000), (1 << 10, 16), (1 << 10, 2))
-_LEFT_OUT = "<left out, because the exception is too large for the cluster's smallest node>"
+# A failure travels in one message, which no node can refuse or spill. So a larger exception is stored as any value is.
+_MOST_BYTES_SENT = 8 << 20
+_MOST_CHARACTERS_SHOWN = 1 << 16
 _NOT_FINAL = (
     "This error is not final: tasks and calls that are waiting stay queued, and go on when the fault has passed. "
     "Call get() or wait() again with the same ref, or cancel() the task."
@@ -64,20 +58,57 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
 }
 
 
-def encode(task_name: str, error: BaseException) -> bytes:
+class _Raised(NamedTuple):
+    """The parts of an error that may be large."""
+
+    traceback: str
+    pickles: list[bytes]
+
+
+def encode(task_name: str, error: BaseException, task: Task | None = None) -> bytes:
     """Encodes a task's error as text, which the Rust side can show, followed by a zero byte and a pickle.
 
-    The cause is pickled separately, so the traceback arrives even if the cause cannot.
+    The cause is pickled separately, so the traceback arrives even if the cause cannot. A large one is put. It is kept
+    for as long as the outcome of `task` is, or until the job ends if that is no function or call.
     """
+    raised = _take_apart(error)
+    if not _is_large(len(raised.traceback), *map(len, raised.pickles)):
+        return _encoded(task_name, error, raised.traceback, raised.pickles)
+    shown = _shortened(raised.traceback)
+    try:
+        stored = _put(raised)
+    except (RayError, MemoryError) as refusal:
+        refusal.add_note(f"The task raised a {type(error).__qualname__}, which could not be stored.")
+        return _encoded(task_name, error if interruption_behind(error) else refusal, shown, _pickle_cause(refusal))
+    if task is None or task.kind == "actor":
+        pickle.dumps(stored)  # This keeps the object until the job ends.
+        return _encoded(task_name, error, shown, _native.name_of_ref(stored))
+    return task.with_stored_cause(_encoded(task_name, error, shown, _native.name_of_ref(stored)), stored)
+
+
+def _put(raised: _Raised) -> ObjectRef[_Raised]:
+    """The task will not be run again for lack of room, so one copy is better than none."""
+    try:
+        return _native.put(raised)
+    except exceptions.OutOfDiskError:
+        return _native.put(raised, second_copy=False)
+
+
+def encode_whole(task_name: str, error: BaseException) -> bytes:
+    """Encodes an error that will be part of a value, and so may be of any size."""
+    return _encoded(task_name, error, *_take_apart(error))
+
+
+def _take_apart(error: BaseException) -> _Raised:
     cause = error.cause if isinstance(error, RayTaskError) else error
+    return _Raised(_format(error).replace("\0", "\\0"), _pickle_cause(cause))
+
+
+def _encoded(task_name: str, error: BaseException, shown: str, cause: list[bytes] | bytes) -> bytes:
+    """`cause` is either its pickles, or the name of the object that holds them."""
     host = _native.identity()["address"].rpartition(":")[0]
-    text = f"{repr(task_name)[1:-1]}() failed (pid={os.getpid()}, ip={host})\n{_format(error)}".replace("\0", "\\0")
-    pickles = _pickle_cause(cause)
-    if _is_too_large(max(len(text), *map(len, pickles))):
-        text = _shortened(text, _BULKY_BYTES)
-        text += f"Each bulky part of this exception is replaced by {_LEFT_OUT}.\n"
-        pickles = [_pickle_without_bulk(cause)]
-    fields = (task_name, pickles, os.getpid(), host, interruption_behind(error))
+    text = f"{repr(task_name)[1:-1]}() failed (pid={os.getpid()}, ip={host})\n{shown}"
+    fields = (task_name, cause, os.getpid(), host, interruption_behind(error))
     return text.encode(errors="surrogatepass") + b"\0" + pickle.dumps(fields)
 
 
@@ -122,29 +153,25 @@ def _pickle_cause(cause: BaseException) -> list[bytes]:
             pickles.append(dumps(candidate))
             if _pickles_itself(type(cause)):  # What the class's own pickle leaves out may be large, or secret.
                 break
+            if _is_large(len(pickles[0])) and _is_sure_to_be_rebuilt(type(cause)):
+                break
     return pickles or [
         pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which cannot be pickled."))
     ]
 
 
-def _is_too_large(size: int) -> bool:
-    if size <= _BYTES_ALWAYS_SENT:
-        return False
-    return any(node["is_running"] and size > node["store_bytes"] // _STORE_DIVISOR for node in _native.membership())
+def _is_large(*sizes: int) -> bool:
+    return max(sizes) > _MOST_BYTES_SENT
 
 
-def _pickle_without_bulk(cause: BaseException) -> bytes:
-    for part_bytes, most_parts in _CUTS:
-        with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
-            pickled = dumps(_CutDown(cause, part_bytes, most_parts, set()))
-            if len(pickled) <= _BYTES_ALWAYS_SENT:
-                return pickled
-    return pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which is too large to be sent."))
+def _is_sure_to_be_rebuilt(kind: type[BaseException]) -> bool:
+    return exception_state.is_needed_for(kind) or not isinstance(kind.__init__, FunctionType)
 
 
-def _shortened(text: str, most_characters: int) -> str:
-    kept = most_characters // 2
-    return text if len(text) <= most_characters else text[:kept] + _LEFT_OUT + text[-kept:]
+def _shortened(text: str) -> str:
+    """Returns what logs and lists of failures show of a traceback. A reader of the error gets all of it."""
+    kept = _MOST_CHARACTERS_SHOWN // 2
+    return text if len(text) <= _MOST_CHARACTERS_SHOWN else f"{text[:kept]} [...] {text[-kept:]}"
 
 
 def _pickles_itself(kind: type[BaseException]) -> bool:
@@ -170,60 +197,12 @@ class _WithInit(_WithoutInit):
         return self._error.__reduce__()
 
 
-class _CutDown(_WithoutInit):
-    """Pickles an exception with a note in place of each large part. Of very many parts, it keeps the outermost."""
-
-    def __init__(self, error: BaseException, part_bytes: int, most_parts: int, seen: set[int]) -> None:
-        super().__init__(error)
-        self._seen = seen | {id(error)}  # These are the exceptions that this one is inside, and may refer back to.
-        self._part_bytes, self._most_parts = part_bytes, most_parts
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        args, fields, slots = exception_state.state_of(self._error)
-        args = tuple(map(self._reduced, self._few(args, _LEFT_OUT)))
-        fields = {name: self._reduced(part) for name, part in self._few(list(fields.items()))}
-        slots = {name: self._reduced(part) for name, part in slots.items()}
-        texts = {}
-        for name in ("__str__", "__repr__"):
-            if isinstance(method := getattr(type(self._error), name), FunctionType):
-                with contextlib.suppress(Exception):
-                    texts[name] = _shortened(method(self._error), self._part_bytes)
-        return _rebuild_with_texts, (texts, type(self._error), (args, fields, slots))
-
-    def _few(self, parts: Sequence[Any], *gap: object) -> Sequence[Any]:
-        kept = self._most_parts // 2
-        return parts if len(parts) <= self._most_parts else [*parts[:kept], *gap, *parts[len(parts) - kept :]]
-
-    def _reduced(self, value: Any) -> object:
-        with contextlib.suppress(Exception):  # A class's own pickle may have left out a part that cannot be pickled.
-            if len(dumps(value)) <= self._part_bytes:
-                return value
-        if isinstance(value, BaseException) and id(value) not in self._seen:
-            return _CutDown(value, self._part_bytes, self._most_parts, self._seen)
-        if type(value) in (list, tuple) and all(isinstance(member, BaseException) for member in value):
-            return type(value)(map(self._reduced, self._few(value)))
-        return _LEFT_OUT.encode() if isinstance(value, bytes) else _LEFT_OUT
-
-
-def _rebuild_with_texts(
-    texts: dict[str, str], kind: type[BaseException], state: exception_state.State
-) -> BaseException:
-    """If the class's `__str__` or `__repr__` needs a part that is missing, a subclass gives the original text."""
-    error = exception_state.rebuild(kind, state)
-    with contextlib.suppress(Exception):
-        if all(getattr(kind, name)(error) == text for name, text in texts.items()):
-            return error
-    members: dict[str, Any] = {name: lambda _self, text=text: text for name, text in texts.items()}
-    members |= {"__module__": kind.__module__, "__qualname__": kind.__qualname__, "__slots__": ()}
-    with contextlib.suppress(Exception):  # The class is free to refuse subclasses, in any way it likes.
-        return exception_state.rebuild(type(kind.__name__, (kind,), members), state)
-    return error
-
-
 def decode(payload: bytes) -> RayTaskError:
     text, _, fields = payload.partition(b"\0")
     remote_traceback = text.decode(errors="surrogatepass").partition("\n")[2]
     task_name, pickles, pid, host, interruption = pickle.loads(fields)
+    if isinstance(pickles, bytes):
+        remote_traceback, pickles = _read_stored(pickles, remote_traceback)
     for pickled in pickles:
         try:
             cause = loads(pickled)
@@ -233,6 +212,19 @@ def decode(payload: bytes) -> RayTaskError:
     task_error = RayTaskError(task_name, remote_traceback, cause, pid, host).as_instanceof_cause()
     task_error._interruption = interruption
     return task_error
+
+
+def _read_stored(name: bytes, shown: str) -> _Raised:
+    """If the exception cannot be read for good, the error that says why takes its place, beside its traceback."""
+    try:
+        raised: _Raised = _native.get(_native.ref_named(name))
+        return raised
+    except (RayError, MemoryError) as error:
+        if interruption_behind(error) is not None:
+            raise
+        return _Raised(
+            f"{shown}This exception was stored because it is large, and cannot be read: {error}", _pickle_cause(error)
+        )
 
 
 def failure_error(failure: Failure) -> RayError:

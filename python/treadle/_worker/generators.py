@@ -75,7 +75,7 @@ def _with_error_as_last_item(
         ):
             raise
         task.note_error_item(is_a_lack(error))
-        yield _Raising(errors.encode(task.name, error))
+        yield _Raising(errors.encode_whole(task.name, error))
 
 
 class _Raising:

@@ -157,7 +157,7 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
         _crash(error)
     wait_for_subtasks_after_a_timeout(task, error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
-    return errors.encode(task.name, error), retry, errors.interruption_behind(error), is_a_lack(error)
+    return errors.encode(task.name, error, task), retry, errors.interruption_behind(error), is_a_lack(error)
 
 
 def _ends_actor(task: Task, error: BaseException) -> bool:

@@ -447,6 +447,13 @@ impl Owner {
         self.worker.has_unfinished_children(&self.objects, task)
     }
 
+    /// A running task is about to fail with an exception that this process has put. That must outlive this process.
+    pub fn pin_stored_cause(&mut self, task: RecordId, cause: ObjectId) {
+        let attempt_id = self.worker.running_attempt(task);
+        self.objects.pin_result_refs(&self.ctx, attempt_id, vec![cause.span()]);
+        self.inheritance.offer_standby_record(&mut self.ctx, &mut self.objects, task.owner, cause.record);
+    }
+
     /// A running task with dynamic returns has raised an exception, which will be its last item.
     pub fn note_error_item(&mut self, task: RecordId, item: ErrorItem) {
         self.worker.note_error_item(task, item);

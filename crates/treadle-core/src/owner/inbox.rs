@@ -6,6 +6,7 @@ use super::Owner;
 use super::actors::InstanceEnd;
 use super::session::{HealthChanges, Inbound};
 use super::types::{Answer, Effect};
+use crate::protocol::failure::stored_cause_in;
 use crate::protocol::frame::{Frame, HealthReport};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::link_quality::DriverLinkSample;
@@ -240,7 +241,9 @@ impl Owner {
         if objects.is_storing_put(report.attempt_id) {
             objects.on_put_ended(ctx, report.attempt_id, report.result);
         } else {
+            let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
             tasks.on_attempt_ended(ctx, objects, placement, node, report);
+            cause.into_iter().for_each(|cause| objects.acknowledge_stored_cause(ctx, attempt_id, cause));
         }
     }
 

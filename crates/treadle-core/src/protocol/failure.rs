@@ -8,12 +8,27 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::{NodeId, ObjectId, RecordId};
 use crate::protocol::member::Member;
-use crate::protocol::wire::Blob;
+use crate::protocol::wire::{self, Blob};
+
+/// No pickle ends like this.
+const STORED_CAUSE: &[u8] = b"stored cause";
+
+/// Adds the id of the object that holds the exception to an encoded error. It goes last, so finding it takes no search.
+pub fn with_stored_cause(error: Vec<u8>, cause: ObjectId) -> Vec<u8> {
+    let id = wire::to_bytes(&cause);
+    [&error, &id[..], &[id.len() as u8], STORED_CAUSE].concat()
+}
+
+pub(crate) fn stored_cause_in(error: &[u8]) -> Option<ObjectId> {
+    let (&length, rest) = error.strip_suffix(STORED_CAUSE)?.split_last()?;
+    wire::from_bytes(&rest[rest.len().checked_sub(length.into())?..]).ok()
+}
 
 /// The error that `get` raises in place of an object's value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failure {
     /// The task raised this exception. Python encodes it as UTF-8 text for people, a zero byte, and then a pickle.
+    /// A large exception is an object of its own, which [`with_stored_cause`] names after that.
     Raised(Blob),
     /// The worker's process ended while it was running the task, and the task had no retry left.
     WorkerCrashed { reason: String },
@@ -55,6 +70,12 @@ impl Failure {
                  more memory"
             ),
         }
+    }
+
+    /// Returns the object that holds the exception, if that was too large to travel with the failure.
+    pub(crate) fn stored_cause(&self) -> Option<ObjectId> {
+        let Self::Raised(error) = self else { return None };
+        stored_cause_in(error)
     }
 
     /// Returns the text of the exception that a task raised: a line that names the task and its process, and then the

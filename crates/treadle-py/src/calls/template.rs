@@ -11,6 +11,7 @@ use std::{mem, slice};
 
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::gc::{PyTraverseError, PyVisit};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use treadle_core::owner::{LONG_ARGUMENT_BYTES, Status, Submission, Target};
@@ -88,6 +89,10 @@ impl Function {
         let encoded = Encoded::function(target, dumps)?;
         let code = pack::pieces(target.py(), slice::from_ref(&encoded))?;
         Ok(Self { code, captured: encoded.nested.refs, shared: Default::default(), stored: Default::default() })
+    }
+
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        self.captured.iter().try_for_each(|reference| visit.call(reference))
     }
 
     #[getter]
@@ -205,6 +210,12 @@ impl Template {
     #[pyo3(signature = (actor, max_pending_calls = None))]
     fn bind(&self, actor: Py<ObjectRef>, max_pending_calls: Option<usize>) -> Self {
         Self { prepared: Arc::clone(&self.prepared), actor: Some(actor), max_pending_calls }
+    }
+
+    /// Lets a worker see which refs a cached function holds. Only the templates of methods share what is prepared.
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(&self.actor)?;
+        visit.call(self.prepared.function.as_ref().filter(|_| Arc::strong_count(&self.prepared) == 1))
     }
 
     #[pyo3(signature = (*args, **kwargs))]

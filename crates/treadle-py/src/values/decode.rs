@@ -4,6 +4,7 @@ use bytes::{Buf, Bytes};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString};
+use treadle_core::protocol::ids::Span;
 use treadle_core::protocol::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
 use treadle_core::protocol::wire;
 use treadle_net::memory;
@@ -95,8 +96,8 @@ impl VerifiedPiece {
         if self.is_private { Ok(self.body.slice(start..)) } else { make_private(py, &self.body[start..]) }
     }
 
-    pub fn has_refs(&self) -> PyResult<bool> {
-        Ok(matches!(self.tag, Tag::Refs | Tag::PickleWithEnvelope) && !self.envelope()?.0.refs.is_empty())
+    pub fn refs(&self) -> PyResult<Vec<Span>> {
+        Ok(if matches!(self.tag, Tag::Refs | Tag::PickleWithEnvelope) { self.envelope()?.0.refs } else { Vec::new() })
     }
 
     fn unpickle_with_envelope<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {

@@ -19,7 +19,7 @@ use super::functions;
 use super::task::{Task, ancestry, finish, running};
 use super::title::ProcessTitle;
 use crate::cancellation::Cancellation;
-use crate::clock::{self, NEVER};
+use crate::clock;
 use crate::session::waiting::Poll;
 use crate::session::{self, State, WakeKey};
 
@@ -92,7 +92,7 @@ pub fn serve<'py>(
     // SAFETY: a process runs its main loop only once.
     let mut title = unsafe { ProcessTitle::take_over() };
     loop {
-        let step = session.block_on(py, NEVER, |state, _| {
+        let step = session.block_on(py, functions::time_to_park(), |state, _| {
             let step = next(state);
             if matches!(step, Poll::Pending(_)) {
                 title.show_idle();
@@ -106,6 +106,9 @@ pub fn serve<'py>(
                 session.arena.iter().for_each(|arena| arena.set_last_word(attempt_id.fingerprint()));
                 if assignment.ends_window {
                     session.flush();
+                }
+                if functions::must_park_before(assignment.template.function) {
+                    dispatch_cache.park_refs(py);
                 }
                 title.show_running(&assignment.template);
                 let task = Bound::new(py, Task::new(&session, assignment, cancellation))?;
@@ -121,7 +124,9 @@ pub fn serve<'py>(
                 session.with(|owner| owner.packages_installed(error.map_or(Ok(()), |error| Err(error.into()))))?;
                 session.flush();
             }
-            Some(Next::WindDown) | None => {
+            None => dispatch_cache.park_refs(py),
+            Some(Next::WindDown) => {
+                functions::unpark_all(&session)?;
                 ancestry::note_wind_down();
                 return Ok(());
             }
@@ -165,6 +170,12 @@ impl CachedDispatch<'_> {
 struct DispatchCache<'py>(Map<FunctionId, CachedDispatch<'py>>);
 
 impl<'py> DispatchCache<'py> {
+    fn park_refs(&mut self, py: Python<'py>) {
+        self.0.retain(|_, cached| cached.template.kind == Kind::Method);
+        // A signal handler may raise in the middle of the search, which then only parks nothing.
+        functions::park_refs(py).unwrap_or_else(|error| error.write_unraisable(py, None));
+    }
+
     fn find(&mut self, task: &Bound<'py, Task>, dispatch: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
         let Task { template, gpus, .. } = task.get();
         if let Some(cached) = self.0.get(&template.function).filter(|cached| cached.serves(task.get())) {
@@ -179,7 +190,7 @@ impl<'py> DispatchCache<'py> {
         if function.is_none() {
             return Ok(None);
         }
-        if template.kind == Kind::Method || functions::is_cached(template.function) {
+        if template.kind != Kind::Actor {
             let cached =
                 CachedDispatch { template: Arc::clone(template), gpus: gpus.clone(), function: function.clone() };
             self.0.insert(template.function, cached);

@@ -117,6 +117,11 @@ impl InheritanceProtocol {
         Vec::new()
     }
 
+    /// Sends a process the standby record of a saved record, without waiting to be asked.
+    pub fn offer_standby_record(&mut self, ctx: &mut Context, objects: &mut Objects, heir: OwnerId, id: RecordId) {
+        self.creator.on_requested(ctx, objects, heir, vec![id], 0);
+    }
+
     /// Some process has become healthy, silent or dead.
     pub fn on_owner_health_changed(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.heir.check_creators(ctx, objects, &mut self.takeovers);

@@ -30,6 +30,7 @@ mod provisional;
 mod readiness;
 mod ref_counting;
 mod state;
+mod stored_causes;
 #[cfg(test)]
 mod tests;
 mod values;

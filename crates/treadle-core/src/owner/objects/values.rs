@@ -135,6 +135,9 @@ impl Objects {
         debug_assert!(!matches!(&state, RecordState::Failed(it) if it.is_transient()), "{state:?} is no outcome");
         if let RecordState::Failed(failure) = &state {
             self.unread_errors.track(failure);
+            if let Some(cause) = failure.stored_cause() {
+                self.keep_stored_cause(ctx, id, cause);
+            }
         }
         self.table.set_state(ctx, id, state);
         self.set_blocked_by(ctx, id, None);

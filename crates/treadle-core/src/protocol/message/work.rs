@@ -134,10 +134,17 @@ impl AttemptReport {
                 SavedRecord::weight_of(records)
                     + if let OutputBody::Inline(segment) = body { segment.data.len() } else { 0 }
             }
+            _ => self.exception().map_or(0, |error| error.len()),
+        }
+    }
+
+    /// The encoded exception that the attempt raised, if it did.
+    pub(crate) fn exception(&self) -> Option<&Blob> {
+        match &self.result {
             AttemptResult::Failed { failure: Failure::Raised(error), .. }
             | AttemptResult::Interrupted { error, .. }
-            | AttemptResult::Hindered { error, .. } => error.len(),
-            _ => 0,
+            | AttemptResult::Hindered { error, .. } => Some(error),
+            _ => None,
         }
     }
 }

@@ -10,7 +10,7 @@ use pyo3::types::{PyDict, PyTuple};
 use treadle_core::owner::{Answer, Backpressure, Ending, Target, UnreadLimits};
 use treadle_core::protocol::message::ErrorItem;
 use treadle_core::protocol::task::Kind;
-use treadle_core::protocol::wire;
+use treadle_core::protocol::{failure, wire};
 
 use super::{Task, ancestry, finish, running};
 use crate::cancellation::interruption;
@@ -155,7 +155,7 @@ impl Task {
 
     fn function(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         match &self.target {
-            Target::Function(function) => functions::load(py, &self.session, function),
+            Target::Function(function) => functions::load(py, &self.session, function, self.template.kind),
             Target::Actor(_) => Err(PyTypeError::new_err("A method's task carries no code.")),
         }
     }
@@ -214,6 +214,15 @@ impl Task {
     fn note_error_item(&self, is_a_lack: bool) -> PyResult<()> {
         let item = if is_a_lack { ErrorItem::Hindered } else { ErrorItem::Raised };
         Ok(self.session.with(|owner| owner.note_error_item(self.record, item))?)
+    }
+
+    fn with_stored_cause(&self, error: Vec<u8>, cause: &ObjectRef) -> PyResult<Vec<u8>> {
+        let cause = cause.id()?;
+        let mut state = self.session.state()?;
+        if state.running.contains_key(&self.record) {
+            state.owner.pin_stored_cause(self.record, cause);
+        }
+        Ok(failure::with_stored_cause(error, cause))
     }
 
     fn fail_on_this_node(&self, py: Python<'_>, error: Vec<u8>) -> PyResult<()> {

@@ -1,0 +1,57 @@
+"""Finds the refs that nothing in this process can reach, except through the functions that the worker has cached.
+
+It works as Python's collector does: an object whose count is more than the links from the functions' own objects is
+held from outside, as by a module or a thread, and so is all that it leads to. Whatever cannot be looked into counts as
+outside, which can only keep an object for longer.
+"""
+
+from __future__ import annotations
+
+import gc
+import sys
+from collections import Counter
+from types import CodeType, ModuleType
+from typing import Any
+
+from treadle._native import ObjectRef
+
+_LEAVES = frozenset({str, bytes, int, float, bool, type(None), CodeType, ModuleType})
+
+
+def refs_inside(functions: list[object]) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
+    """Implements `Hooks.refs_inside`."""
+    inside, links = _walk(functions)
+    links.update(map(id, functions))  # The cache has one more reference to each.
+    inside[0] = object()  # Its count is what this search itself adds.
+    counts = dict(zip(inside, map(sys.getrefcount, inside.values()), strict=True))
+    refs = {key: each for key, each in inside.items() if type(each) is ObjectRef}
+    level = [inside.pop(key) for key, count in counts.items() if count - counts[0] > links[key]]
+    while level:
+        level = [inside.pop(key) for key in map(id, gc.get_referents(*level)) if key in inside]
+    return [ref for key, ref in refs.items() if key in inside], [ref for key, ref in refs.items() if key not in inside]
+
+
+def _walk(functions: list[object]) -> tuple[dict[int, Any], Counter[int]]:
+    """Returns the objects that the functions lead to, by their ids, and how many links lead to each from the others."""
+    inside: dict[int, Any] = {}
+    links: Counter[int] = Counter()
+    level: list[Any] = [functions]
+    while level:
+        found = [each for each in gc.get_referents(*level) if type(type(each)) is not type or type(each) not in _LEAVES]
+        links.update(map(id, found))
+        new = {id(each): each for each in found if id(each) not in inside and not _is_imported(each)}
+        inside |= new
+        level = list(new.values())
+    return inside, links
+
+
+def _is_imported(value: Any) -> bool:
+    """Whether this is a module's namespace or one of its classes, beyond which lies the whole interpreter."""
+    if type(value) is dict:
+        return _namespace(value.get("__name__")) is value
+    return issubclass(type(value), type) and _namespace(vars(value).get("__module__")).get(value.__name__) is value
+
+
+def _namespace(module: object) -> dict[str, Any]:
+    found = sys.modules.get(module) if type(module) is str else None
+    return object.__getattribute__(found, "__dict__") if issubclass(type(found), ModuleType) else {}

@@ -1,0 +1,92 @@
+"""A function's state lasts in its worker whatever it has captured, and what it has captured goes with the function."""
+
+import gc
+import os
+import sys
+import threading
+
+import pytest
+
+import treadle
+from support import MIB, eventually, metrics
+from support.processes import is_gone
+from support.tasks import Keeper
+
+pytestmark = pytest.mark.treadle_only("Ray pins for good whatever a function captured")
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _one_worker():
+    with treadle.init(address="local", num_cpus=1):
+        yield
+
+
+def pid_of(keeper):
+    return treadle.get(keeper.pid.remote())
+
+
+def reader_of(keeper, way):
+    """Returns a function that gives the actor's pid."""
+    if way == "a ref":
+        ref = treadle.put([keeper])
+        return lambda: pid_of(treadle.get(ref)[0])
+    if way == "a class":
+        holder = type("Holder", (), {"keeper": keeper})
+        return lambda: pid_of(holder.keeper)
+    if way == "a remote function":
+        inner = treadle.remote(num_cpus=0)(lambda: pid_of(keeper))
+        return lambda: treadle.get(inner.remote())
+    return lambda held=({"keeper": keeper},): pid_of(held[0]["keeper"])
+
+
+@pytest.mark.parametrize("way", ["a handle", "a ref", "a class", "a remote function"])
+def test_state_lasts_beside_what_is_captured_and_that_is_freed_with_the_function(way):
+    def run():
+        read, calls = reader_of(Keeper.remote(), way), []
+        first = treadle.remote(lambda: calls.append(read()) or (os.getpid(), calls))
+        second = treadle.remote(lambda: read())
+        counts = {}
+        for _ in range(5):
+            worker, seen = treadle.get(first.remote())
+            counts[worker] = counts.get(worker, 0) + 1
+            assert seen == [treadle.get(second.remote())] * counts[worker]
+        assert max(counts.values()) > 1
+        return seen[0]
+
+    actor = run()
+    eventually(lambda: gc.collect() is not None and is_gone(actor))
+
+
+def test_a_captured_ref_that_is_left_in_a_module_keeps_its_object():
+    def leave():
+        ref = treadle.put(bytes(2 * MIB))
+        held = {"ref": ref}
+        return treadle.get(treadle.remote(lambda: setattr(sys, "left_behind", held) or os.getpid()).remote())
+
+    def in_that_worker(action):
+        task = treadle.remote(lambda: action() if os.getpid() == worker else None)
+        return eventually(lambda: treadle.get(task.remote()))
+
+    worker = leave()
+    for _ in range(20):
+        assert in_that_worker(lambda: len(treadle.get(sys.left_behind["ref"]))) == 2 * MIB
+    in_that_worker(lambda: vars(sys).pop("left_behind") and True)
+    eventually(lambda: metrics.stored_bytes() == 0)
+
+
+def test_a_thread_may_use_a_captured_handle_after_its_function_has_gone(gate, log):
+    def start():
+        keeper = Keeper.remote()
+
+        def later():
+            gate.hold()
+            log.add(pid_of(keeper))
+
+        treadle.get(treadle.remote(lambda: threading.Thread(target=later).start()).remote())
+        return pid_of(keeper)
+
+    actor = start()
+    treadle.get([treadle.remote(lambda: None).remote() for _ in range(20)])
+    gate.open()
+    assert log.wait_for(1) == [str(actor)]
+    eventually(lambda: is_gone(actor))
