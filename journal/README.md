@@ -133,6 +133,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [worker-output](worker-output.md) | A worker reads its own output pipes. | No rival was built. An empty task takes 10.6 µs, against 10.5 µs. |
 | [function-ids](function-ids.md) | A function's id includes a digest of its pickle. | A mutual recursion takes 1.0 s, against 9.4 s with the first version. |
 | [captured-refs](captured-refs.md) | A cached function's refs give up their counts between its tasks. | State lasts, and a batch of calls takes 12 to 15 µs each, against 37 to 49 µs. |
+| [classes-in-results](classes-in-results.md) | A rerun is told its classes' ids, and a result has its function's copy of each class. | Results with a subtask's class, or with several of a script's, are recomputed. |
 | [actor-call-order](actor-call-order.md) | Only a call that waits for an input may be overtaken. | An async actor deadlocked. |
 | [pickling](pickling.md) | Picklers are reused, and a script's class is pickled once. | A dataclass takes 14 to 15 µs to return, against 119 to 169 µs. |
 | [tables](tables.md) | Tables are stored in a canonical columnar form. | The job with pandas takes 27.4 s, against 97 s. |

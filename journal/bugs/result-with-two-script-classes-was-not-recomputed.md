@@ -15,7 +15,9 @@ and a pickle records that.
 
 ## The fix
 
-**This is open.** Two fixes were built, and both were undone because they [gave wrong answers with no
+A result now [has the members that came with its function](../classes-in-results.md), and nothing in the worker is put back.
+
+Two earlier fixes were built, and both were undone because they [gave wrong answers with no
 fault](class-attributes-were-reset-between-tasks.md). The first gave a function's classes their members again before each
 task. The second did so only for members that no task had assigned.
 
@@ -26,8 +28,8 @@ the result sees when another assigns a global.
 
 ## The cost
 
-None.
+A class that an earlier task has replaced is pickled twice more for each result.
 
 ## The test
 
-`tests/known_issues/loss/result_with_two_script_classes_is_not_recomputed.py`, which is expected to fail.
+`test_a_result_with_a_scripts_classes_is_computed_again_although_an_earlier_task_brought_one_again`.

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from treadle import exceptions
 from treadle._objects import futures
+from treadle._serialization.class_history import take_class_copies
 from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.imports import import_module
 from treadle._serialization.pickling import pickle_parts
@@ -37,6 +38,7 @@ __all__ = [
     "ref_asyncio_future",
     "ref_future",
     "refs_inside",
+    "take_class_copies",
 ]
 
 T = TypeVar("T")

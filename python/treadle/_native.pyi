@@ -58,6 +58,9 @@ class Hooks(Protocol):
         `result_name` is given for a task's result, whose bytes must be the same in every run, as the name itself is.
         """
 
+    def take_class_copies(self) -> dict[type, dict[str, Any]]:
+        """Returns the members of each class that the running task has read so far, which is only its function."""
+
     def refs_inside(self, functions: list[object], /) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
         """Returns the refs that only these cached functions lead to, and those that something else leads to as well."""
 
@@ -498,6 +501,16 @@ class Task:
 
     def fail_on_this_node(self, error: bytes) -> None:
         """Ends a task that this machine could not prepare for. The error counts only if no other node can run it."""
+
+    @property
+    def rerun_note(self) -> bytes:
+        """What earlier attempts have added with `add_to_rerun_note`, as far as their results were accepted."""
+
+    def add_to_rerun_note(self, more: bytes) -> None:
+        """Leaves something for the task's later attempts, if the result or item that is being encoded is accepted."""
+
+    def classes_of_function(self) -> dict[type, dict[str, Any]]:
+        """Returns what `Hooks.take_class_copies` gave when this worker loaded the task's function."""
 
     def with_stored_cause(self, error: bytes, cause: ObjectRef[Any]) -> bytes:
         """Returns an encoded error that keeps `cause`, which this process has put, alive while it is wanted."""

@@ -5,6 +5,7 @@ import copy
 import dataclasses
 import datetime
 import enum
+import functools
 import importlib
 import itertools
 import logging
@@ -262,6 +263,98 @@ def test_a_lost_result_is_computed_again_whatever_the_workers_addresses_and_hist
         fleet.kill(node)
         errors = {name: ref.future().exception(2 * PROMISE_S) for name, ref in refs.items()}
         assert [name for name, error in errors.items() if error] == []
+
+
+@functools.cache
+def class_of_this_process():
+    return dataclasses.make_dataclass("Cached", ["number"])
+
+
+def instance_of_a_new_class():
+    @dataclasses.dataclass
+    class Box(typing.Generic[typing.TypeVar("T")]):
+        item: int
+        account = Parent([])
+
+    return Box(1)
+
+
+@pytest.mark.parametrize("returns", [1, 2, "streaming", "dynamic"])
+def test_a_class_that_another_task_has_named_is_the_same_class_after_a_rerun(returns):
+    def make():
+        theirs = treadle.get([treadle.remote(num_cpus=0)(instance_of_a_new_class).remote() for _ in range(2)])
+        for _ in range(2):
+            yield *theirs, class_of_this_process()(1), bytes(300 * KIB)
+
+    with connected_fleet(1) as fleet:
+        [node] = fleet.start(cpus=1)
+        eventually(lambda: len(treadle.nodes()) == 2)
+        there = functools.partial(
+            treadle.remote, scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, True)
+        )
+        treadle.get([there(num_cpus=0.1)(lambda: class_of_this_process()(0)).remote() for _ in range(20)])
+        made = there(copies=1, num_returns=returns)((lambda: next(make())) if returns == 1 else make).remote()
+        refs = [made] if returns == 1 else [*(treadle.get(made) if returns == "dynamic" else made)]
+        before = treadle.get(there(max_retries=0)(lambda value: value[:3]).remote(refs[-1]))
+        fleet.kill(node)
+        after = treadle.get(refs[-1], timeout=2 * PROMISE_S)[:3]
+        assert after == before and type(after[0]) is not type(after[1])
+
+
+SCRIPT = """
+import dataclasses, enum
+RATES, ABSENT = {"tea": 2}, object()
+
+def rate(name):
+    return RATES[name]
+
+class Unit(enum.Enum):
+    GRAM = 1
+    def cost(self):
+        return rate("tea")
+
+@dataclasses.dataclass
+class Row:
+    name: str
+    note: object = None
+    def cost(self):
+        return rate(self.name)
+    def blank(self):
+        self.note = ABSENT
+        return self
+    def is_blank(self):
+        return self.note is ABSENT
+
+@dataclasses.dataclass
+class Box(Row):
+    def double(self):
+        return 2 * RATES[self.name]
+
+def make(_=None):
+    return [(Row("tea"), Box("tea"), Unit.GRAM, rate, bytes(300_000))] * 2
+"""
+
+
+@pytest.mark.parametrize("history", ["an argument", "another function"])
+def test_a_result_with_a_scripts_classes_is_computed_again_although_an_earlier_task_brought_one_again(history):
+    exec(SCRIPT, script := {"__name__": "__main__"})
+    row, unit = script["Row"], script["Unit"]
+    with connected_fleet(1) as fleet:
+        [node] = fleet.start(cpus=1)
+        eventually(lambda: len(treadle.nodes()) == 2)
+        there = treadle.remote(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True), copies=1)
+        make, blank = there(script["make"]), there(lambda: (row("tea").blank(), script["Box"]))
+        treadle.get([make.remote(), blank.remote()])
+        if history == "an argument":
+            treadle.get(make.remote([row("sent"), unit.GRAM]))
+        else:
+            treadle.get(there(lambda: row("tea").cost()).remote())
+        assert treadle.get(treadle.remote(lambda it: it[0].is_blank()).remote(blank.remote()))
+        refs = [make.remote(), *make.options(num_returns=2).remote()]
+        treadle.wait(refs, num_returns=3, fetch_local=False)
+        fleet.kill(node)
+        both, *each = treadle.get(refs, timeout=2 * PROMISE_S)
+        assert [box.double() for _, box, *_ in (*both, *each)] == [4] * 4
 
 
 def test_a_class_keeps_what_tasks_assign_to_it_although_two_functions_take_turns_in_its_worker():

@@ -16,7 +16,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from treadle import _native
-from treadle._serialization import classes
+from treadle._serialization import class_history, classes
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
@@ -44,6 +44,7 @@ def _set_state_of_copy(kind: type, state: Any) -> Any:
     if not is_own:
         cloudpickle._class_setstate(kind, state)
         classes.set_extras(kind, state[1])
+        class_history.note_copy(kind, state[0])
     return kind
 
 

@@ -114,6 +114,15 @@ def name_if_new(definition: object, name: str) -> None:
             tracking._DYNAMIC_CLASS_TRACKER_BY_ID[name] = definition
 
 
+def with_id(definition: object, reduced: Any, choose: Callable[[object, str], str]) -> Any:
+    """Lets `choose` replace the id in the reduction of a class or a `TypeVar`, if that travels by value."""
+    class_id = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(definition)
+    if class_id is None or reduced is NotImplemented:
+        return reduced
+    make, arguments, *rest = reduced
+    return make, tuple(choose(definition, class_id) if each is class_id else each for each in arguments), *rest
+
+
 def is_new_class(definition: object) -> bool:
     """Whether this is a class that travels by value, and has not done so yet."""
     tracking = cloudpickle.cloudpickle

@@ -23,7 +23,17 @@ from typing import Any, TypeVar
 import cloudpickle
 
 from treadle._native import ObjectRef, Task, current_task
-from treadle._serialization import classes, code, exception_state, file_views, instances, sets, tables, type_hints
+from treadle._serialization import (
+    class_history,
+    classes,
+    code,
+    exception_state,
+    file_views,
+    instances,
+    sets,
+    tables,
+    type_hints,
+)
 from treadle._serialization.imports import import_module, loads
 from treadle.exceptions import SerializationError
 
@@ -239,6 +249,8 @@ class _ResultPickler(_Pickler):
         # Each object is kept beside its reduction, so that its id is not used again.
         self._reductions: dict[int, tuple[Any, object]] = {}
         self._begun: set[int] = set()
+        # The objects of the members in whose place others have been written. None if that is not to be done.
+        self._passed_over: dict[int, object] | None = {}
         super().__init__(out_of_band)
 
     def parts_at_any_depth(self, value: object, *, is_one_of_several: bool = False) -> list[Any]:
@@ -246,6 +258,10 @@ class _ResultPickler(_Pickler):
         reductions = self._reductions
         try:
             return self.parts(value, is_one_of_several=is_one_of_several)
+        except _SharedWithMembersError:
+            self._passed_over = None
+            self._reductions = {key: it for key, it in reductions.items() if not _is_definition(type(it[1]))}
+            return self.parts_at_any_depth(value, is_one_of_several=is_one_of_several)
         except SerializationError as error:
             if not _is_too_deep(error):
                 raise
@@ -262,6 +278,7 @@ class _ResultPickler(_Pickler):
         self._sets.clear()
         self._reductions = {}
         self._begun.clear()
+        self._passed_over = {}
         self._orderer = None
 
     def continue_from(self, start: PickledClass) -> None:
@@ -271,6 +288,7 @@ class _ResultPickler(_Pickler):
         self._firsts.update(start._firsts)
         self._sets.update(start._sets)
         self._reductions.update(start._reductions)
+        self._passed_over = dict(start._passed_over or {})
         self._chunks += [*start._chunks[:-1], start._chunks[-1].removesuffix(pickle.STOP) + pickle.POP]
         self._buffers += start._buffers
 
@@ -279,6 +297,8 @@ class _ResultPickler(_Pickler):
         if kind is str:
             # A pickle records whether two equal strings are one object, which depends on interning and on caches.
             return self._firsts.setdefault(obj, obj)
+        if self._passed_over and id(obj.__globals__ if kind is FunctionType else obj) in self._passed_over:
+            raise _SharedWithMembersError
         if kind is set or kind is frozenset:
             if id(obj) not in self._sets:
                 self._sets[id(obj)] = _OrderedSet(obj, self._orderer.in_order(obj))
@@ -336,8 +356,60 @@ class _ResultPickler(_Pickler):
             code.name_if_new(definition, f"{self.result_name}.{self._definitions}.{definition.__name__}")
         reduced = super().reducer_override(definition)
         code.remove_history(reduced)
-        has_code = type(definition) is FunctionType and not type_hints.is_deferred_annotator(definition)
-        return code.without_folder(definition, reduced) if has_code else reduced
+        if type(definition) is not FunctionType:
+            return self._without_history(definition, reduced)
+        return reduced if type_hints.is_deferred_annotator(definition) else code.without_folder(definition, reduced)
+
+    def _without_history(self, definition: Any, reduced: Any) -> Any:
+        is_class = isinstance(definition, type) and reduced is not NotImplemented and len(reduced) > 2
+        if is_class and self._passed_over is not None and (own := class_history.displaced_members(definition)):
+            members = reduced[2][0]
+            # A number or a string that a task has assigned shares nothing, and stays.
+            own = {name: it for name, it in own.items() if type(members.get(name)) not in sets.SCALARS}
+            if passed_over := _only_in({name: members[name] for name in own}, own):
+                if any(key in passed_over for key in (*self.memo.copy(), *self._sets, *self.globals_ref)):
+                    raise _SharedWithMembersError
+                members.update(own)
+                self._passed_over |= passed_over
+        return code.with_id(definition, reduced, class_history.id_in_result)
+
+
+class _SharedWithMembersError(Exception):
+    """A result holds an object of a class's present members, such as a sentinel, so those must be written after all."""
+
+
+class _MembersDescriber(_ResultPickler):
+    """Writes the content of a class's members. Any class or ref among them is only named."""
+
+    def persistent_id(self, obj: Any) -> object:
+        if type(obj) is ObjectRef:
+            return obj.hex()
+        return id(obj) if type(obj) is TypeVar or isinstance(obj, type) else super().persistent_id(obj)
+
+    def _reduce(self, obj: Any) -> Any:
+        _refuse_foreign_reducer(type(obj))
+        return super()._reduce(obj)
+
+    def describe(self, members: object) -> tuple[list[bytes], dict[int, object]]:
+        """Returns the pickle, and the objects and namespaces that are in it."""
+        self.dump(members)
+        objects = {key: each for key, (_, each) in self.memo.copy().items() if type(each) not in sets.SCALARS}
+        objects |= self._sets | self.globals_ref
+        return [b"".join(self._chunks), *(bytes(buffer.raw()) for buffer in self._buffers)], objects
+
+
+def _only_in(present: object, own: object) -> dict[int, object]:
+    """Returns the objects that `present` has and `own` lacks, or none unless the two have the same content."""
+    try:
+        (content, objects), (own_content, own_objects) = (_MembersDescriber().describe(it) for it in (present, own))
+    except Exception:  # Pickling the result itself will raise a more helpful error, if there is one.
+        return {}
+    return {key: each for key, each in objects.items() if key not in own_objects} if content == own_content else {}
+
+
+def _refuse_foreign_reducer(kind: type) -> None:
+    if not _is_definition(kind) and _has_foreign_reducer(kind):
+        raise pickle.PicklingError("a reducer may have side effects, so it runs only when its object is sent")
 
 
 def _first_equal_dtype(obj: Any, firsts: dict[object, object]) -> object:
@@ -375,9 +447,11 @@ class _ClassDescriber(_ResultPickler):
         self.new_classes: list[type] = []
 
     def _reduce(self, obj: Any) -> Any:
-        if not _is_definition(kind := type(obj)) and _has_foreign_reducer(kind):
-            raise pickle.PicklingError("a reducer may have side effects, so it runs only when the class is sent")
+        _refuse_foreign_reducer(type(obj))
         return super()._reduce(obj)
+
+    def _without_history(self, definition: Any, reduced: Any) -> Any:
+        return reduced
 
     def _reduce_definition(self, definition: Any) -> Any:
         if not code.is_new_class(definition):
@@ -444,6 +518,8 @@ class PickledClass(_ResultPickler):
         pickled = PickledClass(f"{result_name}.class")
         try:
             pickled.parts(kind)
+        except _SharedWithMembersError:
+            return None
         except SerializationError:
             return None  # Pickling the instance will raise a more helpful error.
         # The extension learns of the refs inside a value as they are pickled, so those must be pickled for each value.

@@ -23,7 +23,7 @@ _DEPTH = 6
 _BREADTH = 512
 # Reducers may make new objects without end. No pickler goes as deep as this.
 _MOST_LINKS = 100_000
-_SCALARS = {str, int, float, bytes, bool, type(None)}
+SCALARS = {str, int, float, bytes, bool, type(None)}
 _COMPARABLE = ({str}, {int}, {bytes})
 
 
@@ -54,7 +54,7 @@ class Orderer:
 
     def _fingerprint(self, value: Any, depth: int) -> int:
         kind = type(value)
-        if kind in _SCALARS:
+        if kind in SCALARS:
             return _hash_of_scalar(value)
         if (key := (id(value), depth)) not in self._fingerprints:
             label, parts = self._split(value)
@@ -75,7 +75,7 @@ class Orderer:
             label, parts = self._split(objects[number])
             scalars = []
             for place, part in zip(repeat(-1) if type(objects[number]) in _UNORDERED else count(), parts, strict=False):
-                if type(part) in _SCALARS:
+                if type(part) in SCALARS:
                     scalars.append((place, _hash_of_scalar(part)))
                     continue
                 if numbers.setdefault(id(part), len(objects)) == len(objects):

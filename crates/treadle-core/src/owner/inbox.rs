@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::Owner;
 use super::actors::InstanceEnd;
 use super::session::{HealthChanges, Inbound};
+use super::tasks::RerunNote;
 use super::types::{Answer, Effect};
 use crate::protocol::failure::stored_cause_in;
 use crate::protocol::frame::{Frame, HealthReport};
@@ -230,7 +231,7 @@ impl Owner {
     }
 
     /// A node reports in the same way on a task, on a put, and on a value that was stored for an heir.
-    fn on_attempt_ended(&mut self, node: NodeId, report: AttemptReport) {
+    fn on_attempt_ended(&mut self, node: NodeId, mut report: AttemptReport) {
         let Self { ctx, objects, inheritance, placement, tasks, .. } = self;
         if inheritance.is_storing(report.attempt_id) {
             return inheritance.on_stored(ctx, objects, report.attempt_id, report.result);
@@ -242,7 +243,9 @@ impl Owner {
             objects.on_put_ended(ctx, report.attempt_id, report.result);
         } else {
             let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
+            let note = RerunNote::take(objects, &mut report);
             tasks.on_attempt_ended(ctx, objects, placement, node, report);
+            note.into_iter().for_each(|note| tasks.keep_rerun_note(objects, note));
             cause.into_iter().for_each(|cause| objects.acknowledge_stored_cause(ctx, attempt_id, cause));
         }
     }

@@ -181,6 +181,8 @@ pub struct Output {
     pub segment: Segment,
     /// The refs inside each piece that has any. The caller keeps these refs until it has passed on this `Output`.
     pub nested: Vec<(u32, Vec<Span>)>,
+    /// If these values are accepted, this is added to the arguments of the task's later attempts.
+    pub rerun_note: Option<Box<Blob>>,
 }
 
 /// How a task ended in this worker.

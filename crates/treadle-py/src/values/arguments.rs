@@ -129,7 +129,16 @@ pub fn check(py: Python<'_>, mut row: Bytes) -> Option<SmallVec<[VerifiedPiece; 
 }
 
 pub fn ancestry(row: &[VerifiedPiece]) -> Option<&[u8]> {
-    row.last().filter(|piece| piece.tag == Tag::Ancestry).map(|piece| &piece.body[..])
+    row.iter().rfind(|piece| piece.tag == Tag::Ancestry).map(|piece| &piece.body[..])
+}
+
+/// Encodes a note so that the task's owner can add it to the row.
+pub fn encode_rerun_note(py: Python<'_>, note: Vec<u8>) -> PyResult<Bytes> {
+    pack::pieces(py, &[Encoded::simple(Tag::RerunNote, Part::Owned(note))])
+}
+
+pub fn rerun_note(row: &[VerifiedPiece]) -> Vec<u8> {
+    row.iter().filter(|piece| piece.tag == Tag::RerunNote).flat_map(|piece| &piece.body[..]).copied().collect()
 }
 
 pub type Call<'py> = (Bound<'py, PyTuple>, Option<Bound<'py, PyDict>>);
@@ -145,7 +154,7 @@ pub fn decode<'py>(
     let mut inputs = inputs.iter();
     for piece in row {
         match piece.tag {
-            Tag::Ancestry => {}
+            Tag::Ancestry | Tag::RerunNote => {}
             Tag::Keyword => names.push(PyString::from_bytes(py, &piece.body)?),
             Tag::Inputs => {
                 for _ in 0..u64::from_le_bytes(piece.word()?) {

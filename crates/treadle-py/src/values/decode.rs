@@ -87,7 +87,9 @@ impl VerifiedPiece {
             }
             Tag::Pickle => unpickle(py, self.body.clone(), None)?,
             Tag::PickleWithEnvelope => self.unpickle_with_envelope(py, session)?,
-            Tag::Inputs | Tag::Keyword | Tag::Ancestry => return Err(malformed("it is part of a task's arguments")),
+            Tag::Inputs | Tag::Keyword | Tag::Ancestry | Tag::RerunNote => {
+                return Err(malformed("it is part of a task's arguments"));
+            }
         })
     }
 

@@ -47,6 +47,8 @@ pub enum Tag {
     Frame,
     /// Used only among a call's arguments. The body lists the attempts that the task descends from.
     Ancestry,
+    /// Used only among a call's arguments, after all the others. The body is what an earlier attempt has left for reruns.
+    RerunNote,
 }
 
 /// What a reader needs to know before it unpickles a value. It is written after its own length, which takes eight

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pyo3::prelude::*;
-use pyo3::types::PyList;
+use pyo3::types::{PyDict, PyList};
 use treadle_core::protocol::ids::{FunctionId, ObjectId};
 use treadle_core::protocol::task::{Function, Kind};
 use treadle_core::protocol::time::Time;
@@ -40,6 +40,8 @@ type Refs = Vec<Py<ObjectRef>>;
 struct Loaded {
     source: Weak<Function>,
     object: Py<PyAny>,
+    /// The members with which each class that travels by value came with the function.
+    classes: Py<PyDict>,
     captured: Set<ObjectId>,
     parked: Refs,
 }
@@ -113,8 +115,10 @@ pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>, kind: K
     if kind != Kind::Function {
         return Ok(object.unbind());
     }
+    let classes = hooks::call(py, "take_class_copies", ())?.cast_into()?.unbind();
     let captured = code.refs()?.into_iter().flat_map(|span| span.objects()).collect();
-    let entry = Loaded { source: Arc::downgrade(function), object: object.unbind(), captured, parked: Vec::new() };
+    let entry =
+        Loaded { source: Arc::downgrade(function), object: object.unbind(), classes, captured, parked: Vec::new() };
 
     let mut cache = lock(&CACHE);
     let (evicted, mut refs) = cache.evict_unused();
@@ -126,6 +130,10 @@ pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>, kind: K
     unpark(session, refs)?;
     drop((evicted, replaced));
     Ok(object)
+}
+
+pub fn classes_of(py: Python<'_>, function: FunctionId) -> Option<Py<PyDict>> {
+    lock(&CACHE).loaded.get(&function).map(|entry| entry.classes.clone_ref(py))
 }
 
 fn unpark(session: &Session, refs: Refs) -> PyResult<()> {
@@ -187,7 +195,8 @@ pub fn park_refs(py: Python<'_>) -> PyResult<()> {
 fn park_refs_of(py: Python<'_>, functions: &[FunctionId]) -> PyResult<(Refs, Set<ObjectId>)> {
     let cache = lock(&CACHE);
     let entries = || functions.iter().map(|function| &cache.loaded[function]);
-    let objects: Vec<_> = entries().map(|entry| entry.object.clone_ref(py)).collect();
+    let objects: Vec<_> =
+        entries().flat_map(|entry| [&entry.object, entry.classes.as_any()]).map(|it| it.clone_ref(py)).collect();
     let captured: Set<ObjectId> = entries().flat_map(|entry| &entry.captured).copied().collect();
     drop(cache);
     let (mut private, others): (Refs, Refs) =

@@ -230,7 +230,7 @@ impl Script {
             data.extend_from_slice(&value.to_piece(padding, |_| record.object(index)));
             ends.push(data.len() as u64);
         }
-        Output { segment: Segment::new(ends, data.into()), nested }
+        Output { segment: Segment::new(ends, data.into()), nested, rerun_note: None }
     }
 }
 

@@ -47,7 +47,12 @@ fn in_environment(settings: &'static str, installs_packages: bool) -> Batch {
 }
 
 fn succeeded(pieces: u32) -> AttemptResult {
-    AttemptResult::Succeeded(TaskOutput { body: OutputBody::Inline(output(0, pieces)), digest: 0, nested: None })
+    AttemptResult::Succeeded(TaskOutput {
+        body: OutputBody::Inline(output(0, pieces)),
+        digest: 0,
+        nested: None,
+        rerun_note: None,
+    })
 }
 
 fn miss() -> ReadMiss {

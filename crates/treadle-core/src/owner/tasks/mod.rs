@@ -21,6 +21,7 @@
 //! - `delays`: what borrowers are told of a task that waits for an input which is out of reach.
 //! - `launching` and `calls`: sending an attempt to the node that `placement` chose, or to an actor's node.
 //! - `results` and `streaming`: what an attempt's report means.
+//! - `rerun_notes`: what an accepted result adds to its task's arguments.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
 //! - `lineage`: what a finished task keeps alive, and when the lineage has no room for more tasks.
@@ -39,6 +40,7 @@ mod launching;
 mod lineage;
 mod missed_inputs;
 mod needed;
+mod rerun_notes;
 mod results;
 mod retries;
 mod speculation;
@@ -53,6 +55,7 @@ use std::sync::Arc;
 
 use self::delays::DelayReview;
 pub use self::missed_inputs::MissedInput;
+pub use self::rerun_notes::RerunNote;
 use self::state::bequeathed::BequeathedTasks;
 use self::state::call_queues::CallQueues;
 pub use self::state::call_queues::actor_died;

@@ -743,7 +743,7 @@ fn succeeded(
     objects: &mut Objects,
     inheritance: &mut InheritanceProtocol,
     attempt_id: AttemptId,
-    Output { segment, nested }: Output,
+    Output { segment, nested, rerun_note }: Output,
     inline_bytes: u32,
 ) -> AttemptResult {
     let nested = (!nested.is_empty()).then(|| {
@@ -753,5 +753,10 @@ fn succeeded(
         let records = inheritance.records_for_result(ctx, objects, attempt_id, returned, inline_bytes);
         Box::new(NestedRefs { worker: ctx.id(), by_piece: nested, records })
     });
-    AttemptResult::Succeeded(TaskOutput { digest: segment.digest(), body: OutputBody::Inline(segment), nested })
+    AttemptResult::Succeeded(TaskOutput {
+        digest: segment.digest(),
+        body: OutputBody::Inline(segment),
+        nested,
+        rerun_note,
+    })
 }

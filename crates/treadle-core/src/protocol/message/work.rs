@@ -208,6 +208,8 @@ pub struct TaskOutput {
     /// A hash of the pieces. An owner accepts a rerun's result only if it has the same digest as the first result.
     pub digest: u64,
     pub nested: Option<Box<NestedRefs>>,
+    /// What a rerun must find after its arguments in order to give the same digest. Few results need any.
+    pub rerun_note: Option<Box<Blob>>,
 }
 
 /// The refs inside a result.

@@ -36,6 +36,7 @@ impl Task {
         if let Some(encoded) = arguments::ancestry(&row) {
             ancestry::inherit(self, encoded);
         }
+        lock(&self.rerun_notes).received = arguments::rerun_note(&row);
         arguments::decode(py, &self.session, &row, &inputs)
     }
 
@@ -214,6 +215,19 @@ impl Task {
     fn note_error_item(&self, is_a_lack: bool) -> PyResult<()> {
         let item = if is_a_lack { ErrorItem::Hindered } else { ErrorItem::Raised };
         Ok(self.session.with(|owner| owner.note_error_item(self.record, item))?)
+    }
+
+    #[getter]
+    fn rerun_note(&self) -> Vec<u8> {
+        lock(&self.rerun_notes).received.clone()
+    }
+
+    fn add_to_rerun_note(&self, more: &[u8]) {
+        lock(&self.rerun_notes).unsent.extend(more);
+    }
+
+    fn classes_of_function(&self, py: Python<'_>) -> Py<PyDict> {
+        functions::classes_of(py, self.template.function).unwrap_or_else(|| PyDict::new(py).unbind())
     }
 
     fn with_stored_cause(&self, error: Vec<u8>, cause: &ObjectRef) -> PyResult<Vec<u8>> {

@@ -12,7 +12,7 @@ use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output, Owner};
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Kind, Returns, Template};
-use treadle_core::protocol::wire;
+use treadle_core::protocol::wire::{self, Blob};
 
 use super::Task;
 use crate::cancellation::interruption;
@@ -21,7 +21,7 @@ use crate::refs::YieldedItems;
 use crate::session::WakeKey;
 use crate::sync::lock;
 use crate::values::encode::{Encoded, EncodingCache};
-use crate::values::pack;
+use crate::values::{arguments, pack};
 use crate::worker::output::drain_output;
 use crate::worker::priority;
 use crate::{clock, hooks, threads};
@@ -196,5 +196,15 @@ fn output(py: Python<'_>, task: &Task, record: RecordId, values: &mut [Encoded])
         priority::lower_if_result_is_large(segment.data.len());
     }
     let nested = (0..).zip(values).map(|(index, value)| (index, mem::take(&mut value.nested.spans)));
-    Ok(Output { segment, nested: nested.filter(|(_, spans)| !spans.is_empty()).collect() })
+    let nested = nested.filter(|(_, spans)| !spans.is_empty()).collect();
+    Ok(Output { segment, nested, rerun_note: rerun_note(py, task, record)? })
+}
+
+fn rerun_note(py: Python<'_>, task: &Task, record: RecordId) -> PyResult<Option<Box<Blob>>> {
+    // Dynamic returns are accepted only with the task's own result, so that one carries the notes of them all.
+    if !task.template.may_be_rerun() || (task.template.returns == Returns::Dynamic && record.item > 0) {
+        return Ok(None);
+    }
+    let note = mem::take(&mut lock(&task.rerun_notes).unsent);
+    (!note.is_empty()).then(|| Ok(Box::new(arguments::encode_rerun_note(py, note)?.into()))).transpose()
 }

@@ -44,7 +44,16 @@ pub struct Task {
     /// The attempts that a function or a call's caller descends from, once its arguments have been decoded.
     ancestors: Mutex<Vec<ancestry::Ancestor>>,
     serves_an_ending: AtomicBool,
+    rerun_notes: Mutex<RerunNotes>,
     ended: AtomicBool,
+}
+
+#[derive(Debug, Default)]
+struct RerunNotes {
+    /// What earlier attempts have left, once the arguments have been decoded.
+    received: Vec<u8>,
+    /// What this attempt's next output will leave.
+    unsent: Vec<u8>,
 }
 
 impl Task {
@@ -65,6 +74,7 @@ impl Task {
             started: Mutex::new(None),
             ancestors: Mutex::default(),
             serves_an_ending: AtomicBool::new(false),
+            rerun_notes: Mutex::default(),
             ended: AtomicBool::new(false),
         }
     }

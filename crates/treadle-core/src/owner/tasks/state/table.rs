@@ -377,6 +377,10 @@ impl TaskTable {
         })
     }
 
+    pub fn extend_arguments(&mut self, id: RecordId, more: &[u8]) {
+        self.update(id, |task| task.arguments = [&task.arguments, more].concat().into());
+    }
+
     pub fn check_invariants(&self, objects: &Objects) {
         let (mut totals, mut sharers) = (Totals::default(), Sharers::default());
         for (id, task) in self.iter() {

@@ -1,6 +1,6 @@
-# also: --same-function
-"""A task returns instances of two of the script's classes, in a worker that has since been sent one of them as an argument. The
-node with the only copy is then killed, and the result must be computed again. In the control the argument is left out.
+"""A task returns instances of two of the script's classes, and one holds a sentinel that its class's method refers to. Its worker has
+since been sent that class as an argument. The node with the only copy is then killed, and the result must be computed again. In the
+control the argument is left out.
 """
 
 import dataclasses
@@ -12,15 +12,20 @@ from support import KIB, eventually
 from support.fleets import connected_fleet
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
+ABSENT = object()
 
-@dataclasses.dataclass
+
 class Row:
-    name: str
+    def __init__(self):
+        self.note = ABSENT
 
 
 @dataclasses.dataclass
 class Box:
     item: int
+
+    def is_absent(self):
+        return self.item is ABSENT
 
 
 def main():
@@ -28,10 +33,8 @@ def main():
         [node] = fleet.start(cpus=1)
         eventually(lambda: len(treadle.nodes()) == 2)
         there = treadle.remote(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True), copies=1)
-        make = there(lambda _=None: (Row("row"), Box(1), bytes(300 * KIB)))
-        treadle.get(make.remote())
-        between = make if "--same-function" in sys.argv else there(lambda _: None)
-        treadle.get(between.remote(None if "--control" in sys.argv else Row("sent")))
+        make = there(lambda _=None: (Row(), Box(1), bytes(300 * KIB)))
+        treadle.get(make.remote(None if "--control" in sys.argv else Row()))
         treadle.wait([ref := make.remote()], fetch_local=False)
         fleet.kill(node)
         error = ref.future().exception(timeout=60)
