@@ -137,6 +137,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [actor-call-order](actor-call-order.md) | Only a call that waits for an input may be overtaken. | An async actor deadlocked. |
 | [pickling](pickling.md) | Picklers are reused, and a script's class is pickled once. | A dataclass takes 14 to 15 µs to return, against 119 to 169 µs. |
 | [tables](tables.md) | Tables are stored in a canonical columnar form. | The job with pandas takes 27.4 s, against 97 s. |
+| [pool-snapshot](pool-snapshot.md) | A pool takes a snapshot of its script, and the driver judges what has changed since. | A `map` that uses a global of 200 MB takes 0.1 to 0.2 s, against 2 s. |
 | [queue-ledgers](queue-ledgers.md) | A queue stages its puts, and all attempts at a task read one log. | No put is compared with another, and no attempt is claimed or refused. |
 | [pool-on-actors](pool-on-actors.md) | `multiprocessing.Pool` runs on actors that share one queue. | Tasks cost an eighth as much for each chunk, but cannot keep a pool's promises about its processes. |
 | [dask](dask.md) | A Dask shuffle uses tasks with many returns. | TPC-H runs 3.5 times as fast as on `dask.distributed`. |

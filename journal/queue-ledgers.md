@@ -40,6 +40,16 @@ what has become of this attempt, and may its task run again? That deleted the cl
 A reader that never ends would have filled the actor's memory, and killed the queue. So the log moves to the object store after a second, where
 it can spill. It still grows until the task ends, which the rule makes unavoidable. `max_retries=0` keeps nothing.
 
+## The cost
+
+Three runs of each in turn, on a machine that was loaded to twice its cores.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| A driver's `put` | 0.24 to 0.55 ms | 0.53 to 1.17 ms |
+| A driver's `get` | 0.46 to 0.60 ms | 0.47 to 1.25 ms |
+| A task that takes one item | 0.80 to 0.99 ms | 0.80 to 1.40 ms |
+
 ## What is left
 
 - The queue hears of an attempt's end within a second, or when its retry first asks. Until then a child of an attempt that raised can go on taking

@@ -16,12 +16,14 @@ The initializer and the function are separate pickles, and a pool's process shar
 The objects that the initializer's globals lead to travel with it in a list, and a script's function refers to them by their places
 in that list (`_shared.py`). Arguments, including those of a `partial`, are still copies, as in the standard pool.
 
-**Still open** is an object that the initializer reaches only through a class, or through an instance that a library or a reducer
+That missed an object that the initializer reaches only through a class, or through an instance that a library or a reducer
 pickles. To list those would mean pickling what a reducer leaves out on purpose, such as a lock, or running each reducer twice.
 
-**Also open** is an object that the initializer gets as an argument or as `self`. b34df124 shared those too. But the walk cannot find every
+It also missed an object that the initializer gets as an argument or as `self`. b34df124 shared those too. But the walk cannot find every
 part of an object, so a part that another global named became a second object, and a key was no longer in its dict. That hit programs
 whose initializer changed nothing. 20563045 and 5a9d796e repaired some cases, a tester of the fixes found more, and all three were undone.
+
+All of this has given way to [a snapshot](../pool-snapshot.md), whose objects are listed by the pickler itself.
 
 ## The cost
 
@@ -31,4 +33,4 @@ objects alive.
 ## The test
 
 `test_a_function_sees_what_the_initializer_filled_by_whichever_way_it_reaches_that` in `tests/libraries/test_multiprocessing_pool.py`.
-`tests/known_issues/promise/pool_misses_what_was_filled_through_a_class.py` and `pool_misses_what_a_method_has_filled.py` show what is open.
+The program "initializers" in `tests/libraries/test_pool_globals.py` has the cases that were missed.

@@ -13,13 +13,15 @@ or its attributes.
 
 ## The fix
 
-None. In 4d828303 a new copy took the defaults of the last. A default that was also a global, such as a sentinel, then differed from
+A function is part of [the snapshot](../pool-snapshot.md), so a process unpickles it once.
+
+Earlier, in 4d828303, a new copy took the defaults of the last. A default that was also a global, such as a sentinel, then differed from
 that global from the second chunk on, and a dataclass with a `default_factory` got wrong values. That is worse, so it was undone.
 
 ## The cost
 
-None.
+That of the snapshot.
 
 ## The test
 
-`tests/known_issues/promise/pool_resets_a_default_argument.py`, which is expected to fail.
+The programs "state of functions" and "a notebook" in `tests/libraries/test_pool_globals.py`.

@@ -154,7 +154,8 @@ rate = 2
 with Pool(2, prepare, (weights,), ray_address=sys.argv[1]) as pool:
     pool.apply(read, [0])
     weights, Model.bias, rate = None, None, 3
-    assert pool.map(read, range(4), 1) == [([1], [1], 3)] * 4
+    assert pool.map(read, range(4), 1) == [([1], [1], 2)] * 4
+    assert pool.map(lambda _: read(0), range(4), 1) == [([1], [1], 3)] * 4
 """
 
 

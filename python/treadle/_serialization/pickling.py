@@ -207,15 +207,11 @@ class Copied:
         return loads, (dumps(self.value),)
 
 
-class SubstitutingPickler(_Pickler):
-    """Pickles `stand_in(obj)` in place of each object for which that is not None. Only `imports.loads` can read it."""
+class ValuePickler(_Pickler):
+    """The base of picklers that treat some objects specially. Only `imports.loads` can read their output."""
 
-    def __init__(self, stand_in: Callable[[object], object]) -> None:
-        self._stand_in = stand_in
+    def __init__(self) -> None:
         super().__init__(out_of_band=True)
-
-    def persistent_id(self, obj: Any) -> object:
-        return self._stand_in(obj)
 
 
 class _OrderedSet:

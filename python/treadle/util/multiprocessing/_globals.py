@@ -1,96 +1,217 @@
-"""Gives the functions and classes of a script one set of globals in a pool's process, as they have after a fork.
+"""The script's globals in one of a pool's processes.
 
-Such a function travels by value, with a copy of the globals that it uses, and cloudpickle gives each copy a namespace
-of its own. What an initializer sets would then be seen by nothing else. Here the copies share one namespace for each
-module. A name that this process may have changed keeps its value, and any other takes the value that the driver
-has sent. An assignment of the value that a name already has leaves no trace, so every name that came with the
-initializer counts as changed.
+They begin as the snapshot has them, and this process's own changes last. What the driver has changed since is laid over
+them only for the chunks that are to see it, and never over what the initializer has loaded.
 """
 
 from __future__ import annotations
 
+import contextlib
+import dis
 import functools
-import hashlib
-import pickle
-from collections.abc import Callable, Mapping
-from types import FunctionType, ModuleType, SimpleNamespace
+import inspect
+from collections.abc import Callable, Iterable, Iterator
+from types import CodeType, FunctionType
 from typing import Any
 
 from cloudpickle import cloudpickle
 
-from treadle._native import ObjectRef
-from treadle.actor import ActorHandle
+import treadle
+from treadle._objects.resumable import is_transient
+from treadle._serialization.imports import loads
+from treadle.exceptions import ObjectLostError
+from treadle.util.multiprocessing import _parcels
+from treadle.util.multiprocessing._parcels import Contents, Label, Message, Module, Place, Slot, Summaries, contents
+
+# Larger arrays are read in place, and so are read-only, since a copy in each process would cost too much memory.
+_SHARED_FROM_BYTES = 1 << 20
+_UNSET = object()
 
 
-def keep_globals_between_calls() -> Callable[[], None]:
-    """Changes how this process unpickles functions and classes. Call it once, in a process that is the pool's own.
+class Globals:
+    def __init__(self, catalog: tuple[list[Label], dict[Slot, bytes], list[Place], bytes]) -> None:
+        labels, self._parcel_of, definitions, self._start = catalog
+        self._labels = {label.id: label for label in labels}
+        self._slot_of = {parcel: slot for slot, parcel in self._parcel_of.items()}
+        self._definitions_in: dict[bytes, list[Place]] = {}
+        for place in definitions:
+            self._definitions_in.setdefault(place.parcel, []).append(place)
+        self._snapshot: dict[bytes, Contents] = {}
+        self._fixed: dict[int, Place] = {}
+        # The slots to which the initializer has assigned, and those whose objects it has changed.
+        self._assigned: set[Slot] = set()
+        self._filled: set[Slot] = set()
+        # The driver's latest parcel for each slot that it has changed, and what this process has made of that.
+        self._later: dict[Slot, tuple[Contents, object]] = {}
+        self._covered: dict[Slot, object] = {}
+        self._in_use: list[Contents] = []
+        self._keep_classes()
 
-    Returns a function that makes every name received so far keep its value.
-    """
-    make_function, set_function_state = cloudpickle._make_function, cloudpickle._function_setstate
-    set_class_state = cloudpickle._class_setstate
-    modules: dict[tuple[Any, Any], dict[str, Any]] = {}
-    received: dict[object, _Received] = {}
+    def initialize(self) -> None:
+        self._load([self._start], [])
+        initializer, initargs = _parcels.object_at(self._start, 0)
+        if initializer is None:
+            return
+        stores = list(_stores_of(initializer))
+        # An imported initializer works on its module itself, whereas a lambda from that module has the namespace here.
+        imported = [(namespace, name) for namespace, _, name in stores if not _is_sent(namespace)]
+        before, summaries = self._variables(imported), Summaries(self._is_fixed)
+        digests = {slot: summaries.digest(value) for slot, value in before.items()}
+        initializer(*initargs)
+        after, summaries = self._variables(imported), Summaries(self._is_fixed)
+        # An assignment of the value that a slot has already leaves no trace.
+        named = {(_parcels.module_of(namespace), name) for namespace, kind, name in stores if kind == "STORE_GLOBAL"}
+        attributes = {name for _, kind, name in stores if kind == "STORE_ATTR"}
+        for slot, value in after.items():
+            is_given = slot[1] in attributes and any(value is it for it in initargs)
+            if value is not before.get(slot, _UNSET) or slot in named or is_given:
+                self._assigned.add(slot)
+            elif summaries.digest(value) != digests[slot]:
+                self._filled.add(slot)
+        for namespace, name in imported:
+            if (slot := (_parcels.module_of(namespace), name)) in self._assigned | self._filled:
+                _write(slot, after[slot])
 
-    @functools.wraps(make_function)
-    def make_in_shared_namespace(code: Any, namespace: dict[str, Any], *rest: Any) -> Any:
-        # Code that a library has generated, such as a named tuple's, has a private namespace with no `__package__`.
-        if "__package__" in namespace or namespace.get("__name__") == "__main__":
-            namespace = modules.setdefault((namespace.get("__name__"), namespace.get("__file__")), namespace)
-        return make_function(code, namespace, *rest)
+    def open(self, *messages: Message) -> list[Any]:
+        """Returns the messages' values, and gives the globals the values that those are to see."""
+        for slot, covered in self._covered.items():
+            self._later[slot] = self._later[slot][0], _read(slot)
+            _write(slot, covered)
+        self._covered.clear()
+        needs = [parcel for message in messages for parcel in message.needs]
+        self._in_use = self._load(needs, [label for message in messages for label in message.labels])
+        changes = {slot: change for message in messages for slot, change in message.changes.items()}
+        for slot, (parcel, is_replaced) in changes.items():
+            if slot in self._assigned or (slot in self._filled and not is_replaced):
+                continue
+            if slot not in self._later or self._later[slot][0] is not contents[parcel]:
+                self._later[slot] = contents[parcel], contents[parcel].objects[0]
+            covered = _read(slot)
+            _write(slot, self._later[slot][1])
+            self._covered[slot] = covered
+        return [message.value() for message in messages]
 
-    @functools.wraps(set_function_state)
-    def set_unchanged_globals(function: Any, state: Any) -> None:
-        namespace = function.__globals__
-        if any(namespace is shared for shared in modules.values()):
-            sent = state[1]["__globals__"]
-            state[1]["__globals__"] = received.setdefault(id(namespace), _Received()).accept(namespace, sent)
-        set_function_state(function, state)
+    def outgoing(self, value: object) -> object:
+        """Returns what is unpickled as the value, with the driver's own functions and classes in it."""
+        return _Outgoing(value, lambda definition: self._fixed.get(id(definition)))
 
-    @functools.wraps(set_class_state)
-    def set_unchanged_attributes(kind: type, state: Any) -> Any:
-        present = vars(kind) if kind in received else {}
-        return set_class_state(kind, (received.setdefault(kind, _Received()).accept(present, state[0]), state[1]))
+    def _is_fixed(self, value: object) -> bool:
+        return id(value) in self._fixed
 
-    def keep_all() -> None:
-        for names in received.values():
-            names.keep_all()
+    def _load(self, wanted: list[bytes], later: list[Label]) -> list[Contents]:
+        """Loads these parcels, those that they refer to, and the snapshot's globals that their functions name."""
+        labels = {label.id: label for label in later}
+        kept: dict[bytes, Contents] = {}
+        missing: dict[bytes, Label] = {}
+        pending = wanted.copy()
+        while pending:
+            if (known := contents.get(parcel := pending.pop())) is not None:
+                kept[parcel] = known
+            elif parcel not in missing:
+                label = missing[parcel] = labels.get(parcel) or self._labels[parcel]
+                pending += [*label.needs, *(self._parcel_of[it] for it in label.names if it in self._parcel_of)]
+        ordered = sorted(missing.values(), key=lambda label: label.order)
+        for label, (pickled, buffers) in zip(ordered, _get([label.ref for label in ordered]), strict=True):
+            kept[label.id] = contents[label.id] = loaded = self._unpack(label, pickled, buffers)
+            if label.id in self._labels:
+                self._add_to_snapshot(label.id, loaded)
+        return list(kept.values())
 
-    cloudpickle._make_function, cloudpickle._function_setstate = make_in_shared_namespace, set_unchanged_globals
-    cloudpickle._class_setstate = set_unchanged_attributes
-    return keep_all
+    def _unpack(self, label: Label, pickled: bytes, buffers: list[Any]) -> Contents:
+        needs = [contents[parcel] for parcel in label.needs]
+        try:
+            value, objects = loads(pickled, [bytearray(it) if len(it) < _SHARED_FROM_BYTES else it for it in buffers])
+        except Exception as error:  # Unpickling runs the value's own code, which may raise anything.
+            what = repr(self._slot_of[label.id][1]) if label.id in self._slot_of else "A value"
+            failure = f"{what} could not be loaded in the pool's process: {type(error).__name__}: {error}"
+            return Contents([_parcels.Unsent(failure)], needs, failure=failure)
+        return Contents([value, *objects], needs)
+
+    def _add_to_snapshot(self, parcel: bytes, loaded: Contents) -> None:
+        self._snapshot[parcel] = loaded
+        if (slot := self._slot_of.get(parcel)) and _read(slot) is _UNSET:
+            _write(slot, loaded.objects[0])
+        for place in () if loaded.failure else self._definitions_in.get(parcel, ()):
+            self._fixed[id(loaded.objects[place.number])] = place
+
+    def _variables(self, imported: list[tuple[dict[str, Any], str]]) -> dict[Slot, object]:
+        holders: dict[Module | Place, dict[str, Any]] = dict(_parcels.namespaces.items())
+        holders.update((it, _parcels.attributes_of(_parcels.object_at(*it))) for it in self._fixed.values())
+        found = {(holder, name): it for holder, variables in holders.items() for name, it in variables.copy().items()}
+        found.update(((_parcels.module_of(it), name), it[name]) for it, name in imported if name in it)
+        return {slot: value for slot, value in found.items() if slot[1] != "__builtins__"}
+
+    def _keep_classes(self) -> None:
+        """A class may also arrive in a value that a call gets. Cloudpickle would then reset all of its members."""
+        set_state = cloudpickle._class_setstate
+
+        @functools.wraps(set_state)
+        def set_state_unless_fixed(kind: type, state: Any) -> Any:
+            return kind if self._is_fixed(kind) else set_state(kind, state)
+
+        cloudpickle._class_setstate = set_state_unless_fixed
 
 
-class _Received:
-    """Remembers the values that one namespace was given, to tell which of them this process has changed since."""
+class _Outgoing:
+    def __init__(self, value: object, place_of: Callable[[object], Place | None]) -> None:
+        self._value, self._place_of = value, place_of
 
-    def __init__(self) -> None:
-        self._digests: dict[str, object] = {}
-        self._changed: set[str] = set()
-
-    def accept(self, namespace: Mapping[str, Any], sent: Mapping[str, Any]) -> dict[str, Any]:
-        """Returns those of the sent values that may replace the namespace's."""
-        for name in sent.keys() - self._changed:
-            if name in namespace and (name not in self._digests or self._digests[name] != _digest(namespace[name])):
-                self._changed.add(name)
-        accepted = {name: value for name, value in sent.items() if name not in self._changed}
-        self._digests.update((name, _digest(value)) for name, value in accepted.items())
-        return accepted
-
-    def keep_all(self) -> None:
-        self._changed.update(self._digests)
+    def __reduce__(self) -> Any:
+        pickled, *buffers = _parcels.PlacingPickler(self._place_of).parts(self._value)
+        return loads, (pickled, buffers)
 
 
-class _DigestPickler(pickle.Pickler):
-    def reducer_override(self, obj: Any) -> Any:
-        is_known_by_identity = isinstance(obj, FunctionType | ModuleType | type | ObjectRef | ActorHandle)
-        return (int, (id(obj),)) if is_known_by_identity and obj is not int else NotImplemented
+def _get(refs: list[Any]) -> list[Any]:
+    while refs:
+        try:
+            return list(treadle.get(refs))
+        except ObjectLostError as error:
+            if not is_transient(error):
+                raise
+    return []
 
 
-def _digest(value: object) -> object:
-    digest = hashlib.blake2b()
-    try:
-        _DigestPickler(SimpleNamespace(write=digest.update), pickle.HIGHEST_PROTOCOL).dump(value)
-    except Exception:
-        return id(value)
-    return id(value), digest.digest()
+def _namespace(module: Module) -> dict[str, Any]:
+    return _parcels.namespace_of(module, {"__name__": module.name})
+
+
+def _is_sent(namespace: dict[str, Any]) -> bool:
+    return _parcels.namespaces.get(_parcels.module_of(namespace)) is namespace
+
+
+def _read(slot: Slot) -> object:
+    holder, name = slot
+    if isinstance(holder, Module):
+        return _namespace(holder).get(name, _UNSET)
+    definition = _parcels.object_at(*holder)
+    return vars(definition).get(name, _UNSET) if isinstance(definition, type) else getattr(definition, name, _UNSET)
+
+
+def _write(slot: Slot, value: object) -> None:
+    holder, name = slot
+    if isinstance(holder, Module):
+        _namespace(holder)[name] = value
+        if value is _UNSET:
+            del _namespace(holder)[name]
+    elif value is not _UNSET:
+        setattr(_parcels.object_at(*holder), name, value)
+    else:
+        with contextlib.suppress(AttributeError):
+            delattr(_parcels.object_at(*holder), name)
+
+
+def _stores_of(initializer: Any) -> Iterator[tuple[dict[str, Any], str, str]]:
+    """Yields each use of a name by the initializer and the functions of its module that it names."""
+    function = inspect.unwrap(getattr(initializer, "func", initializer))
+    function = getattr(function, "__func__", function)
+    pending, seen = [function.__code__] if type(function) is FunctionType else [], set[CodeType]()
+    while pending:
+        seen.add(code := pending.pop())
+        reached: Iterable[object] = code.co_consts
+        for step in dis.get_instructions(code):
+            if step.opname in ("LOAD_GLOBAL", "STORE_GLOBAL", "STORE_ATTR"):
+                yield function.__globals__, step.opname, step.argval
+                named = function.__globals__.get(step.argval)
+                if type(named) is FunctionType and named.__globals__ is function.__globals__:
+                    reached = [*reached, named.__code__]
+        pending += [it for it in reached if type(it) is CodeType and it not in seen]

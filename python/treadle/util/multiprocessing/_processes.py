@@ -29,8 +29,9 @@ from treadle._runtime_env.drift import Drift
 from treadle._session import lifecycle
 from treadle._worker.wind_down import finish_pools, join_threads, run_for_limited_time
 from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError
-from treadle.util.multiprocessing import _shared
-from treadle.util.multiprocessing._globals import keep_globals_between_calls
+from treadle.util.multiprocessing._globals import Globals
+from treadle.util.multiprocessing._parcels import Message
+from treadle.util.multiprocessing._snapshot import Outgoing
 
 # An actor is sent its next chunk while it works on one, so that it does not idle for a round trip in between.
 _CHUNKS_PER_ACTOR = 2
@@ -49,28 +50,25 @@ class PoolTaskError(Exception):
 
 @dataclass(eq=False)
 class Chunk:
-    function: Any  # A function, or a ref to one.
-    items: list[Any]
+    function: Outgoing | treadle.ObjectRef[Any]
+    items: Outgoing | treadle.ObjectRef[Any]  # A ref has the items as they were, if they may have changed since.
+    size: int
     unpack: bool  # Whether each item is a list of arguments, as in `starmap`.
     on_done: Callable[[list[Any]], object]
     reader: object  # What waits for the results.
-    saved: treadle.ObjectRef[list[Any]] | None = None  # The items as they were, if they may have changed since.
 
     def failed(self, error: BaseException) -> list[PoolTaskError]:
-        return [PoolTaskError(error)] * len(self.items)
+        return [PoolTaskError(error)] * self.size
 
 
 class PoolActor:
-    def __init__(self, drift: Drift, start: list[treadle.ObjectRef[Any]]) -> None:
-        """`start` holds a ref to the initializer and what goes with it, which must not be unpickled before this."""
+    def __init__(self, drift: Drift, catalog: Any) -> None:
         drift.apply()
-        keep_received = keep_globals_between_calls()
-        initializer, initargs, _shared.received = treadle.get(start[0])
-        keep_received()
-        if initializer is not None:
-            initializer(*initargs)
+        self._globals = Globals(catalog)
+        self._globals.initialize()
 
-    def run(self, function: Callable[..., object], items: list[Any], unpack: bool, _probe: object) -> list[object]:
+    def run(self, sent_function: Message, sent_items: Message, unpack: bool, _probe: object) -> object:
+        function, items = self._globals.open(sent_function, sent_items)
         results = []
         for item in items:
             try:
@@ -79,7 +77,7 @@ class PoolActor:
                 # This wrapper is unpickled as the error itself, with the text of the remote traceback as its cause.
                 traced = multiprocessing.pool.ExceptionWithTraceback(error, error.__traceback__)  # type: ignore[attr-defined]
                 results.append(PoolTaskError(traced))
-        return results
+        return self._globals.outgoing(results)
 
     def finish(self) -> None:
         """Does what a standard pool's process does as it exits. This is a call, so that `join` can wait for it."""
@@ -266,7 +264,7 @@ class Processes:
     def _send(self, chunk: Chunk, process: _Process) -> None:
         if process.has_answered and not process.unfinished:
             process.probe = process.actor.__ray_ready__.remote()
-        ref = process.actor.run.remote(chunk.function, chunk.saved or chunk.items, chunk.unpack, process.probe)
+        ref = process.actor.run.remote(chunk.function, chunk.items, chunk.unpack, process.probe)
         when_ready(ref, partial(self._on_ready, chunk, process, process.probe, ref))
         process.chunks_sent += 1
         process.unfinished.append(chunk)

@@ -15,12 +15,12 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
 from functools import partial
 from multiprocessing import TimeoutError
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 import treadle
 from treadle._runtime_env.drift import Drift
 from treadle._threads import DaemonThread
-from treadle.exceptions import ClusterUnreachableError
+from treadle.exceptions import ClusterUnreachableError, SerializationError
 from treadle.util.multiprocessing._processes import (
     CHECK_SECONDS,
     POOL_ACTOR,
@@ -29,7 +29,7 @@ from treadle.util.multiprocessing._processes import (
     Processes,
     cannot_wait,
 )
-from treadle.util.multiprocessing._shared import Shared
+from treadle.util.multiprocessing._snapshot import Outgoing, Snapshot
 
 __all__ = ["AsyncResult", "IMapIterator", "Pool", "PoolTaskError", "TimeoutError"]
 
@@ -171,11 +171,19 @@ class IMapIterator:
 class _Feed:
     """Submits the input of one `imap`, a chunk at a time. The pool keeps it until the input has ended."""
 
-    def __init__(self, processes: Processes, function: Any, chunks: Iterator[list[Any]], unfinished: set[_Feed]):
+    def __init__(
+        self,
+        processes: Processes,
+        snapshot: Snapshot,
+        func: Function,
+        chunks: Iterator[list[Any]],
+        unfinished: set[_Feed],
+    ):
         # Each chunk's position and results arrive here, and `None` arrives once `total` is known.
         self.arrivals: queue.SimpleQueue[tuple[int, list[Any]] | None] = queue.SimpleQueue()
         self.total: int | None = None
-        self.processes, self._function, self._chunks, self._unfinished = processes, function, chunks, unfinished
+        self.processes, self._snapshot, self._chunks, self._unfinished = processes, snapshot, chunks, unfinished
+        self._function = treadle.put(Outgoing(snapshot, func))
         self._submitted = 0
         self._lock = threading.Lock()
         self._is_running_ahead = False
@@ -212,15 +220,12 @@ class _Feed:
                 arrivals.put(None)
                 return
             self._submitted += 1
-            chunk = Chunk(self._function, items, False, lambda results: arrivals.put((index, results)), arrivals)
-            try:
-                # The input may change these items to make the next ones. With no job, `put` would start one.
-                chunk.saved = treadle.put(items) if treadle.is_initialized() else None
-            except BaseException as error:
-                chunk.on_done(chunk.failed(error))
-                if isinstance(error, Exception):
-                    return
-                raise
+            sent = Outgoing(self._snapshot, items)
+            chunk = Chunk(self._function, sent, len(items), False, lambda done: arrivals.put((index, done)), arrivals)
+            # The input may change these items to make the next ones.
+            if (saved := _saved(chunk, sent)) is None:
+                return
+            chunk.items = saved
         self.processes.submit(chunk)
 
 
@@ -231,6 +236,11 @@ class Pool:
     `ray_remote_args` are the actors' options. `context` is ignored, since the nodes start the processes.
     They start in this process's present folder, unless they have a `working_dir`, and are given the environment
     variables that it has changed since its job began.
+
+    As after a fork, the script's functions and classes see its globals as they are now, and each process keeps its own
+    changes. A lambda, a local function or a later definition, and whatever that calls, also sees the globals that this
+    process has changed since, except those that the initializer has set. A global that cannot be pickled raises
+    `SerializationError` where it is used.
 
     If this process has no cluster yet, the pool connects to `ray_address`, or to the cluster that `init` would find. If
     there is none, the pool starts a node with `processes` CPUs.
@@ -256,15 +266,16 @@ class Pool:
         actor_class: Any = POOL_ACTOR.options(**(ray_remote_args or {}))
         own_variables = ((ray_remote_args or {}).get("runtime_env") or {}).get("env_vars") or ()
         drift = Drift.of_this_process(ignored=own_variables)
-        self._shared = Shared(initializer)
-        start = treadle.put((initializer, tuple(initargs or ()), self._shared.objects))
-        start_actor = partial(actor_class.remote, drift, [start])
-        self._processes = Processes(size, maxtasksperchild or None, start_actor)
+        self._snapshot = snapshot = Snapshot(initializer, tuple(initargs or ()))
+        self._processes = Processes(size, maxtasksperchild or None, lambda: actor_class.remote(drift, snapshot.catalog))
         self._feeds: set[_Feed] = set()
         self._closer = DaemonThread(self._finish_feeds, "treadle-pool-closer")
         self._callback_lock = threading.RLock()
         self._is_open = True
         self._is_terminated = False
+
+    def __reduce__(self) -> NoReturn:
+        raise SerializationError("A pool cannot be pickled or passed to another process.")
 
     def __enter__(self) -> Self:
         self._check_open()
@@ -288,8 +299,14 @@ class Pool:
         """Starts `func(*args, **kwargs)`. Later, `callback` gets its result, or `error_callback` its exception."""
         self._check_open()
         result = AsyncResult(self._processes, 1, True, *self._one_at_a_time(callback, error_callback))
-        function = partial(self._shared.link(func), **(kwargs or {}))
-        self._processes.submit(Chunk(function, [tuple(args or ())], True, partial(result._set_chunk, 0), result))
+        function = Outgoing(self._snapshot, partial(func, **kwargs) if kwargs else func)
+        chunk = Chunk(
+            function, Outgoing(self._snapshot, [tuple(args or ())]), 1, True, partial(result._set_chunk, 0), result
+        )
+        # A lambda is to see the globals as they are now, however long the call waits for a process.
+        if (saved := _saved(chunk, function)) is not None:
+            chunk.function = saved
+            self._processes.submit(chunk)
         return result
 
     def map(self, func: Function, iterable: Iterable[Any], chunksize: int | None = None) -> list[Any]:
@@ -341,6 +358,7 @@ class Pool:
         """Refuses further work, and kills the processes. Unfinished calls fail with `ActorDiedError`."""
         self._is_open, self._is_terminated = False, True
         self._processes.kill()
+        self._snapshot.release()
 
     def join(self) -> None:
         """Waits until the work that was submitted has ended. Call `close` or `terminate` first.
@@ -359,6 +377,7 @@ class Pool:
         self._processes.wait_until_idle()
         if not self._is_terminated:
             self._processes.wait_until_finished()
+            self._snapshot.release()
 
     def _finish_feeds(self) -> None:
         for feed in list(self._feeds):
@@ -380,16 +399,17 @@ class Pool:
         self._check_open()
         items = list(iterable)
         chunks = list(_in_chunks(iter(items), self._chunk_size(items, chunksize)))
-        function = treadle.put(self._shared.link(func))
+        function = treadle.put(Outgoing(self._snapshot, func))
         result = AsyncResult(self._processes, len(chunks), False, *self._one_at_a_time(*callbacks))
         for index, chunk in enumerate(chunks):
-            self._processes.submit(Chunk(function, chunk, unpack, partial(result._set_chunk, index), result))
+            sent, on_done = Outgoing(self._snapshot, chunk), partial(result._set_chunk, index)
+            self._processes.submit(Chunk(function, sent, len(chunk), unpack, on_done, result))
         return result
 
     def _imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None, ordered: bool) -> IMapIterator:
         self._check_open()
         chunks = _in_chunks(iter(iterable), self._chunk_size(iterable, chunksize))
-        return IMapIterator(_Feed(self._processes, treadle.put(self._shared.link(func)), chunks, self._feeds), ordered)
+        return IMapIterator(_Feed(self._processes, self._snapshot, func, chunks, self._feeds), ordered)
 
     def _chunk_size(self, items: Iterable[Any], requested: int | None) -> int:
         if requested is None:
@@ -402,6 +422,17 @@ class Pool:
     def _check_open(self) -> None:
         if not self._is_open:
             raise ValueError("Pool not running")
+
+
+def _saved(chunk: Chunk, value: Outgoing) -> Outgoing | treadle.ObjectRef[Any] | None:
+    """Stores a part of the chunk as it is now, or else fails the chunk and returns `None`."""
+    try:
+        return treadle.put(value) if treadle.is_initialized() else value  # With no job, `put` would start one.
+    except BaseException as error:
+        chunk.on_done(chunk.failed(error))
+        if isinstance(error, Exception):
+            return None
+        raise
 
 
 def _in_chunks(items: Iterator[Any], size: int) -> Iterator[list[Any]]:

@@ -1,0 +1,310 @@
+"""The pickles in which a script's globals, functions and classes reach a pool's processes.
+
+Each global is a *parcel*, so a process loads only those that its calls lead to, and one that cannot be sent spoils no
+other. Every object in a parcel has a number, and later parcels refer to it by that *place*. So together the parcels
+keep every alias, as one pickle would. A function is pickled without its globals, which are found by their names.
+"""
+
+from __future__ import annotations
+
+import enum
+import functools
+import hashlib
+import os
+import pickle
+import threading
+import weakref
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple, NoReturn
+
+from cloudpickle import cloudpickle
+
+from treadle._native import ObjectRef
+from treadle._serialization.imports import loads
+from treadle._serialization.pickling import ValuePickler
+from treadle.actor import ActorHandle
+from treadle.exceptions import SerializationError
+
+
+class Place(NamedTuple):
+    parcel: bytes
+    number: int
+
+
+class Module(NamedTuple):
+    name: str | None
+    file: str | None
+
+
+# A variable: a module's global, or an attribute of the function or class at a place.
+Slot = tuple[Module | Place, str]
+
+
+class Label(NamedTuple):
+    """What a process must know to load a parcel."""
+
+    id: bytes
+    ref: ObjectRef[Any]
+    order: int  # A parcel comes after those that it refers to.
+    needs: frozenset[bytes]
+    names: frozenset[Slot]  # The globals that its functions use.
+
+
+@dataclass(eq=False)
+class Contents:
+    """A parcel's objects in this process. The first is its value."""
+
+    objects: list[Any]
+    needs: list[Any]  # The contents to which it refers.
+    failure: str | None = field(default=None, kw_only=True)
+
+
+# The parcels that this process has made or loaded.
+contents: weakref.WeakValueDictionary[bytes, Contents] = weakref.WeakValueDictionary()
+# In a pool's process, the functions of each module share one namespace, as they do after a fork.
+namespaces: dict[Module, dict[str, Any]] = {}
+
+# Equal values of these types are interchangeable, unless a global is bound to one.
+IMMUTABLE = frozenset({str, bytes, int, float, complex, bool, type(None), tuple, frozenset})
+_CACHED = type(functools.cache(abs))
+_LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
+
+
+def object_at(parcel: bytes, number: int) -> Any:
+    if failure := contents[parcel].failure:
+        raise SerializationError(failure)
+    return contents[parcel].objects[number]
+
+
+def namespace_of(module: Module, initial: dict[str, Any]) -> dict[str, Any]:
+    """Also binds those of the `initial` names that are new."""
+    namespace = namespaces.setdefault(module, {})
+    for name, value in initial.items():
+        namespace.setdefault(name, value)
+    return namespace
+
+
+def module_of(namespace: dict[str, Any]) -> Module:
+    """An imported module's file may be in another folder on each node. Scripts all have one name."""
+    name = namespace.get("__name__")
+    return Module(name, namespace.get("__file__") if name == "__main__" else None)
+
+
+def travels_by_value(value: Any) -> bool:
+    """Whether this is a function or a class that a process cannot import."""
+    kind = type(value)
+    if kind is _CACHED:
+        return travels_by_value(value.__wrapped__)
+    is_definition = kind is FunctionType or (issubclass(kind, type) and value.__module__ != "builtins")
+    return is_definition and not cloudpickle._should_pickle_by_reference(value)
+
+
+def has_lasting_name(definition: Any) -> bool:
+    """The standard pool refuses a lambda or a local function. Such a one is sent with its present variables."""
+    return isinstance(definition, type) or "<" not in definition.__qualname__
+
+
+def attributes_of(definition: Any) -> dict[str, Any]:
+    """Returns what a program can set on a function or a class."""
+    if type(definition) is FunctionType:
+        return vars(definition) | {"__defaults__": definition.__defaults__, "__kwdefaults__": definition.__kwdefaults__}
+    members = cloudpickle._class_getstate(definition)[0] if isinstance(definition, type) else {}
+    return {name: it for name, it in members.items() if name not in ("_abc_impl", "__slotnames__", "__module__")}
+
+
+class Unsent:
+    """Stands for a global that could not be brought here, and says why when it is used."""
+
+    def __init__(self, reason: str) -> None:
+        vars(self)["reason"] = reason
+
+    def _refuse(self, *_arguments: object, **_keywords: object) -> NoReturn:
+        raise SerializationError(vars(self)["reason"])
+
+    def __getattribute__(self, name: str) -> Any:
+        return object.__getattribute__(self, name) if name.startswith("__") else Unsent._refuse(self)
+
+    __call__ = __bool__ = __str__ = __format__ = __len__ = __iter__ = __next__ = __contains__ = __eq__ = _refuse
+    __setattr__ = __getitem__ = __setitem__ = __enter__ = __exit__ = __reduce_ex__ = __array__ = _refuse
+    __hash__ = object.__hash__
+
+
+class Call:
+    """Is unpickled as the result of a call."""
+
+    def __init__(self, function: Callable[..., object], *arguments: object) -> None:
+        self._reduced = function, arguments
+
+    def __reduce__(self) -> Any:
+        return self._reduced
+
+
+class _GlobalsPickler(ValuePickler):
+    """Leaves a function's globals out, and notes their names."""
+
+    def __init__(self, is_sendable: Callable[[object], bool]) -> None:
+        super().__init__()
+        self._may_carry = is_sendable
+        self.names: dict[Slot, dict[str, Any]] = {}
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if obj is os.environ:
+            return getattr, (os, "environ")
+        if kind in _LOCKS:
+            return _new_lock, (kind is not type(threading.Lock()),)
+        if kind is _CACHED and travels_by_value(obj):
+            return _cached, (obj.__wrapped__, obj.cache_parameters())
+        reduced = super().reducer_override(obj)
+        match reduced:
+            case (make, (CodeType() as code, dict(initial), *more), (_, {"__globals__": dict(used)} as state), *_):
+                # Code that a library has generated, such as a named tuple's, has a private namespace.
+                if "__package__" in initial or initial.get("__name__") == "__main__":
+                    module = module_of(initial)
+                    self.names.update(((module, name), obj.__globals__) for name in used)
+                    state["__globals__"] = {}
+                    # Unpickling may run such a method, before the parcels of its globals can be loaded.
+                    if obj.__name__.startswith("__"):
+                        carried = {name: it for name, it in used.items() if self._may_carry(it)}
+                        state["_cloudpickle_submodules"].append(Call(namespace_of, module, carried))
+                    return make, (code, Call(namespace_of, module, initial), *more), *reduced[2:]
+            case (_, _, (dict(members), dict()), *_) if issubclass(kind, type):
+                members.pop("__slotnames__", None)  # Python adds this when it first pickles an instance.
+        return reduced
+
+
+def _new_lock(is_reentrant: bool) -> object:
+    """After a fork, each process has a lock of its own."""
+    return threading.RLock() if is_reentrant else threading.Lock()
+
+
+def _cached(function: Any, parameters: dict[str, Any]) -> object:
+    return functools.lru_cache(**parameters)(function)
+
+
+@dataclass
+class Summary:
+    digest: object
+    error: Exception | None = None
+    names: dict[Slot, dict[str, Any]] = field(default_factory=dict)  # Each comes with its namespace.
+    definitions: list[Any] = field(default_factory=list)
+
+
+class Summaries:
+    """Sums up values as they are now, to tell later whether they have changed. Each is pickled only once.
+
+    A function or a class inside a value counts only by its identity if it `is_fixed`, and is then listed.
+    """
+
+    def __init__(self, is_fixed: Callable[[Any], bool]) -> None:
+        self.is_fixed = is_fixed
+        self._known: dict[int, tuple[object, Summary]] = {}
+
+    def of(self, value: object) -> Summary:
+        if id(value) not in self._known:
+            self._known[id(value)] = value, Summary(None)  # A value may lead back to itself.
+            self._known[id(value)] = value, _Summarizer(self, value).summary()
+        return self._known[id(value)][1]
+
+    def digest(self, value: object) -> object:
+        return id(value) if self.is_fixed(value) else self.of(value).digest
+
+    def is_sendable(self, value: object) -> bool:
+        return self.of(value).error is None
+
+
+class _Summarizer(_GlobalsPickler):
+    def __init__(self, summaries: Summaries, value: object) -> None:
+        super().__init__(summaries.is_sendable)
+        self._is_fixed, self._value, self._definitions = summaries.is_fixed, value, list[Any]()
+
+    def summary(self) -> Summary:
+        digest = hashlib.sha256()
+        try:
+            pickled, *buffers = self.parts(self._value)
+        except Exception as error:  # Pickling runs the value's own code, which may raise anything.
+            return Summary(id(self._value), error.with_traceback(None))
+        for part in (pickled, *(buffer.raw() for buffer in buffers)):
+            digest.update(part)
+        return Summary(digest.digest(), None, self.names, self._definitions)
+
+    def reducer_override(self, obj: Any) -> Any:
+        if issubclass(type(obj), ObjectRef | ActorHandle):
+            return int, (id(obj),)  # Pickling it would keep its object alive.
+        if obj is not self._value and self._is_fixed(obj):
+            self._definitions.append(obj)
+            return int, (id(obj),)
+        return super().reducer_override(obj)
+
+
+class Packer(_GlobalsPickler):
+    """Is pickled as one parcel. `place_of` finds the objects that are in earlier parcels."""
+
+    def __init__(self, value: object, summaries: Summaries, place_of: Callable[[object], Place | None]) -> None:
+        super().__init__(summaries.is_sendable)
+        self._value, self._place_of = value, place_of
+        self.objects: dict[int, Any] = {}
+        self.needs: set[bytes] = set()
+
+    def __reduce__(self) -> Any:
+        pickled, *buffers = self.parts((self._value, _Listing(self.objects)))
+        return tuple, ((pickled, buffers),)
+
+    def persistent_id(self, obj: Any) -> object:
+        if (place := self._place_of(obj)) is not None:
+            self.needs.add(place.parcel)
+            return Call(object_at, *place)
+        if type(obj) not in IMMUTABLE and _has_identity(obj):
+            self.objects[id(obj)] = obj
+        return None
+
+
+class _Listing:
+    """Is unpickled as the objects that were pickled before it."""
+
+    def __init__(self, objects: dict[int, Any]) -> None:
+        self._objects = objects
+
+    def __reduce__(self) -> Any:
+        return list, (tuple(self._objects.values()),)
+
+
+def _has_identity(obj: Any) -> bool:
+    """What a process has by itself is not numbered, so that no parcel needs another for its sake."""
+    kind = type(obj)
+    if kind is FunctionType or kind is _CACHED or issubclass(kind, type):
+        return travels_by_value(obj)
+    if kind is BuiltinFunctionType:
+        return not isinstance(obj.__self__, ModuleType | type | None)
+    is_own = issubclass(kind, ModuleType | CodeType | enum.Enum | pickle.PickleBuffer | Call | _Listing)
+    return not is_own and kind.__module__ != "numpy.dtypes"
+
+
+class PlacingPickler(ValuePickler):
+    """Pickles a value as a copy, except for the functions and classes that have a place."""
+
+    def __init__(self, place_of: Callable[[Any], Place | None]) -> None:
+        super().__init__()
+        self._place_of = place_of
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if (kind is FunctionType or kind is _CACHED or issubclass(kind, type)) and (place := self._place_of(obj)):
+            return object_at, tuple(place)
+        return super().reducer_override(obj)
+
+
+class Message(NamedTuple):
+    """A function or some arguments, with what the process must have before it unpickles those."""
+
+    pickled: bytes
+    buffers: list[Any]
+    needs: list[bytes]
+    labels: list[Label]  # Those of the parcels that were made after the snapshot.
+    # The slots that the driver has changed, each with its parcel, and whether it now has another, unequal object.
+    changes: dict[Slot, tuple[bytes, bool]]
+
+    def value(self) -> Any:
+        return loads(self.pickled, self.buffers)
