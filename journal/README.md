@@ -130,6 +130,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [zygote](zygote.md) | Workers are forked from a process that has one thread. | No rival was built. 835 actors start in a second, against Ray's 32. |
 | [preloading](preloading.md) | A node imports pyarrow and pandas once. | A later job starts in 0.03 s, against 0.54 s. |
 | [package-environments](package-environments.md) | A worker with no slot installs a job's packages. | When the first task installed them, it held a CPU and could not be cancelled. |
+| [job-copies](job-copies.md) | Each job has its own copy of its archives and its packages. | With one shared copy, a job read what another had written. A repeated job starts 0.2 to 0.6 s later. |
 | [worker-output](worker-output.md) | A worker reads its own output pipes. | No rival was built. An empty task takes 10.6 µs, against 10.5 µs. |
 | [function-ids](function-ids.md) | A function's id includes a digest of its pickle. | A mutual recursion takes 1.0 s, against 9.4 s with the first version. |
 | [captured-refs](captured-refs.md) | A cached function's refs give up their counts between its tasks. | State lasts, and a batch of calls takes 12 to 15 µs each, against 37 to 49 µs. |

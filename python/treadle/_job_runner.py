@@ -29,9 +29,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, TextIO
 
+from treadle._process_names import name_processes
 from treadle._runtime_env import archives
 from treadle._runtime_env.places import Places
-from treadle._worker import descendants
 from treadle.exceptions import RuntimeEnvSetupError
 
 _PR_SET_CHILD_SUBREAPER = 36
@@ -211,7 +211,7 @@ def _wait_for_descendants(status: int, woken: int, parent_gone: int, notices: Te
 
 
 def _name_descendants() -> str:
-    return descendants.name_processes([pid for pid, _ in _descendants()]) if _has_children() else ""
+    return name_processes([pid for pid, _ in _descendants()]) if _has_children() else ""
 
 
 def _end_descendants() -> None:

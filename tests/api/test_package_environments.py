@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import psutil
 import pyarrow
@@ -108,6 +109,17 @@ def test_a_wheel_that_was_made_again_is_installed_again(shared_cluster, tmp_path
         runtime_env = needing(wheels.wheel(tmp_path, "weft", "1.0", ballast=ballast))
         with treadle.init(shared_cluster.address, runtime_env=runtime_env):
             assert treadle.get(size.remote()) == ballast
+
+
+def test_a_job_cannot_change_the_packages_that_another_gets(shared_cluster, tmp_path):
+    wheel = wheels.wheel(tmp_path / "project", "weft", "1.0")
+    packages = needing(f"./{os.path.basename(wheel)}")
+    spoil = on("a", treadle.remote(lambda path: Path(path or __import__("weft").__file__).write_text("spoilt")))
+    with treadle.init(shared_cluster.address, runtime_env={"working_dir": tmp_path / "project"}):
+        treadle.get(spoil.remote(os.path.basename(wheel)))  # The build comes after this, and is shared.
+        treadle.get(spoil.options(runtime_env=packages).remote(None))
+    with treadle.init(shared_cluster.address, runtime_env={"working_dir": tmp_path / "project", **packages}):
+        assert treadle.get(on("a", version).remote("weft")) == "1.0"
 
 
 def test_a_machine_builds_once_for_all_its_nodes_and_jobs(shared_cluster, slow, gate, cache):

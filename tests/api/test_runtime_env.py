@@ -15,6 +15,7 @@ import pytest
 
 import treadle
 from support import MIB, eventually
+from support.command import run
 from support.processes import driver, paused
 from support.tasks import echo, on
 from treadle import _daemon, _native
@@ -210,23 +211,58 @@ def test_what_a_rayignore_names_stays_behind_and_an_empty_folder_is_sent(shared_
     assert treadle.get(listing.remote()) == {*kept, "sub", "output"}
 
 
-def test_code_crosses_to_a_node_once_however_many_workers_and_jobs_use_it(shared_cluster, tmp_path):
+def test_a_jobs_code_crosses_to_a_node_once_however_many_workers_use_it_and_goes_with_the_job(shared_cluster, tmp_path):
     project = write(tmp_path / "project", {"mine.py": "ANSWER = 42"})
     (project / "ballast").write_bytes(os.urandom(4 * MIB))
     nodes = shared_cluster.list_all_nodes()
-    folders_before, copies = [unpacked_on(node) for node in nodes], set()
-    identify = treadle.remote(max_calls=1)(lambda: (os.getcwd(), os.stat("ballast").st_mtime_ns))
+    identify = treadle.remote(max_calls=1)(lambda: (os.getcwd(), os.stat("ballast").st_ctime_ns))
 
     def fetched():
         return sum(report["counters"]["bytes_fetched"] for report in _native.reports())
 
-    for most_fetched in (4 * MIB, 0):  # Two nodes are given a copy when it is stored, and the third fetches one.
-        with treadle.init(address=shared_cluster.address, runtime_env={"working_dir": project}):
-            fetched_before = fetched()
-            copies.update(treadle.get([on(name, identify).remote() for name in "abc" * 5]))
-            assert fetched() - fetched_before < most_fetched + MIB
+    with treadle.init(address=shared_cluster.address, runtime_env={"working_dir": project}):
+        fetched_before = fetched()
+        copies = set(treadle.get([on(name, identify).remote() for name in "abc" * 5]))
+        # Two nodes are given a copy when it is stored, and the third fetches one.
+        assert fetched() - fetched_before < 5 * MIB
     assert len(copies) == 3
-    assert [len(unpacked_on(node) - before) for node, before in zip(nodes, folders_before, strict=True)] == [1, 1, 1]
+    eventually(lambda: not any(map(unpacked_on, nodes)))
+
+
+def test_a_job_cannot_change_the_files_of_another_that_has_sent_the_same(shared_cluster, tmp_path):
+    project = write(tmp_path / "project", {"rates.csv": "sent", "gone.txt": "", "mine.py": "ANSWER = 'sent'"})
+    module = write(tmp_path / "modules", {"other.py": "ANSWER = 'sent'"}) / "other.py"
+    runtime_env = {"working_dir": str(project), "py_modules": [str(module)]}
+    program = f"""
+        def spoil():
+            import importlib.util, os, pathlib
+            for path in ["rates.csv", "new.txt", "mine.py", importlib.util.find_spec("other").origin]:
+                pathlib.Path(path).write_text("ANSWER = 'spoilt'")
+            os.remove("gone.txt")
+        treadle.init({shared_cluster.address!r}, runtime_env={runtime_env!r})
+        treadle.get(treadle.remote(resources={{"a": 0.01}})(spoil).remote())
+        say(treadle.get_runtime_context().get_job_id())
+        input()
+    """
+    look = on("a", treadle.remote(lambda: (sorted(map(str, Path().glob("*.*"))), Path("rates.csv").read_text())))
+    as_sent = (["gone.txt", "mine.py", "rates.csv"], "sent")
+    treadle.init(address=shared_cluster.address, runtime_env=runtime_env)
+    assert treadle.get(look.remote()) == as_sent
+    with driver(program) as other:
+        job = other.hear()
+        assert treadle.get(look.remote()) == as_sent
+        assert treadle.get([on("a", answer_of).remote(name) for name in ("mine", "other")]) == ["sent", "sent"]
+        other.resume()
+    eventually(lambda: "are deleted" in run("logs", "--address", shared_cluster.address, "--job", job))
+
+
+def test_a_copy_in_which_tasks_have_written_is_kept_while_its_job_runs(tmp_path):
+    archive = archives.pack(write(tmp_path / "project", {"data": "sent"}), under="", excludes=[])
+    for name in ("job-files-written", "job-files-read"):
+        archives.unpack(archive, tmp_path / "treadle-code" / name)
+    (tmp_path / "treadle-code/job-files-written/data").write_text("mine")
+    (code_cache := CodeCache(str(tmp_path))).evict_unused(keep_seconds=0)
+    assert code_cache.names() == ["job-files-written"]
 
 
 def test_two_jobs_each_get_their_own_version(shared_cluster, tmp_path):

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import psutil
@@ -10,7 +11,7 @@ import pytest
 
 import treadle
 from support import MIB, eventually
-from support.command import COMMAND
+from support.command import COMMAND, run
 from support.needs import cannot_run
 from support.tools import running
 from treadle.exceptions import TaskTimeoutError
@@ -70,6 +71,27 @@ def test_they_outlive_other_workers_but_not_their_own(cluster, node, log, end):
         "zygote": lambda: os.kill(zygote, signal.SIGKILL),
     }[end]()
     eventually(lambda: not living(pids))
+
+
+def test_the_driver_and_the_log_say_which_were_killed(node, log, capfd):
+    job, printed = treadle.get_runtime_context().get_job_id(), []
+    pids = treadle.get(treadle.remote(max_calls=1)(lambda: escape(log)).remote())
+    eventually(lambda: printed.append(capfd.readouterr().err) or f"'sleep' (pid {pids[-1]})" in "".join(printed))
+    treadle.get(treadle.remote(lambda: subprocess.Popen(["tail", "-f", "/dev/null"]).pid).remote())
+    treadle.shutdown()
+    eventually(lambda: "was killed: 'tail'" in run("logs", "--address", node.address, "--job", job))
+
+
+def test_a_driver_with_its_own_node_is_told_what_was_destroyed_with_that(tmp_path):
+    program = f"""if True:
+        import multiprocessing, os, treadle
+        treadle.init(num_cpus=1, runtime_env={{"working_dir": {str(tmp_path)!r}}})
+        treadle.get(treadle.remote(lambda: multiprocessing.get_context("spawn").Lock() and None).remote())
+        print(treadle.get(treadle.remote(lambda: os.popen("setsid sleep 300 > result & echo $!").read()).remote()))
+    """
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=True)
+    assert f"(pid {int(done.stdout)})" in done.stderr and '"result", are deleted' in done.stderr
+    assert done.stderr.count("(pid ") == 1  # The helper that `multiprocessing` has started is no loss.
 
 
 @pytest.mark.usefixtures("down")

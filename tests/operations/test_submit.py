@@ -247,6 +247,42 @@ def test_a_job_does_not_succeed_if_a_file_that_it_wrote_is_deleted(script, lost,
     assert list(home.glob("*/treadle-submitted/*")) == []
 
 
+def test_a_job_hears_what_is_destroyed_with_its_workers_on_any_node(tmp_path):
+    up("--nodes=2")
+    program = """if True:
+        import os, sys, treadle
+        from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy as On
+        treadle.init()
+        [other] = {node["NodeID"] for node in treadle.nodes()} - {treadle.get_runtime_context().get_node_id()}
+        treadle.get(treadle.remote(scheduling_strategy=On(other, False))(lambda it: os.system(it)).remote(sys.argv[1]))
+    """
+    (project := tmp_path / "project").mkdir()
+    command = ["--working-dir", project, "--", "python", "-c", program]
+    done = attempt("submit", "--name=job", *command, "mkdir out; echo 1 > out/result")
+    assert done.returncode == 75 and "out/result" in done.stderr and "out/result" in past_job("job")["exception"]
+    done = attempt("submit", "--discard-files", *command, "setsid sleep 600 > log & echo $!")
+    assert done.returncode == 0 and f"(pid {done.stdout.split()[-1]})" in done.stderr
+
+
+def test_a_relative_path_means_the_same_file_in_a_submitted_driver_and_its_tasks(tmp_path):
+    up()
+    program = """if True:
+        import os, sys, treadle
+        read = lambda: open("config").read()
+        os.chdir(sys.argv[1])
+        print(read(), treadle.get(treadle.remote(read).remote()))
+        os.chdir(os.environ["TREADLE_WORKING_DIR"] + "/sub/deeper")
+        with treadle.Executor() as executor:
+            print(executor.submit(read).result())
+    """
+    for name in ("project", "project/sub", "project/sub/deeper", "outside"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "config").write_text(name)
+    for folder, name in {".": "project", "sub": "project/sub", tmp_path / "outside": "outside"}.items():
+        printed = run("submit", "--working-dir", tmp_path / "project", "--", "python", "-c", program, folder).split()
+        assert printed == [name, name, "project/sub/deeper"]
+
+
 def test_one_of_a_jobs_processes_can_fail_it():
     up()
     done = attempt("submit", "--name=job", "--", "sh", "-c", 'echo "error: it came late" >> $TREADLE_JOB_FAILURES')

@@ -10,7 +10,7 @@ A worker either gets all that the `runtime_env` of its job and its task ask for,
 | `task_environment` | The `runtime_env` of a task or an actor, and how its children inherit it. |
 | `packages` | Stores `working_dir` and `py_modules` as objects, and fetches them on each node. |
 | `archives` | Packs folders as reproducible zip archives, and unpacks archives safely. |
-| `code_cache` | A node's cache of unpacked archives, which its workers share. |
+| `code_cache` | A node's copies of each job's archives and packages, which that job's workers share. |
 | `requirements` | Reads the `pip` and `uv` fields. |
 | `local_files` | Finds the files on a node that requirements name, and describes their contents. |
 | `uv_inputs` | What uv is given and may read, and the digest by which an environment is used again. |

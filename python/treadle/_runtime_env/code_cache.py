@@ -1,4 +1,8 @@
-"""A node's cache of the code that drivers have shipped. Each archive is unpacked once, into a folder of its own."""
+"""A node's copies of the code that drivers have shipped, and of the packages that they have asked for.
+
+Tasks can write wherever their node can, so no copy is shared between jobs. The node removes a job's copies when the job
+has ended (`daemon/jobs/leftovers.rs`). Until then, this module removes those that are unused and could be made again.
+"""
 
 from __future__ import annotations
 
@@ -8,11 +12,17 @@ import os
 import select
 import signal
 import time
+from collections.abc import Callable
+from typing import Literal
 
-from treadle._runtime_env.folder_cache import FolderCache
+from treadle import _native
+from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
 
-# Unused code is kept this long, so that a job whose workers come and go, or that is run again, still finds it.
+# Unused code is kept this long, so that a job whose workers come and go still finds it.
 _KEEP_UNUSED_SECONDS = 60.0
+
+# `files` are what tasks work in and import from. What is written in a `build` or in `packages` is not their output.
+Kind = Literal["files", "build", "packages"]
 
 
 class CodeCache(FolderCache):
@@ -21,6 +31,9 @@ class CodeCache(FolderCache):
         self._unused_since: dict[str, float] = {}
         # The pipe from the process that is evicting, if there is one. It sends back `_unused_since` when it is done.
         self._evictor: int | None = None
+
+    def copy_for_this_job(self, kind: Kind, digest: str, create: Callable[[str], None]) -> str:
+        return self.acquire(f"{_native.identity()['job_id']}-{kind}-{digest}", create)
 
     def evict_in_background(self) -> None:
         """Has another process call `evict_unused`, unless the last is still at it. Zygotes call this.
@@ -56,10 +69,15 @@ class CodeCache(FolderCache):
                 os._exit(0)
 
     def evict_unused(self, keep_seconds: float = _KEEP_UNUSED_SECONDS) -> None:
-        """Removes the archives that every call in the last `keep_seconds` has found unused."""
+        """Removes the copies that every call in the last `keep_seconds` has found unused, unless tasks wrote there."""
         now, before, self._unused_since = time.monotonic(), self._unused_since, {}
         for name in self.unused(self.names()):
-            if now - before.get(name, now) >= keep_seconds:
+            if now - before.get(name, now) >= keep_seconds and not self._has_output(name):
                 self.remove(name)
             else:
                 self._unused_since[name] = before.get(name, now)
+
+    def _has_output(self, name: str) -> bool:
+        from treadle._runtime_env.archives import written_files
+
+        return "-files-" in name and not is_unfinished(name) and any(written_files(os.path.join(self.path, name)))

@@ -1,4 +1,4 @@
-"""A cache of folders that many processes share. Each folder is created once, and is named by a digest of its contents.
+"""A cache of folders that many processes share. Each folder is created once, and is named after what it is made from.
 
 A folder appears only when it is complete, and is never removed while a process uses it. The owner of a cache decides
 which of the unused folders to remove, and when.

@@ -1,5 +1,7 @@
 """Installs a `runtime_env`'s packages with uv, in a virtual environment that all nodes of the machine share.
 
+A task can write to its packages, as `pip install` does, so each job runs in a copy of that environment.
+
 An environment is built once, by the first worker that needs it, while any others wait. A build that fails or is killed
 leaves nothing that another worker would use. After each build, the least recently used environments are removed until
 the cache is within its limit, except those that workers are using. The node, not this module, sees to it that no task
@@ -21,10 +23,12 @@ import sys
 import sysconfig
 import time
 from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
 
 from treadle import _native
 from treadle._runtime_env import git_logins, local_files, package_versions
+from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
@@ -43,8 +47,8 @@ _UNKNOWN = "\n"
 class Installer:
     """Reads the node's settings when it is made, so make it before the job's `env_vars` are applied."""
 
-    def __init__(self, places: Places) -> None:
-        self._places = places
+    def __init__(self, places: Places, code_cache: CodeCache) -> None:
+        self._places, self._code_cache = places, code_cache
         self._cache = FolderCache(os.path.join(os.environ["TREADLE_HOME"], "environments"))
         self._most_bytes = float(os.environ.get("TREADLE_ENVIRONMENT_CACHE_GIB", _DEFAULT_CACHE_GIB)) * 2**30
         self._uv = shutil.which("uv", path=os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()]))
@@ -85,6 +89,7 @@ class Installer:
                 digest = hashlib.sha256(f"{folder} {now}".encode()).hexdigest()[:32]
                 folder = self._cache.acquire(digest, build, deadline)
                 os.utime(folder)
+            copy = self._code_cache.copy_for_this_job("packages", os.path.basename(folder), partial(_copy, folder))
         except (TimeoutError, subprocess.TimeoutExpired):
             raise RuntimeEnvSetupError(
                 f"{failed} within {seconds} s. Allow more time with 'config': {{'setup_timeout_seconds': ...}}."
@@ -96,7 +101,7 @@ class Installer:
             raise RuntimeEnvSetupError(f"{failed}: {error}") from None
         if built:
             self._evict_least_recently_used()
-        _use(folder)
+        _use(copy)
 
     def _build(self, inputs: UvInputs, check: bool, folder: Path, deadline: float) -> None:
         if self._uv is None:
@@ -104,6 +109,9 @@ class Installer:
         print(f"Installing the runtime_env's packages in {self._cache.path}", file=sys.stderr, flush=True)
         scratch = folder / "scratch"
         variables = inputs.prepare(scratch)
+        # No job imports from this environment itself, so each would otherwise compile its own copy.
+        if not any(option.startswith("--no-compile") for option in inputs.install_options):
+            variables.setdefault("UV_COMPILE_BYTECODE", "1")
         python = f"--python={folder}/bin/python"
         commands = [
             ["venv", "--no-project", "--relocatable", "--allow-existing", f"--python={sys.executable}", str(folder)],
@@ -162,6 +170,11 @@ def _file_in_memory() -> Iterator[Path]:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     with open(descriptor, "rb") as file:
         yield Path(f"/proc/{os.readlink('/proc/self')}/fd/{file.fileno()}")
+
+
+def _copy(environment: str, to: str) -> None:
+    """Hard links would be quicker, but a write through one changes the original."""
+    shutil.copytree(environment, to, symlinks=True)
 
 
 def _describe(sources: Iterable[str]) -> str:

@@ -34,6 +34,8 @@ _STANDARD_LIBRARY = re.compile(r"/python\d[\d.]*t?(\.zip)?$")
 _REFERENCE = re.compile(r"\$(?:(\w+)|\{(\w+)\})")
 # A driver shows a line with this label only if no earlier such line began with the same word.
 PATHS_LABEL = "treadle: paths"
+# This worker's copy of its `working_dir`.
+_working_copy = ""
 
 
 class CodePackage(NamedTuple):
@@ -88,6 +90,8 @@ class JobSetup(NamedTuple):
     drivers_packages: str  # The driver's `package_versions.listing`.
     places: Places  # What `folder` and `module_path` are on the driver's machine.
     hash_seed: int | None = None  # The seed of the driver's node, which every worker of the job must have.
+    is_submitted: bool = False  # Whether the driver is part of a submitted command.
+    submitted_folder: str | None = None  # The command's own copy of its `--working-dir`, if that is the `working_dir`.
 
     @staticmethod
     def of_this_process(
@@ -160,23 +164,55 @@ class JobSetup(NamedTuple):
         The worker uses the copies that the driver has shipped, and otherwise the driver's own paths on this machine,
         except those that another user of this machine could have prepared.
         """
+        global _working_copy
         self._check_python(_native.identity()["address"], _python_version())
         self._check_start_up()
         self._check_hash_seed()
         copies = self._receive(code_cache)
         working_dir = next((package for package in copies if package.is_working_dir), None)
+        _working_copy = copies[working_dir] if working_dir else ""
         self._warn_of_unsafe_paths(working_dir)
-        self._enter_folder(copies[working_dir] if working_dir else self.folder)
+        if not self._enter_folder(self._in_copy(self.folder) if self._follows_driver() else _working_copy):
+            # A submitted job's files all come from its command, so it must not find the node's under the same names.
+            self._enter_folder(_empty_folder(code_cache) if self.is_submitted else ".", "/")
         self._warn_of_unsafe_entries()
         if self.requirements is None:
             self.set_environment(copies)
         else:
-            from treadle._runtime_env.installer import Installer
-
-            installer = Installer(self.places)
-            self.set_environment(copies)
-            installer.activate(self.requirements, working_dir.digest if working_dir else None)
+            self._install(self.requirements, copies, working_dir, code_cache)
         package_versions.warn_of_differences(self.drivers_packages)
+
+    def _install(
+        self,
+        requirements: Requirements,
+        copies: Mapping[CodePackage, str],
+        working_dir: CodePackage | None,
+        code_cache: CodeCache,
+    ) -> None:
+        from treadle._runtime_env import packages
+        from treadle._runtime_env.installer import Installer
+
+        installer = Installer(self.places, code_cache)
+        self.set_environment(copies)
+        if working_dir is None:
+            return installer.activate(requirements, None)
+        # Other jobs get what is built, so it must come from the files as they were sent, and not as tasks left them.
+        with contextlib.chdir(packages.receive(working_dir, code_cache, "build")):
+            installer.activate(requirements, working_dir.digest)
+
+    def _follows_driver(self) -> bool:
+        """Whether workers start where the driver is. They do, unless the program has named a `working_dir`."""
+        return all(package.source == self.submitted_folder for package in self.code_packages if package.is_working_dir)
+
+    def _in_copy(self, folder: str) -> str:
+        """Returns this worker's counterpart of a folder that lies in another process's copy of the `working_dir`."""
+        for package in (package for package in self.code_packages if package.is_working_dir):
+            _, is_in_a_workers_copy, rest = folder.partition(os.path.basename(_working_copy))
+            if (part := rest if is_in_a_workers_copy else package.part_at(folder)) is not None:
+                with contextlib.suppress(OSError):
+                    os.makedirs(_working_copy + part, exist_ok=True)  # An ignore file may have left it out.
+                return _working_copy + part
+        return folder
 
     def set_environment(self, copies: Mapping[CodePackage, str]) -> None:
         """Sets this process's variables and its module path. `copies` has the folder of each shipped package."""
@@ -217,11 +253,12 @@ class JobSetup(NamedTuple):
         return paths
 
     def follow(self, folder: str | None, variables: Mapping[str, str | None]) -> None:
-        """Makes the changes that another process has made since it started. It does not leave a `working_dir`."""
-        if folder is not None and not any(package.is_working_dir for package in self.code_packages):
-            os.chdir("/")  # If this machine lacks the folder, its files must not be looked for in the earlier one.
+        """Makes the changes that another process has made since it started. It stays in a named `working_dir`."""
+        if folder is not None and self._follows_driver():
+            folder = self._in_copy(folder)
             self._replace(folder=folder, module_path=[])._warn_of_unsafe_paths(None)
-            self._enter_folder(folder)
+            # If this machine lacks the folder, its files must not be looked for in the earlier one.
+            self._enter_folder(folder, "/")
         changed = {name: value for name, value in variables.items() if name not in _READ_AT_START}
         for name in changed:
             if changed[name] is None:
@@ -243,11 +280,17 @@ class JobSetup(NamedTuple):
     def _safe(self, paths: Iterable[str]) -> list[str]:
         return [path for path in paths if self.places.weak_spot(path) is None]
 
-    def _enter_folder(self, folder: str) -> None:
-        """Programs read configuration and code from the current folder, so that is never one that others control."""
-        for candidate in [*self._safe([folder]), *self._safe(["."]), "/"]:
-            with contextlib.suppress(OSError):
-                return os.chdir(candidate)
+    def _enter_folder(self, *candidates: str) -> bool:
+        """Enters the first that it can, and returns whether there was one.
+
+        Programs read configuration and code from the current folder, so that is never one that others control.
+        """
+        for candidate in candidates:
+            if candidate == "/" or self._safe([candidate]):
+                with contextlib.suppress(OSError):
+                    os.chdir(candidate)
+                    return True
+        return False
 
     def _warn_of_unsafe_paths(self, working_dir: CodePackage | None) -> None:
         for path in dict.fromkeys([self.folder, *self.module_path]):
@@ -269,7 +312,7 @@ class JobSetup(NamedTuple):
         from treadle._runtime_env import packages
 
         in_order = sorted(self.code_packages, key=lambda package: package.is_working_dir)
-        return {package: packages.receive(package, code_cache) for package in in_order}
+        return {package: packages.receive(package, code_cache, "files") for package in in_order}
 
     def _check_start_up(self) -> None:
         for name, value in self.start_up_variables().items():
@@ -296,6 +339,10 @@ class JobSetup(NamedTuple):
                 f"The driver runs Python {self.python}, but the node at {address} runs {version}. "
                 f"Run the driver with Python {version}, or start the node with --python."
             )
+
+
+def _empty_folder(code_cache: CodeCache) -> str:
+    return code_cache.copy_for_this_job("files", "empty", os.mkdir)
 
 
 def _warn_of_unused(path: str, spot: str) -> None:

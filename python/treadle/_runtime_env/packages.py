@@ -1,7 +1,7 @@
 """Ships the `working_dir` and `py_modules` of a job, a task or an actor.
 
 The process that names them packs each as an archive, and stores it as an ordinary object. The first worker that needs
-the archive on each node fetches it, and unpacks it into the node's code cache.
+the archive on each node fetches it, and unpacks it into a copy that belongs to the job.
 
 A job's archives last as long as the job. Any other is freed once no template, task or worker has its environment.
 A driver also keeps the bytes of the archives that it has packed, in case every stored copy is lost.
@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 
 from treadle import _native
 from treadle._runtime_env import archives
-from treadle._runtime_env.code_cache import CodeCache
+from treadle._runtime_env.code_cache import CodeCache, Kind
 from treadle._runtime_env.job_setup import CodePackage, JobSetup, ShippedPath
 from treadle.exceptions import ObjectLostError, OwnerDiedError, RuntimeEnvSetupError, UnsupportedError
 
@@ -135,14 +135,14 @@ def _archive_of(package: CodePackage) -> bytes:
     return get(package.original)
 
 
-def receive(package: CodePackage, code_cache: CodeCache) -> str:
-    """Returns the folder that holds the package's files on this node, and fetches the package first if necessary."""
+def receive(package: CodePackage, code_cache: CodeCache, kind: Kind) -> str:
+    """Returns the folder of this job's copy of the package on this node, and fetches the package first if necessary."""
 
     def unpack(folder: str) -> None:
         archives.unpack(_archive_of(package), folder)
 
     try:
-        return code_cache.acquire(package.digest, unpack)
+        return code_cache.copy_for_this_job(kind, package.digest, unpack)
     except Exception as error:  # The error may come from the disk, the network, or any of the decompressors.
         address = _native.identity()["address"]
         raise RuntimeEnvSetupError(f"The node at {address} cannot unpack {package.source}: {error}") from error

@@ -148,7 +148,8 @@ def init(
     _options.checked("actor", {"namespace": namespace})
     runtime_env = runtime_env or job_config.runtime_env
     checks.runtime_env("runtime_env", runtime_env)
-    if submitted_folder := os.environ.get("TREADLE_WORKING_DIR"):  # `treadle submit --working-dir` sets this.
+    # `treadle submit --working-dir` sets this variable.
+    if submitted_folder := None if "working_dir" in runtime_env else os.environ.get("TREADLE_WORKING_DIR"):
         runtime_env = {"working_dir": submitted_folder, **runtime_env}
     if not isinstance(address, str | None):
         raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
@@ -163,6 +164,9 @@ def init(
                 packed = PackedRuntimeEnv.of(runtime_env)
                 search_first = list(job_config.code_search_path)
                 setup = JobSetup.of_this_process(packed.env_vars, namespace, bool(log_to_driver), _as_ray, search_first)
+                setup = setup._replace(
+                    is_submitted="TREADLE_SUBMISSION" in os.environ, submitted_folder=submitted_folder
+                )
                 key_path = None if key_file is None else os.fspath(key_file)
                 _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
                 _begin_job(setup, packed)

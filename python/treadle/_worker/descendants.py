@@ -12,12 +12,14 @@ import contextlib
 import os
 import resource
 import signal
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterator
 from pathlib import Path
+
+from treadle._process_names import name_processes
 
 _RLIMIT_LOCKS = 10
 _MOST_WORKERS = 1 << 32
-_MOST_NAMED = 5
+_HELPERS = (b"resource_tracker import main", b"forkserver import main")
 
 
 def mark_this_worker(number: int) -> None:
@@ -39,22 +41,39 @@ def kill_orphans(living_workers: Container[int]) -> list[int]:
 
     The zygote adopts their children in turn, so call this again when they have ended.
     """
-    zygote, _ = resource.getrlimit(_RLIMIT_LOCKS)
     killed = []
-    with contextlib.suppress(OSError):
-        for pid in map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()):
+    for pid, number in _marked_children():
+        if number not in living_workers:
             with contextlib.suppress(OSError):
-                number = resource.prlimit(pid, _RLIMIT_LOCKS)[0] - zygote
-                if 0 < number < _MOST_WORKERS and number not in living_workers:
-                    os.kill(pid, signal.SIGKILL)
-                    killed.append(pid)
+                os.kill(pid, signal.SIGKILL)
+                killed.append(pid)
     return killed
 
 
-def name_processes(pids: Sequence[int]) -> str:
-    """Names the first few by their programs, on one line. Their arguments may hold secrets."""
-    names = []
-    for pid in pids[:_MOST_NAMED]:
-        with contextlib.suppress(OSError):
-            names.append(f"{Path(f'/proc/{pid}/comm').read_text(errors='replace').strip()!r} (pid {pid})")
-    return ", ".join(names) + (f" and {len(pids) - len(names)} more" if len(pids) > _MOST_NAMED else "")
+def left_running(ended_workers: Container[int]) -> dict[int, str]:
+    """Names the processes that each of these workers has left running. Call it before those are killed."""
+    pids: dict[int, list[int]] = {}
+    for pid, number in _marked_children():
+        if number in ended_workers and not _is_idle_helper(pid):
+            pids.setdefault(number, []).append(pid)
+    return {number: name_processes(its_pids) for number, its_pids in pids.items()}
+
+
+def _marked_children() -> Iterator[tuple[int, int]]:
+    """Yields the pid of each child that is a worker or descends from one, with that worker's number."""
+    zygote, _ = resource.getrlimit(_RLIMIT_LOCKS)
+    with contextlib.suppress(OSError):
+        for pid in map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()):
+            with contextlib.suppress(OSError):
+                if 0 < (number := resource.prlimit(pid, _RLIMIT_LOCKS)[0] - zygote) < _MOST_WORKERS:
+                    yield pid, number
+
+
+def _is_idle_helper(pid: int) -> bool:
+    """`multiprocessing` keeps helpers for its process's life. No task can wait for them, and they hold no work."""
+    try:
+        command, children = (Path(f"/proc/{pid}", name).read_bytes() for name in ("cmdline", f"task/{pid}/children"))
+    except OSError:
+        return False
+    # A helper may be exiting already, since its pipe has closed. A process that is exiting has no command line.
+    return not children and (not command or any(start in command for start in _HELPERS))

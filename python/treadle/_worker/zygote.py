@@ -1,8 +1,9 @@
 """The process that workers are forked from: `python -P -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
 
-The node writes `fork N` and `kill N` to the zygote's standard input, and reads `exit N REASON` and `stopped N` from the
-zygote's descriptor 3. The zygote never starts a thread, so a child never inherits a lock that is held. A node may have
-several zygotes, which differ in the libraries that they have imported (see `_runtime_env.preloading`).
+The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N PROCESSES`, `exit N REASON`
+and `stopped N` from the zygote's descriptor 3. The zygote never starts a thread, so a child never inherits a lock that
+is held. A node may have several zygotes, which differ in the libraries that they have imported (see
+`_runtime_env.preloading`).
 
 If those libraries have changed on disk since, a new worker starts this program afresh, with its number and its pipes as
 further arguments.
@@ -19,6 +20,7 @@ import signal
 import sys
 import time
 import traceback
+from collections.abc import Iterator
 from typing import NamedTuple, NoReturn
 
 from treadle._runtime_env import preloading
@@ -65,7 +67,8 @@ class Zygote:
                 os.kill(pid, signal.SIGKILL)
             for pid in self._children:
                 os.waitpid(pid, 0)
-                descendants.kill_group(pid)
+            with contextlib.suppress(BrokenPipeError):
+                _end_leftovers(self._children)
             while orphans := descendants.kill_orphans(living_workers=()):
                 for pid in orphans:
                     os.waitpid(pid, 0)
@@ -115,6 +118,14 @@ class Zygote:
                 os.kill(pid, signal.SIGKILL)
 
     def _reap(self) -> None:
+        statuses = dict(self._exited_workers())
+        ended = {pid: self._children.pop(pid) for pid in statuses}
+        _end_leftovers(ended)
+        for pid, child in ended.items():
+            _report(child.number, _describe(pid, statuses[pid], child.pipes.unrelayed_output(pid)))
+
+    def _exited_workers(self) -> Iterator[tuple[int, int]]:
+        """Reaps every child that has exited, and yields the pid and the status of each that was a worker."""
         while True:
             try:
                 pid, status = os.waitpid(-1, os.WNOHANG | os.WUNTRACED)
@@ -125,11 +136,10 @@ class Zygote:
             if pid not in self._children:  # It is a worker's orphan, or a wrapper script left it to this Python.
                 continue
             if os.WIFSTOPPED(status):
-                os.write(_REPORTS, f"stopped {self._children[pid].number}\n".encode())
+                with contextlib.suppress(BrokenPipeError):  # The node has gone, but the reaped workers must be noted.
+                    os.write(_REPORTS, f"stopped {self._children[pid].number}\n".encode())
             else:
-                child = self._children.pop(pid)
-                descendants.kill_group(pid)
-                _report(child.number, _describe(pid, status, child.pipes.unrelayed_output(pid)))
+                yield pid, status
 
     def become_worker(self, number: int, pipes: OutputPipes) -> NoReturn:
         """Runs a worker in the child. It never returns, since the zygote's clean-up would kill the other workers."""
@@ -157,6 +167,15 @@ class Zygote:
             traceback.print_exc()
         finally:
             os._exit(status)
+
+
+def _end_leftovers(ended_workers: dict[int, _Child]) -> None:
+    """Kills these workers' process groups, and names to the node all that they have left running."""
+    names = descendants.left_running({child.number for child in ended_workers.values()}) if ended_workers else {}
+    for pid in ended_workers:
+        descendants.kill_group(pid)
+    for number, its_names in names.items():
+        os.write(_REPORTS, f"killed {number} {its_names}\n".encode())
 
 
 def _offer_to_kernel(score: int) -> None:

@@ -76,6 +76,8 @@ pub enum Event {
     LastStarted(OwnerId, u64),
     /// Someone has asked to end this job on every node. The job's driver is told so.
     StopJob(JobId),
+    /// The shell has something to tell this job's driver, if that is still there.
+    WarnDriver(JobId, String),
     /// This many submitted commands are now running on this node. A drain waits for them as it does for actors.
     SubmittedJobs(usize),
     /// This node's job records have changed, or another node has taken them.
@@ -111,7 +113,7 @@ pub enum Effect {
     TestSpeed { enough: Speed },
     /// The shell answers with `Attached` or `Exited`. `preload` is from the template of the task for which the worker
     /// is started.
-    StartWorker { worker: OwnerId, preload: Blob },
+    StartWorker { worker: OwnerId, job: JobId, preload: Blob },
     /// The shell answers with `Exited`.
     KillWorker(OwnerId),
     /// The shell answers with `IoDone`. It may run I/O jobs concurrently and in any order.

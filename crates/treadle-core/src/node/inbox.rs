@@ -57,6 +57,8 @@ impl Node {
             Event::KilledForMemory(worker) => executor.on_killed_by_kernel(worker),
             Event::LastStarted(worker, fingerprint) => executor.on_last_started(worker, fingerprint),
             Event::StopJob(job) => cluster.stop_job(ctx, job),
+            Event::WarnDriver(job, _) if ctx.is_dead(job.driver) => {}
+            Event::WarnDriver(job, warning) => ctx.send_to_owner(job.driver, NodeToOwner::Warning(warning)),
             Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),
             Event::JobRecordCopies(copies) => replicator.on_job_record_copies(ctx, cluster.peers_mut(), copies),
             Event::SendJobHistory { to, message } => ctx.send_to_node(to, NodeToNode::JobHistory(message)),

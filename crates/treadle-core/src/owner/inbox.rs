@@ -137,6 +137,7 @@ impl Owner {
         } = self;
         match message {
             AttemptEnded(report) => self.on_attempt_ended(node, report),
+            Warning(warning) => self.printing.print_warning(ctx, warning),
             TaskBlocked(attempt_id) => tasks.on_slot_released(ctx, placement, attempt_id),
             WorkerFrozen { attempt_id, is_given_up } => {
                 tasks.on_worker_frozen(ctx, objects, placement, attempt_id, is_given_up)

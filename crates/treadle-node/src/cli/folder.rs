@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use treadle_net::discovery::{Home, private_folder};
+use treadle_node::daemon::CODE;
 use treadle_node::logs::Log;
 
 use super::Error;
@@ -14,10 +15,7 @@ use super::Error;
 pub const SOCKET: &str = "node.sock";
 pub const KEY: &str = "node.key";
 pub const SPILL: &str = "spill";
-/// The subfolder in which workers unpack the code that drivers send. It is emptied without asking, so it has a name
-/// that no user would choose.
-const CODE: &str = "treadle-code";
-/// The subfolder for the files of submitted jobs, which is emptied without asking too.
+/// The subfolder for the files of submitted jobs, which is emptied without asking.
 pub const SUBMITTED: &str = "treadle-submitted";
 /// The default subfolder for the job history. It stays in a folder that the user chose, for the next node to read.
 pub const HISTORY: &str = "job-history";

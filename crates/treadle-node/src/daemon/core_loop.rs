@@ -71,7 +71,7 @@ impl CoreLoop {
             node,
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
-            zygotes: Zygotes::start(config, context.member.id, context.inbox.clone()),
+            zygotes: Zygotes::start(config, context.member.id, context.inbox.clone(), context.jobs.leftovers.clone()),
             heartbeat_targets,
             speed_test: SpeedTest::new(&context.member, context.inbox.clone()),
             housekeeping: Housekeeping::new(),
@@ -106,6 +106,7 @@ impl CoreLoop {
             tokio::join!(self.peers.close(), self.owners.close(), self.context.departure.closed())
         });
         let _ = tokio::join!(goodbyes, self.zygotes.stop(), jobs::leave(&self.context, self.node.membership()));
+        self.context.jobs.leftovers.clear_all().await;
         if self.node.was_declared_dead() {
             tracing::error!("{}", Error::DeclaredDead);
             return Err(Error::DeclaredDead);
@@ -219,7 +220,8 @@ impl CoreLoop {
             Effect::Watch(members) => self.heartbeat_targets.set(members),
             Effect::StallNotices(notices) => self.heartbeat_targets.set_notices(notices),
             Effect::TestSpeed { enough } => self.speed_test.start(enough),
-            Effect::StartWorker { worker, preload } => {
+            Effect::StartWorker { worker, job, preload } => {
+                self.context.jobs.leftovers.on_worker_started(worker, job);
                 self.owners.expect(worker);
                 self.zygotes.fork(worker, preload);
             }

@@ -56,6 +56,7 @@ pub use self::config::{Config, Error};
 use self::core_loop::CoreLoop;
 use self::heartbeat_targets::HeartbeatTargets;
 use self::inbox::Inbox;
+pub use self::jobs::CODE;
 use self::jobs::Jobs;
 use self::sockets::Sockets;
 use self::threads::Threads;

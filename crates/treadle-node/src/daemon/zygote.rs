@@ -2,8 +2,8 @@
 //! needed, and is ended after a long time without workers. Every requested worker is reported as ended exactly once,
 //! whatever happens to the zygote.
 //!
-//! The daemon writes `fork N` and `kill N` to the zygote's standard input. The zygote writes `exit N REASON` and
-//! `stopped N` to its descriptor 3.
+//! The daemon writes `fork N` and `kill N` to the zygote's standard input. The zygote writes `killed N PROCESSES`,
+//! `exit N REASON` and `stopped N` to its descriptor 3.
 
 use std::ffi::OsStr;
 use std::io;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::unix::pipe;
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
@@ -28,6 +28,7 @@ use treadle_core::protocol::wire::Blob;
 use super::Config;
 use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
+use super::jobs::Leftovers;
 
 const REPORTS: RawFd = 3;
 const PRELOAD_VARIABLE: &str = "TREADLE_PRELOAD";
@@ -62,7 +63,7 @@ enum ZygoteCommand {
 
 impl Zygote {
     /// `preload` is a request from [`treadle_core::protocol::task::Template::preload`], which only Python reads.
-    pub fn start(config: &Config, node: NodeId, inbox: Inbox, preload: Blob) -> Self {
+    pub fn start(config: &Config, node: NodeId, inbox: Inbox, leftovers: Leftovers, preload: Blob) -> Self {
         let ((commands, received_commands), unreported) = (mpsc::unbounded_channel(), Arc::default());
         let (config, workers) = (config.clone(), Set::default());
         let supervisor = Supervisor {
@@ -70,6 +71,7 @@ impl Zygote {
             node,
             preload,
             inbox,
+            leftovers,
             received_commands,
             workers,
             unreported: Arc::clone(&unreported),
@@ -117,6 +119,7 @@ struct Supervisor {
     node: NodeId,
     preload: Blob,
     inbox: Inbox,
+    leftovers: Leftovers,
     received_commands: mpsc::UnboundedReceiver<ZygoteCommand>,
     /// The numbers of the workers that were requested and have not been reported as ended.
     workers: Set<u32>,
@@ -132,10 +135,15 @@ impl Supervisor {
             let mark = Mark::new();
             let reason = match self.spawn(mark) {
                 Ok((mut child, reports)) => {
-                    self.relay(&mut child, reports, first).await;
+                    let mut reports = BufReader::new(reports).lines();
+                    self.relay(&mut child, &mut reports, first).await;
                     let status = end(child).await;
                     if !status.as_ref().is_ok_and(ExitStatus::success) {
                         let _ = spawn_blocking(move || mark.kill_all()).await;
+                    }
+                    // A zygote that is no longer wanted still says what it has killed.
+                    while let Ok(Ok(Some(line))) = timeout(PAUSE_AFTER_FAILURE, reports.next_line()).await {
+                        self.take_report(&line).await;
                     }
                     let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
                     format!("`{python} -m treadle._worker.zygote` ended ({status}); the node's log may say why")
@@ -177,26 +185,34 @@ impl Supervisor {
 
     /// Passes commands to the zygote and reports from it. When the zygote has ended or is no longer wanted, this closes
     /// its standard input and returns.
-    async fn relay(&mut self, child: &mut Child, reports: pipe::Receiver, first: String) -> Option<()> {
-        let (mut stdin, mut reports) = (child.stdin.take()?, BufReader::new(reports).lines());
+    async fn relay(
+        &mut self,
+        child: &mut Child,
+        reports: &mut Lines<BufReader<pipe::Receiver>>,
+        first: String,
+    ) -> Option<()> {
+        let mut stdin = child.stdin.take()?;
         let mut unsent = first.into_bytes();
         loop {
             tokio::select! {
                 command = self.received_commands.recv() => unsent.extend(self.line_for(command?).unwrap_or_default().bytes()),
                 count = stdin.write(&unsent), if !unsent.is_empty() => drop(unsent.drain(..count.ok()?)),
-                line = reports.next_line() => {
-                    let line = line.ok()??;
-                    if let Some(number) = line.strip_prefix("stopped ") {
-                        let worker = OwnerId { home: self.node, number: number.parse().ok()? };
-                        self.inbox.send(Event::WorkerStopped(worker)).await;
-                    } else {
-                        let (number, reason) = line.strip_prefix("exit ")?.split_once(' ')?;
-                        self.report(number.parse().ok()?, reason).await;
-                    }
-                }
+                line = reports.next_line() => self.take_report(&line.ok()??).await?,
                 () = sleep(IDLE_LIFE), if self.workers.is_empty() => return None,
             }
         }
+    }
+
+    async fn take_report(&mut self, line: &str) -> Option<()> {
+        let mut words = line.splitn(3, ' ');
+        let (verb, worker) = (words.next()?, OwnerId { home: self.node, number: words.next()?.parse().ok()? });
+        match verb {
+            "stopped" => self.inbox.send(Event::WorkerStopped(worker)).await,
+            "killed" => self.leftovers.on_processes_killed(worker, words.next()?, &self.inbox).await,
+            "exit" => self.report(worker.number, words.next()?).await,
+            _ => return None,
+        }
+        Some(())
     }
 
     /// Returns the line to write to the zygote, or `None` for a command to kill a worker that has already ended.
@@ -211,6 +227,7 @@ impl Supervisor {
         if self.workers.remove(&number) {
             self.unreported.fetch_sub(1, Ordering::Relaxed);
             let owner = OwnerId { home: self.node, number };
+            self.leftovers.on_worker_ended(owner);
             self.inbox.send(Input::WorkerEnded { owner, reason: reason.to_owned() }).await;
         }
     }
@@ -297,7 +314,7 @@ pub(super) mod tests {
         let folder = tempfile::tempdir().unwrap();
         let config = config_in(folder.path());
         let (node, (inbox, mut inputs)) = (NodeId::from_bits(1), inbox::channel());
-        let zygote = Zygote::start(&config, node, inbox, Blob::default());
+        let zygote = Zygote::start(&config, node, inbox, Leftovers::new(&config), Blob::default());
         let mut expect = async |number, words| match inputs.recv().await.unwrap() {
             Input::WorkerEnded { owner, reason } => {
                 assert!(owner.number == number && reason.contains(words), "{reason}")

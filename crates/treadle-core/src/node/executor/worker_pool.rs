@@ -264,7 +264,7 @@ impl WorkerPool {
         ctx.counters.workers_started += 1;
         let id = OwnerId::worker(ctx.me(), self.started);
         self.workers.insert(id, Worker::new(job, environment, ctx.now()));
-        ctx.emit(Effect::StartWorker { worker: id, preload: template.preload.clone() });
+        ctx.emit(Effect::StartWorker { worker: id, job, preload: template.preload.clone() });
         id
     }
 

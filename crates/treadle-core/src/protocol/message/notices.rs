@@ -70,6 +70,8 @@ pub enum NodeToOwner {
     /// elsewhere: asks it to free what it keeps here only for reruns.
     /// `is_urgent` means that an earlier request has not made enough room.
     DiskFull { is_urgent: bool },
+    /// To a driver: a line to show to its user.
+    Warning(String),
     /// Answers `FlushReports`.
     ReportsFlushed(RequestId),
     /// Answers `ListBarrierParticipants`, with the further endpoints that must answer the borrow barrier.

@@ -1,11 +1,13 @@
 //! The daemon's part in submitted jobs and in the job history.
 //!
 //! [`treadle_core::job_history`] has the rules. `submitted` runs commands, `replication` exchanges records with other
-//! nodes, and `database` saves them. The whole history is in memory and no caller waits for the disk for more than a
+//! nodes, `database` saves them, and `leftovers` clears up after a job's workers.
+//! The whole history is in memory and no caller waits for the disk for more than a
 //! second, so a stalled or full disk costs only this node's saved copy. A node that has no records runs no timer, opens
 //! no link and creates no file, except those of `stops`.
 
 mod database;
+mod leftovers;
 mod replication;
 mod routed;
 mod stops;
@@ -29,6 +31,9 @@ use treadle_core::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER};
 use treadle_net::Link;
 use treadle_net::courier::TIME_TO_COPY;
 
+pub use self::leftovers::CODE;
+pub(super) use self::leftovers::Leftovers;
+use self::leftovers::Loss;
 pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
 pub(super) use self::routed::receive;
@@ -62,6 +67,9 @@ pub enum JobRequest {
     SaveStopsEverywhere(Vec<JobId>),
     /// From that node to each other. Answered by `StopsSaved`, within a second.
     SaveStops(Vec<JobId>),
+    /// From the node of a command that has ended: asks what was destroyed with the workers of its drivers. Answered by
+    /// `Losses`, within a second.
+    Losses(Vec<JobId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,12 +91,17 @@ pub enum JobReply {
     Leaving,
     StopsSavedExcept(UnsavedStop),
     StopsSaved(bool),
+    /// `is_complete` is false while those workers are still there.
+    Losses {
+        losses: Vec<Loss>,
+        is_complete: bool,
+    },
 }
 
 impl JobReply {
     /// Whether there is no use in asking again.
     fn is_finished(&self) -> bool {
-        !matches!(self, Self::StopsSaved(false))
+        !matches!(self, Self::StopsSaved(false) | Self::Losses { is_complete: false, .. })
     }
 }
 
@@ -108,6 +121,7 @@ pub(super) struct Jobs {
     review: Notify,
     /// Makes that task offer every record again.
     must_confirm: AtomicBool,
+    pub leftovers: Leftovers,
     routed: RoutedRequests,
     stops: Stops,
     submitted: SubmittedJobs,
@@ -131,6 +145,7 @@ impl Jobs {
             copies,
             review,
             must_confirm,
+            leftovers: Leftovers::new(config),
             routed,
             stops: Stops::new(config.history.is_some()),
             submitted: SubmittedJobs::new(config),
@@ -200,6 +215,9 @@ impl Jobs {
 
     pub fn on_event(context: &Arc<Context>, job: JobId, event: JobEvent) {
         let jobs = &context.jobs;
+        if let JobEvent::Ended { .. } = event {
+            jobs.leftovers.on_job_ended(job);
+        }
         match event {
             JobEvent::Reported(report) => jobs.update(|recorder| recorder.on_driver_report(now_ms(), job, *report)),
             JobEvent::DriverMovedOn { moves } => jobs.update(|recorder| recorder.on_driver_moved_on(job, moves)),
@@ -326,6 +344,10 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
         }
         JobRequest::Clock => JobReply::Clock(jobs.read_clock()),
         JobRequest::SaveStopsEverywhere(ids) => JobReply::StopsSavedExcept(stops::save_everywhere(context, ids).await),
+        JobRequest::Losses(ids) => {
+            let (losses, is_complete) = jobs.leftovers.losses_of(&ids, LONGEST_WAIT_FOR_DISK).await;
+            JobReply::Losses { losses, is_complete }
+        }
         JobRequest::SaveStops(ids) => JobReply::StopsSaved(jobs.stops.save_within(&ids, LONGEST_WAIT_FOR_DISK).await),
     }
 }

@@ -28,6 +28,7 @@ use treadle_core::protocol::job::{JobEnding, JobOrigin};
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::wire::Blob;
 
+use super::leftovers::{Loss, losses_everywhere};
 use super::{Config, Context, is_leaving, now_ms, replication};
 use crate::daemon::descendants::Mark;
 use crate::exact_text;
@@ -257,7 +258,8 @@ pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<Job
     jobs.submitted.handles().insert(job, handle.clone());
     let input = submission.runner_input();
     jobs.update(|recorder| recorder.on_command_started(now_ms(), job, origin, submission.command));
-    let supervisor = Supervisor { context: context.clone(), job, mark, handle };
+    let supervisor =
+        Supervisor { context: context.clone(), job, mark, handle, discard_files: submission.discard_files };
     tokio::spawn(supervisor.run(runner, output, input));
     await_durable(context, job).await;
     Ok(job)
@@ -273,6 +275,7 @@ struct Supervisor {
     job: JobId,
     mark: Mark,
     handle: Handle,
+    discard_files: bool,
 }
 
 impl Supervisor {
@@ -296,6 +299,12 @@ impl Supervisor {
             }
         };
         let interruption = *self.handle.interruption.borrow();
+        let mut interrupted = self.handle.interruption.subscribe();
+        tokio::select! {
+            biased;
+            _ = interrupted.wait_for(Option::is_some) => {}
+            () = self.notice_losses_of_workers() => {}
+        }
         let ending = match interruption {
             Some(state) => JobEnding::new((state == JobState::Lost).then_some(NODE_LEFT), None),
             None if exit_status != 0 => JobEnding::new(self.last_traceback().as_deref(), Some(exit_status)),
@@ -370,6 +379,23 @@ impl Supervisor {
             let notice = String::from_utf8_lossy(&lines.next_segment().await.ok()??).into_owned();
             tracing::warn!(job = %self.job, "{notice}");
             self.add_notice(notice);
+        }
+    }
+
+    async fn notice_losses_of_workers(&self) {
+        let records = self.context.jobs.recorder.borrow().query(Query::Job(self.job));
+        let drivers: Vec<JobId> = records.iter().map(|record| record.id).filter(|&id| id != self.job).collect();
+        if drivers.is_empty() {
+            return;
+        }
+        for (address, loss) in losses_everywhere(&self.context, drivers).await {
+            let words = loss.describe(&format!("the node at {address}"));
+            match loss {
+                Loss::Processes(_) => self.add_notice(words),
+                Loss::Files(_) if self.discard_files => {}
+                Loss::Files(_) => self
+                    .add_notice(format!("{ERROR_PREFIX}{words} If they are not needed, submit with --discard-files.")),
+            }
         }
     }
 
