@@ -11,6 +11,7 @@ import sys
 import threading
 import types
 import typing
+import warnings
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -394,6 +395,23 @@ def test_an_object_that_uses_numpys_hidden_generator_uses_its_readers():
 
     for copy in (treadle.get(treadle.put(make())), treadle.get(treadle.remote(make).remote())):
         assert copy.hidden is np.random.mtrand._rand and copy.own.rand() == make().own.rand()
+
+
+@pytest.mark.differs_from_ray("Ray copies the generator")
+def test_sending_numpys_hidden_generator_warns_only_if_it_has_been_seeded():
+    def warnings_of_sending():
+        with warnings.catch_warnings(record=True) as seen:
+            warnings.simplefilter("always")
+            treadle.get(treadle.remote(num_cpus=0)(lambda _: None).remote([np.random.mtrand._rand]))
+        return [each.category for each in seen if "numpy.random.seed" in str(each.message)]
+
+    @treadle.remote
+    class Sampler:
+        def before_and_after_seeding(self):
+            return warnings_of_sending(), np.random.seed(0) or warnings_of_sending()
+
+    sampler = Sampler.options(runtime_env={"env_vars": {"WORKER": "a new one"}}).remote()
+    assert treadle.get(sampler.before_and_after_seeding.remote()) == ([], [RuntimeWarning])
 
 
 def test_a_functions_global_environ_is_its_workers_and_an_argument_is_a_copy(monkeypatch):

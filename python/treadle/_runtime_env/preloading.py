@@ -160,4 +160,5 @@ def _import_all(setup: JobSetup) -> None:
 def reseed() -> None:
     """Reseeds `numpy.random` in a new worker, which would otherwise draw the same numbers as its siblings."""
     if random := sys.modules.get("numpy.random"):
-        random.seed()
+        # Unlike `seed()`, this leaves a generator that can be told from one which the program has seeded.
+        random.mtrand._rand.__init__()

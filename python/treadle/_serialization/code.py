@@ -13,6 +13,7 @@ import contextlib
 import linecache
 import os
 import sys
+import warnings
 from collections.abc import Callable
 from types import CodeType, FunctionType, MemberDescriptorType
 from typing import Any
@@ -24,6 +25,11 @@ from treadle._serialization.imports import import_module
 
 _PLACEHOLDER = "<dynamic-code>"
 NUMPY_RANDOM = "numpy.random.mtrand"
+_SEED_IS_NOT_SENT = (
+    "numpy.random.seed() was called in this process, but does not reach the object that is being sent, such as a SciPy "
+    "distribution: that will draw from the global generator of whichever process reads it. For repeatable numbers, "
+    "give each call a generator of its own, as in rvs(random_state=seed), or seed inside the task."
+)
 
 
 def reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ...]]:
@@ -67,6 +73,13 @@ def reduce_random_state(generator: object) -> Any:
     """Sends NumPy's hidden generator by name, for the same reason. Returns None for any other generator."""
     is_hidden = generator is getattr(sys.modules.get(NUMPY_RANDOM), "_rand", None)
     return (_member_of, (NUMPY_RANDOM, "_rand")) if is_hidden else None
+
+
+def warn_if_seeded(generator: Any) -> None:
+    """No way of sending NumPy's hidden generator obeys every seed: see journal/bugs/argument-loses-its-seed.md."""
+    # Seeding makes the generator forget the entropy that it began with.
+    if generator._bit_generator._seed_seq is None:
+        warnings.warn(_SEED_IS_NOT_SENT, RuntimeWarning, stacklevel=1)
 
 
 def _member_of(module: str, name: str) -> Any:

@@ -157,6 +157,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._kinds.add(kind)
             return reducer(obj)
         if kind.__module__ == code.NUMPY_RANDOM and (reduced := code.reduce_random_state(obj)):
+            # A task that seeds its own draws means nothing by that for the reader of its result.
+            if not isinstance(self, _ResultPickler):
+                code.warn_if_seeded(obj)
             return reduced
         if (reduced := file_views.reduce(obj)) is not None:
             return reduced
