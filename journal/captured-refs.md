@@ -40,7 +40,11 @@ These are microseconds for each call on one CPU, in three alternating runs on a 
 | A ref and a dict of 100,000 lists, one at a time | 47,700 to 63,200 | 237 to 4,370 |
 
 A function with a large state that takes turns with another in one worker pays for a search at each turn. That is of the
-order of the unpickling that it paid before.
+order of the unpickling that it paid before. Refs that a class refers to need a search of every cached function that has
+captured any. A loop that made a new function with such a class for each call took 8.6 ms a call, against 1.8 ms, in single runs.
+
+A class has the members of the last copy that its worker has read. If two functions captured it with different refs inside,
+the one that came first now meets the other's parked ref, and raises `StaleReferenceError`. It used to be loaded anew.
 
 ## Wrong guesses
 

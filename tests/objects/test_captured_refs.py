@@ -5,6 +5,7 @@ import os
 import sys
 import threading
 
+import numpy as np
 import pytest
 
 import treadle
@@ -30,6 +31,10 @@ def reader_of(keeper, way):
     if way == "a ref":
         ref = treadle.put([keeper])
         return lambda: pid_of(treadle.get(ref)[0])
+    if way == "an array":
+        array = np.empty(1, object)
+        array[0] = keeper
+        return lambda: pid_of(array[0])
     if way == "a class":
         holder = type("Holder", (), {"keeper": keeper})
         return lambda: pid_of(holder.keeper)
@@ -39,7 +44,7 @@ def reader_of(keeper, way):
     return lambda held=({"keeper": keeper},): pid_of(held[0]["keeper"])
 
 
-@pytest.mark.parametrize("way", ["a handle", "a ref", "a class", "a remote function"])
+@pytest.mark.parametrize("way", ["a handle", "a ref", "an array", "a class", "a remote function"])
 def test_state_lasts_beside_what_is_captured_and_that_is_freed_with_the_function(way):
     def run():
         read, calls = reader_of(Keeper.remote(), way), []

@@ -9,6 +9,7 @@ import decimal
 import enum
 import fractions
 import inspect
+import ipaddress
 import pathlib
 import random
 import sys
@@ -47,6 +48,7 @@ BASES = {
     datetime.timedelta: (1,),
     decimal.Decimal: ("1.50",),
     fractions.Fraction: (1, 2),
+    ipaddress.IPv4Address: ("127.0.0.1",),
     pathlib.PosixPath: ("a/b",),
     random.Random: (1,),
     np.float64: (1.5,),

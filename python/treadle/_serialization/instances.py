@@ -20,7 +20,7 @@ _PROTOCOL = 5
 _HOOKS = frozenset({"__reduce_ex__", "__reduce__", "__getstate__", "__setstate__"})
 # The packages whose classes pickle only their own contents, even for an instance of a subclass.
 _FORGETFUL = frozenset(
-    {"collections", "datetime", "decimal", "fractions", "numpy", "pathlib", "random", "uuid", "zoneinfo"}
+    {"collections", "datetime", "decimal", "fractions", "ipaddress", "numpy", "pathlib", "random", "uuid", "zoneinfo"}
 )
 
 

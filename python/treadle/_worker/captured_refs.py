@@ -27,7 +27,7 @@ def refs_inside(functions: list[object]) -> tuple[list[ObjectRef[Any]], list[Obj
     refs = {key: each for key, each in inside.items() if type(each) is ObjectRef}
     level = [inside.pop(key) for key, count in counts.items() if count - counts[0] > links[key]]
     while level:
-        level = [inside.pop(key) for key in map(id, gc.get_referents(*level)) if key in inside]
+        level = [inside.pop(key) for key in map(id, _referents(level)) if key in inside]
     return [ref for key, ref in refs.items() if key in inside], [ref for key, ref in refs.items() if key not in inside]
 
 
@@ -37,12 +37,21 @@ def _walk(functions: list[object]) -> tuple[dict[int, Any], Counter[int]]:
     links: Counter[int] = Counter()
     level: list[Any] = [functions]
     while level:
-        found = [each for each in gc.get_referents(*level) if type(type(each)) is not type or type(each) not in _LEAVES]
+        found = [each for each in _referents(level) if type(type(each)) is not type or type(each) not in _LEAVES]
         links.update(map(id, found))
         new = {id(each): each for each in found if id(each) not in inside and not _is_imported(each)}
         inside |= new
         level = list(new.values())
     return inside, links
+
+
+def _referents(level: list[Any]) -> list[Any]:
+    """NumPy does not show the collector what its arrays hold. A view holds only its base."""
+    found = gc.get_referents(*level)
+    ndarray = getattr(sys.modules.get("numpy"), "ndarray", None)
+    for array in [each for each in level if type(each) is ndarray and each.dtype.kind == "O"]:
+        found += array.flat if array.base is None else [array.base]
+    return found
 
 
 def _is_imported(value: Any) -> bool:
