@@ -40,6 +40,15 @@ subclass of a type in a package that is not listed.
 
 An attribute that used to be dropped now travels, however large it is. A cached property does not.
 
+These are microseconds to pickle an argument, as the best of several alternating runs on a busy machine. The first version looked
+through the bases of every instance, and took twice as long for the first row.
+
+| Value | Before | After |
+|---|---|---|
+| 20 instances of an importable subclass | 31 | 35 |
+| 20 of NumPy's scalars | 51 | 61 |
+| A dataclass of the script | 96 | 114 |
+
 ## The test
 
 `tests/serialization/test_whole_values.py`.

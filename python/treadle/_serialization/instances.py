@@ -17,6 +17,7 @@ from treadle._serialization.classes import without_caches
 from treadle.exceptions import SerializationError
 
 _PROTOCOL = 5
+_REDUCE, _REDUCE_EX, _GETSTATE = object.__reduce__, object.__reduce_ex__, object.__getstate__
 _HOOKS = frozenset({"__reduce_ex__", "__reduce__", "__getstate__", "__setstate__"})
 # The packages whose classes pickle only their own contents, even for an instance of a subclass.
 _FORGETFUL = frozenset(
@@ -26,8 +27,9 @@ _FORGETFUL = frozenset(
 
 def reduce(value: Any, may_send: Callable[[object], bool]) -> Any:
     """Returns None if the value's own pickle is complete."""
-    kind = type(value)
-    if (kind.__base__ is object and kind.__module__ != "numpy") or kind in copyreg.dispatch_table:
+    kind: Any = type(value)
+    is_plain = kind.__reduce__ is _REDUCE and kind.__reduce_ex__ is _REDUCE_EX and kind.__getstate__ is _GETSTATE
+    if is_plain or kind in copyreg.dispatch_table:
         return None
     numpy: Any = sys.modules.get("numpy")
     if issubclass(kind, getattr(numpy, "ndarray", ())):

@@ -151,19 +151,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return code.reduce_code(obj)
         if (kind is MethodType or kind is BuiltinMethodType) and (reduced := code.reduce_random_function(obj)):
             return reduced
-        if (own := _REDUCERS_BY_MODULE.get(str(kind.__module__))) and kind not in serializers and (reduced := own(obj)):
+        module = str(kind.__module__)
+        if (own := _REDUCERS_BY_MODULE.get(module)) and kind not in serializers and (reduced := own(obj)):
             return reduced
         if reducer := serializers.get(kind) or _OWN_REDUCERS.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
             self._kinds.add(kind)
             return reducer(obj)
-        if kind.__module__ == code.NUMPY_RANDOM and (reduced := code.reduce_random_state(obj)):
+        if module == code.NUMPY_RANDOM and (reduced := code.reduce_random_state(obj)):
             # A task that seeds its own draws means nothing by that for the reader of its result.
             if not isinstance(self, _ResultPickler):
                 code.warn_if_seeded(obj)
             return reduced
         if (reduced := file_views.reduce(obj)) is not None:
             return reduced
-        if str(kind.__module__).startswith(tables.LIBRARIES):
+        if module.startswith(tables.LIBRARIES):
             return tables.reduce(obj)
         if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:
             tables.check_subclass(obj)
