@@ -147,7 +147,8 @@ with Pool(2, maxtasksperchild=3) as pool:
         sales = pd.DataFrame({"cents": [turn]}, index=pd.date_range("2020-01-01", periods=1))
         assert pool.map(lambda day: (sales.loc[day, "cents"], *read()), ["2020-01-01"] * 3, 1) == [(turn,) * 4] * 3
         assert pool.map(read, range(3), 1) == [(1, 1, 1)] * 3
-        assert pool.apply(lambda call: call(), [lambda: RATE]) == turn
+        assert pool.map(lambda call: call(), [lambda: RATE]) == [turn]
+        assert pool.apply(lambda call: call(), [read]) == (turn,) * 3
 """,
     "what the initializer loaded": """
 import pandas as pd

@@ -80,7 +80,7 @@ class Globals:
         self._covered.clear()
         needs = [parcel for message in messages for parcel in message.needs]
         self._in_use = self._load(needs, [label for message in messages for label in message.labels])
-        changes = {slot: change for message in messages for slot, change in message.changes.items()}
+        changes = {slot: change for message in reversed(messages) for slot, change in message.changes.items()}
         for slot, (parcel, is_replaced) in changes.items():
             if slot in self._assigned or (slot in self._filled and not is_replaced):
                 continue

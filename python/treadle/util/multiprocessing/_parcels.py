@@ -305,6 +305,7 @@ class Message(NamedTuple):
     labels: list[Label]  # Those of the parcels that were made after the snapshot.
     # The slots that the driver has changed, each with its parcel, and whether it now has another, unequal object.
     changes: dict[Slot, tuple[bytes, bool]]
+    is_later: bool  # Whether it is to see the driver's changes.
 
     def value(self) -> Any:
         return loads(self.pickled, self.buffers)

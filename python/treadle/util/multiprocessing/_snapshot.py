@@ -67,31 +67,41 @@ class Snapshot:
         for table in (self._places, self._later_places, self._first, self._latest, self._fixed, self._parcels):
             table.clear()
 
-    def message_for(self, value: object) -> Message:
+    def message_for(self, value: object, *, is_for_later_function: bool) -> Message:
         summaries = Summaries(lambda it: id(it) in self._fixed)
         parcels: dict[bytes, _Parcel] = {}
         changes: dict[Slot, tuple[bytes, bool]] = {}
-        needs: list[bytes] = []
+        fixed: list[Any] = []
+
+        def add_changes_for(definition: Any) -> None:
+            for slot, parcel, is_replaced in self._changes_for(definition, summaries):
+                parcels[parcel.label.id], changes[slot] = parcel, (parcel.label.id, is_replaced)
 
         def place_of(definition: Any) -> Place | None:
-            if (place := self._fixed.get(id(definition))) is None and _parcels.travels_by_value(definition):
-                for slot, parcel, is_replaced in self._changes_for(definition, summaries):
-                    parcels[parcel.label.id], changes[slot] = parcel, (parcel.label.id, is_replaced)
-                known = self._unchanged_place(definition, summaries)
-                parcel, number = known or (self._pack(definition, summaries, is_later=True), 0)
-                parcels[parcel.label.id], place = parcel, Place(parcel.label.id, number)
-            if place is not None:
-                needs.append(place.parcel)
-            return place
+            if id(definition) in self._fixed:
+                fixed.append(definition)
+                return self._fixed[id(definition)]
+            if not _parcels.travels_by_value(definition):
+                return None
+            add_changes_for(definition)
+            known = self._unchanged_place(definition, summaries)
+            parcel, number = known or (self._pack(definition, summaries, is_later=True), 0)
+            parcels[parcel.label.id] = parcel
+            return Place(parcel.label.id, number)
 
         pickled, *buffers = _parcels.PlacingPickler(place_of).parts(value)
+        # A lambda may call a method of its argument, which must then see what the lambda does.
+        is_later = is_for_later_function or bool(parcels)
+        for definition in fixed if is_later else ():
+            add_changes_for(definition)
         later: dict[bytes, Label] = {}
         pending = list(parcels.values())
         while pending:
             if (parcel := pending.pop()).label.id not in later and parcel.label.id not in self._parcels:
                 later[parcel.label.id] = parcel.label
                 pending += parcel.needs
-        return Message(pickled, buffers, [*needs, *parcels], list(later.values()), changes)
+        needs = [*(self._fixed[id(it)].parcel for it in fixed), *parcels]
+        return Message(pickled, buffers, needs, list(later.values()), changes, is_later)
 
     def _changes_for(self, definition: Any, summaries: Summaries) -> Iterator[tuple[Slot, _Parcel, bool]]:
         reached = _reach(summaries, _own_global(definition), [definition], self._fixed)
@@ -164,11 +174,19 @@ class Snapshot:
 class Outgoing:
     """Is unpickled as the message for a value. It is made only as it is sent, which keeps the refs in it alive."""
 
-    def __init__(self, snapshot: Snapshot, value: object) -> None:
-        self._snapshot, self._value = snapshot, value
+    def __init__(self, snapshot: Snapshot, value: object, function: Outgoing | None = None) -> None:
+        self._snapshot, self._value, self._function = snapshot, value, function
+        self._is_later = False
+
+    def items(self, items: list[Any]) -> Outgoing:
+        """Returns the arguments for this function, which must be pickled before they are."""
+        return Outgoing(self._snapshot, items, self)
 
     def __reduce__(self) -> Any:
-        return Message, tuple(self._snapshot.message_for(self._value))
+        is_for_later_function = self._function is not None and self._function._is_later
+        message = self._snapshot.message_for(self._value, is_for_later_function=is_for_later_function)
+        self._is_later = message.is_later
+        return Message, tuple(message)
 
 
 def _is_top_level(value: Any) -> bool:

@@ -171,19 +171,12 @@ class IMapIterator:
 class _Feed:
     """Submits the input of one `imap`, a chunk at a time. The pool keeps it until the input has ended."""
 
-    def __init__(
-        self,
-        processes: Processes,
-        snapshot: Snapshot,
-        func: Function,
-        chunks: Iterator[list[Any]],
-        unfinished: set[_Feed],
-    ):
+    def __init__(self, processes: Processes, function: Outgoing, chunks: Iterator[list[Any]], unfinished: set[_Feed]):
         # Each chunk's position and results arrive here, and `None` arrives once `total` is known.
         self.arrivals: queue.SimpleQueue[tuple[int, list[Any]] | None] = queue.SimpleQueue()
         self.total: int | None = None
-        self.processes, self._snapshot, self._chunks, self._unfinished = processes, snapshot, chunks, unfinished
-        self._function = treadle.put(Outgoing(snapshot, func))
+        self.processes, self._function, self._chunks, self._unfinished = processes, function, chunks, unfinished
+        self._saved = treadle.put(function)
         self._submitted = 0
         self._lock = threading.Lock()
         self._is_running_ahead = False
@@ -220,8 +213,8 @@ class _Feed:
                 arrivals.put(None)
                 return
             self._submitted += 1
-            sent = Outgoing(self._snapshot, items)
-            chunk = Chunk(self._function, sent, len(items), False, lambda done: arrivals.put((index, done)), arrivals)
+            sent = self._function.items(items)
+            chunk = Chunk(self._saved, sent, len(items), False, lambda done: arrivals.put((index, done)), arrivals)
             # The input may change these items to make the next ones.
             if (saved := _saved(chunk, sent)) is None:
                 return
@@ -300,9 +293,7 @@ class Pool:
         self._check_open()
         result = AsyncResult(self._processes, 1, True, *self._one_at_a_time(callback, error_callback))
         function = Outgoing(self._snapshot, partial(func, **kwargs) if kwargs else func)
-        chunk = Chunk(
-            function, Outgoing(self._snapshot, [tuple(args or ())]), 1, True, partial(result._set_chunk, 0), result
-        )
+        chunk = Chunk(function, function.items([tuple(args or ())]), 1, True, partial(result._set_chunk, 0), result)
         # A lambda is to see the globals as they are now, however long the call waits for a process.
         if (saved := _saved(chunk, function)) is not None:
             chunk.function = saved
@@ -399,17 +390,17 @@ class Pool:
         self._check_open()
         items = list(iterable)
         chunks = list(_in_chunks(iter(items), self._chunk_size(items, chunksize)))
-        function = treadle.put(Outgoing(self._snapshot, func))
+        saved = treadle.put(function := Outgoing(self._snapshot, func))
         result = AsyncResult(self._processes, len(chunks), False, *self._one_at_a_time(*callbacks))
         for index, chunk in enumerate(chunks):
-            sent, on_done = Outgoing(self._snapshot, chunk), partial(result._set_chunk, index)
-            self._processes.submit(Chunk(function, sent, len(chunk), unpack, on_done, result))
+            sent, on_done = function.items(chunk), partial(result._set_chunk, index)
+            self._processes.submit(Chunk(saved, sent, len(chunk), unpack, on_done, result))
         return result
 
     def _imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None, ordered: bool) -> IMapIterator:
         self._check_open()
         chunks = _in_chunks(iter(iterable), self._chunk_size(iterable, chunksize))
-        return IMapIterator(_Feed(self._processes, self._snapshot, func, chunks, self._feeds), ordered)
+        return IMapIterator(_Feed(self._processes, Outgoing(self._snapshot, func), chunks, self._feeds), ordered)
 
     def _chunk_size(self, items: Iterable[Any], requested: int | None) -> int:
         if requested is None:
