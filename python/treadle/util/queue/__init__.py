@@ -98,7 +98,7 @@ class Queue:
         deadline, reader = _Deadline(block, timeout), _native.ancestry()
         while True:
             with self._ticket("give_back") as ticket:
-                if (items := await self.actor.take.remote(ticket, 1, reader)) is not None:
+                if (items := await self.actor.take.remote(ticket, _native.this_process(), 1, reader)) is not None:
                     self._tell("confirm", ticket)
                     return items[0]
             if not await self.actor.wait_for_items.remote(1, reader, deadline.time_left()) and deadline.has_passed():
@@ -136,7 +136,9 @@ class Queue:
         reader = _native.ancestry()
         while True:
             with self._ticket("give_back") as ticket:
-                items: list[Any] | None = treadle.get(self.actor.take.remote(ticket, count, reader))
+                items: list[Any] | None = treadle.get(
+                    self.actor.take.remote(ticket, _native.this_process(), count, reader)
+                )
                 if items is not None:
                     self._tell("confirm", ticket)
                     return items

@@ -20,7 +20,7 @@ from treadle.util.queue._ledgers import Attempt, Fate, Items, Ledger, Prospect, 
 # Each blocked `put` or `get` is a running call of the actor. If blocked calls could use up the actor's concurrency, the
 # call that would unblock them could never start.
 _CONCURRENCY = 1_000_000
-# How often the actor asks after the tasks that have read it, and the producers that have not finished their puts.
+# How often the actor asks after the tasks that have read it, and the processes that have not settled their tickets.
 _SWEEP_S = 1.0
 # A task that is kept only for a rerun may be kept for hours, so it is asked after ever less often.
 _LONGEST_PAUSE_S = 60.0
@@ -35,6 +35,14 @@ class _Put:
     producer: bytes
     staged_at: float = field(default_factory=time.monotonic)
     is_published: bool = False
+
+
+@dataclass(slots=True)
+class _Take:
+    items: list[Any]
+    source: Source
+    process: bytes
+    taken_at: float = field(default_factory=time.monotonic)
 
 
 @dataclass(slots=True)
@@ -54,7 +62,7 @@ class _QueueActor:
         self._set_aside: dict[bytes, _Put] = {}
         self._reserved = 0
         # The items that were taken and may not have reached their reader, by the reader's ticket.
-        self._taken: dict[bytes, tuple[list[Any], Source]] = {}
+        self._taken: dict[bytes, _Take] = {}
         # The tickets that were withdrawn or given back before their call had started.
         self._void: set[bytes] = set()
         self._tasks: dict[str, _Task] = {}
@@ -109,7 +117,7 @@ class _QueueActor:
         else:
             self._void.add(ticket)
 
-    async def take(self, ticket: bytes, count: int, reader: Ancestry) -> list[Any] | None:
+    async def take(self, ticket: bytes, process: bytes, count: int, reader: Ancestry) -> list[Any] | None:
         async with self._turns.setdefault(tuple(reader), asyncio.Lock()):
             await self._admit(reader)
             # What is left of an attempt that has raised must take nothing, since the retry would not be given that.
@@ -119,7 +127,8 @@ class _QueueActor:
             if self._is_void(ticket) or source.available() < count:
                 return None
             items = source.take(count)
-            self._taken[ticket] = items, source
+            self._taken[ticket] = _Take(items, source, process)
+            self._start_chore("sweep", self._sweep)
             self._note_change()
             return items
 
@@ -127,9 +136,8 @@ class _QueueActor:
         self._taken.pop(ticket, None)
 
     def give_back(self, ticket: bytes) -> None:
-        if ticket in self._taken:
-            items, source = self._taken.pop(ticket)
-            source.put_back(items)
+        if take := self._taken.pop(ticket, None):
+            take.source.put_back(take.items)
             self._note_change()
         else:
             self._void.add(ticket)
@@ -216,6 +224,8 @@ class _QueueActor:
             if task in self._tasks and (ledger := self._tasks[task].ledger) is attempt.ledger:
                 ledger.close_if_decided()
                 (self._contested.add if ledger.may_give_back else self._contested.discard)(task)
+        if state == "dead":
+            self._taken = {ticket: take for ticket, take in self._taken.items() if take.process != process}
         if state != "alive":
             self._give_up_on_puts(process, is_dead=state == "dead")
         self._note_change()
@@ -231,7 +241,7 @@ class _QueueActor:
         self._release_published()
 
     async def _sweep(self) -> None:
-        while self._tasks or self._staged or self._set_aside:
+        while self._tasks or self._staged or self._set_aside or self._taken:
             await asyncio.sleep(_SWEEP_S)
             now = time.monotonic()
             self._tasks = {name: task for name, task in self._tasks.items() if task.ledger.is_needed}
@@ -245,6 +255,9 @@ class _QueueActor:
             for put in (self._set_aside | self._staged).values():
                 if now - put.staged_at > _SWEEP_S:
                     questions.setdefault(put.producer, [])
+            for take in self._taken.values():
+                if now - take.taken_at > _SWEEP_S:
+                    questions.setdefault(take.process, [])
             for process, attempts in questions.items():
                 self._start_chore(process, self._ask, process, attempts)
 
