@@ -28,6 +28,11 @@ A function is pickled without its globals, or `main` would draw the whole script
 A placeholder for each unpicklable *part* of a global was the first plan. It would have sent most of a notebook's shell or a database client before
 it stopped, and left objects that half work. So a global is sent whole or not at all. Only a thread's lock is made anew, as a fork would give it.
 
+An object that the script has imported by name from one of its own modules exists twice in a process, which imports that module anew. A
+comparison with the standard pool showed an imported initializer filling the wrong one. The module's object is taken if it is as the driver's
+was, because a default argument there may hold it. Otherwise the module is given the driver's. Sending all the globals of such modules was
+rejected: it would split their sentinels, and replace paths that belong to each node.
+
 ## When the driver and the initializer have both changed a global
 
 | The initializer | The driver | A lambda sees |
@@ -58,7 +63,7 @@ Three runs of each in turn, with four processes, on a machine that was loaded to
 ## What still differs from a fork
 
 - A process that replaces another gets the first snapshot. The standard pool forks again, at a moment that the program cannot know.
-- A global that is reached only through `globals()` or `eval` is not sent, nor are the driver's changes to an imported module.
+- A global that is reached only through `globals()` or `eval` is not sent, nor are the driver's other changes to an imported module.
 - An array of 1 MiB or more is shared, and so is read-only.
 - Binding a name to the very object that it has, as `count = 0` may, is no change.
 

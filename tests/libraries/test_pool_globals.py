@@ -114,6 +114,22 @@ for _ in range(2):
         try: pool.apply(query, [None])
         except Failure as error: print(repr(error))
 """,
+    "imported objects": """
+import pickle, library
+from library import CACHE, LIMITS, MISSING, NESTED, load, look_up
+class Row: pass
+@functools.singledispatch
+def kind(value): return "other"
+kind.register(int, lambda value: "number")
+INNER, LIMITS["most"], SAVED = NESTED["inner"], 2, pickle.dumps(Row())
+def fill(): CACHE.append(2); library.NESTED["inner"].append(len(NESTED))
+def read():
+    aliases = CACHE is library.CACHE, look_up() is MISSING, INNER, library.LIMITS, LIMITS
+    return CACHE, aliases, type(pickle.loads(SAVED)).__name__, kind(1), kind("")
+for start in (load, fill):
+    with Pool(1, start) as pool:
+        print(pool.apply(read))
+""",
     "registries": """
 import abc
 REGISTRY = collections.defaultdict(list)
@@ -220,7 +236,8 @@ assert treadle.get(in_task.remote(load, convert)) == [3, 6]
 }
 
 LIBRARY = """
-MODEL, CACHE, RATE = None, [], 1
+MODEL, CACHE, RATE, LIMITS, MISSING, NESTED = None, [], 1, {}, object(), {"inner": []}
+def look_up(default=MISSING): return default
 def load():
     global MODEL
     MODEL = 7 * RATE
@@ -234,6 +251,7 @@ def run(kind):
 
 
 def output_of(program, folder, pool):
+    (folder / "library.py").write_text(LIBRARY)
     (script := folder / "script.py").write_text(PREAMBLE + program)
     return subprocess.run(
         [sys.executable, script, pool], cwd=folder, check=True, stdout=subprocess.PIPE
@@ -248,5 +266,4 @@ def test_a_program_prints_what_it_does_with_the_standard_pool(shared_cluster, tm
 
 @pytest.mark.parametrize("program", LAMBDAS)
 def test_a_later_function_sees_the_drivers_changes_and_what_the_initializer_loaded(shared_cluster, tmp_path, program):
-    (tmp_path / "library.py").write_text(LIBRARY)
     output_of(LAMBDAS[program], tmp_path, shared_cluster.address)

@@ -10,6 +10,7 @@ import contextlib
 import dis
 import functools
 import inspect
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FunctionType
 from typing import Any
@@ -21,7 +22,18 @@ from treadle._objects.resumable import is_transient
 from treadle._serialization.imports import loads
 from treadle.exceptions import ObjectLostError
 from treadle.util.multiprocessing import _parcels
-from treadle.util.multiprocessing._parcels import Contents, Label, Message, Module, Place, Slot, Summaries, contents
+from treadle.util.multiprocessing._imported import unite
+from treadle.util.multiprocessing._parcels import (
+    Catalog,
+    Contents,
+    Label,
+    Message,
+    Module,
+    Place,
+    Slot,
+    Summaries,
+    contents,
+)
 
 # Larger arrays are read in place, and so are read-only, since a copy in each process would cost too much memory.
 _SHARED_FROM_BYTES = 1 << 20
@@ -29,8 +41,8 @@ _UNSET = object()
 
 
 class Globals:
-    def __init__(self, catalog: tuple[list[Label], dict[Slot, bytes], list[Place], bytes]) -> None:
-        labels, self._parcel_of, definitions, self._start = catalog
+    def __init__(self, catalog: Catalog) -> None:
+        labels, self._parcel_of, definitions, self._homes, self._start = catalog
         self._labels = {label.id: label for label in labels}
         self._slot_of = {parcel: slot for slot, parcel in self._parcel_of.items()}
         self._definitions_in: dict[bytes, list[Place]] = {}
@@ -46,9 +58,11 @@ class Globals:
         self._covered: dict[Slot, object] = {}
         self._in_use: list[Contents] = []
         self._keep_classes()
+        vars(sys.modules["__main__"])["__getattr__"] = self._look_up
 
     def initialize(self) -> None:
-        self._load([self._start], [])
+        # Any module may be used by the initializer, which must find there the objects that the script has.
+        self._load([self._start, *self._homes], [])
         initializer, initargs = _parcels.object_at(self._start, 0)
         if initializer is None:
             return
@@ -95,6 +109,15 @@ class Globals:
         """Returns what is unpickled as the value, with the driver's own functions and classes in it."""
         return _Outgoing(value, lambda definition: self._fixed.get(id(definition)))
 
+    def _look_up(self, name: str) -> object:
+        """Lets `pickle` find the script's classes in `__main__`, as when a call reads a file that the script wrote."""
+        for slot, parcel in self._parcel_of.items():
+            if slot[1] == name and slot[0][0] == "__main__" and not name.startswith("__"):
+                self._load([parcel], [])
+                if (value := _read(slot)) is not _UNSET:
+                    return value
+        raise AttributeError(f"module '__main__' has no attribute {name!r}")
+
     def _is_fixed(self, value: object) -> bool:
         return id(value) in self._fixed
 
@@ -129,6 +152,8 @@ class Globals:
 
     def _add_to_snapshot(self, parcel: bytes, loaded: Contents) -> None:
         self._snapshot[parcel] = loaded
+        if parcel in self._homes and not loaded.failure:
+            unite(loaded, self._homes[parcel], Summaries(self._is_fixed))
         if (slot := self._slot_of.get(parcel)) and _read(slot) is _UNSET:
             _write(slot, loaded.objects[0])
         for place in () if loaded.failure else self._definitions_in.get(parcel, ()):

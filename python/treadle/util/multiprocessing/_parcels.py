@@ -52,6 +52,16 @@ class Label(NamedTuple):
     names: frozenset[Slot]  # The globals that its functions use.
 
 
+class Catalog(NamedTuple):
+    """What a process is told of the snapshot as it starts."""
+
+    labels: list[Label]
+    parcel_of: dict[Slot, bytes]
+    definitions: list[Place]  # The top-level functions and the classes.
+    homes: dict[bytes, list[tuple[str, str]]]  # Where imported modules hold a parcel's value too.
+    start: bytes  # The parcel of the initializer and its arguments.
+
+
 @dataclass(eq=False)
 class Contents:
     """A parcel's objects in this process. The first is its value."""
@@ -155,6 +165,8 @@ class _GlobalsPickler(ValuePickler):
             return getattr, (os, "environ")
         if kind in _LOCKS:
             return _new_lock, (kind is not type(threading.Lock()),)
+        if kind is weakref.WeakKeyDictionary:  # A function that `singledispatch` has made has one.
+            return kind, (), None, None, iter(list(obj.items()))
         if kind is _CACHED and travels_by_value(obj):
             return _cached, (obj.__wrapped__, obj.cache_parameters())
         reduced = super().reducer_override(obj)
@@ -249,8 +261,11 @@ class Packer(_GlobalsPickler):
         self.needs: set[bytes] = set()
 
     def __reduce__(self) -> Any:
+        return tuple, (self.pack(),)
+
+    def pack(self) -> tuple[bytes, list[Any]]:
         pickled, *buffers = self.parts((self._value, _Listing(self.objects)))
-        return tuple, ((pickled, buffers),)
+        return pickled, buffers
 
     def persistent_id(self, obj: Any) -> object:
         if (place := self._place_of(obj)) is not None:

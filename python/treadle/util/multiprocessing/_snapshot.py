@@ -18,7 +18,8 @@ from typing import Any
 
 import treadle
 from treadle.util.multiprocessing import _parcels
-from treadle.util.multiprocessing._parcels import Call, Label, Message, Place, Slot, Summaries, Summary
+from treadle.util.multiprocessing._imported import homes_of
+from treadle.util.multiprocessing._parcels import Call, Catalog, Label, Message, Place, Slot, Summaries, Summary
 
 _order = itertools.count()
 
@@ -59,7 +60,9 @@ class Snapshot:
                     self._first[place, name] = _Version(value, summaries.digest(value), None)
         labels = [parcel.label for parcel in self._parcels.values()]
         slots = {slot: version.parcel.label.id for slot, version in self._first.items() if version.parcel}
-        self.catalog: Any = treadle.put((labels, slots, list(self._fixed.values()), start_id))
+        roots = [(it.objects[0], it.label.id) for it in self._parcels.values() if len(it.objects) > 1]
+        homes = homes_of({id(value): parcel for value, parcel in roots if not _is_top_level(value)})
+        self.catalog: Any = treadle.put(Catalog(labels, slots, list(self._fixed.values()), homes, start_id))
 
     def release(self) -> None:
         """The script's refs and handles must not outlive it because of a pool that has ended."""
