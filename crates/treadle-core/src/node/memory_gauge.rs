@@ -4,6 +4,9 @@
 //! The kernel kills a node that takes in more than is left, so bulk data is taken only under a [`Reservation`]. The gauge
 //! starts from the shell's latest sample, and subtracts what it has given out since. Whoever finds no room asks again at
 //! the next sample, and the store spills meanwhile. A shell that takes no samples is never refused anything.
+//!
+//! The gauge also has the budget that the replicas share with their metadata. Metadata cannot be spilled, so the replicas in
+//! memory give way to it, and new replicas are refused once it has taken nearly all of the budget.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -28,6 +31,14 @@ pub(crate) struct MemoryGauge {
     wanted: Option<(u64, Time)>,
     has_been_asked: bool,
     is_store_spilling: bool,
+    metadata: [u64; 2],
+}
+
+/// The components whose tables grow with the number of replicas.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Tables {
+    Store,
+    Replicator,
 }
 
 #[derive(Debug)]
@@ -107,6 +118,24 @@ impl MemoryGauge {
     pub fn shortfall(&self) -> u64 {
         let Some(Reading { limit, available, .. }) = self.reading else { return 0 };
         (SPILL_BELOW_BYTES.min(limit / 4) + self.wanted.map_or(0, |(bytes, _)| bytes)).saturating_sub(available)
+    }
+
+    pub fn set_metadata(&mut self, tables: Tables, bytes: u64) {
+        self.metadata[tables as usize] = bytes;
+    }
+
+    pub fn metadata_bytes(&self) -> u64 {
+        self.metadata.iter().sum()
+    }
+
+    /// Returns what the replicas and their metadata may take together: half of the machine, or a larger store's size.
+    pub fn budget(&self, store_bytes: u64) -> u64 {
+        self.reading.as_ref().map_or(u64::MAX, |reading| store_bytes.max(reading.limit / 2))
+    }
+
+    /// The rest of the budget is for the replicas that are on their way to the disk.
+    pub fn metadata_limit(&self, store_bytes: u64) -> u64 {
+        self.budget(store_bytes) / 8 * 7
     }
 
     pub fn set_store_spilling(&mut self, is_spilling: bool) {

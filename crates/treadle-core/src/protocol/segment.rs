@@ -78,6 +78,13 @@ impl Contents {
         self.ends.len()
     }
 
+    /// Returns the memory that the lists of offsets and indices take.
+    pub fn heap_bytes(&self) -> u64 {
+        let ends = if let Ends::Several(ends) = &self.ends { 2 * size_of::<usize>() + size_of_val(&**ends) } else { 0 };
+        let indices = if let Indices::Listed(indices) = &self.indices { size_of_val(&**indices) } else { 0 };
+        (ends + indices) as u64
+    }
+
     /// Returns one more than the highest index. That exceeds `count` if there are gaps.
     pub fn index_limit(&self) -> u32 {
         self.count().checked_sub(1).map_or(0, |last| self.entry(last).0 + 1)

@@ -2,7 +2,7 @@
 //! never reads the files of an earlier run.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -23,6 +23,7 @@ const MOST_OPEN_FILES: usize = 256;
 /// not know on which of its files a load hangs.
 const HUNG_READS_FOR_EACH_FILE: usize = 4;
 const LOAD_TOGETHER_BYTES: usize = 256 << 10;
+const WRITE_TOGETHER_BYTES: usize = 32 << 10;
 /// Long reads and writes are made in steps of this size, so that their progress can be seen.
 const STEP_BYTES: usize = 512 << 10;
 /// A buffer larger than this is nearly always for a local process, so the daemon does not keep its pages mapped.
@@ -83,13 +84,14 @@ impl Disk {
     }
 
     fn write(&self, file: FileId, extents: &[Extent], on_progress: &dyn Fn()) -> Result<(), IoError> {
-        let mut out = File::create(self.path(file)).map_err(failed_write)?;
+        let mut out =
+            BufWriter::with_capacity(WRITE_TOGETHER_BYTES, File::create(self.path(file)).map_err(failed_write)?);
         for step in extents.iter().flat_map(steps) {
             let bytes = if let Extent::Memory(bytes) = step { bytes } else { self.pack(vec![step], on_progress)? };
             out.write_all(&bytes).map_err(failed_write)?;
             on_progress();
         }
-        Ok(())
+        out.flush().map_err(failed_write)
     }
 
     /// Loads several small extents into one pooled buffer. Separate heap allocations would leave each I/O thread's heap

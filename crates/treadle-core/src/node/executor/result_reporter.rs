@@ -108,7 +108,7 @@ impl ResultReporter {
         let charge = self.committing.remove(&attempt_id).expect("each commit ends once");
         match result {
             Ok(locations) => self.queued_output(attempt_id).body = OutputBody::Stored(Arc::new(locations)),
-            Err(NoRoom) => self.fail(attempt_id, Failure::NoRoom { node: ctx.me() }),
+            Err(NoRoom) => self.fail(attempt_id, lack_of_room(ctx)),
         }
         self.send_ready(ctx, attempt_id.task());
         charge
@@ -214,4 +214,20 @@ impl ResultReporter {
             assert!(workers.get(worker).is_some(), "a result waits for records from a dead worker: {attempt_id:?}");
         }
     }
+}
+
+/// The nodes that share replicas gain metadata at about the same rate, so another may have reached its limit just before
+/// this one.
+fn lack_of_room(ctx: &Context) -> Failure {
+    let (used, limit) = (ctx.memory.metadata_bytes(), ctx.memory.metadata_limit(ctx.member().store_bytes));
+    if used < limit - limit / 16 {
+        return Failure::NoRoom { node: ctx.me() };
+    }
+    let reason = format!(
+        "The node at {} has no memory for more objects: keeping track of those that it stores takes {} MiB. Drop refs \
+         that are no longer needed, make fewer and larger objects, or give the nodes more memory",
+        ctx.member().address(),
+        used >> 20
+    );
+    Failure::OutOfMemory { reason }
 }

@@ -5,7 +5,7 @@ use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::node::store::{Part, PartTable, Place};
+use crate::node::store::{Part, PartTable};
 use crate::protocol::ids::{AttemptId, InputListId, OwnerId};
 use crate::protocol::message::{InputIndices, InputPieces, Sources};
 use crate::protocol::outcome::Outcome;
@@ -81,7 +81,7 @@ fn resolve(parts: &PartTable, sources: &Sources, index: u32) -> Option<ResolvedI
         let is_uncompacted =
             |part: &&Part| part.indices.contains(&index) && part.contents.count() == part.indices.len();
         let part = parts.of(attempt_id).iter().find(is_uncompacted)?;
-        let Place::Memory(data) = &part.place else { return None };
+        let data = &part.resident()?.data;
         indices = indices.start.max(part.indices.start)..indices.end.min(part.indices.end);
         found.push((attempt_id, &part.contents, data));
     }

@@ -64,7 +64,8 @@ use self::spares::Spares;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::event::{IoResult, JobRecordCopies};
-use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId};
+use crate::node::memory_gauge::Tables;
+use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId, StripeSet};
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
@@ -364,8 +365,8 @@ impl Replicator {
     pub fn want_spares(&mut self, ctx: &mut Context, store: &mut Store, job: JobId) {
         if store.want_spares(ctx, job) {
             let groups = self.table.groups().filter(|(set, _)| !set.second_copy());
-            let stripes = Vec::from_iter(groups.flat_map(|(_, group)| group.stripes.iter().cloned()));
-            stripes.iter().for_each(|stripe| self.review_spare(store, stripe));
+            let stripes = StripeSet::from_iter(groups.flat_map(|(_, group)| group.stripes.iter()));
+            stripes.iter().for_each(|stripe| self.review_spare(store, &stripe));
         }
     }
 
@@ -406,8 +407,8 @@ impl Replicator {
 
 /// These methods find damaged replicas, by having this node and the other holders verify theirs.
 impl Replicator {
-    pub fn on_verify_replicas(&mut self, store: &Store, co_holder: NodeId) {
-        self.scrubber.on_request(store, &self.table, co_holder);
+    pub fn on_verify_replicas(&mut self, co_holder: NodeId) {
+        self.scrubber.on_request(&self.table, co_holder);
     }
 
     pub fn plan_background_scrub(&mut self, ctx: &Context, store: &Store) {
@@ -456,6 +457,7 @@ impl Replicator {
 impl Replicator {
     /// Looks for stripes that need repair, and answers the joining nodes that have waited for this node's repairs.
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
+        ctx.memory.set_metadata(Tables::Replicator, self.table.metadata_bytes() + self.scrubber.metadata_bytes());
         self.assess(ctx, peers);
         self.answer_repair_waiters(ctx, peers);
         let Some(Question { id, absent, to }) = self.catch_up.tick(ctx, peers) else { return };

@@ -110,8 +110,8 @@ pub(super) struct RepairPlanner {
 #[derive(Debug)]
 struct Shortage {
     goal: Goal,
-    /// The position in the group of the next stripe to consider.
-    cursor: usize,
+    /// The stripe of the group that was considered last.
+    cursor: Option<StripeId>,
     /// While a draining co-holder is expected to make the copies itself, this holds the group's size and when that size
     /// last changed.
     left_to_co_holder: Option<(u64, Time)>,
@@ -155,7 +155,7 @@ impl RepairPlanner {
             if need == Need::Nothing || !view.has_target(set, goal) {
                 continue;
             }
-            let fresh = Shortage { goal, cursor: 0, left_to_co_holder: None, has_failed: false, retry_at: now };
+            let fresh = Shortage { goal, cursor: None, left_to_co_holder: None, has_failed: false, retry_at: now };
             let mut shortage = Shortage { goal, ..known.swap_remove(set).unwrap_or(fresh) };
             shortage.left_to_co_holder = match shortage.left_to_co_holder {
                 _ if need != Need::CopyByCoHolder => None,
@@ -238,10 +238,11 @@ impl RepairPlanner {
             else {
                 continue;
             };
-            let (stripe, goal) = (&group.stripes[shortage.cursor % group.stripes.len()], shortage.goal);
-            shortage.cursor = (shortage.cursor + 1) % group.stripes.len();
-            if !self.running.contains_key(stripe) && self.try_to_start(table, stripe, is_on_disk(stripe)) {
-                started.push((stripe.clone(), goal));
+            let mut next = group.stripes.after(shortage.cursor.take()).chain(group.stripes.iter());
+            let (stripe, goal) = (next.next().expect("a group is never empty"), shortage.goal);
+            shortage.cursor = Some(stripe.clone());
+            if !self.running.contains_key(&stripe) && self.try_to_start(table, &stripe, is_on_disk(&stripe)) {
+                started.push((stripe, goal));
                 self.turn = turn + 1;
                 // After a failure, single stripes test whether copying works again.
                 if self.shortages[turn].has_failed {

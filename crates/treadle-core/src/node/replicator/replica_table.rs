@@ -7,13 +7,12 @@
 //! The table only records what it is told. It does not know which co-holders are alive, and it holds no bytes.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use indexmap::IndexSet;
-use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use crate::Map;
-use crate::node::store::StripeId;
+use crate::node::store::{StripeId, StripeMap, StripeSet};
 use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::replica_locations::Holders;
 
@@ -77,22 +76,22 @@ impl ReplicaSet {
 
 #[derive(Debug, Default)]
 pub(super) struct ReplicaTable {
-    by_attempt: Map<AttemptId, SmallVec<[Stripe; 1]>>,
-    groups: Map<ReplicaSet, Group>,
+    stripes: StripeMap<Stripe>,
+    groups: Map<Arc<ReplicaSet>, Group>,
 }
 
 #[derive(Debug)]
 struct Stripe {
-    indices: Range<u32>,
     bytes: u64,
-    set: ReplicaSet,
+    /// The stripes of a group share this with the group's key.
+    set: Arc<ReplicaSet>,
 }
 
 /// The stripes that have the same replica set. A group is never empty.
 #[derive(Debug, Default)]
 pub(super) struct Group {
     pub bytes: u64,
-    pub stripes: IndexSet<StripeId, FxBuildHasher>,
+    pub stripes: StripeSet,
 }
 
 impl ReplicaTable {
@@ -102,34 +101,31 @@ impl ReplicaTable {
         if bytes == 0 {
             return;
         }
+        let set = self.groups.get_key_value(&set).map_or_else(|| Arc::new(set), |(shared, _)| shared.clone());
         let group = self.groups.entry(set.clone()).or_default();
         group.bytes += bytes;
-        group.stripes.insert(id.clone());
-        self.by_attempt.entry(id.attempt_id).or_default().push(Stripe { indices: id.indices, bytes, set });
+        group.stripes.insert(id.clone(), ());
+        self.stripes.insert(id, Stripe { bytes, set });
     }
 
     /// Returns the stripe's size and its replica set, if the table had it.
     pub fn remove(&mut self, id: &StripeId) -> Option<(u64, ReplicaSet)> {
-        let stripes = self.by_attempt.get_mut(&id.attempt_id)?;
-        let stripe = stripes.swap_remove(stripes.iter().position(|stripe| stripe.indices == id.indices)?);
-        if stripes.is_empty() {
-            self.by_attempt.remove(&id.attempt_id);
-        }
-        if self.by_attempt.is_empty() {
-            self.by_attempt.shrink_to(1024);
-        }
+        let stripe = self.stripes.remove(id)?;
         let group = self.groups.get_mut(&stripe.set).expect("every stripe is in the group of its replica set");
         group.bytes -= stripe.bytes;
-        group.stripes.swap_remove(id);
+        group.stripes.remove(id);
         if group.stripes.is_empty() {
             self.groups.remove(&stripe.set);
         }
-        Some((stripe.bytes, stripe.set))
+        Some((stripe.bytes, Arc::unwrap_or_clone(stripe.set)))
     }
 
     pub fn get(&self, id: &StripeId) -> Option<(u64, &ReplicaSet)> {
-        let stripe = self.by_attempt.get(&id.attempt_id)?.iter().find(|stripe| stripe.indices == id.indices)?;
-        Some((stripe.bytes, &stripe.set))
+        self.stripes.get(id).map(|stripe| (stripe.bytes, &*stripe.set))
+    }
+
+    pub fn metadata_bytes(&self) -> u64 {
+        self.stripes.bytes() + self.groups.values().map(|group| group.stripes.bytes()).sum::<u64>()
     }
 
     /// Adds the co-holder `added`, if there is one, and keeps those of the others that pass `keep`.
@@ -175,8 +171,7 @@ impl ReplicaTable {
     }
 
     pub fn stripes_of(&self, attempt_id: AttemptId) -> SmallVec<[StripeId; 1]> {
-        let stripes = self.by_attempt.get(&attempt_id).into_iter().flatten();
-        stripes.map(|stripe| StripeId { attempt_id, indices: stripe.indices.clone() }).collect()
+        self.stripes.stripes_of(attempt_id).collect()
     }
 
     pub fn group(&self, set: &ReplicaSet) -> Option<&Group> {
@@ -184,7 +179,7 @@ impl ReplicaTable {
     }
 
     pub fn groups(&self) -> impl Iterator<Item = (&ReplicaSet, &Group)> {
-        self.groups.iter()
+        self.groups.iter().map(|(set, group)| (&**set, group))
     }
 
     /// Lists every node that shares a stripe with this node. A node may be listed more than once.
@@ -193,9 +188,9 @@ impl ReplicaTable {
     }
 
     pub fn check_invariants(&self, stored_bytes: impl Fn(&StripeId) -> u64) {
-        for (set, group) in &self.groups {
+        for (set, group) in self.groups() {
             let mut group_bytes = 0;
-            for id in &group.stripes {
+            for ref id in group.stripes.iter() {
                 let stored = stored_bytes(id);
                 assert!(stored > 0, "the replica table lists a stripe that is not stored: {id:?}");
                 let listed = self.get(id).filter(|(_, listed)| *listed == set);
@@ -204,11 +199,7 @@ impl ReplicaTable {
             assert!(group_bytes > 0 && group_bytes == group.bytes, "a group has miscounted its bytes: {set:?}");
         }
         let grouped: usize = self.groups.values().map(|group| group.stripes.len()).sum();
-        assert_eq!(
-            self.by_attempt.values().map(SmallVec::len).sum::<usize>(),
-            grouped,
-            "a stripe would never be repaired"
-        );
+        assert_eq!(self.stripes.len(), grouped, "a stripe would never be repaired");
     }
 }
 
@@ -249,6 +240,6 @@ pub(super) mod tests {
         table.resize(stripe(1, 0..2).attempt_id, |indices| if indices.start == 0 { 0 } else { 4 });
         assert_eq!(sizes(&table, &[&[2], &[3]]), [None, Some(4)]);
         table.resize(stripe(1, 0..2).attempt_id, |_| 0);
-        assert!(table.by_attempt.is_empty() && table.groups.is_empty());
+        assert!(table.stripes.is_empty() && table.groups.is_empty());
     }
 }

@@ -14,8 +14,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::Map;
-use crate::node::store::StripeId;
+use crate::BUDGET;
+use crate::node::store::{StripeId, StripeMap, StripeSet};
 use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{SCRUB_EVERY, SCRUB_FROM_AGE};
@@ -31,19 +31,19 @@ pub(super) struct ScrubPlanner {
     /// The requests of other holders, oldest first. They all go before the background pass.
     requests: VecDeque<Request>,
     /// The replicas that the background pass has yet to verify.
-    background: Vec<StripeId>,
+    background: StripeSet,
     next_pass_at: Time,
     /// The background pass starts no batch before this time, which keeps it to its rate.
     next_background_batch_at: Time,
     running: Option<Batch>,
     /// When each replica was last found intact. Freed replicas are removed when the next background pass begins.
-    verified_at: Map<StripeId, Time>,
+    verified_at: StripeMap<Time>,
 }
 
 #[derive(Debug)]
 struct Request {
     holder: NodeId,
-    unverified: Vec<StripeId>,
+    unverified: StripeSet,
     /// False once one of the replicas could not be read.
     is_complete: bool,
 }
@@ -67,8 +67,8 @@ pub(super) enum Verification {
 impl ScrubPlanner {
     /// Queues a holder's request to verify these replicas. Each is read again, however lately it was verified, because
     /// a node is about to be stopped on the strength of the answer.
-    pub fn request(&mut self, holder: NodeId, replicas: Vec<StripeId>) {
-        self.requests.push_back(Request { holder, unverified: replicas, is_complete: true });
+    pub fn request(&mut self, holder: NodeId, replicas: impl IntoIterator<Item = StripeId>) {
+        self.requests.push_back(Request { holder, unverified: replicas.into_iter().collect(), is_complete: true });
     }
 
     pub fn is_background_pass_due(&self, now: Time) -> bool {
@@ -79,12 +79,20 @@ impl ScrubPlanner {
     pub fn begin_background_pass(
         &mut self,
         now: Time,
-        mut old_replicas: Vec<StripeId>,
+        old_replicas: impl IntoIterator<Item = StripeId>,
         is_stored: impl Fn(&StripeId) -> bool,
     ) {
-        self.verified_at.retain(|stripe, _| is_stored(stripe));
-        old_replicas.retain(|stripe| self.verified_at.get(stripe).is_none_or(|&at| at <= now.earlier_by(SCRUB_EVERY)));
-        (self.background, self.next_pass_at) = (old_replicas, now + SCRUB_FROM_AGE);
+        let freed: StripeSet = self.verified_at.iter().filter(|stripe| !is_stored(stripe)).collect();
+        freed.iter().for_each(|stripe| _ = self.verified_at.remove(&stripe));
+        let is_due =
+            |stripe: &StripeId| self.verified_at.get(stripe).is_none_or(|&at| at <= now.earlier_by(SCRUB_EVERY));
+        (self.background, self.next_pass_at) =
+            (old_replicas.into_iter().filter(is_due).collect(), now + SCRUB_FROM_AGE);
+    }
+
+    pub fn metadata_bytes(&self) -> u64 {
+        let requested: u64 = self.requests.iter().map(|request| request.unverified.bytes()).sum();
+        requested + self.background.bytes() + self.verified_at.bytes()
     }
 
     /// Returns the replicas to read now, if there are any. The caller must then call `finish_batch`. `size_of` gives
@@ -103,16 +111,19 @@ impl ScrubPlanner {
             None if now >= self.next_background_batch_at => (&mut self.background, Batch::Background),
             None => return Vec::new(),
         };
-        let (mut replicas, mut bytes) = (Vec::new(), 0);
-        while bytes < BATCH_BYTES
-            && let Some(stripe) =
-                queue.pop_if(|next| replicas.first().is_none_or(|first| is_on_disk(first) == is_on_disk(next)))
-        {
+        let (mut replicas, mut bytes, mut taken) = (Vec::new(), 0, Vec::new());
+        for stripe in queue.iter() {
+            let is_placed_otherwise = |first| is_on_disk(first) != is_on_disk(&stripe);
+            if bytes >= BATCH_BYTES || taken.len() >= BUDGET || replicas.first().is_some_and(is_placed_otherwise) {
+                break;
+            }
             if let Some(size) = size_of(&stripe) {
                 bytes += size.max(LEAST_CHARGE_BYTES);
-                replicas.push(stripe);
+                replicas.push(stripe.clone());
             }
+            taken.push(stripe);
         }
+        taken.iter().for_each(|stripe| _ = queue.remove(stripe));
         if batch == Batch::Background {
             self.next_background_batch_at = now + time_to_read(bytes, BACKGROUND_BYTES_PER_SECOND);
         }
@@ -124,7 +135,7 @@ impl ScrubPlanner {
         let batch = self.running.take().expect("only a batch that was started finishes");
         for (stripe, verification) in results {
             match verification {
-                Verification::Intact => _ = self.verified_at.insert(stripe, now),
+                Verification::Intact => self.verified_at.insert(stripe, now),
                 Verification::Failed if batch == Batch::OfOldestRequest => self.requests[0].is_complete = false,
                 Verification::Failed | Verification::Gone => {}
             }
@@ -202,7 +213,7 @@ mod tests {
     fn a_batch_does_not_mix_memory_with_disk() {
         let mut planner = ScrubPlanner::default();
         planner.request(holder(), stripes(5));
-        assert_eq!(planner.start_batch(START, |_| Some(1), |stripe| stripe.attempt_id.record.serial >= 2).len(), 3);
+        assert_eq!(planner.start_batch(START, |_| Some(1), |stripe| stripe.attempt_id.record.serial < 3).len(), 3);
     }
 
     #[test]

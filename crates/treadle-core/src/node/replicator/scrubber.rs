@@ -21,8 +21,8 @@ pub(super) struct Scrubber {
 
 impl Scrubber {
     /// A co-holder wants the replicas that it shares with this node verified.
-    pub fn on_request(&mut self, store: &Store, table: &ReplicaTable, co_holder: NodeId) {
-        let shared = by_place(store, stripes_where(table, |set| set.co_holders().contains(&co_holder)));
+    pub fn on_request(&mut self, table: &ReplicaTable, co_holder: NodeId) {
+        let shared = stripes_where(table, |set| set.co_holders().contains(&co_holder));
         self.planner.request(co_holder, shared);
     }
 
@@ -32,8 +32,12 @@ impl Scrubber {
             let is_old = |part: &Part| ctx.now() - part.stored_at >= SCRUB_FROM_AGE;
             let replicated = stripes_where(table, |set| !set.co_holders().is_empty());
             let old = replicated.filter(|stripe| store.parts().parts_with(stripe).any(is_old));
-            self.planner.begin_background_pass(ctx.now(), by_place(store, old), |stripe| table.get(stripe).is_some());
+            self.planner.begin_background_pass(ctx.now(), old, |stripe| table.get(stripe).is_some());
         }
+    }
+
+    pub fn metadata_bytes(&self) -> u64 {
+        self.planner.metadata_bytes()
     }
 
     pub fn due_at(&self) -> Option<Time> {
@@ -81,13 +85,6 @@ impl Scrubber {
     }
 }
 
-/// Lists the stripes in memory and then those on disk, so that each kind makes whole batches.
-fn by_place<'s>(store: &Store, stripes: impl Iterator<Item = &'s StripeId>) -> Vec<StripeId> {
-    let mut stripes: Vec<StripeId> = stripes.cloned().collect();
-    stripes.sort_by_cached_key(|stripe| store.parts().is_on_disk(stripe));
-    stripes
-}
-
-fn stripes_where(table: &ReplicaTable, is_wanted: impl Fn(&ReplicaSet) -> bool) -> impl Iterator<Item = &StripeId> {
-    table.groups().filter(move |(set, _)| is_wanted(set)).flat_map(|(_, group)| &group.stripes)
+fn stripes_where(table: &ReplicaTable, is_wanted: impl Fn(&ReplicaSet) -> bool) -> impl Iterator<Item = StripeId> {
+    table.groups().filter(move |(set, _)| is_wanted(set)).flat_map(|(_, group)| group.stripes.iter())
 }

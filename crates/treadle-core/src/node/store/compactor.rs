@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::io_scheduler::IO_JOBS_AT_ONCE;
-use super::parts::{Part, PartId, PartTable, Place};
+use super::parts::{Part, PartId, PartTable, Place, Role};
 use crate::BUDGET;
 use crate::node::context::Context;
 use crate::node::event::{Caching, Effect, Extent, FileId, IoJob, IoResult};
@@ -107,10 +107,13 @@ impl Compactor {
     pub fn on_ended(&mut self, ctx: &mut Context, parts: &mut PartTable, compaction: Compaction, result: IoResult) {
         let Compaction { attempt_id, part, contents, live, to, .. } = compaction;
         self.running -= 1;
-        let is_smaller = parts.get(attempt_id, part).is_some_and(|part| contents.count() < part.contents.count());
+        let old = parts.get(attempt_id, part);
+        let is_smaller = old.is_some_and(|part| contents.count() < part.contents.count());
         match result {
             Ok(data) if is_smaller => {
-                parts.replace(attempt_id, part, contents, to.map_or(Place::Memory(data), Place::Disk))
+                let role = old.and_then(Part::resident).map_or(Role::Primary, |it| it.role.clone());
+                let place = to.map_or_else(|| Place::memory(data, role), |file| Place::Disk { file, offset: 0 });
+                parts.replace(attempt_id, part, contents, place)
             }
             Ok(_) => to.into_iter().for_each(|file| ctx.emit(Effect::Delete(file))),
             Err(_) if !is_smaller => {}

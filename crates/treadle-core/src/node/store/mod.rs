@@ -3,7 +3,8 @@
 //! The store guarantees three things:
 //!
 //! - It keeps a piece that it has admitted until the piece's owner deletes it, its job ends, or that piece proves corrupt.
-//! - It admits a replica only while the replicas in memory fit in the store's size.
+//! - It admits a replica only while the replicas in memory fit in the store's size, and fit in the node's budget
+//!   together with all metadata.
 //! - It answers every load in bounded time. A load that stalls fails with a transient error, so that its reader can try
 //!   another replica.
 //!
@@ -11,18 +12,22 @@
 //! leaves to the reader.
 //!
 //! - `parts` is the table of what is stored, and `worker_jobs` knows which process is responsible for each part.
+//! - `attempt_map` has the compact tables that anything with an entry for each replica must use.
 //! - `spill_manager` admits new parts and chooses what to spill. A new rule for either belongs there.
-//! - `compactor` rewrites a part when many of its pieces have been freed.
+//! - `compactor` rewrites a part when many of its pieces have been freed, and `repacker` empties a file when many of its
+//!   parts have.
 //! - `inspector` finds out which pieces of a part are bad, once a read of it has gone wrong.
 //! - `io_scheduler` runs the I/O jobs, which read and write the disk, and `disk_monitor` judges the disk by their
 //!   progress.
 //! - `replica_reports` tells owners what is stored here, so that orphans are collected and a stalled disk is noticed.
 
+mod attempt_map;
 mod compactor;
 mod disk_monitor;
 mod inspector;
 mod io_scheduler;
 mod parts;
+mod repacker;
 mod replica_reports;
 mod spill_manager;
 #[cfg(test)]
@@ -33,11 +38,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+pub(super) use self::attempt_map::{StripeId, StripeMap, StripeSet};
 pub(super) use self::compactor::LivePieces;
 use self::compactor::{Compaction, Compactor};
 use self::inspector::{Inspection, Inspector};
 use self::io_scheduler::IoScheduler;
-pub(super) use self::parts::{Flaw, Part, PartId, PartTable, Place, Role, StripeId};
+pub(super) use self::parts::{Flaw, Part, PartId, PartTable, Role};
+use self::repacker::{Reload, Repacker};
 use self::replica_reports::ReplicaReporter;
 pub(super) use self::spill_manager::{Admission, ReplyTo};
 use self::spill_manager::{Spill, SpillManager};
@@ -48,6 +55,7 @@ use crate::node::context::Context;
 use crate::node::credit::Consumer;
 use crate::node::event::{Effect, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
 use crate::node::incident::Incident;
+use crate::node::memory_gauge::Tables;
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::message::{Message, NodeToNode};
 use crate::protocol::message::{NodeToOwner, RequestId};
@@ -61,6 +69,7 @@ pub(crate) struct Store {
     worker_jobs: WorkerJobs,
     spill_manager: SpillManager,
     compactor: Compactor,
+    repacker: Repacker,
     inspector: Inspector,
     io: IoScheduler<IoPurpose>,
     reporter: ReplicaReporter,
@@ -108,6 +117,7 @@ pub(crate) enum ReadLoad {
 enum IoPurpose {
     Spill(Spill),
     Compaction(Box<Compaction>),
+    Reload(Reload),
     Inspection(Inspection),
     /// One byte of this part's spill file is being read, to see whether the disk works.
     DiskProbe(AttemptId, PartId),
@@ -233,7 +243,8 @@ impl Store {
     /// Starts spills and compactions, decides on the parts that wait for room, and deletes unused files.
     pub fn make_room(&mut self, ctx: &mut Context, peers: &Peers) {
         self.is_dirty = false;
-        if spill_manager::is_nearly_full(ctx, self.parts.memory_bytes()) {
+        ctx.memory.set_metadata(Tables::Store, self.parts.metadata_bytes());
+        if spill_manager::is_nearly_full(ctx, &self.parts, self.parts.memory_bytes()) {
             self.reporter.request_garbage_collection(ctx, &self.parts, &self.worker_jobs);
         }
         if self.spill_manager.ask_for_room(ctx, self.io.disk()) {
@@ -251,13 +262,15 @@ impl Store {
         {
             self.events.push_back(StoreEvent::AdmissionDecided { reply_to, admission });
         }
+        self.repack(ctx);
         self.inspect(ctx);
         let unused = self.parts.take_unused_files(|file| !self.io.will_read(file));
         unused.into_iter().for_each(|file| ctx.emit(Effect::Delete(file)));
     }
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &Peers) {
-        self.is_dirty |= self.spill_manager.has_parts_awaiting_room();
+        self.repacker.tick(ctx.now(), &self.parts);
+        self.is_dirty |= self.spill_manager.has_parts_awaiting_room() || self.repacker.has_work();
         self.reporter.report_for_orphan_collection(ctx, &self.parts, &self.worker_jobs, peers.is_leaving());
         self.io.fail_stalled_loads(ctx.now()).into_iter().for_each(|ended| self.on_io_ended(ctx, ended));
         if self.parts.spilled_bytes() == 0 {
@@ -281,6 +294,19 @@ impl Store {
         }
     }
 
+    /// Nothing is loaded into a store that is overfull, or from a disk that is in trouble.
+    fn repack(&mut self, ctx: &mut Context) {
+        if self.repacker.has_work()
+            && self.parts.memory_bytes() <= spill_manager::capacity(ctx, &self.parts)
+            && self.disk_unreadable_for(ctx).is_zero()
+        {
+            match self.repacker.step(&self.parts, |part| self.inspector.is_in_doubt(part)) {
+                Some((job, reload)) => self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Reload(reload)),
+                None => self.is_dirty |= self.repacker.has_work(),
+            }
+        }
+    }
+
     /// A disk that has stalled, or that has failed as a whole, is only probed.
     fn inspect(&mut self, ctx: &mut Context) {
         if self.disk_unreadable_for(ctx) < REPLACE_UNREADABLE_AFTER
@@ -295,10 +321,10 @@ impl Store {
     /// fail do not make the whole disk look unreadable.
     fn probe_disk(&mut self, ctx: &mut Context) {
         let is_trusted = |(_, part): &(AttemptId, &Part)| !self.inspector.is_in_doubt(part.id);
-        let trusts_any = self.parts.spilled().any(|it| is_trusted(&it));
-        let candidates = || self.parts.spilled().filter(|it| !trusts_any || is_trusted(it));
-        let nth = ctx.rng.usize(..candidates().count());
-        let (attempt_id, part) = candidates().nth(nth).expect("the index is below the count");
+        let position = ctx.rng.usize(..self.parts.count());
+        let chosen = self.parts.spilled_from(position).find(is_trusted);
+        let (attempt_id, part) =
+            chosen.or_else(|| self.parts.spilled_from(position).next()).expect("the caller has seen spilled bytes");
         let purpose = IoPurpose::DiskProbe(attempt_id, part.id);
         self.io.start_probe(ctx, IoJob::Load(vec![part.extent(0..1)]), purpose);
     }
@@ -310,6 +336,7 @@ impl Store {
             self.io.purposes().filter_map(|it| if let IoPurpose::Spill(spill) = it { Some(spill) } else { None });
         self.spill_manager.check_invariants(spills);
         self.inspector.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Inspection(_))).count());
+        self.repacker.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Reload(_))).count());
         self.compactor.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Compaction(_))).count());
     }
 }
@@ -337,7 +364,7 @@ impl Store {
     /// Returns the process that decides whether a replica is still wanted, and that is told when the replica is copied
     /// or lost. That is the record's creator, or the job's driver once the creator has died.
     pub fn responsible_for(&self, ctx: &Context, attempt_id: AttemptId) -> OwnerId {
-        self.worker_jobs.responsible_for(ctx, attempt_id)
+        self.worker_jobs.responsible_for(ctx, attempt_id.record.owner)
     }
 
     /// Returns whether no process is left that could want a replica, so that it should be neither accepted nor pushed.
@@ -485,6 +512,12 @@ impl Store {
                     self.doubt_part(ctx, compaction.attempt_id(), compaction.part());
                 }
                 self.compactor.on_ended(ctx, &mut self.parts, *compaction, result);
+            }
+            IoPurpose::Reload(reload) => {
+                for (attempt_id, part) in self.repacker.on_loaded(&mut self.parts, reload, results) {
+                    self.doubt_part(ctx, attempt_id, part);
+                }
+                self.is_dirty = true;
             }
             IoPurpose::Inspection(inspection) => {
                 let damaged = self.inspector.on_ended(ctx.now(), &mut self.parts, &inspection, results);

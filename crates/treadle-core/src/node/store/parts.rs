@@ -1,17 +1,19 @@
 //! The table of the parts that this node stores. A part is a whole result or one stripe of a result, and is either in
-//! memory or in a spill file of its own.
+//! memory or in a spill file. Small parts share their files.
 //!
 //! A piece that is damaged or unreadable has a flaw, which leaves the other pieces of its part in use. A good copy of the
 //! piece comes as a further part, so several parts may cover one stripe.
 //!
-//! The table only does the bookkeeping. It never decides to add, move or remove a part.
+//! The table only does the bookkeeping. It never decides to add, move or remove a part. A node may hold millions of parts,
+//! so a [`Part`] is kept small, and nothing here makes a list of all of them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::{Bound, Range};
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::ops::{Bound, Deref, Range};
 
 use bytes::Bytes;
-use smallvec::SmallVec;
 
+use super::attempt_map::{AttemptMap, StripeId};
 use crate::Map;
 use crate::node::event::{Extent, FileId, StoredPieces};
 use crate::protocol::ids::{AttemptId, OwnerId, RecordId};
@@ -19,17 +21,13 @@ use crate::protocol::segment;
 use crate::protocol::segment::{Contents, Segment};
 use crate::protocol::time::Time;
 
+/// What a part costs while it is in memory, beyond its data: its buffer's header and rounding, its [`Resident`], and its
+/// place in the order of spilling.
+const OVERHEAD_IN_MEMORY: u64 = 224;
+
 /// Names one part for good. A part that is removed and stored again gets a new and larger id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PartId(pub u64);
-
-/// Names one stripe of an attempt's output. Every holder cuts the output into the same stripes, so a stripe has the
-/// same id on all of them.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct StripeId {
-    pub attempt_id: AttemptId,
-    pub indices: Range<u32>,
-}
 
 /// How likely a part is to be read soon, from least to most likely.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,18 +65,62 @@ pub(super) struct SpillRank {
 
 #[derive(Debug, Default)]
 pub(crate) struct PartTable {
-    parts: Map<AttemptId, SmallVec<[Part; 1]>>,
+    parts: AttemptMap<Part>,
     /// The number of parts of each owner that has any.
     parts_by_owner: Map<OwnerId, usize>,
     /// The parts that are in memory, in the order in which they should be spilled.
     in_memory: BTreeMap<SpillRank, AttemptId>,
     last_id: PartId,
-    /// The spill files of removed or rewritten parts, which have not been deleted yet.
+    files: BTreeMap<FileId, FileUse>,
+    /// The files of which less than half is still in use.
+    sparse_files: BTreeSet<FileId>,
+    /// The spill files that no part is in any more, and which have not been deleted yet.
     unused_files: Vec<FileId>,
     /// The attempts of which a part has been removed or changed, and which `pop_changed` has not returned yet.
-    changed: VecDeque<AttemptId>,
+    changed: AttemptMap<()>,
     memory_bytes: u64,
     spilled_bytes: u64,
+    /// What the lists of the pieces' offsets take.
+    offset_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+struct FileUse {
+    parts: usize,
+    bytes_in_use: u64,
+    size: u64,
+}
+
+/// A pass through the table that is made a few parts at a time. It meets every part that stays in the table meanwhile.
+#[derive(Debug, Default)]
+pub(super) enum Walk {
+    #[default]
+    Ended,
+    After(Option<AttemptId>),
+}
+
+impl Walk {
+    pub fn begin(&mut self) {
+        *self = Self::After(None);
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        matches!(self, Self::After(_))
+    }
+
+    /// Visits about `most` parts, or fewer if `visit` returns false. It stops only between two attempts.
+    pub fn advance(&mut self, table: &PartTable, most: usize, mut visit: impl FnMut(AttemptId, &Part) -> bool) {
+        let Self::After(last) = self else { return };
+        let mut goes_on = true;
+        for (count, (attempt_id, part)) in table.parts.after(*last).enumerate() {
+            if (!goes_on || count >= most) && *last != Some(attempt_id) {
+                return;
+            }
+            goes_on &= visit(attempt_id, part);
+            *last = Some(attempt_id);
+        }
+        *self = Self::Ended;
+    }
 }
 
 #[derive(Debug)]
@@ -86,14 +128,26 @@ pub(crate) struct Part {
     pub id: PartId,
     /// The time from which orphan collection counts the part's age.
     pub stored_at: Time,
-    pub role: Role,
     /// The indices that the part had when it was stored. After a compaction, `contents` has fewer.
     pub indices: Range<u32>,
     pub contents: Contents,
     pub place: Place,
     /// The pieces that cannot be relied on, by index. A piece that the part has never had, because its source had lost
     /// it, counts as damaged.
-    pub flaws: BTreeMap<u32, Flaw>,
+    pub flaws: Flaws,
+}
+
+#[derive(Debug, Default)]
+#[expect(clippy::box_collection, reason = "nearly every part has no flaw, and then this takes one word")]
+pub(crate) struct Flaws(Option<Box<BTreeMap<u32, Flaw>>>);
+
+impl Deref for Flaws {
+    type Target = BTreeMap<u32, Flaw>;
+
+    fn deref(&self) -> &Self::Target {
+        static NONE: BTreeMap<u32, Flaw> = BTreeMap::new();
+        self.0.as_deref().unwrap_or(&NONE)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,14 +160,34 @@ pub(crate) enum Flaw {
 
 #[derive(Debug)]
 pub(crate) enum Place {
-    Memory(Bytes),
-    Disk(FileId),
+    Memory(Box<Resident>),
+    /// The part begins at `offset` in this file.
+    Disk {
+        file: FileId,
+        offset: u32,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) struct Resident {
+    pub data: Bytes,
+    pub role: Role,
+}
+
+impl Place {
+    pub(super) fn memory(data: Bytes, role: Role) -> Self {
+        Self::Memory(Box::new(Resident { data, role }))
+    }
 }
 
 impl Part {
     /// Returns the part's spill file, if the part is on disk.
     pub fn file(&self) -> Option<FileId> {
-        if let Place::Disk(file) = self.place { Some(file) } else { None }
+        if let Place::Disk { file, .. } = self.place { Some(file) } else { None }
+    }
+
+    pub fn resident(&self) -> Option<&Resident> {
+        if let Place::Memory(resident) = &self.place { Some(resident) } else { None }
     }
 
     /// Returns whether the part has this piece, and has not found it damaged.
@@ -129,8 +203,10 @@ impl Part {
 
     pub fn extent(&self, range: Range<u64>) -> Extent {
         match &self.place {
-            Place::Memory(data) => Extent::Memory(segment::slice(data, range)),
-            Place::Disk(file) => Extent::Disk { file: *file, range },
+            Place::Memory(resident) => Extent::Memory(segment::slice(&resident.data, range)),
+            &Place::Disk { file, offset } => {
+                Extent::Disk { file, range: u64::from(offset) + range.start..u64::from(offset) + range.end }
+            }
         }
     }
 }
@@ -145,7 +221,7 @@ impl PartTable {
     }
 
     pub fn count(&self) -> usize {
-        self.parts_by_owner.values().sum()
+        self.parts.len()
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -154,6 +230,24 @@ impl PartTable {
 
     pub fn spilled_bytes(&self) -> u64 {
         self.spilled_bytes
+    }
+
+    /// Returns the memory that the table takes, and that spilling does not give back.
+    pub fn metadata_bytes(&self) -> u64 {
+        self.parts.bytes() + self.offset_bytes + (2 * self.files.len() * size_of::<(FileId, FileUse)>()) as u64
+    }
+
+    /// Returns what the parts in memory take beyond their data and their metadata.
+    pub(super) fn overhead_in_memory(&self) -> u64 {
+        self.in_memory.len() as u64 * OVERHEAD_IN_MEMORY
+    }
+
+    pub(super) fn has_sparse_files(&self) -> bool {
+        !self.sparse_files.is_empty()
+    }
+
+    pub(super) fn is_sparse(&self, file: FileId) -> bool {
+        self.sparse_files.contains(&file)
     }
 
     pub fn last_id(&self) -> PartId {
@@ -170,14 +264,14 @@ impl PartTable {
     ) -> PartId {
         self.last_id.0 += 1;
         let Segment { contents, data } = segment;
-        let (place, flaws) = (Place::Memory(data.0), BTreeMap::new());
-        let part = Part { id: self.last_id, stored_at: now, role, indices, contents, place, flaws };
+        let (place, flaws) = (Place::memory(data.0, role), Flaws::default());
+        let part = Part { id: self.last_id, stored_at: now, indices, contents, place, flaws };
         self.put(attempt_id, part);
         self.last_id
     }
 
     pub fn of(&self, attempt_id: AttemptId) -> &[Part] {
-        self.parts.get(&attempt_id).map_or(&[], |parts| parts)
+        self.parts.get(attempt_id)
     }
 
     pub fn get(&self, attempt_id: AttemptId, id: PartId) -> Option<&Part> {
@@ -246,46 +340,80 @@ impl PartTable {
 
     /// Gives a piece a flaw, or clears its flaw. Damage is for good.
     pub(super) fn set_flaw(&mut self, attempt_id: AttemptId, id: PartId, index: u32, flaw: Option<Flaw>) {
-        let mut parts = self.parts.get_mut(&attempt_id).into_iter().flatten();
-        let Some(Part { flaws, .. }) = parts.find(|part| part.id == id) else { return };
+        let Some(Part { flaws, .. }) = self.parts.get_mut(attempt_id).iter_mut().find(|it| it.id == id) else { return };
         if ![flaw, Some(Flaw::Damaged)].contains(&flaws.get(&index).copied()) {
+            let flaws = flaws.0.get_or_insert_default();
             _ = match flaw {
                 Some(flaw) => flaws.insert(index, flaw),
                 None => flaws.remove(&index),
             };
-            self.changed.extend((self.changed.back() != Some(&attempt_id)).then_some(attempt_id));
+            self.note_change(attempt_id);
+        }
+    }
+
+    fn note_change(&mut self, attempt_id: AttemptId) {
+        if self.changed.get(attempt_id).is_empty() {
+            self.changed.push(attempt_id, ());
         }
     }
 
     /// Lists the parts that have at least one byte on disk.
     pub fn spilled(&self) -> impl Iterator<Item = (AttemptId, &Part)> {
-        self.iter().filter(|(_, part)| part.file().is_some() && part.contents.bytes() > 0)
+        self.spilled_after(None)
     }
 
-    /// Returns the first part in memory that is ranked after `after`.
-    pub(super) fn next_to_spill(&self, after: SpillRank) -> Option<(SpillRank, AttemptId, &Part)> {
-        let (&rank, &attempt_id) = self.in_memory.range((Bound::Excluded(after), Bound::Unbounded)).next()?;
-        Some((rank, attempt_id, self.get(attempt_id, rank.id)?))
+    fn spilled_after(&self, attempt_id: Option<AttemptId>) -> impl Iterator<Item = (AttemptId, &Part)> {
+        self.parts.after(attempt_id).filter(|(_, part)| part.file().is_some() && part.contents.bytes() > 0)
+    }
+
+    /// Lists the spilled parts from some position of the table on, and then from its start.
+    pub(super) fn spilled_from(&self, position: usize) -> impl Iterator<Item = (AttemptId, &Part)> {
+        self.spilled_after(self.parts.attempt_at(position)).chain(self.spilled())
+    }
+
+    /// Lists the parts in memory that are ranked after `after`, in order.
+    pub(super) fn spill_order(&self, after: SpillRank) -> impl Iterator<Item = (SpillRank, AttemptId, &Part)> {
+        let ranked = self.in_memory.range((Bound::Excluded(after), Bound::Unbounded));
+        ranked.map(|(&rank, &id)| (rank, id, self.get(id, rank.id).expect("only parts that exist are ranked")))
     }
 
     /// Puts the parts of the owners that `is_picked` selects ahead of all other parts in the order of spilling.
     pub(super) fn spill_first(&mut self, is_picked: impl Fn(OwnerId) -> bool) {
-        let rerank = |(&rank, &attempt_id): (&SpillRank, &AttemptId)| {
-            let part = self.get(attempt_id, rank.id).expect("only parts that exist are ranked");
-            let priority = if is_picked(attempt_id.record.owner) { Priority::Dormant } else { part.role.priority() };
-            (SpillRank { priority, ..rank }, attempt_id)
-        };
-        self.in_memory = self.in_memory.iter().map(rerank).collect();
+        for (rank, attempt_id) in mem::take(&mut self.in_memory) {
+            let resident = self.get(attempt_id, rank.id).and_then(Part::resident);
+            let usual = resident.expect("only parts in memory are ranked").role.priority();
+            let priority = if is_picked(attempt_id.record.owner) { Priority::Dormant } else { usual };
+            self.in_memory.insert(SpillRank { priority, ..rank }, attempt_id);
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (AttemptId, &Part)> {
-        self.parts.iter().flat_map(|(attempt_id, parts)| parts.iter().map(|part| (*attempt_id, part)))
+        self.parts.iter()
     }
 
     /// Gives a part a new place, and new contents if it has been compacted.
     pub(super) fn replace(&mut self, attempt_id: AttemptId, id: PartId, contents: Contents, place: Place) {
         let old = self.take(attempt_id, id).expect("the caller has seen the part");
         self.put(attempt_id, Part { contents, place, ..old });
+    }
+
+    /// Notes the size of a new file, once its parts have been given their places in it. Returns false if it has none.
+    pub(super) fn note_written(&mut self, file: FileId, size: u64) -> bool {
+        let Some(used) = self.files.get_mut(&file) else { return false };
+        used.size = size;
+        self.review_file(file);
+        true
+    }
+
+    fn review_file(&mut self, file: FileId) {
+        let FileUse { parts, bytes_in_use, size } = self.files[&file];
+        if parts == 0 {
+            self.files.remove(&file);
+            self.sparse_files.remove(&file);
+            self.unused_files.push(file);
+        } else if bytes_in_use * 2 < size {
+            self.sparse_files.insert(file);
+        }
     }
 
     pub(super) fn remove(&mut self, attempt_id: AttemptId) {
@@ -308,19 +436,14 @@ impl PartTable {
     }
 
     pub(super) fn remove_owner(&mut self, owner: OwnerId) {
-        if self.parts_by_owner.contains_key(&owner) {
-            let owned: Vec<_> =
-                self.parts.keys().copied().filter(|attempt_id| attempt_id.record.owner == owner).collect();
-            owned.into_iter().for_each(|attempt_id| self.remove(attempt_id));
+        while let Some(attempt_id) = self.parts.last_of(owner) {
+            self.remove(attempt_id);
         }
     }
 
     /// Makes this owner's parts count as new, so that orphan collection reports them soon.
     pub(super) fn reset_ages_of(&mut self, now: Time, owner: OwnerId) {
-        if self.parts_by_owner.contains_key(&owner) {
-            let owned = self.parts.iter_mut().filter(|(attempt_id, _)| attempt_id.record.owner == owner);
-            owned.flat_map(|(_, parts)| parts).for_each(|part| part.stored_at = now);
-        }
+        self.parts.values_of_mut(owner).for_each(|part| part.stored_at = now);
     }
 
     pub(super) fn unused_files(&self) -> &[FileId] {
@@ -332,7 +455,7 @@ impl PartTable {
     }
 
     pub(super) fn pop_changed(&mut self) -> Option<AttemptId> {
-        self.changed.pop_front()
+        self.changed.pop().map(|(attempt_id, ())| attempt_id)
     }
 
     pub fn check_invariants(&self) {
@@ -340,7 +463,7 @@ impl PartTable {
         let mut parts_by_owner = Map::<OwnerId, usize>::default();
         for (attempt_id, part) in self.iter() {
             *parts_by_owner.entry(attempt_id.record.owner).or_default() += 1;
-            if let Place::Memory(data) = &part.place {
+            if let Some(Resident { data, .. }) = part.resident() {
                 assert_eq!(data.len() as u64, part.contents.bytes(), "a part's size does not match its contents");
                 (memory_bytes, in_memory) = (memory_bytes + part.contents.bytes(), in_memory + 1);
             } else {
@@ -354,44 +477,50 @@ impl PartTable {
         );
         assert_eq!(self.parts_by_owner, parts_by_owner, "the store has miscounted its parts");
         assert_eq!(self.in_memory.len(), in_memory, "the spill order does not list each part in memory once");
+        let in_files =
+            self.files.values().fold((0, 0), |(parts, bytes), it| (parts + it.parts, bytes + it.bytes_in_use));
+        assert_eq!(in_files, (self.count() - in_memory, spilled_bytes), "the store has miscounted its files' parts");
     }
 
     /// Enters a part in the table and in its totals.
     fn put(&mut self, attempt_id: AttemptId, part: Part) {
-        match part.place {
-            Place::Memory(_) => {
-                self.memory_bytes += part.contents.bytes();
-                self.in_memory.insert(SpillRank { priority: part.role.priority(), id: part.id }, attempt_id);
+        let bytes = part.contents.bytes();
+        match &part.place {
+            Place::Memory(resident) => {
+                self.memory_bytes += bytes;
+                self.in_memory.insert(SpillRank { priority: resident.role.priority(), id: part.id }, attempt_id);
             }
-            Place::Disk(_) => self.spilled_bytes += part.contents.bytes(),
+            Place::Disk { file, .. } => {
+                self.spilled_bytes += bytes;
+                let used = self.files.entry(*file).or_default();
+                (used.parts, used.bytes_in_use) = (used.parts + 1, used.bytes_in_use + bytes);
+            }
         }
+        self.offset_bytes += part.contents.heap_bytes();
         *self.parts_by_owner.entry(attempt_id.record.owner).or_default() += 1;
-        self.parts.entry(attempt_id).or_default().push(part);
+        self.parts.push(attempt_id, part);
     }
 
-    /// Removes a part from the table and from its totals. Its spill file, if it has one, is listed for deletion.
+    /// Removes a part from the table and from its totals. A spill file that has no other part is listed for deletion.
     fn take(&mut self, attempt_id: AttemptId, id: PartId) -> Option<Part> {
-        let parts = self.parts.get_mut(&attempt_id)?;
-        let part = parts.swap_remove(parts.iter().position(|part| part.id == id)?);
-        if parts.is_empty() {
-            self.parts.remove(&attempt_id);
-        }
-        if self.parts.is_empty() {
-            self.parts.shrink_to(1024);
-        }
-        self.changed.push_back(attempt_id);
-        match part.place {
-            Place::Memory(_) => {
-                self.memory_bytes -= part.contents.bytes();
-                for priority in [part.role.priority(), Priority::Dormant] {
+        let part = self.parts.remove(attempt_id, |part| part.id == id)?;
+        let bytes = part.contents.bytes();
+        self.note_change(attempt_id);
+        match &part.place {
+            Place::Memory(resident) => {
+                self.memory_bytes -= bytes;
+                for priority in [resident.role.priority(), Priority::Dormant] {
                     self.in_memory.remove(&SpillRank { priority, id });
                 }
             }
-            Place::Disk(file) => {
-                self.spilled_bytes -= part.contents.bytes();
-                self.unused_files.push(file);
+            Place::Disk { file, .. } => {
+                self.spilled_bytes -= bytes;
+                let used = self.files.get_mut(file).expect("every file with a part is listed");
+                (used.parts, used.bytes_in_use) = (used.parts - 1, used.bytes_in_use - bytes);
+                self.review_file(*file);
             }
         }
+        self.offset_bytes -= part.contents.heap_bytes();
         crate::count_down(&mut self.parts_by_owner, attempt_id.record.owner);
         Some(part)
     }
@@ -399,8 +528,6 @@ impl PartTable {
 
 #[cfg(test)]
 mod tests {
-    use std::iter;
-
     use super::*;
     use crate::protocol::ids::{Attempt, NodeId};
 
@@ -409,8 +536,7 @@ mod tests {
     }
 
     fn spill_order(parts: &PartTable) -> Vec<u64> {
-        let first = parts.next_to_spill(SpillRank::default());
-        iter::successors(first, |(rank, ..)| parts.next_to_spill(*rank)).map(|(_, it, _)| it.record.serial).collect()
+        parts.spill_order(SpillRank::default()).map(|(_, it, _)| it.record.serial).collect()
     }
 
     #[test]

@@ -11,7 +11,7 @@
 use std::mem;
 use std::ops::Range;
 
-use super::parts::{Part, PartTable};
+use super::parts::{PartTable, Walk};
 use super::worker_jobs::WorkerJobs;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, OwnerId};
@@ -23,11 +23,16 @@ use crate::{Map, Set};
 /// A replica is first reported when it is this many ticks old, and then less and less often.
 const TICKS_PER_ROUND: u64 = 32;
 
+/// A round looks at this many replicas in each tick, and so may take longer than `TICKS_PER_ROUND`.
+const REPLICAS_PER_TICK: usize = 16 << 10;
+
 type ReplicasByOwner = Map<OwnerId, Vec<(AttemptId, Range<u32>)>>;
 
 #[derive(Debug, Default)]
 pub(super) struct ReplicaReporter {
     ticks: u64,
+    round: u64,
+    walk: Walk,
     /// The pieces that each owner was last told are unreadable.
     told_unreadable: Map<(OwnerId, AttemptId), Vec<Range<u32>>>,
     /// The owners are not asked to collect garbage before this time.
@@ -45,15 +50,19 @@ impl ReplicaReporter {
         is_leaving: bool,
     ) {
         self.ticks += 1;
-        if !self.ticks.is_multiple_of(TICKS_PER_ROUND) {
-            return;
+        if self.ticks.is_multiple_of(TICKS_PER_ROUND) && !self.walk.is_under_way() {
+            self.round += 1;
+            self.walk.begin();
         }
-        let (round, round_length) = (self.ticks / TICKS_PER_ROUND, TICK * TICKS_PER_ROUND as u32);
-        let is_due = |(_, part): &(AttemptId, &Part)| {
+        let (round_length, mut due) = (TICK * TICKS_PER_ROUND as u32, ReplicasByOwner::default());
+        self.walk.advance(parts, REPLICAS_PER_TICK, |attempt_id, part| {
             let age = (ctx.now() - part.stored_at).as_secs() / round_length.as_secs();
-            age > 0 && (is_leaving || round.is_multiple_of(age.div_ceil(4).next_power_of_two()))
-        };
-        let mut due = group_by_owner(ctx, jobs, parts.iter().filter(is_due));
+            if age > 0 && (is_leaving || self.round.is_multiple_of(age.div_ceil(4).next_power_of_two())) {
+                let owner = jobs.responsible_for(ctx, attempt_id.record.owner);
+                due.entry(owner).or_default().push((attempt_id, part.indices.clone()));
+            }
+            true
+        });
         due.retain(|&owner, _| ctx.transport.has_credit(owner.into()));
         for (owner, replicas) in due {
             for replicas in replicas.chunks(LIST_LIMIT).map(<[_]>::to_vec) {
@@ -67,7 +76,7 @@ impl ReplicaReporter {
             return;
         }
         self.next_collection_at = ctx.now() + COLLECT_GARBAGE_EVERY;
-        let owners: Set<OwnerId> = parts.iter().map(|(attempt_id, _)| jobs.responsible_for(ctx, attempt_id)).collect();
+        let owners: Set<OwnerId> = parts.owners().map(|creator| jobs.responsible_for(ctx, creator)).collect();
         for owner in owners {
             if ctx.transport.has_credit(owner.into()) {
                 ctx.send_to_owner(owner, NodeToOwner::CollectGarbage);
@@ -108,16 +117,4 @@ impl ReplicaReporter {
             }
         }
     }
-}
-
-fn group_by_owner<'p>(
-    ctx: &Context,
-    jobs: &WorkerJobs,
-    parts: impl Iterator<Item = (AttemptId, &'p Part)>,
-) -> ReplicasByOwner {
-    let mut by_owner = ReplicasByOwner::default();
-    for (attempt_id, part) in parts {
-        by_owner.entry(jobs.responsible_for(ctx, attempt_id)).or_default().push((attempt_id, part.indices.clone()));
-    }
-    by_owner
 }

@@ -8,6 +8,10 @@
 //! are the processes that keep objects for reruns asked to free some, and that replica is not refused until they have.
 //! They are asked only once the disk has answered a read. A disk that does not answer is stalled, and not full.
 //!
+//! Metadata takes its room from the parts in memory. When it has reached its own limit, every new part is refused.
+//!
+//! Small parts are spilled together, in one file.
+//!
 //! While the machine is short of memory, parts are spilled however little the store holds.
 //!
 //! Backup replicas are spilled earlier, while there is still room. Each new part then reuses the pages that a backup
@@ -21,19 +25,23 @@ use super::io_scheduler::IO_JOBS_AT_ONCE;
 use super::parts::{Part, PartId, PartTable, Place, Role, SpillRank};
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
-use crate::node::event::{Caching, Effect, Extent, FileId, IoJob};
+use crate::node::event::{Caching, Effect, FileId, IoJob};
 use crate::node::incident::Incident;
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::segment::Contents;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
-use crate::{Map, Set};
+use crate::{BUDGET, Map, Set};
 
 /// This is few enough that the disk stays free for reads.
 const EARLY_SPILLS_AT_ONCE: usize = 3;
 /// A file for a smaller part costs more than the part's pages do.
 const EARLY_SPILL_FROM_BYTES: u64 = 1 << 20;
+/// A smaller part shares its spill file.
+const OWN_FILE_FROM_BYTES: u64 = 64 << 10;
+/// A shared file is filled to this size, or to a sixteenth of a small store.
+const SHARED_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct SpillManager {
@@ -80,23 +88,28 @@ pub(crate) enum ReplyTo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Admission {
     Admitted,
-    /// The part is refused, because it does not fit in memory and the disk takes no more.
+    /// The part is refused, because it does not fit in memory and the disk takes no more, or its metadata does not fit.
     Full,
     /// The part is refused for now, because it does not fit in memory and the disk has stalled.
     Stalled,
 }
 
-/// The spill of one part. The part may be compacted or removed while the spill runs.
+/// The writing of one file, with its parts in order. A part may be compacted or removed while the spill runs.
 #[derive(Debug)]
 pub(super) struct Spill {
-    attempt_id: AttemptId,
-    part: PartId,
-    contents: Contents,
     file: FileId,
+    parts: Vec<(AttemptId, PartId, Contents)>,
+    bytes: u64,
 }
 
-pub(super) fn is_nearly_full(ctx: &Context, bytes_in_memory: u64) -> bool {
-    bytes_in_memory > ctx.member().store_bytes / 5 * 4
+/// Returns how many bytes of data the store may keep in memory now.
+pub(super) fn capacity(ctx: &Context, parts: &PartTable) -> u64 {
+    let (size, taken) = (ctx.member().store_bytes, ctx.memory.metadata_bytes() + parts.overhead_in_memory());
+    size.min(ctx.memory.budget(size).saturating_sub(taken))
+}
+
+pub(super) fn is_nearly_full(ctx: &Context, parts: &PartTable, bytes_in_memory: u64) -> bool {
+    bytes_in_memory > capacity(ctx, parts) / 5 * 4
 }
 
 impl SpillManager {
@@ -175,7 +188,12 @@ impl SpillManager {
         parts: &mut PartTable,
         disk: &DiskMonitor,
     ) -> Option<(ReplyTo, Admission)> {
-        if parts.memory_bytes() <= ctx.member().store_bytes {
+        if ctx.memory.metadata_bytes() > ctx.memory.metadata_limit(ctx.member().store_bytes) {
+            let (attempt_id, part, reply_to) = self.awaiting_room.pop_back()?;
+            parts.remove_part(attempt_id, part);
+            return Some((reply_to, Admission::Full));
+        }
+        if parts.memory_bytes() <= capacity(ctx, parts) {
             let (attempt_id, part, reply_to) = self.awaiting_room.pop_front()?;
             self.in_need.remove(&attempt_id);
             return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));
@@ -210,8 +228,9 @@ impl SpillManager {
         parts: &PartTable,
         disk: &DiskMonitor,
     ) -> Option<(IoJob, Spill)> {
-        let (resident, capacity) = (parts.memory_bytes().saturating_sub(self.spilling_bytes), ctx.member().store_bytes);
-        let is_memory_short = ctx.memory.shortfall() > self.spilling_bytes;
+        let (resident, capacity) = (parts.memory_bytes().saturating_sub(self.spilling_bytes), capacity(ctx, parts));
+        // A shortage may last, and must not have each small part written to a file of its own as it comes.
+        let is_memory_short = ctx.memory.shortfall() > self.spilling_bytes && resident >= SHARED_FILE_BYTES;
         if (resident <= capacity / 2 && !is_memory_short)
             || self.running >= IO_JOBS_AT_ONCE
             || !disk.may_write(ctx.now())
@@ -221,23 +240,31 @@ impl SpillManager {
         if self.running == 0 {
             self.spilled_up_to = SpillRank::default();
         }
-        let (rank, attempt_id, part) = parts.next_to_spill(self.spilled_up_to)?;
-        let is_urgent = is_memory_short || is_nearly_full(ctx, resident);
-        let caching = if is_urgent { Caching::All } else { self.caching_for_early_spill(ctx, peers, part)? };
-        let Place::Memory(data) = &part.place else { unreachable!("only parts in memory are ranked") };
-        let file = FileId(ctx.new_id());
-        self.spilled_up_to = rank;
+        let mut order = parts.spill_order(self.spilled_up_to).peekable();
+        let &(.., first) = order.peek()?;
+        let is_urgent = is_memory_short || is_nearly_full(ctx, parts, resident);
+        let caching = if is_urgent { Caching::All } else { self.caching_for_early_spill(ctx, peers, first)? };
+        let (mut spill, mut extents) = (Spill { file: FileId(ctx.new_id()), parts: Vec::new(), bytes: 0 }, Vec::new());
+        let is_small = |part: &Part| part.contents.bytes() < OWN_FILE_FROM_BYTES;
+        while let Some((rank, attempt_id, part)) = order.next_if(|&(.., next)| {
+            let has_room = spill.bytes < SHARED_FILE_BYTES.min(capacity / 16) && spill.parts.len() < BUDGET;
+            spill.parts.is_empty() || (is_small(first) && is_small(next) && has_room)
+        }) {
+            self.spilled_up_to = rank;
+            extents.push(part.extent(0..part.contents.bytes()));
+            spill.bytes += part.contents.bytes();
+            spill.parts.push((attempt_id, part.id, part.contents.clone()));
+        }
         self.running += 1;
         ctx.memory.set_store_spilling(true);
-        self.spilling_bytes += part.contents.bytes();
-        let job = IoJob::Spill { file, extents: vec![Extent::Memory(data.clone())], caching };
-        Some((job, Spill { attempt_id, part: part.id, contents: part.contents.clone(), file }))
+        self.spilling_bytes += spill.bytes;
+        Some((IoJob::Spill { file: spill.file, extents, caching }, spill))
     }
 
     /// Returns `None` unless the part should be spilled although there is room for it. Nodes that share a machine do
     /// not spill early, because their disk would not keep up with all of them.
     fn caching_for_early_spill(&self, ctx: &Context, peers: &Peers, part: &Part) -> Option<Caching> {
-        let Role::Backup { read_here } = &part.role else { return None };
+        let Role::Backup { read_here } = &part.resident()?.role else { return None };
         let is_worthwhile = self.running < EARLY_SPILLS_AT_ONCE
             && part.contents.bytes() >= EARLY_SPILL_FROM_BYTES
             && !peers.membership().others().any(|node| ctx.is_on_this_machine(node));
@@ -246,22 +273,29 @@ impl SpillManager {
     }
 
     pub fn on_spilled(&mut self, ctx: &mut Context, parts: &mut PartTable, spill: Spill, was_written: bool) {
-        let Spill { attempt_id, part, contents, file } = spill;
+        let Spill { file, parts: written, bytes } = spill;
         self.running -= 1;
         ctx.memory.set_store_spilling(self.running > 0);
-        self.spilling_bytes -= contents.bytes();
+        self.spilling_bytes -= bytes;
         if !was_written {
             ctx.counters.spills_failed += 1;
-            ctx.record_incident(Incident::SpillFailed);
-        } else if parts.get(attempt_id, part).is_some_and(|part| part.contents == contents) {
-            parts.replace(attempt_id, part, contents, Place::Disk(file));
-        } else {
+            return ctx.record_incident(Incident::SpillFailed);
+        }
+        let mut end = 0;
+        for (attempt_id, part, contents) in written {
+            let offset = u32::try_from(end).expect("only small parts come before another");
+            end += contents.bytes();
+            if parts.get(attempt_id, part).is_some_and(|part| part.contents == contents) {
+                parts.replace(attempt_id, part, contents, Place::Disk { file, offset });
+            }
+        }
+        if !parts.note_written(file, bytes) {
             ctx.emit(Effect::Delete(file));
         }
     }
 
     pub fn check_invariants<'s>(&self, spills: impl Iterator<Item = &'s Spill>) {
-        let counted = spills.fold((0, 0), |(count, bytes), spill| (count + 1, bytes + spill.contents.bytes()));
+        let counted = spills.fold((0, 0), |(count, bytes), spill| (count + 1, bytes + spill.bytes));
         assert_eq!((self.running, self.spilling_bytes), counted, "the spill manager has miscounted its jobs");
     }
 }

@@ -7,6 +7,7 @@ use crate::node::cluster::Cluster;
 use crate::node::event::Caching;
 use crate::node::testing::{MIB, attempt, cluster_with, driver, effects, node, sent_to_owners, wait};
 use crate::protocol::ids::RecordId;
+use crate::protocol::member::Member;
 use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_SUSPECT_AFTER, GIVE_UP_AFTER, TICK};
 
 const BACKUP: Role = Role::Backup { read_here: 1..2 };
@@ -193,7 +194,7 @@ fn a_dead_disk_has_the_pieces_of_a_part_with_many_gaps_marked_too() {
     fixture.store.note_gaps_of_last_part(attempt(0), &[2, 3]);
     let Store { parts, inspector, .. } = &mut fixture.store;
     let (id, contents) = (parts.last_id(), parts.of(attempt(0))[0].contents.clone());
-    parts.replace(attempt(0), id, contents, Place::Disk(FileId(1)));
+    parts.replace(attempt(0), id, contents, parts::Place::Disk { file: FileId(1), offset: 0 });
     inspector.on_disk_failed(fixture.ctx.now(), parts);
     inspector.mark_unreadable(fixture.ctx.now() + REPLACE_UNREADABLE_AFTER, parts);
     assert_eq!(parts.gaps(attempt(0), 0..4).count(), 4);
@@ -371,4 +372,98 @@ fn a_disk_is_called_full_only_once_it_has_answered_a_read_and_costs_no_lineage_i
         let was_asked = (0..if fails { 20 } else { 1 }).any(|_| step(&mut fixture, &mut reads));
         assert_eq!((was_asked, is_called_full), (!fails, fails), "reads took {seconds} s");
     }
+}
+
+/// A node with 8 MiB of memory for its replicas and their metadata, and a disk that works at once.
+struct SmallParts {
+    fixture: Fixture,
+    files: crate::Map<FileId, Bytes>,
+    refused: usize,
+}
+
+impl SmallParts {
+    fn value(serial: u64) -> Bytes {
+        serial.to_le_bytes().repeat(40).into()
+    }
+
+    fn with(count: u64) -> Self {
+        let mut fixture = Fixture::with_parts(0, Role::Primary, node(1));
+        let member = Member { store_bytes: 4 * MIB, ..(**fixture.ctx.member()).clone() };
+        fixture.ctx = Context::new(member.into(), 0, fixture.ctx.now());
+        fixture.ctx.memory.on_sample(fixture.ctx.now(), 16 * MIB, 16 * MIB);
+        let mut this = Self { fixture, files: crate::Map::default(), refused: 0 };
+        for serial in 0..count {
+            let (Fixture { ctx, store, .. }, attempt_id) = (&mut this.fixture, attempt(serial));
+            let (stripe, segment) = (StripeId { attempt_id, indices: 0..1 }, Segment::single(Self::value(serial)));
+            store.insert(ctx, stripe, segment, Role::Primary, ReplyTo::Commit(attempt_id));
+            if serial % 500 == 499 {
+                this.settle();
+            }
+        }
+        this
+    }
+
+    fn read(&self, extent: &Extent) -> Bytes {
+        match extent {
+            Extent::Memory(bytes) => bytes.clone(),
+            Extent::Disk { file, range } => self.files[file].slice(range.start as usize..range.end as usize),
+        }
+    }
+
+    fn settle(&mut self) {
+        while self.fixture.store.needs_to_make_room() {
+            let Fixture { ctx, cluster, store } = &mut self.fixture;
+            store.make_room(ctx, cluster.peers());
+            store.settle_credit(ctx);
+            store.start_loads(ctx);
+            for effect in effects(ctx) {
+                let (id, results) = match effect {
+                    Effect::Io { id, job: IoJob::Spill { file, extents, .. } } => {
+                        self.files.insert(file, extents.iter().flat_map(|it| self.read(it)).collect());
+                        (id, vec![Ok(Bytes::new())])
+                    }
+                    Effect::Io { id, job: IoJob::Load(extents) } => {
+                        (id, extents.iter().map(|it| Ok(self.read(it))).collect())
+                    }
+                    Effect::Delete(file) => {
+                        self.files.remove(&file);
+                        continue;
+                    }
+                    _ => continue,
+                };
+                self.fixture.store.on_io_done(&mut self.fixture.ctx, id, results);
+            }
+            self.refused += self.fixture.decisions().1;
+        }
+    }
+
+    fn has(&self, serial: u64) -> bool {
+        self.fixture.store.parts().find(attempt(serial), 0).is_some_and(|it| self.read(&it) == Self::value(serial))
+    }
+}
+
+#[test]
+fn small_parts_share_files_and_give_way_to_their_metadata_until_that_is_full() {
+    let node = SmallParts::with(90_000);
+    node.fixture.store.check_invariants();
+    let (parts, kept) = (node.fixture.store.parts(), 90_000 - node.refused);
+    assert!((70_000..85_000).contains(&kept), "{kept}");
+    assert_eq!((0..90_000).filter(|&serial| node.has(serial)).count(), kept);
+    assert!(parts.memory_bytes() + parts.overhead_in_memory() + parts.metadata_bytes() <= 8 * MIB);
+    assert!(node.files.len() < kept / 100, "{}", node.files.len());
+}
+
+#[test]
+fn a_few_survivors_do_not_keep_their_shared_files() {
+    let mut node = SmallParts::with(40_000);
+    (0..40_000).filter(|serial| serial % 10 != 0).for_each(|serial| node.fixture.store.remove(attempt(serial)));
+    assert!(!node.files.is_empty());
+    for _ in 0..20 {
+        wait(&mut node.fixture.ctx, TICK);
+        node.fixture.store.tick(&mut node.fixture.ctx, node.fixture.cluster.peers());
+        node.settle();
+    }
+    node.fixture.store.check_invariants();
+    assert!(node.files.values().map(Bytes::len).sum::<usize>() <= 2 * 4000 * 320);
+    assert!((0..40_000).step_by(10).all(|serial| node.has(serial)));
 }

@@ -23,15 +23,14 @@ impl WorkerJobs {
         if creator.is_driver() { Some(JobId { driver: creator }) } else { self.0.get(&creator).copied() }
     }
 
-    pub fn responsible_for(&self, ctx: &Context, attempt_id: AttemptId) -> OwnerId {
-        let creator = attempt_id.record.owner;
+    pub fn responsible_for(&self, ctx: &Context, creator: OwnerId) -> OwnerId {
         if ctx.is_dead(creator) { self.job_of(creator).map_or(creator, |job| job.driver) } else { creator }
     }
 
     /// The responsible process, and the job's driver if that is another. The driver stands in for a creator that is silent, so
     /// it too must hear that a replica cannot be read.
     pub fn possible_judges(&self, ctx: &Context, attempt_id: AttemptId) -> impl Iterator<Item = OwnerId> + use<> {
-        let owner = self.responsible_for(ctx, attempt_id);
+        let owner = self.responsible_for(ctx, attempt_id.record.owner);
         let driver = self.job_of(attempt_id.record.owner).map(|job| job.driver).filter(|&driver| driver != owner);
         [owner].into_iter().chain(driver)
     }
