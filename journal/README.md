@@ -92,6 +92,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [warm-worker-affinity](warm-worker-affinity.md) | Occasional short tasks stay on their driver's node. Partly replaced. | Their p99 beside one job was 88 ms, against 287 to 375 ms on earlier machines. |
 | [fair-shares](fair-shares.md) | The job that uses the fewest CPUs on a node goes first. | No rival was built. A job beside a flood is 2.05 times slower than alone. |
 | [out-of-memory](out-of-memory.md) | A node kills one task before the kernel does, and retries it alone. | No rival was built. A leaking task is killed once and not four times. |
+| [memory-brake](memory-brake.md) | A thread pauses growing workers when memory is nearly gone. | In the same rounds the kernel killed 1 worker, where it had killed 66. |
 | [extra-slots](extra-slots.md) | A node has a fixed pool of slots beyond its CPUs. | Forty jobs run 10 long tasks on 8 CPUs, against 26. |
 | [reservations](reservations.md) | A large task reserves CPUs as they come free. | No rival was built. Such a task used to starve. |
 | [node-sets](node-sets.md) | Many jobs that start together divide the cluster. | The median of ten jobs takes 20 to 23 s, against 16 s on separate clusters. |
@@ -104,6 +105,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [shared-memory-files](shared-memory-files.md) | Large values live in memory files, which are reused. | 4,040 MiB/s, against 2,380 MiB/s. |
 | [shared-memory-arena](shared-memory-arena.md) | Small values reach workers through reused shared memory. | The kernel takes 8.3 core-seconds of a job, against 21.3. |
 | [spilling](spilling.md) | A store spills from 80% full, and delays its acknowledgements. | No rival was built. 6 GiB passed through 2 GiB of stores in 9.6 s. |
+| [metadata](metadata.md) | Metadata is kept in compact trees, and shares a budget with the replicas in memory. | A small result costs a node 150 bytes and not 700. |
 | [fresh-pages](fresh-pages.md) | Backup replicas spill early, and freed pages are kept for 7 s. | A node's CPU time for a job fell from 5.31 to 4.38 s. |
 | [saturated-machines](saturated-machines.md) | A slow machine keeps its readers and makes fewer results. Short tasks stay with warm workers. | A job on ten one-core machines fell from 20.9 to 16 s. |
 | [pending-task-size](pending-task-size.md) | Pending tasks share or defer their input lists. | 371 bytes for a task, and 451 against 627 with arguments. |

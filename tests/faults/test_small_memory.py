@@ -240,6 +240,40 @@ def test_a_remote_drivers_puts_wait_for_room():
         assert [int(treadle.get(part, timeout=60)[-1]) for part in parts] == [*range(20)]
 
 
+def test_the_kernel_never_has_to_kill_hungry_tasks():
+    """In a pod, the kernel would kill the node along with any worker."""
+    hungry = treadle.remote(lambda: int(np.ones(LIMIT * 4 // 10, np.uint8)[-1]))
+    with MemoryGroups() as groups, Fleet(cpus=4, object_store_memory=None) as fleet:
+        with groups.new(LIMIT):
+            [node] = fleet.start(1)
+        with treadle.init(address=node.address):
+            for _ in range(4):
+                assert treadle.get([hungry.remote() for _ in range(4)], timeout=90) == [1] * 4
+        assert groups.kills_by_kernel() == 0
+
+
+def test_many_small_results_fit_on_a_small_node():
+    count = 150_000
+
+    @treadle.remote(num_returns="streaming")
+    def items():
+        yield from (n.to_bytes(300) for n in range(count))
+
+    with MemoryGroups() as groups, Fleet(cpus=1, object_store_memory=None) as fleet:
+        with groups.new(160 * MIB):
+            [node] = fleet.start(1)
+        with treadle.init(address=node.address):
+            # A driver that holds this much has even small results stored.
+            _ballast = [treadle.put(bytes(65_000)) for _ in range(8300)]
+            refs = list(items.remote())
+            for start in range(0, count, 10_000):
+                assert treadle.get(refs[start : start + 10_000]) == [
+                    n.to_bytes(300) for n in range(start, start + 10_000)
+                ]
+            assert node.metrics()["store_spilled_bytes"] > 0
+        assert groups.kills_by_kernel() == 0
+
+
 def test_the_kernel_kills_a_worker_before_its_zygote_and_that_before_the_node():
     def scores():
         return [int(Path(f"/proc/{pid}/oom_score_adj").read_text()) for pid in (os.getpid(), os.getppid())]

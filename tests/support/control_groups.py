@@ -32,6 +32,11 @@ class MemoryGroups:
         for group in self._made:
             group.rmdir()
 
+    def kills_by_kernel(self) -> int:
+        name = "memory.events" if self._limit_file == "memory.max" else "memory.oom_control"
+        counts = [dict(line.split() for line in (group / name).read_text().splitlines()) for group in self._made]
+        return sum(int(count["oom_kill"]) for count in counts)
+
     @contextlib.contextmanager
     def new(self, limit: int) -> Iterator[None]:
         """The processes that are started inside this block share a new group with this limit."""

@@ -70,7 +70,7 @@ pub enum Event {
     MemoryPressure,
     /// The shell has measured the workers' memory. It does so for as long as [`Node::is_busy`](super::Node::is_busy).
     MemorySampled(MemorySample),
-    /// The kernel has killed this worker for lack of memory. `Exited` follows.
+    /// The kernel, or the shell just ahead of it, has killed this worker for lack of memory. `Exited` follows.
     KilledForMemory(OwnerId),
     /// A worker's link has ended, and the last attempt that the worker started had this fingerprint. `Exited` follows.
     LastStarted(OwnerId, u64),

@@ -22,6 +22,7 @@ use super::idle_wait::IdleWait;
 use super::inbox::Input;
 use super::incidents::{self, Incidents};
 use super::io_pool::IoPool;
+use super::memory_brake::MemoryBrake;
 use super::memory_sampler::MemorySampler;
 use super::owners::Owners;
 use super::peers::Peers;
@@ -44,6 +45,7 @@ pub struct CoreLoop {
     speed_test: SpeedTest,
     housekeeping: Housekeeping,
     memory_sampler: MemorySampler,
+    memory_brake: MemoryBrake,
     incidents: Incidents,
     /// The node is given these before each poll, so it never judges by a report that a change has overtaken.
     job_record_copies: watch::Receiver<JobRecordCopies>,
@@ -80,6 +82,7 @@ impl CoreLoop {
                 config.resources.cpu / UNIT,
                 context.inbox.clone(),
             ),
+            memory_brake: MemoryBrake::new(config.resources.cpu / UNIT),
             incidents: Incidents::default(),
             job_record_copies: context.jobs.copies(),
             logs: config.logs.clone(),
@@ -129,6 +132,9 @@ impl CoreLoop {
         let wake = self.node.poll(now, effects);
         effects.drain(..).for_each(|effect| self.carry_out(effect));
         self.incidents.turn(now, &mut self.node);
+        if self.node.is_busy() {
+            self.memory_brake.keep_watching();
+        }
         let next_sample = self.memory_sampler.turn(
             now,
             self.node.is_busy(),
@@ -143,16 +149,23 @@ impl CoreLoop {
             Input::Frames(link, frames) => {
                 return frames.into_iter().for_each(|frame| self.node.handle(now, Event::Frame { link, frame }));
             }
+            Input::Event(Event::WorkerStopped(worker)) if self.memory_brake.has_paused(worker) => None,
             Input::Event(event) => Some(event),
             Input::PeerLinked { member, connection, called_at, link } => {
                 self.context.jobs.review_replicas();
                 self.peers.adopt(&member, connection, called_at, *link);
                 Some(Event::HandshakeCompleted(member))
             }
-            Input::OwnerLinked { owner, moves, pid, link } => self.owners.attach(owner, moves, pid, *link),
+            Input::OwnerLinked { owner, moves, pid, link } => {
+                self.owners.attach(owner, moves, pid, *link).inspect(|_| {
+                    pid.into_iter().filter(|_| !owner.is_driver()).for_each(|pid| self.memory_brake.add(owner, pid));
+                })
+            }
             Input::DriverUnlinked { owner, moves } => self.owners.detach(owner, moves),
             Input::WorkerEnded { owner, reason } => {
-                if zygote::says_killed(&reason) && self.housekeeping.claim_kill_by_kernel() {
+                if self.memory_brake.remove(owner)
+                    || (zygote::says_killed(&reason) && self.housekeeping.claim_kill_by_kernel())
+                {
                     self.node.handle(now, Event::KilledForMemory(owner));
                 }
                 self.owners.worker_ended(owner, reason)

@@ -145,7 +145,7 @@ fn pause_after(sample: &MemorySample, cpus: u64) -> Duration {
 }
 
 /// Lists each worker's processes. They include its orphans, which its zygote has adopted.
-fn process_trees(workers: &[(OwnerId, Pid)]) -> Map<OwnerId, Vec<u32>> {
+pub(super) fn process_trees(workers: &[(OwnerId, Pid)]) -> Map<OwnerId, Vec<u32>> {
     let by_pid: Map<u32, OwnerId> = workers.iter().map(|&(id, pid)| (pid.as_raw_pid() as u32, id)).collect();
     let mut trees: Map<_, _> = by_pid.iter().map(|(&pid, &id)| (id, process_tree(pid))).collect();
     if !workers.is_empty() {

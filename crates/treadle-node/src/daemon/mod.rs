@@ -22,6 +22,7 @@ mod jobs;
 mod join;
 mod link_io;
 mod loopback;
+mod memory_brake;
 mod memory_sampler;
 mod owners;
 mod peers;

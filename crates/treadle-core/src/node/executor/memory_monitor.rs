@@ -52,7 +52,7 @@ pub(super) struct MemoryKill {
     /// The task that the worker was running. It is `None` if the worker is an actor, or has no task.
     pub task: Option<AttemptId>,
     pub bytes: u64,
-    /// What all of the node's workers together were allowed to use. It is `None` if the kernel killed the worker.
+    /// What all of the node's workers together were allowed to use. It is `None` if the monitor did not choose the worker.
     pub limit: Option<u64>,
     /// The other running tasks without which the victim would have had noticeably more memory, and what each used.
     pub competitors: Vec<(AttemptId, u64)>,
@@ -92,7 +92,7 @@ impl MemoryKill {
                 self.bytes >> 20,
                 limit >> 20
             ),
-            None => format!("by the kernel on the node at {node_address}, which had no memory left"),
+            None => format!("on the node at {node_address}, which had no memory left"),
         };
         format!(
             "{who} was killed {when}. Work on less data at a time, say what it needs with the option memory=, or give \
@@ -184,7 +184,7 @@ impl MemoryMonitor {
         self.leaving.get_mut(&worker)?.kill.take()
     }
 
-    /// Describes the death of a worker that the kernel killed before the monitor had chosen a victim. `worker` has
+    /// Describes the death of a worker that the kernel, or the shell in its place, killed before the monitor had chosen a victim. `worker` has
     /// already left the pool.
     pub fn kill_by_kernel(&self, id: OwnerId, worker: &Worker, workers: &WorkerPool, tasks: &TaskTable) -> MemoryKill {
         let (competitors, bytes) = (self.running_tasks(workers, tasks), self.used_by(id));
