@@ -39,4 +39,5 @@ new messages between owners, and a request for a name has one more field.
 ## The test
 
 `test_a_last_call_is_served_although_handles_give_no_order` in `tests/objects/test_order_of_endings.py`.
-`tests/known_issues/loss/actors_in_a_cycle_lose_their_last_calls.py` shows what is left.
+What was left is [cured by turns](../actor-endings.md), which serve such a call and report it:
+`test_a_last_call_in_a_cycle_is_served_and_fails_the_job_if_it_comes_after_the_hook` in `tests/objects/test_lost_last_calls.py`.

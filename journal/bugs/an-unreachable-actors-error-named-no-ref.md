@@ -12,7 +12,8 @@ It had a message of its own, unlike the other lost errors.
 
 ## The fix
 
-The message names both.
+The message names both. At first it named the object that stands for the actor, which is no ref that a program has. The test
+made up the failure's fields, and so could not see that. An independent review of the first release did.
 
 ## The cost
 
@@ -20,4 +21,4 @@ None.
 
 ## The test
 
-`test_the_error_for_an_unreachable_actor_names_the_ref` in `tests/api/test_task_errors.py`.
+The faults in `tests/faults/test_transient_losses.py` check the ref in each such error.

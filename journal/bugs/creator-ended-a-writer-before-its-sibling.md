@@ -27,5 +27,4 @@ usually stays for one or two ticks more than before, and keeps its own resources
 
 ## The test
 
-`test_the_actors_of_an_actor_end_after_those_that_may_call_them`, and
-`test_an_actor_that_waits_for_its_turn_to_end_has_given_up_its_name`.
+`test_the_actors_of_an_actor_end_after_those_that_may_call_them`. Names are [now kept](../actor-endings.md) until the end.

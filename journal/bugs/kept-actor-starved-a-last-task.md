@@ -23,5 +23,5 @@ A node's CPUs can be overcommitted while that actor serves a last call.
 
 ## The test
 
-`test_a_named_sibling_does_not_keep_its_resources_from_a_last_task` in `tests/objects/test_order_of_endings.py`.
-`tests/known_issues/loss/last_call_misses_a_name.py` shows what is left.
+`test_a_named_sibling_does_not_keep_its_cpus_from_a_last_task` in `tests/objects/test_order_of_endings.py`.
+An actor that holds more is [now kept too](../actor-endings.md).

@@ -31,6 +31,5 @@ about to end, as a `__ray_shutdown__` itself can.
 
 ## The test
 
-`test_what_a_last_call_starts_finds_a_sibling_by_name` and
-`test_an_outsider_that_a_last_call_reaches_is_not_given_an_actor_that_is_about_to_end` in `tests/objects/test_order_of_endings.py`.
-`tests/known_issues/loss/last_call_misses_a_name.py` shows what is left.
+`test_what_a_last_call_starts_finds_a_sibling_by_name` in `tests/objects/test_order_of_endings.py`. The two open cases were
+[cured later](../actor-endings.md), by keeping every name: `test_a_last_call_finds_a_named_sibling_that_holds_a_resource`.

@@ -122,8 +122,11 @@ def flush() -> None:
     With no session it does nothing.
     """
 
-def await_ended_actors() -> None:
-    """Waits up to 25 s while actors that have ended in good order wind down. With no session it does nothing."""
+def await_ended_actors() -> str | None:
+    """Waits while actors that have ended in good order wind down, and has workers report their unread errors.
+
+    Returns what became of the job's first last call that did not succeed. With no session it does nothing.
+    """
 
 def disconnect(
     error: str | None = None, exit_status: int | None = None, is_exiting: bool = False, program: str | None = None
@@ -531,6 +534,7 @@ def serve(
     dispatch: Callable[[Task], Callable[..., object] | None],
     on_cancel: Callable[[str], object],
     install_packages: Callable[[bytes], bytes | None],
+    run_hook: Callable[[], object],
 ) -> None:
     """Runs a worker's main loop, on its main thread. When this returns, the worker should `disconnect` and exit.
 
@@ -548,8 +552,14 @@ def serve(
     that environment's packages. It returns `None`, or an error that is encoded as `encode_error` would encode it.
     """
 
-def announce_last_calls() -> None:
-    """Tells the creator of this worker's actor that the actor may call others as it ends."""
+def announce_hook() -> None:
+    """Says that this worker's actor has a `__ray_shutdown__`."""
+
+def report_failed_ending(what: str) -> None:
+    """Tells the driver that a last call may be lost. `what` completes a sentence that begins with the actor's name."""
+
+def serves_last_call() -> bool:
+    """Whether the running task was started, directly or not, by a program that was ending."""
 
 def keep_named_actors() -> None:
     """Has the named actors of this worker's ending actor wait for their turns to end, even if their handles go."""

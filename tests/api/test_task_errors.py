@@ -254,19 +254,6 @@ def test_an_unusual_exception_is_caught_by_its_own_class(kind):
         assert "in refuse" in str(caught.value)
 
 
-@pytest.mark.treadle_only("the error is Treadle's own")
-def test_the_error_for_an_unreachable_actor_names_the_ref():
-    from types import SimpleNamespace
-
-    from treadle._serialization.errors import failure_error
-
-    failure = SimpleNamespace(kind="lost", loss="actor_silent", interruption=b"?", actor_id="a1", object_id="0b1ec7")
-    error = failure_error(failure)
-    assert isinstance(error, exceptions.ActorUnreachableError)
-    assert error.object_ref_hex == "0b1ec7"
-    assert "0b1ec7" in str(error)
-
-
 LARGE = 9 << 20
 
 

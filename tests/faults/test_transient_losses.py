@@ -265,6 +265,7 @@ def test_the_waiters_of_a_frozen_actor_are_told_and_its_calls_go_on_with_its_sta
         }
         for name, error in errors_of(refs).items():
             assert isinstance(error, ActorUnavailableError) and not error.is_final, f"{name} got {error!r:.300}"
+            assert error.object_ref_hex == refs[name].hex() and refs[name].hex() in str(error), name
         assert time.monotonic() - frozen_at <= PROMISE_S
         in_call.open()
         in_constructor.open()

@@ -12,7 +12,7 @@ import pytest
 import treadle
 from support import ON_RAY, eventually, living_node_ids
 from support.processes import is_gone
-from support.tasks import Keeper
+from support.tasks import Keeper, stays_pending
 
 if ON_RAY:
     pytest.skip("treadle_only: Ray kills an actor with its creator or its job", allow_module_level=True)
@@ -123,22 +123,55 @@ def test_a_last_call_is_served_although_handles_give_no_order(job, tmp_path, sha
     assert (tmp_path / "output").read_text() == "data"
 
 
-def test_an_actor_that_waits_for_its_turn_to_end_has_given_up_its_name(job, gate):
-    def linger(items):
-        sys.kept = items
-        atexit.register(gate.hold)
+@pytest.mark.parametrize("get_if_exists", [False, True])
+def test_a_name_is_kept_until_the_hooks_have_returned_and_a_successor_waits_for_it(job, gate, get_if_exists):
+    @treadle.remote(num_cpus=0)
+    class Producer:
+        def __ray_shutdown__(self):
+            gate.hold()
 
-    def employ(_):
-        sys.writer = Keeper.options(name="writer").remote()
-        treadle.get(Keeper.remote(sys.writer).call.remote(linger))
-        return treadle.get(sys.writer.pid.remote())
+    def employ(items):
+        items += [Keeper.options(name="writer").remote(), Producer.options(name="producer").remote()]
+        return treadle.get([items[0].pid.remote(), items[1].__ray_ready__.remote()])[0]
+
+    def succeed(_):
+        return treadle.get(Keeper.options(name="writer", get_if_exists=get_if_exists).remote().pid.remote())
 
     writer = treadle.get(Keeper.remote().call.remote(employ))
     gate.wait_for()
-    eventually(lambda: not treadle.util.list_named_actors())
-    assert not is_gone(writer)
+    successor = Keeper.remote().call.remote(succeed)
+    assert stays_pending(successor)
+    assert treadle.get(treadle.get_actor("writer").pid.remote()) == writer
     gate.open()
+    assert treadle.get(successor) != writer
     eventually(lambda: is_gone(writer))
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_hooks_run_in_the_order_of_handles_and_otherwise_youngest_first_and_nobody_exits_before(job, log, is_nested):
+    @treadle.remote(num_cpus=0)
+    class Member:
+        def __init__(self, name):
+            self.name = name
+            atexit.register(log.add, "exit")
+
+        def keep(self, *handles):
+            self.handles = handles
+
+        def employ(self):
+            self.family = a, _, c, d = [Member.options(name=name).remote(name) for name in "abcd"]
+            treadle.get([a.keep.remote(d), self.family[1].keep.remote(), c.keep.remote(), d.keep.remote()])
+
+        def __ray_shutdown__(self):
+            log.add(self.name)
+
+    def employ(items):
+        items += [Member.options(name=name).remote(name) for name in ("older", "head")]
+        treadle.get([items[0].keep.remote(), items[1].employ.remote()])
+
+    treadle.get(Keeper.remote().call.remote(employ) if is_nested else Member.remote("head").employ.remote())
+    expected = ["head", *"cbad", "older", *["exit"] * 6] if is_nested else ["head", "exit", *"cbad", *["exit"] * 4]
+    assert log.wait_for(len(expected)) == expected
 
 
 @pytest.mark.parametrize("creator", ["the driver", "the caller", "a coordinator"])
@@ -294,43 +327,39 @@ def test_what_a_last_call_starts_finds_a_sibling_by_name(job, tmp_path, finder):
     assert (tmp_path / "output").read_text() == "data"
 
 
-def test_an_outsider_that_a_last_call_reaches_is_not_given_an_actor_that_is_about_to_end(job):
-    def look_up(items):
-        try:
-            treadle.get_actor("writer")
-        except ValueError:
-            items.append("free")
-        else:
-            items.append("found")
+@pytest.mark.parametrize("finder", ["the hook", "the hook, with get_if_exists", "one of the driver's actors"])
+def test_a_last_call_finds_a_named_sibling_that_holds_a_resource(tmp_path, finder):
+    def write(_=None):
+        options = Sink.options(name="writer", get_if_exists=True)
+        treadle.get((options.remote() if "get_if_exists" in finder else treadle.get_actor("writer")).add.remote("data"))
 
     @treadle.remote(num_cpus=0)
     class Producer:
         def __ray_shutdown__(self):
             time.sleep(0.3)
-            eventually(lambda: not treadle.util.list_named_actors())
-            treadle.get(supervisor.call.remote(look_up))
+            treadle.get(outsider.call.remote(write)) if "driver" in finder else write()
 
     def employ(items):
-        items += [Keeper.options(name="writer").remote(), Producer.remote()]
-        treadle.get([actor.__ray_ready__.remote() for actor in items])
+        items += [writer := Sink.options(name="writer", resources={"licence": 1}).remote(), Producer.remote()]
+        treadle.get([writer.connect.remote(path=tmp_path / "output"), items[1].__ray_ready__.remote()])
 
-    supervisor = Keeper.remote()
-    treadle.get(Keeper.remote().call.remote(employ))
-    eventually(lambda: treadle.get(supervisor.all.remote()))
-    assert treadle.get(supervisor.all.remote()) == ["free"]
+    with connected_fleet(1, resources="licence=1"):
+        outsider = Keeper.remote()
+        treadle.get(Keeper.remote().call.remote(employ))
+        treadle.shutdown()
+        assert (tmp_path / "output").read_text() == "data"
 
 
-@pytest.mark.parametrize("needs", [{"num_cpus": 2}, {"num_cpus": 0, "resources": {"licence": 1}}])
-def test_a_named_sibling_does_not_keep_its_resources_from_a_last_task(tmp_path, needs):
+def test_a_named_sibling_does_not_keep_its_cpus_from_a_last_task(tmp_path):
     @treadle.remote(num_cpus=0)
     class Producer:
         def __ray_shutdown__(self):
-            (tmp_path / "output").write_text(treadle.get(treadle.remote(**needs)(lambda: "data").remote()))
+            (tmp_path / "output").write_text(treadle.get(treadle.remote(num_cpus=2)(lambda: "data").remote()))
 
     def employ(items):
-        items += [Keeper.options(name="holder", **needs).remote(), Producer.remote()]
+        items += [Keeper.options(name="holder", num_cpus=2).remote(), Producer.remote()]
         treadle.get([actor.__ray_ready__.remote() for actor in items])
 
-    with connected_fleet(1, cpus=2, resources="licence=1"):
+    with connected_fleet(1, cpus=2):
         treadle.get(Keeper.remote().call.remote(employ))
         eventually((tmp_path / "output").exists, within_s=20)

@@ -1,7 +1,8 @@
-"""A task's exception that nobody has read is printed at the driver when the last ref to it is dropped."""
+"""A task's exception that nobody has read is printed at the driver when its last ref is dropped, or the job ends."""
 
 import contextlib
 import os
+import time
 
 import pytest
 
@@ -25,6 +26,12 @@ def printed(shared_cluster, capsys):
 def one_item_then(message):
     yield 1
     raise Boom(message)
+
+
+@treadle.remote
+class Broken:
+    def __init__(self):
+        raise Boom("in a constructor")
 
 
 def raise_boom(_items):
@@ -54,6 +61,9 @@ def drop_a_stream():
         (lambda: treadle.remote(drop_in_a_task).remote(), "Boom: in a worker"),
         (drop_a_stream, "Boom: in a stream"),
         (lambda: treadle.remote(max_retries=0)(lambda: os._exit(7)).remote(), "exited with status 7"),
+        (lambda: treadle.remote(timeout=0.1)(lambda: time.sleep(600)).remote(), "TaskTimeoutError"),
+        (lambda: Keeper.remote().call.remote(lambda _: os._exit(7)), "ActorDiedError"),
+        (lambda: Broken.remote().__ray_ready__.remote(), "Boom: in a constructor"),
     ],
 )
 def test_an_unread_error_is_printed_once(printed, program, words):
@@ -63,7 +73,26 @@ def test_an_unread_error_is_printed_once(printed, program, words):
     assert printed().count("Unhandled error") == printed().count(words) == 1
 
 
-def test_an_error_that_was_read_or_is_still_held_is_not_printed(printed):
+def test_an_error_that_is_still_held_is_printed_when_the_job_ends(printed):
+    def keep_a_failure(items):
+        items.append(fail.remote("held by an actor"))
+        treadle.wait(items)
+
+    held, keeper = fail.remote("held by the driver"), Keeper.remote()
+    treadle.wait([held, keeper.call.remote(keep_a_failure)], num_returns=2)
+    assert not printed()
+    treadle.shutdown()
+    assert [printed().count(f"Boom: {it}") for it in ("held by the driver", "held by an actor")] == [1, 1]
+
+
+def test_the_error_of_a_constructor_is_printed_although_the_actor_was_never_called(printed):
+    actor = Broken.options(name="broken").remote()
+    eventually(lambda: not treadle.util.list_named_actors())
+    del actor
+    eventually(lambda: "Boom: in a constructor" in printed())
+
+
+def test_an_error_that_was_read_or_asked_for_is_not_printed(printed):
     held = fail.remote("held")
     read(fail.remote("read"))
     read(echo.remote(fail.remote("read through another task")))
@@ -73,9 +102,14 @@ def test_an_error_that_was_read_or_is_still_held_is_not_printed(printed):
     for item in one_item_then.remote("read in a stream"):
         read(item)
     treadle.cancel(echo.options(resources={"absent": 1}).remote(1))
-    treadle.wait([held])
+    killed = Keeper.remote()
+    treadle.kill(killed)
+    treadle.wait([held, killed.pid.remote(), Keeper.remote().__ray_terminate__.remote()], num_returns=3)
+    with pytest.raises(treadle.exceptions.ActorDiedError):
+        treadle.get(Broken.remote().__ray_ready__.remote())
     fail.remote("the last")
     eventually(lambda: "the last" in printed())
+    read(held)
     treadle.shutdown()
     assert printed().count("Unhandled error") == 1
 

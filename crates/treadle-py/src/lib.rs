@@ -66,7 +66,8 @@ mod _native {
     #[pymodule_export]
     use crate::worker::{
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
-        serve::{announce_last_calls, exit_actor, hand_over, keep_named_actors, serve, set_concurrency},
+        serve::{announce_hook, exit_actor, hand_over, keep_named_actors, serve, set_concurrency},
+        serve::{report_failed_ending, serves_last_call},
         task::ancestry::{ancestry, ask_about_attempts, this_process},
         task::{Task, running::Submitter, running::call_for_no_task, running::current_task},
         zeroed_arrays::zero_new_arrays,

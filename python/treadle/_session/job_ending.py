@@ -23,7 +23,18 @@ def describe(is_exiting: bool) -> tuple[str | None, int | None]:
         return None, None
     if isinstance(error, SystemExit):
         return (None, (error.code or 0) & 0xFF) if isinstance(error.code, int | None) else (_encodable(error.code), 1)
-    return _encodable("".join(traceback.format_exception(error))), None
+    return format_error(error), None
+
+
+def format_error(error: BaseException) -> str:
+    return _encodable("".join(traceback.format_exception(error)))
+
+
+def fail_if_submitted(reason: str) -> None:
+    """Has the job's node fail the job, whatever status the program exits with."""
+    if path := os.environ.get("TREADLE_JOB_FAILURES"):
+        with open(path, "a", encoding="utf-8") as file:
+            print(f"error: {reason}", file=file)
 
 
 def is_in_exit_handler() -> bool:

@@ -291,8 +291,8 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
     """Ends this job, with its tasks, actors and objects, and stops the node that `init` started, if there is one.
 
     `init` may be called again afterwards. Inside a task or an actor, this does nothing. It always waits for the
-    node that it stops, whatever `wait_for_processes` says. It first gives the actors that have just ended up
-    to 25 s to finish their files.
+    node that it stops, whatever `wait_for_processes` says. It first waits for the actors that have just ended
+    to finish their files, until 25 s pass in which no further one begins to end.
     """
     with _driver.lock, _driver.changing():
         if _native.is_connected() and _native.identity()["is_worker"]:
@@ -301,7 +301,8 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
             if awaited := [*_driver.awaited.copy()]:
                 with contextlib.suppress(RayError):  # An actor that is out of reach is passed over.
                     _native.wait(awaited, len(awaited), _WIND_DOWN_SECONDS)
-            _native.await_ended_actors()
+            if failure := _native.await_ended_actors():
+                job_ending.fail_if_submitted(f"a last call may be lost. {failure.splitlines()[0]}")
         finally:
             _end_job()
 

@@ -13,9 +13,11 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native
+from treadle._session import current, job_ending
 from treadle._submission.actor_interface import BUILT_IN, is_method
 from treadle._submission.templates import CallDetails, details_of
 from treadle._worker import generators
+from treadle.exceptions import ActorDiedError
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -28,6 +30,7 @@ class ActorHost:
         self._class = _private_subclass(cls)
         self._instance: object = None
         self._methods: dict[str, Callable[..., Any]] = {}
+        self._has_run_hook = False
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
         self._set_instance(self._class(*args, **kwargs))
@@ -47,14 +50,25 @@ class ActorHost:
     def cancel(self, task_id: str) -> None:
         """Does nothing, because only a coroutine can be interrupted. Other methods poll `is_canceled()`."""
 
-    def close(self) -> None:
-        """Calls the actor's `__ray_shutdown__`, if it has one. The worker calls this when the actor ends normally."""
-        instance, self._instance, self._methods = self._instance, None, {}
+    def run_hook(self) -> None:
+        """Calls the actor's `__ray_shutdown__`, if it has one that has not run. The actor may go on to serve calls."""
+        if self._has_run_hook:
+            return
+        self._has_run_hook = True
+        self._methods = {name: partial(_call_late, name, method) for name, method in self._methods.items()}
         try:
-            if clean_up := getattr(instance, "__ray_shutdown__", None):
+            if clean_up := getattr(self._instance, "__ray_shutdown__", None):
                 self._clean_up(clean_up)
-        finally:
-            _native.keep_named_actors()
+        except current.ActorExit:
+            pass
+        except BaseException as error:
+            _native.report_failed_ending(f"raised an exception in __ray_shutdown__:\n{job_ending.format_error(error)}")
+
+    def close(self) -> None:
+        """Lets go of the actor, after its hook has run. The worker calls this when the actor ends normally."""
+        self.run_hook()
+        _native.keep_named_actors()
+        self._instance, self._methods = None, {}
 
     def _clean_up(self, method: Callable[[], object]) -> None:
         method()
@@ -64,6 +78,18 @@ class ActorHost:
         if details.method not in self._methods:
             raise AttributeError(f"The class {self._class.__name__} on this node has no method '{details.method}'.")
         return generators.adapted(self._methods[details.method], details)
+
+
+def _call_late(name: str, method: Callable[..., object], /, *args: Any, **kwargs: Any) -> object:
+    """Serves a sibling's last call although the actor's own hook has run, since refusing it would surely lose it."""
+    if not _native.serves_last_call():
+        raise ActorDiedError("The actor is ending with the actor that created it, and has run its __ray_shutdown__.")
+    if name not in ("__ray_ready__", "__ray_terminate__"):
+        _native.report_failed_ending(
+            f"was called, in {name}(), after its __ray_shutdown__ had run. Hooks run in the order of handles, and "
+            "otherwise youngest first, so create this actor before its caller."
+        )
+    return method(*args, **kwargs)
 
 
 def _private_subclass(cls: Any) -> type[Any]:

@@ -92,7 +92,7 @@ class _Worker:
         self._host = _host_for(details, target)
         _native.set_concurrency(details.concurrency)
         if hasattr(target, "__ray_shutdown__"):
-            _native.announce_last_calls()
+            _native.announce_hook()
         return self._host.construct
 
     def install_packages(self, environment: bytes) -> bytes | None:
@@ -129,6 +129,10 @@ class _Worker:
     def cancel(self, task_id: str) -> None:
         if self._host is not None:
             self._host.cancel(task_id)
+
+    def run_hook(self) -> None:
+        if self._host is not None:
+            self._host.run_hook()
 
     def close(self) -> None:
         if self._host is not None:
@@ -192,7 +196,7 @@ def main(
     _native.connect_worker(socket, key_file, node_id, number)
     worker = _Worker(code_cache, output)
     try:
-        _native.serve(worker.dispatch, worker.cancel, worker.install_packages)
+        _native.serve(worker.dispatch, worker.cancel, worker.install_packages, worker.run_hook)
         wind_down(worker.close)
     finally:
         _flush_output()

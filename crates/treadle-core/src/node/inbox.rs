@@ -272,9 +272,9 @@ impl Node {
             OwnerToNode::Explain(operation, attempt_id) => {
                 ctx.send_to_owner(owner, NodeToOwner::Explained(operation, executor.explain(ctx, attempt_id).into()));
             }
-            OwnerToNode::AskIfWindingDown { operation, job, is_last_turn, suspect_creator } => {
+            OwnerToNode::AskIfWindingDown { operation, job, is_last_turn, awaited_creator } => {
                 let may_have_any = executor.may_have_actor_winding_down(ctx, job, is_last_turn)
-                    || suspect_creator.is_some_and(|creator| executor.has_actor_of(creator));
+                    || awaited_creator.is_some_and(|creator| executor.has_actor_of(creator));
                 ctx.send_to_owner(job.driver, NodeToOwner::WindingDown(operation, may_have_any));
             }
             OwnerToNode::AskHistory { operation, job, before } => {

@@ -10,6 +10,7 @@ use bytes::{Bytes, BytesMut};
 
 use super::Owner;
 use super::actors::Actors;
+use super::objects::Unread;
 use super::observability::{ask_for_explanation, ask_for_history, explain_as_owner, explain_as_worker};
 use super::outage::Outage;
 use super::tasks::Permit;
@@ -22,7 +23,7 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    ChildPolicy, ErrorItem, ExplainTarget, Explanation, NameSeeker, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
+    ChildPolicy, ErrorItem, ExplainTarget, Explanation, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
 };
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
@@ -284,7 +285,7 @@ impl Owner {
         if !self.objects.contains(actor) {
             self.actors.register(&mut self.objects, actor, is_named);
         }
-        self.announce_last_calls();
+        self.worker.last_calls_mut().announce(&mut self.ctx, false);
         // Another process may have found the actor by its name, and killed it already.
         if self.actors.is_alive(actor) {
             self.start_task(actor, submission);
@@ -317,23 +318,14 @@ impl Owner {
     /// Looks a name up at the job's driver. If the name is free, it is given to `claim`. The answer is a `Name`, or `Failed`
     /// if the driver is lost.
     pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
-        self.resolve_name_as(self.worker.name_seeker(), name, claim)
-    }
-
-    /// Looks a name up for code that works for a program which is winding down. That also finds a name which has lapsed.
-    pub fn look_up_name_for_an_ending(&mut self, name: String) -> Step {
-        self.resolve_name_as(NameSeeker { is_ending: true, creator: None }, name, None)
-    }
-
-    fn resolve_name_as(&mut self, seeker: NameSeeker, name: String, claim: Option<NamedActor>) -> Step {
         let Self { ctx, objects, placement, tasks, actors, .. } = self;
-        let operation = actors.resolve_name(ctx, objects, name, claim, seeker);
+        let operation = actors.resolve_name(ctx, objects, name, claim);
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         Step::Pending(operation)
     }
 
     /// Asks whether an actor that was found by its name still lives, now that this process has acquired its handle. The
-    /// answer is `ActorLives` or `Unanswered`.
+    /// answer is `ActorLives`, `ActorIsEnding` or `Unanswered`.
     pub fn ask_if_actor_lives(&mut self, actor: RecordId) -> Step {
         Actors::ask_if_alive(&mut self.ctx, &mut self.objects, actor)
     }
@@ -464,18 +456,6 @@ impl Owner {
         self.worker.exit_actor(&mut self.ctx);
     }
 
-    /// The actor that this worker hosts, if any, may call others as it ends.
-    pub fn announce_last_calls(&mut self) {
-        self.worker.announce_last_calls(&mut self.ctx);
-    }
-
-    /// Call this as the actor that this worker hosts is about to be dropped.
-    pub fn keep_named_actors(&mut self) {
-        if self.worker.is_retiring_at_once() {
-            self.actors.keep_named_actors(&mut self.ctx, &mut self.objects, &self.tasks);
-        }
-    }
-
     /// Answers `Effect::WindDown`. No user code may run after this call.
     pub fn wound_down(&mut self) {
         self.worker.on_wound_down(&self.ctx);
@@ -500,7 +480,7 @@ impl Owner {
     /// Tells the job history how this driver's program has ended, or with `None` that only its exit status will tell.
     /// Call [`Self::leave`] next. The link may lose the report, so it is returned for the shell to have confirmed.
     pub fn report_ending(&mut self, ending: Option<JobEnding>) -> Option<DriverReport> {
-        self.print_last_unread_errors();
+        self.report_unread_errors(Unread::All);
         self.progress_reporter.report_ending(&mut self.ctx, self.tasks.counter(), self.printing.tail(), ending)
     }
 
@@ -522,7 +502,7 @@ impl Owner {
 
     /// The process is about to end in good order. The caller then polls, and sends the frames that come out.
     pub fn leave(&mut self) {
-        self.print_last_unread_errors();
+        self.report_unread_errors(Unread::All);
         let Self { ctx, session, objects, inheritance, tasks, worker, .. } = self;
         if ctx.is_driver() {
             session.say_goodbye(ctx);
@@ -573,7 +553,7 @@ impl Owner {
         self.printing.print(&mut self.ctx, printed);
     }
 
-    /// From now on, a task's error is printed at the driver if its last ref is dropped before anyone has read it.
+    /// From now on, a task's error is printed at the driver if nobody has read it when its last ref is dropped, or the job ends.
     pub fn print_unread_errors(&mut self) {
         self.objects.unread_errors_mut().enable();
     }

@@ -6,6 +6,7 @@ use super::objects::{ObjectEvent, Watcher};
 use super::session::HealthChanges;
 use super::tasks::{TaskEvent, actor_died};
 use super::worker::ChildrenToCancel;
+use crate::protocol::failure::EXITED;
 use crate::protocol::ids::{OperationId, RecordId};
 use crate::protocol::message::ChildPolicy;
 use crate::protocol::task::Kind;
@@ -57,9 +58,7 @@ impl Owner {
             TaskEvent::ConstructorFailed(id, failure) => {
                 actors.on_constructor_failed(ctx, objects, placement, tasks, id, &failure)
             }
-            TaskEvent::ConstructorExited(id) => {
-                actors.end(ctx, objects, placement, tasks, id, actor_died(id, "it called exit_actor"))
-            }
+            TaskEvent::ConstructorExited(id) => actors.end(ctx, objects, placement, tasks, id, actor_died(id, EXITED)),
             TaskEvent::InputMissed(missed) => tasks.retry_after_miss(ctx, objects, placement, missed),
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::Owner;
 use super::actors::InstanceEnd;
+use super::objects::Unread;
 use super::session::{HealthChanges, Inbound};
 use super::tasks::RerunNote;
 use super::types::{Answer, Effect};
@@ -308,26 +309,34 @@ impl Owner {
             }
             AttemptFates(operation, fates) => ctx.answer(operation, Answer::Fates(fates)),
 
-            SubscribeToActor(actor) => actors.on_subscribe(ctx, from, actor),
+            SubscribeToActor(actor) => actors.on_subscribe(ctx, objects, from, actor),
             ActorState { actor, actor_state } => tasks.on_actor_state(actor, actor_state),
             KillActor { actor, restart } => {
                 actors.on_kill(ctx, objects, placement, tasks, actor, restart.is_some());
                 restart.into_iter().for_each(|request| ctx.send_to_owner(from, KillHeard { actor, request }));
             }
             KillHeard { actor, request } => tasks.on_kill_heard(actor, request),
-            ResolveActorName { operation, name, claim, seeker } => {
+            ResolveActorName { operation, name, claim } => {
                 ctx.send_to_owner(
                     from,
-                    ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim, seeker) },
+                    ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim) },
                 );
             }
             ActorNameResolved { operation, existing } => {
                 actors.on_name_resolved(ctx, objects, placement, tasks, operation, existing)
             }
+            AskIfActorLives(operation, actor) if actors.will_free_name_for(ctx, actor, from) => {
+                ctx.send_to_owner(from, ActorIsEnding(operation))
+            }
+            ActorIsEnding(operation) => ctx.answer(operation, Answer::ActorIsEnding),
             AskIfActorLives(operation, actor) => ctx.send_to_owner(from, ActorLives(operation, actors.is_alive(actor))),
             ActorLives(operation, does_live) => ctx.answer(operation, Answer::ActorLives(does_live)),
             RemoveActorName(actor) => actors.remove_name(actor),
-            ActorNameLapsed(actor) => actors.on_name_lapsed(actor),
+            TakeTurn => worker.last_calls_mut().on_turn_given(),
+            TurnTaken => actors.on_turn_taken(from),
+            TurnBegun => actors.wind_down_mut().count_turn_of(from),
+            Ending(news) => actors.endings_mut().on_news(from, news),
+            PrintUnreadErrors => self.report_unread_errors(Unread::All),
             MayMakeLastCalls(actor) => actors.expect_last_calls(actor),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
             ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),

@@ -26,6 +26,7 @@
 mod actors;
 mod api;
 mod component_events;
+mod endings;
 mod inbox;
 mod inheritance;
 mod objects;

@@ -8,8 +8,10 @@
 //! that runs it and the code that says when it is due.
 
 use super::Owner;
+use super::actors::FamilyGoal;
 use super::inheritance::Estate;
 use super::objects::Objects;
+use super::objects::Unread;
 use super::tasks::Tasks;
 use super::types::Effect;
 use super::worker::OwnTasks;
@@ -57,6 +59,8 @@ steps! {
         Borrows,
         Subscriptions,
         WindDownQuestion,
+        UnreadErrors,
+        LastCalls,
         Exit,
         Inheritance,
         DriverLookups,
@@ -107,6 +111,7 @@ steps! {
         Loans,
         Calls,
         UnreadErrors,
+        Endings,
         Printing,
         Interrupts,
         UnstartedFunctions,
@@ -157,14 +162,6 @@ impl Owner {
         self.work_off_worklists(BUDGET);
         self.run_flush(Flush::Placement);
         self.route_component_events();
-    }
-
-    /// Frees the records that were dropped last, and prints their unread errors without waiting for a tick.
-    pub(super) fn print_last_unread_errors(&mut self) {
-        if !self.objects.unread_errors().is_empty() {
-            self.work_off_worklists(16 * BUDGET);
-            self.run_periodic(Periodic::UnreadErrors);
-        }
     }
 
     fn apply_health_changes(&mut self) {
@@ -259,6 +256,8 @@ impl Owner {
             Flush::Borrows => objects.register_borrows(ctx),
             Flush::Subscriptions => objects.send_subscriptions(ctx),
             Flush::WindDownQuestion => self.send_wind_down_question(),
+            Flush::UnreadErrors => self.announce_unread_errors(),
+            Flush::LastCalls => self.advance_last_calls(),
             Flush::Exit if worker.is_retiring_at_once() => self.exit_if_ready(),
             Flush::Exit => {}
             Flush::Inheritance => {
@@ -307,7 +306,7 @@ impl Owner {
             Flush::HandBack => worker.hand_back_at(ctx),
             Flush::Notifications => now_if(objects.can_send_notifications(ctx)),
             // No later step of a poll gives these steps more to do.
-            Flush::Exit | Flush::Warnings | Flush::Estate => None,
+            Flush::UnreadErrors | Flush::LastCalls | Flush::Exit | Flush::Warnings | Flush::Estate => None,
         }
     }
 
@@ -380,9 +379,10 @@ impl Owner {
             }
             Periodic::SupersededAttempts => tasks.expire_superseded_attempts(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
-            Periodic::Loans => actors.review_loans(ctx, objects),
+            Periodic::Loans => actors.review_loans(ctx, objects, tasks),
             Periodic::Calls => tasks.recheck_calls(),
-            Periodic::UnreadErrors => self.printing.print_errors(ctx, &objects.unread_errors_mut().take_dropped()),
+            Periodic::UnreadErrors => self.report_unread_errors(Unread::Dropped),
+            Periodic::Endings => self.print_failed_endings(),
             Periodic::Printing => self.printing.tick(ctx),
             Periodic::Interrupts => worker.repeat_interrupts(ctx),
             Periodic::UnstartedFunctions => worker.step_aside_if_occupied(ctx),
@@ -407,6 +407,7 @@ impl Owner {
             Periodic::ReplicaDeletions => objects.has_deletions_for_next_tick(),
             Periodic::Demand => placement.has_declared_demand(),
             Periodic::UnreadErrors => !objects.unread_errors().is_empty(),
+            Periodic::Endings => self.actors.endings().needs_ticks() || worker.last_calls().is_in_its_turn(),
             Periodic::Printing => self.printing.needs_ticks(),
             Periodic::SupersededAttempts => !tasks.superseded().is_empty(),
             Periodic::Interrupts => worker.has_interrupted_tasks(),
@@ -444,7 +445,8 @@ impl Owner {
                 let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
                 // The job is about to end, so it no longer matters that this worker's program or its calls have not.
                 if actors.wind_down().is_last_turn() && worker.is_retiring_at_once() {
-                    actors.end_with_their_creator(ctx, objects, placement, tasks, &Vec::from_iter(actors.living()));
+                    let living = Vec::from_iter(actors.living());
+                    actors.advance_family(ctx, objects, placement, tasks, &living, FamilyGoal::End);
                 }
                 actors.send_wind_down_messages(ctx, objects, placement, tasks);
             }
@@ -453,6 +455,8 @@ impl Owner {
 
     pub(super) fn exit_if_ready(&mut self) {
         let Some(policy) = self.worker.retire_policy() else { return };
+        // The driver must be told that the last calls are over before the worker may exit.
+        self.advance_last_calls();
         if self.worker.has_program_stopped() {
             self.tasks.abandon_streams(&mut self.ctx, &mut self.objects);
         }
@@ -465,7 +469,7 @@ impl Owner {
                 let living = Vec::from_iter(actors.living());
                 tasks.unfinished_count() > living.len()
                     || (worker.has_program_stopped()
-                        && actors.end_with_their_creator(ctx, objects, placement, tasks, &living))
+                        && actors.advance_family(ctx, objects, placement, tasks, &living, FamilyGoal::End))
             }
             RetirePolicy::WhenIdle | RetirePolicy::OutOfTime | RetirePolicy::Replaced => {
                 self.end_unneeded_tasks(policy)
@@ -553,8 +557,8 @@ impl Owner {
         {
             objects.abandon_borrows_except(&kept);
         }
-        let are_any_ending =
-            policy == RetirePolicy::WhenIdle && actors.end_with_their_creator(ctx, objects, placement, tasks, &ending);
+        let are_any_ending = policy == RetirePolicy::WhenIdle
+            && actors.advance_family(ctx, objects, placement, tasks, &ending, FamilyGoal::End);
         !awaited.is_empty() || are_any_ending
     }
 
@@ -570,9 +574,12 @@ impl Owner {
         watching.extend(tasks.superseded().nodes().map(Endpoint::Node).chain(actors.witnesses(ctx, tasks)));
         watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
-        watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));
-        watching.extend(actors.ended_processes(ctx).filter(|_| worker.is_retiring_at_once()).map(Endpoint::Owner));
-        watching.extend(actors.wind_down().watched_endpoints().chain(ctx.asked_processes().map(Endpoint::Owner)));
+        let awaits_driver = actors.awaits_driver() || worker.last_calls().awaits_driver(ctx);
+        watching.extend(awaits_driver.then(|| Endpoint::Owner(ctx.driver_id())));
+        let is_ending = worker.is_retiring_at_once() || worker.last_calls().is_in_its_turn();
+        watching.extend(actors.awaited_processes(ctx).filter(|_| is_ending).map(Endpoint::Owner));
+        watching.extend(actors.endings().watched_workers().map(Endpoint::Owner));
+        watching.extend(actors.wind_down().watched_endpoints(ctx).chain(ctx.asked_processes().map(Endpoint::Owner)));
         session.send_watch_request(ctx, watching, objects.borrowers().iter());
     }
 }

@@ -148,6 +148,8 @@ pub enum Answer {
     History(HistoryPage),
     /// Whether an actor of this job is winding down on the node that was asked.
     WindingDown(bool),
+    /// The actor lives, but is ending with its creator.
+    ActorIsEnding,
     /// Whether an actor lives.
     ActorLives(bool),
     /// What has become of each attempt that was asked about, and of its task.

@@ -24,6 +24,10 @@ pub(crate) fn stored_cause_in(error: &[u8]) -> Option<ObjectId> {
     wire::from_bytes(&rest[rest.len().checked_sub(length.into())?..]).ok()
 }
 
+/// The reasons of a `Failure::ActorDied` that the program itself has brought about.
+pub const KILLED: &str = "it was killed by `kill`";
+pub const EXITED: &str = "it called exit_actor";
+
 /// The error that `get` raises in place of an object's value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failure {

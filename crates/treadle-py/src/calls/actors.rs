@@ -15,10 +15,14 @@ use super::observability::ask_with_timeout;
 use crate::clock;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
-use crate::worker::task::{ancestry, running};
+use crate::worker::task::ancestry;
+
+const ASK_FOR_NAME_EVERY: Duration = Duration::from_millis(50);
+const ASK_ABOUT_ENDINGS_EVERY: Duration = Duration::from_millis(5);
 
 /// Returns the new actor's ref. If `name` is taken, this creates nothing, and returns the ref and the description of
-/// the actor that has the name. A caller that `will_use_holder` waits for that actor's owner to say that it lives.
+/// the actor that has the name. A caller that `will_use_holder` waits for that actor's owner to say that it lives. If
+/// the holder is ending with its creator, this waits for the name.
 pub(super) fn create<'py>(
     py: Python<'py>,
     session: &Session,
@@ -27,7 +31,7 @@ pub(super) fn create<'py>(
     description: &[u8],
     will_use_holder: bool,
 ) -> PyResult<(ObjectRef, Option<Bound<'py, PyBytes>>)> {
-    // Each further round follows the end of another actor that had the name.
+    // Each further round follows the end of another actor that had the name, or a wait for that.
     let actor = loop {
         let actor = session.with(|owner| owner.reserve_actor())?;
         let Some(name) = name.clone() else { break actor };
@@ -38,6 +42,12 @@ pub(super) fn create<'py>(
         match if will_use_holder { Some(session.ask(py, ask)?) } else { ask_with_timeout(py, session, ask)? } {
             Some(Answer::ActorLives(false) | Answer::Unanswered(Loss::OwnerDied)) => {
                 session.with(|owner| owner.release_name(found))?
+            }
+            // A last call would be waiting for itself.
+            Some(Answer::ActorIsEnding) if !ancestry::is_last_call(py)? => {
+                drop(holder);
+                session.apply_drops()?;
+                pause(py, ASK_FOR_NAME_EVERY)?;
             }
             Some(Answer::Unanswered(cause)) => {
                 return Err(Failure::new(holder.object(), &lost(holder.object(), cause)).into_error(py));
@@ -66,12 +76,7 @@ fn resolve<'py>(
     session.apply_drops()?;
     // Whoever would have created the actor keeps it alive, since its creator may be an attempt that has lost to this one.
     let is_weak = claim.is_none();
-    let serves_an_ending = ancestry::serves_an_ending(running::current_task(py)?.as_ref().map(Py::get));
-    let ask = |owner: &mut Owner| match claim {
-        None if serves_an_ending => owner.look_up_name_for_an_ending(name),
-        claim => owner.resolve_name(name, claim),
-    };
-    match session.ask(py, ask)? {
+    match session.ask(py, |owner| owner.resolve_name(name, claim))? {
         Answer::Name(None) => Ok(None),
         Answer::Name(Some(NamedActor { actor, description })) => {
             let handle = if is_weak { actor.weak_actor_handle() } else { actor.object(0) };
@@ -111,22 +116,34 @@ pub fn kill_actor(actor: &ObjectRef, restart: bool) -> PyResult<()> {
 
 /// Waits while actors that have ended in good order wind down, because the job's end would kill them before they had
 /// finished their files. A node, or the creator of a living actor, that does not answer is waited for until it is given up on.
+/// Returns what became of the job's first last call that did not succeed.
 #[pyfunction]
-pub fn await_ended_actors(py: Python<'_>) -> PyResult<()> {
-    let Some(session) = session::connect::existing() else { return Ok(()) };
+pub fn await_ended_actors(py: Python<'_>) -> PyResult<Option<String>> {
+    let Some(session) = session::connect::existing() else { return Ok(None) };
     _ = session.apply_drops();
     session.flush();
-    if ask_while_any_winds_down(py, &session, false)? {
+    let is_out_of_time = ask_while_any_winds_down(py, &session, false)?;
+    if is_out_of_time {
         ask_while_any_winds_down(py, &session, true)?;
     }
-    Ok(())
+    _ = session.with(Owner::ask_for_last_reports);
+    session.flush();
+    let deadline = clock::now() + WIND_DOWN_LIMIT;
+    while clock::now() < deadline && session.with(|owner| owner.awaits_last_reports(!is_out_of_time)).unwrap_or(false) {
+        pause(py, ASK_ABOUT_ENDINGS_EVERY)?;
+    }
+    Ok(session.with(Owner::conclude_endings).ok().flatten())
 }
 
-/// Returns whether the time has run out.
+fn pause(py: Python<'_>, time: Duration) -> PyResult<()> {
+    py.detach(|| thread::sleep(time));
+    py.check_signals()
+}
+
+/// Returns whether the time has run out. Until the last turn, it begins anew whenever another actor begins to end.
 fn ask_while_any_winds_down(py: Python<'_>, session: &Session, is_last_turn: bool) -> PyResult<bool> {
-    const ASK_EVERY: Duration = Duration::from_millis(5);
-    let deadline = clock::now() + if is_last_turn { LAST_TURN_LIMIT } else { WIND_DOWN_LIMIT };
-    let mut may_be_any = true;
+    let mut deadline = clock::now() + if is_last_turn { LAST_TURN_LIMIT } else { WIND_DOWN_LIMIT };
+    let (mut may_be_any, mut turns) = (true, 0);
     // An actor that ends may drop the handles of others, so every node is asked again.
     while mem::take(&mut may_be_any) && clock::now() < deadline {
         for (node, creator) in session.with(|owner| owner.hosts_of_ending_actors()).unwrap_or_default() {
@@ -140,8 +157,11 @@ fn ask_while_any_winds_down(py: Python<'_>, session: &Session, is_last_turn: boo
             }
         }
         if may_be_any {
-            py.detach(|| thread::sleep(ASK_EVERY));
-            py.check_signals()?;
+            pause(py, ASK_ABOUT_ENDINGS_EVERY)?;
+        }
+        let turns_now = session.with(|owner| owner.turns_begun()).unwrap_or(turns);
+        if mem::replace(&mut turns, turns_now) != turns_now && !is_last_turn {
+            deadline = clock::now() + WIND_DOWN_LIMIT;
         }
     }
     Ok(clock::now() >= deadline)

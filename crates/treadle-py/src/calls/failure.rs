@@ -50,15 +50,18 @@ impl Failure {
             NoRoom { node } => Self { node_id: Some(node.to_string()), ..of("no_room") },
             StreamDiverged => of("stream_diverged"),
             EndOfStream => of("end_of_stream"),
-            Lost { object, cause } => Self {
-                object_id: object.to_string(),
-                loss: Some(name_of(cause)),
-                actor_id: matches!(cause, Loss::ActorSilent | Loss::ActorOwnerSilent)
-                    .then(|| object.record.to_string()),
-                interruption: (!cause.is_final())
-                    .then(|| wire::to_bytes(&Interruption { object, cause, occurrence: clock::now().0 })),
-                ..of("lost")
-            },
+            Lost { object: source, cause } => {
+                // The object that stands for an actor is no ref that the program knows.
+                let is_actor = matches!(cause, Loss::ActorSilent | Loss::ActorOwnerSilent);
+                let interruption = || Interruption { object: source, cause, occurrence: clock::now().0 };
+                Self {
+                    object_id: if is_actor { object } else { source }.to_string(),
+                    loss: Some(name_of(cause)),
+                    actor_id: is_actor.then(|| source.record.to_string()),
+                    interruption: (!cause.is_final()).then(|| wire::to_bytes(&interruption())),
+                    ..of("lost")
+                }
+            }
         }
     }
 

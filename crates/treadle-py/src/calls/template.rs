@@ -323,7 +323,7 @@ impl Template {
         let parent = if session.is_worker { running::submitting_task(py)? } else { None };
         if session.is_worker
             && !is_named
-            && let Some(ancestry) = ancestry::of_child(py, session, &target)?
+            && let Some(ancestry) = ancestry::of_child(py)?
         {
             arguments.set_ancestry(ancestry);
         }

@@ -21,12 +21,13 @@ use super::title::ProcessTitle;
 use crate::cancellation::Cancellation;
 use crate::clock;
 use crate::session::waiting::Poll;
-use crate::session::{self, State, WakeKey};
+use crate::session::{self, Session, State, WakeKey};
 
 enum Next {
     Run(Assignment, Arc<Cancellation>),
     ReportCancellation(RecordId),
     InstallPackages(Blob),
+    RunHook,
     WindDown,
 }
 
@@ -35,6 +36,9 @@ fn next(state: &mut State) -> Poll<Next> {
         if state.running.contains_key(&task) {
             return Poll::Ready(Next::ReportCancellation(task));
         }
+    }
+    if state.owner.start_hook() {
+        return Poll::Ready(Next::RunHook);
     }
     let State { owner, concurrency, .. } = state;
     let next_task = || owner.next_task_where(clock::now(), |task| concurrency.has_room_for(task));
@@ -58,8 +62,21 @@ pub fn set_concurrency(py: Python<'_>, limits: Vec<usize>) -> PyResult<()> {
 }
 
 #[pyfunction]
-pub fn announce_last_calls(py: Python<'_>) -> PyResult<()> {
-    Ok(session::connect::current(py)?.with(Owner::announce_last_calls)?)
+pub fn announce_hook(py: Python<'_>) -> PyResult<()> {
+    Ok(session::connect::current(py)?.with(Owner::announce_hook)?)
+}
+
+#[pyfunction]
+pub fn report_failed_ending(what: &str) {
+    if let Some(session) = session::connect::existing() {
+        _ = session.with(|owner| owner.report_failed_ending(what));
+        session.flush();
+    }
+}
+
+#[pyfunction]
+pub fn serves_last_call(py: Python<'_>) -> PyResult<bool> {
+    Ok(ancestry::serves_an_ending(running::current_task(py)?.as_ref().map(Py::get)))
 }
 
 #[pyfunction]
@@ -83,6 +100,7 @@ pub fn serve<'py>(
     dispatch: &Bound<'py, PyAny>,
     on_cancel: &Bound<'py, PyAny>,
     install_packages: &Bound<'py, PyAny>,
+    run_hook: &Bound<'py, PyAny>,
 ) -> PyResult<()> {
     let py = dispatch.py();
     let session = session::connect::current(py)?;
@@ -124,14 +142,28 @@ pub fn serve<'py>(
                 session.with(|owner| owner.packages_installed(error.map_or(Ok(()), |error| Err(error.into()))))?;
                 session.flush();
             }
+            Some(Next::RunHook) => {
+                begin_last_calls(&session)?;
+                run_hook.call0()?;
+                // Python treats the calls that come after the hook differently.
+                dispatch_cache = DispatchCache::default();
+                session.with(Owner::hook_returned)?;
+                session.flush();
+            }
             None => dispatch_cache.park_refs(py),
             Some(Next::WindDown) => {
                 functions::unpark_all(&session)?;
-                ancestry::note_wind_down();
-                return Ok(());
+                return begin_last_calls(&session);
             }
         }
     }
+}
+
+fn begin_last_calls(session: &Session) -> PyResult<()> {
+    ancestry::note_wind_down();
+    session.with(Owner::begin_last_calls)?;
+    session.flush();
+    Ok(())
 }
 
 /// Tells the owner that the program has ended, and returns when no process needs this one any more. The GIL is held

@@ -16,6 +16,7 @@ use crate::node::event::MemorySample;
 use crate::node::incident::Incident;
 use crate::node::reader::Reader;
 use crate::node::reader::describe_miss;
+use crate::protocol::failure::EXITED;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::member::Health;
@@ -249,7 +250,7 @@ impl Executor {
     }
 
     pub fn on_exit_actor(&mut self, ctx: &mut Context, worker: OwnerId) {
-        self.retire_actor(ctx, worker, Some("it called exit_actor"));
+        self.retire_actor(ctx, worker, Some(EXITED));
     }
 }
 

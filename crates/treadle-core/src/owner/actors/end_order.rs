@@ -1,9 +1,10 @@
-//! The order in which an actor's own actors end with it. Their deaths would otherwise race with their last calls to each other.
+//! The order in which an actor's own actors, its *family*, end with it. Their deaths would otherwise race with their last calls.
 //!
-//! An actor ends once nobody is left who may call it on their own way out. Where handles give no order, as in a cycle, the
-//! actors that may make last calls end first, a class at a time and the youngest first, and then the others together. The
-//! creator's process stays until theirs have exited, so its exit tells its own creator that its whole family has ended. If the
-//! job is about to end, all that are left end at once, since it would kill them unflushed.
+//! An actor that has no name, and whose handle no other worker has, can be called by nobody, and so ends at once. The others take
+//! *turns*: each runs its `__ray_shutdown__`, and then stays, with its name. One that has another's handle goes first, and
+//! otherwise the youngest does. They exit once every hook has returned, again in the order of handles. The creator's process
+//! stays until theirs have exited, so its exit tells its own creator that its whole family has ended. If the job is about to
+//! end, all that are left end at once, since it would kill them unflushed.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -20,95 +21,157 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::ENDED_ACTOR_AWAITED_FOR;
 use crate::{Map, Set};
 
-/// The processes of this worker's actors that have lately ended in good order, each with the time of that end.
-#[derive(Debug, Default)]
-pub(super) struct EndedProcesses(VecDeque<(OwnerId, Time)>);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FamilyGoal {
+    /// The creator is taking a turn of its own. It may yet serve a call with the help of its actors, so they stay too.
+    RunHooks,
+    End,
+}
 
-impl EndedProcesses {
-    pub fn add(&mut self, ctx: &Context, process: OwnerId) {
-        while self.0.pop_front_if(|(_, at)| ctx.now() - *at >= ENDED_ACTOR_AWAITED_FOR).is_some() {}
-        self.0.push_back((process, ctx.now()));
+#[derive(Debug, Default)]
+pub(super) struct Family {
+    /// The processes that have lately ended in good order, each with the time of that end.
+    ended: VecDeque<(OwnerId, Time)>,
+    /// The processes that are taking their turns, each with the time at which it was given that.
+    in_turn: Map<OwnerId, Time>,
+    /// Whether any of this process's actors, living or not, has said that it may make last calls.
+    expects_last_calls: bool,
+    /// When the creator's own hook returned.
+    ending_since: Option<Time>,
+    /// The creator's own tasks have ended, so nothing but the turns is left to wait for.
+    have_turns_begun: bool,
+}
+
+impl Family {
+    pub fn on_ended(&mut self, ctx: &Context, process: OwnerId) {
+        while self.ended.pop_front_if(|(_, at)| ctx.now() - *at >= ENDED_ACTOR_AWAITED_FOR).is_some() {}
+        self.ended.push_back((process, ctx.now()));
     }
 
-    fn recent(&self, ctx: &Context) -> impl Iterator<Item = OwnerId> {
-        self.0.iter().filter(|(_, at)| ctx.now() - *at < ENDED_ACTOR_AWAITED_FOR).map(|&(process, _)| process)
+    pub fn is_ending(&self) -> bool {
+        self.ending_since.is_some()
+    }
+
+    /// Whether the creator's own tasks have kept the turns from beginning for as long as a turn may take.
+    fn is_held_up(&self, now: Time) -> bool {
+        !self.have_turns_begun && self.ending_since.is_some_and(|since| now - since >= ENDED_ACTOR_AWAITED_FOR)
     }
 }
 
 impl Actors {
-    /// The processes whose exit [`Self::end_with_their_creator`] may wait for.
-    pub fn ended_processes(&self, ctx: &Context) -> impl Iterator<Item = OwnerId> {
-        self.ended_processes.recent(ctx)
+    /// The processes whose exit, or the end of whose turn, [`Self::advance_family`] may wait for.
+    pub fn awaited_processes(&self, ctx: &Context) -> impl Iterator<Item = OwnerId> {
+        let all = self.family.ended.iter().copied().chain(self.family.in_turn.iter().map(|(&it, &at)| (it, at)));
+        all.filter(|&(_, at)| ctx.now() - at < ENDED_ACTOR_AWAITED_FOR).map(|(process, _)| process)
     }
 
     pub fn expect_last_calls(&mut self, id: RecordId) {
-        self.expects_last_calls = true;
+        self.family.expects_last_calls = true;
         self.all.entry(id).and_modify(|actor| actor.may_make_last_calls = true);
     }
 
-    /// This worker's actor is about to let go of its handles. Its named actors must still wait for their turns, since a last
-    /// call may look them up. A last task may need what they hold, so they lend their CPUs, and one that holds more is not kept.
-    pub fn keep_named_actors(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: &Tasks) {
-        let needs_only_cpus = |id| tasks.get(id).is_some_and(|task| task.template.resources.named().next().is_none());
-        let is_kept = |id: &RecordId| self.expects_last_calls && self.all[id].is_named && needs_only_cpus(*id);
-        for id in Vec::from_iter(self.living().filter(is_kept)) {
-            self.all.entry(id).and_modify(|actor| actor.is_kept_for_its_name = true);
-            objects.add_refs(ctx, &[id.span(0..1)]);
-            self.let_name_lapse(ctx, id);
+    pub fn on_turn_taken(&mut self, process: OwnerId) {
+        self.family.in_turn.remove(&process);
+    }
+
+    /// This worker's actor is about to let go of its handles. Its named actors must stay, since a last call may look them up.
+    pub fn keep_named_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        if self.family.is_ending() {
+            return;
+        }
+        self.family.ending_since = Some(ctx.now());
+        // An actor says whether it has a hook only as it is constructed.
+        if self.family.expects_last_calls || self.living().any(|id| self.all[&id].process.is_none()) {
+            for (id, actor) in self.all.iter_mut().filter(|(_, actor)| actor.is_alive() && actor.is_named) {
+                actor.is_kept_for_its_name = true;
+                objects.add_refs(ctx, &[id.span(0..1)]);
+            }
         }
     }
 
-    /// Ends those of these actors whose turn has come. Returns whether this process must stay, and call this again.
-    pub fn end_with_their_creator(
+    /// The turns wait for the creator's own tasks, and those may be waiting for a GPU that a kept actor cannot lend.
+    pub(super) fn release_kept_resources(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: &Tasks) {
+        if self.family.is_held_up(ctx.now()) {
+            for (&id, actor) in self.all.iter_mut().filter(|(id, _)| !needs_only_cpus(tasks, **id)) {
+                if mem::take(&mut actor.is_kept_for_its_name) {
+                    objects.release(ctx, id.span(0..1));
+                }
+            }
+        }
+    }
+
+    /// Whether a process that wants this actor's name should wait for that, since the actor will soon end. The family itself must not.
+    pub fn will_free_name_for(&self, ctx: &Context, id: RecordId, claimant: OwnerId) -> bool {
+        let is_ending = |actor: &super::Actor| {
+            self.family.have_turns_begun || (actor.is_kept_for_its_name && !self.family.is_held_up(ctx.now()))
+        };
+        self.all.get(&id).is_some_and(|actor| actor.is_alive() && is_ending(actor))
+            && claimant != ctx.id()
+            && self.all.values().all(|actor| actor.process != Some(claimant))
+    }
+
+    /// Gives these actors their turns, and ends them, as each becomes due. Returns whether it must be called again.
+    pub fn advance_family(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         tasks: &mut Tasks,
         actors: &[RecordId],
+        goal: FamilyGoal,
     ) -> bool {
-        actors.iter().for_each(|&id| self.let_name_lapse(ctx, id));
-        let (uncalled, called): (Vec<_>, Vec<_>) =
-            actors.iter().partition(|&&id| self.possible_last_callers(ctx, objects, id).next().is_none());
-        let (findable, unreachable): (Vec<_>, Vec<_>) =
-            uncalled.into_iter().partition(|id| self.expects_last_calls && self.all[id].is_named);
-        let due = if self.wind_down.is_last_turn() {
+        self.family.have_turns_begun = true;
+        let (is_uncalled, may_end) =
+            (|id: &RecordId| self.possible_last_callers(ctx, objects, *id).next().is_none(), goal == FamilyGoal::End);
+        let uncalled = Vec::from_iter(actors.iter().copied().filter(is_uncalled));
+        let unreachable = Vec::from_iter(uncalled.iter().copied().filter(|id| may_end && !self.all[id].is_named));
+        let waiting = Vec::from_iter(actors.iter().copied().filter(|id| !self.all[id].has_had_its_turn));
+        let due_to_end = if may_end && self.wind_down.is_last_turn() {
             actors.to_vec()
-        } else if !unreachable.is_empty() || self.is_any_winding_down(ctx) {
+        } else if !unreachable.is_empty() || self.awaits_any_process(ctx) {
             // A caller that is not one of these actors may be working for one that has ended, so those are waited for first.
             unreachable
-        } else if !findable.is_empty() {
-            self.likeliest_callers(tasks, findable)
+        } else if waiting.iter().any(|id| self.all[id].may_make_last_calls) {
+            self.next_turn(ctx, objects, &waiting).into_iter().for_each(|id| self.give_turn(ctx, id));
+            return true;
+        } else if !may_end {
+            return false;
+        } else if uncalled.is_empty() {
+            first_to_end(&self.last_calls_among(ctx, objects, actors))
         } else {
-            self.likeliest_callers(tasks, first_to_end(&self.last_calls_among(ctx, objects, &called)))
+            uncalled
         };
-        for id in due {
+        for id in due_to_end {
             self.stop_instance(ctx, id, false);
             self.end(ctx, objects, placement, tasks, id, actor_died(id, "its owner, the actor that created it, ended"));
         }
-        actors.iter().any(|&id| self.is_alive(id)) || self.is_any_winding_down(ctx)
+        actors.iter().any(|&id| self.is_alive(id)) || self.awaits_any_process(ctx)
     }
 
-    /// The creator's successor may want the name, and must not find an actor that only waits for its turn.
-    fn let_name_lapse(&mut self, ctx: &mut Context, id: RecordId) {
-        if self.all.get_mut(&id).is_some_and(|it| it.is_named && !mem::replace(&mut it.has_name_lapsed, true)) {
-            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ActorNameLapsed(id));
+    fn next_turn(&self, ctx: &Context, objects: &Objects, waiting: &[RecordId]) -> Vec<RecordId> {
+        let done: Set<_> = self.all.values().filter(|it| it.has_had_its_turn).filter_map(|it| it.process).collect();
+        let has_no_caller_left = |id: &RecordId| {
+            !self.all[id].is_named && self.possible_last_callers(ctx, objects, *id).all(|it| done.contains(&it))
+        };
+        let without_callers = Vec::from_iter(waiting.iter().copied().filter(has_no_caller_left));
+        if !without_callers.is_empty() {
+            return without_callers;
+        }
+        next_in_order(&self.last_calls_among(ctx, objects, waiting), |id| self.all[&id].may_make_last_calls)
+    }
+
+    fn give_turn(&mut self, ctx: &mut Context, id: RecordId) {
+        let actor = self.all.get_mut(&id).expect("only a living actor is given a turn");
+        actor.has_had_its_turn = true;
+        if let Some(process) = actor.process {
+            ctx.send_to_owner(process, OwnerToOwner::TakeTurn);
+            self.family.in_turn.insert(process, ctx.now());
+            self.wind_down.on_turn_begun(ctx);
         }
     }
 
-    /// Chooses among actors that handles do not order. Any choice beats ending them together, which fails every last call
-    /// among them. An actor is usually made after those that it uses, and a class at a time keeps the turns few.
-    fn likeliest_callers(&self, tasks: &Tasks, mut actors: Vec<RecordId>) -> Vec<RecordId> {
-        let class_of = |id| tasks.get(id).map(|constructor| constructor.template.function);
-        let may_call = |id: &RecordId| self.all[id].may_make_last_calls;
-        if let Some(youngest) = actors.iter().copied().filter(may_call).max_by_key(|id| id.serial) {
-            actors.retain(|id| may_call(id) && class_of(*id) == class_of(youngest));
-        }
-        actors
-    }
-
-    fn is_any_winding_down(&self, ctx: &Context) -> bool {
-        self.ended_processes(ctx).any(|process| ctx.health(process) < Health::GivenUp)
+    fn awaits_any_process(&self, ctx: &Context) -> bool {
+        self.awaited_processes(ctx).any(|process| ctx.health(process) < Health::GivenUp)
     }
 
     /// The other workers that have an actor's handle, and that can still use it.
@@ -125,14 +188,40 @@ impl Actors {
     }
 }
 
+/// Only such an actor lends what it holds while it is kept. A GPU that is lent may have no free memory.
+pub(super) fn needs_only_cpus(tasks: &Tasks, id: RecordId) -> bool {
+    tasks.get(id).is_some_and(|task| task.template.resources.named().next().is_none())
+}
+
 type Graph = Map<RecordId, Vec<RecordId>>;
+
+/// Chooses the youngest actor with a hook that no other hook can reach, except from within its own cycle. If actors without a
+/// hook can reach it, they are returned instead, since they may still be passing an earlier hook's calls on.
+fn next_in_order(callers: &Graph, has_hook: impl Fn(RecordId) -> bool) -> Vec<RecordId> {
+    let callees = reversed(callers);
+    let (_, downstream) = search(&callees, callers.keys().copied().filter(|&id| has_hook(id)));
+    let unpreceded = first_to_end(&restricted(callers, &downstream));
+    let youngest = unpreceded.into_iter().filter(|&id| has_hook(id)).max_by_key(|id| id.serial);
+    let (before, after) = (search(callers, youngest.into_iter()).1, search(&callees, youngest.into_iter()).1);
+    let relays = first_to_end(&restricted(callers, &before.difference(&after).copied().collect()));
+    if relays.is_empty() { Vec::from_iter(youngest) } else { relays }
+}
+
+fn reversed(graph: &Graph) -> Graph {
+    let mut reversed = Graph::default();
+    for (&from, targets) in graph {
+        targets.iter().for_each(|&to| reversed.entry(to).or_default().push(from));
+    }
+    reversed
+}
+
+fn restricted(graph: &Graph, to: &Set<RecordId>) -> Graph {
+    to.iter().map(|id| (*id, graph[id].iter().copied().filter(|it| to.contains(it)).collect())).collect()
+}
 
 /// Returns the actors that have no callers outside their own cycle, which are the graph's source components.
 fn first_to_end(callers: &Graph) -> Vec<RecordId> {
-    let mut callees = Graph::default();
-    for (&id, callers) in callers {
-        callers.iter().for_each(|&caller| callees.entry(caller).or_default().push(id));
-    }
+    let callees = reversed(callers);
     // No root can be reached from an earlier one. So those that a search in reverse leaves can be reached from no other.
     let (roots, _) = search(&callees, callers.keys().copied());
     let (sources, _) = search(&callees, roots.into_iter().rev());
@@ -152,4 +241,32 @@ fn search(graph: &Graph, starts: impl Iterator<Item = RecordId>) -> (Vec<RecordI
         }
     }
     (roots, reached)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes the pairs of a holder and an actor whose handle it has. A greater number is younger.
+    fn turns(count: u64, handles: &[(u64, u64)], without_hook: &[u64]) -> Vec<u64> {
+        let ctx = Context::sample_worker();
+        let holders = |held| handles.iter().filter(|it| it.1 == held).map(|it| ctx.own_record(it.0)).collect();
+        let mut callers: Graph = (1..=count).map(|serial| (ctx.own_record(serial), holders(serial))).collect();
+        let mut order = Vec::new();
+        while let due @ [_, ..] = &next_in_order(&callers, |id| !without_hook.contains(&id.serial))[..] {
+            order.extend(due.iter().map(|id| id.serial));
+            callers = restricted(&callers, &callers.keys().copied().filter(|id| !due.contains(id)).collect());
+        }
+        order
+    }
+
+    #[test]
+    fn hooks_run_in_the_order_of_handles_and_otherwise_youngest_first() {
+        assert_eq!(turns(3, &[], &[]), [3, 2, 1]);
+        assert_eq!(turns(3, &[(1, 3)], &[]), [2, 1, 3]);
+        assert_eq!(turns(3, &[(1, 2), (2, 1), (1, 3)], &[]), [2, 1, 3]);
+        assert_eq!(turns(3, &[(1, 2), (2, 3)], &[2]), [1, 2, 3]);
+        // A holder without a hook does not put the younger hook behind the older one.
+        assert_eq!(turns(3, &[(1, 3)], &[1]), [1, 3, 2]);
+    }
 }

@@ -8,7 +8,7 @@ use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::tasks::{Tasks, actor_died};
-use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::failure::{Failure, KILLED, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{ActorState, OwnerToNode, OwnerToOwner};
@@ -45,14 +45,14 @@ impl Actors {
                 on_loan,
                 subscribers,
                 is_named,
-                has_name_lapsed: false,
+                has_had_its_turn: false,
                 is_kept_for_its_name: false,
                 may_make_last_calls: false,
             },
         );
     }
 
-    pub fn on_subscribe(&mut self, ctx: &mut Context, subscriber: OwnerId, id: RecordId) {
+    pub fn on_subscribe(&mut self, ctx: &mut Context, objects: &Objects, subscriber: OwnerId, id: RecordId) {
         let actor_state = match self.all.get_mut(&id) {
             Some(actor) => {
                 actor.subscribers.insert(subscriber);
@@ -60,6 +60,11 @@ impl Actors {
             }
             None => ActorState::Dead(actor_died(id, "every handle to it was dropped")),
         };
+        if let ActorState::Dead(failure) = &actor_state
+            && subscriber != ctx.id()
+        {
+            objects.unread_errors().mark_read(failure);
+        }
         ctx.send_to_owner(subscriber, OwnerToOwner::ActorState { actor: id, actor_state });
     }
 
@@ -141,7 +146,7 @@ impl Actors {
                     OwnerToNode::StopActor { actor: id, epoch: attempt.attempt, force: true },
                 );
             }
-            return self.end(ctx, objects, placement, tasks, id, actor_died(id, "it was killed by `kill`"));
+            return self.end(ctx, objects, placement, tasks, id, actor_died(id, KILLED));
         }
         // The next instance starts only once this one is known to have stopped.
         let constructing = tasks.in_flight().of(id.serial).last().map(|it| (it.node, it.attempt));
@@ -173,7 +178,12 @@ impl Actors {
             Failure::Lost { object, .. } => died(format!("its constructor's argument {object} was lost"), None),
             _ => died("its constructor, or a task that made one of its arguments, did not finish".to_owned(), None),
         };
-        self.end(ctx, objects, placement, tasks, id, Arc::new(failure));
+        let failure = Arc::new(failure);
+        // Another process that calls the actor is given this error, and answers for it.
+        if self.all.get(&id).is_some_and(|it| it.is_alive() && it.subscribers.iter().all(|&it| it == ctx.id())) {
+            objects.unread_errors_mut().track_constructor(id, &failure);
+        }
+        self.end(ctx, objects, placement, tasks, id, failure);
     }
 
     /// An actor with no handles and no unfinished calls is asked to exit, and is not killed by force.
@@ -232,11 +242,14 @@ impl Actors {
         }
     }
 
-    fn note_orderly_end(&mut self, ctx: &Context, id: RecordId, (node, epoch): (NodeId, Attempt)) {
+    fn note_orderly_end(&mut self, ctx: &mut Context, id: RecordId, (node, epoch): (NodeId, Attempt)) {
         self.all.entry(id).and_modify(|actor| actor.exiting = Some((node, epoch)));
         self.wind_down.add_host(ctx, node, ctx.id());
         if let Some(process) = self.all[&id].process.filter(|_| !ctx.is_driver()) {
-            self.ended_processes.add(ctx, process);
+            self.family.on_ended(ctx, process);
+        }
+        if ctx.is_driver() || self.family.is_ending() {
+            self.wind_down.on_turn_begun(ctx);
         }
     }
 }

@@ -2,25 +2,28 @@
 //!
 //! A silent process may come back, and a dead one may have passed its handle to a silent one, so such an actor is not ended.
 //! Its node is told instead to lend its resources, for as long as no live handle turns up. So does one that
-//! is kept only so that a last call can find it by name.
+//! is kept only so that a last call can find it by name, if it holds nothing but CPUs.
 
 use super::Actors;
+use super::end_order::needs_only_cpus;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
+use crate::owner::tasks::Tasks;
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::timing::LEND_UNREFERENCED_ACTOR_AFTER;
 
 impl Actors {
-    pub fn review_loans(&mut self, ctx: &mut Context, objects: &Objects) {
+    pub fn review_loans(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: &Tasks) {
         if self.all.is_empty() {
             return;
         }
+        self.release_kept_resources(ctx, objects, tasks);
         let running = self.all.iter().filter(|(_, actor)| actor.instance.is_some()).map(|(&id, _)| id);
         let (unreferenced, now) = (objects.actors_without_live_handles(ctx, running), ctx.now());
         for (&id, actor) in &mut self.all {
             let Some((node, epoch)) = actor.instance else { continue };
             actor.unreferenced_since = unreferenced.contains(&id).then(|| actor.unreferenced_since.unwrap_or(now));
-            let is_unreferenced = actor.is_kept_for_its_name
+            let is_unreferenced = (actor.is_kept_for_its_name && needs_only_cpus(tasks, id))
                 || actor.unreferenced_since.is_some_and(|at| now - at >= LEND_UNREFERENCED_ACTOR_AFTER);
             if is_unreferenced != (actor.on_loan == Some(epoch)) {
                 actor.on_loan = is_unreferenced.then_some(epoch);

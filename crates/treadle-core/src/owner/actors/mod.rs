@@ -14,10 +14,11 @@
 //! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `loans` finds the
 //! actors that should lend their resources. `names` is the driver's registry of names, together with every process's
 //! requests to it. `end_order` ends an actor's own actors in turn, and `wind_down` lets a driver wait for the actors that have
-//! yet to finish their files. `cycles` finds the actors that only halted workers and their actors need.
+//! yet to finish their files. `endings` is the driver's account of last calls. `cycles` finds the actors that only halted workers and their actors need.
 
 mod cycles;
 mod end_order;
+mod endings;
 mod isolation;
 mod leases;
 mod lifecycle;
@@ -28,7 +29,9 @@ mod tests;
 mod wind_down;
 
 use self::cycles::CycleSearch;
-use self::end_order::EndedProcesses;
+use self::end_order::Family;
+pub use self::end_order::FamilyGoal;
+use self::endings::Endings;
 use self::isolation::Isolation;
 use self::leases::Leases;
 use self::names::{NameRegistry, NameRequests};
@@ -50,9 +53,8 @@ pub struct Actors {
     isolation: Isolation,
     registry: NameRegistry,
     name_requests: NameRequests,
-    ended_processes: EndedProcesses,
-    /// Whether any of this process's actors, living or not, has said that it may make last calls.
-    expects_last_calls: bool,
+    family: Family,
+    endings: Endings,
     wind_down: WindDownQuestions,
     cycle_search: CycleSearch,
 }
@@ -80,8 +82,8 @@ struct Actor {
     on_loan: Option<Attempt>,
     subscribers: Set<OwnerId>,
     is_named: bool,
-    /// Whether the driver has been told that the name is free, although the actor has yet to end.
-    has_name_lapsed: bool,
+    /// Whether the actor has been told to run its hook, and to stay until its siblings have run theirs.
+    has_had_its_turn: bool,
     /// Whether the actor's ending creator keeps it in case a last call looks it up.
     is_kept_for_its_name: bool,
     /// Whether the actor has a `__ray_shutdown__`, or actors of its own.
@@ -136,6 +138,14 @@ impl Actors {
 
     pub fn wind_down_mut(&mut self) -> &mut WindDownQuestions {
         &mut self.wind_down
+    }
+
+    pub fn endings(&self) -> &Endings {
+        &self.endings
+    }
+
+    pub fn endings_mut(&mut self) -> &mut Endings {
+        &mut self.endings
     }
 
     pub fn cycle_search(&mut self) -> &mut CycleSearch {

@@ -3,6 +3,7 @@
 use std::mem;
 
 use super::Actors;
+use crate::Map;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
@@ -11,16 +12,13 @@ use crate::owner::types::{Answer, Step};
 use crate::protocol::failure::{Loss, lost};
 use crate::protocol::ids::{OperationId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{NameSeeker, NamedActor, OwnerToOwner};
-use crate::{Map, Set};
+use crate::protocol::message::{NamedActor, OwnerToOwner};
 
 /// Only a driver's registry has entries. Each of the two maps is the inverse of the other.
 #[derive(Debug, Default)]
 pub(super) struct NameRegistry {
     actors: Map<String, NamedActor>,
     names: Map<RecordId, String>,
-    /// The actors that only wait for their turn to end. `NameSeeker` says who can still find them.
-    lapsed: Set<RecordId>,
 }
 
 /// This process's requests to the driver's registry.
@@ -36,7 +34,6 @@ impl NameRegistry {
     pub fn check_invariants(&self) {
         let is_listed = |(name, named): (&String, &NamedActor)| self.names.get(&named.actor) == Some(name);
         assert!(self.actors.len() == self.names.len() && self.actors.iter().all(is_listed), "a name is misfiled");
-        assert!(self.lapsed.iter().all(|actor| self.names.contains_key(actor)), "a name that is gone has lapsed");
     }
 }
 
@@ -50,21 +47,9 @@ impl NameRequests {
 /// These methods run in the driver, which keeps the registry of names and answers requests about it.
 impl Actors {
     /// Returns the actor that has the name. If none has, the name is given to `claim`.
-    pub fn look_up_or_claim(
-        &mut self,
-        name: String,
-        claim: Option<NamedActor>,
-        seeker: NameSeeker,
-    ) -> Option<NamedActor> {
-        let listed = self.registry.actors.get(&name);
-        let finds_lapsed =
-            |actor: RecordId| seeker.is_ending || (claim.is_none() && seeker.creator == Some(actor.owner));
-        let existing =
-            listed.filter(|named| finds_lapsed(named.actor) || !self.registry.lapsed.contains(&named.actor)).cloned();
+    pub fn look_up_or_claim(&mut self, name: String, claim: Option<NamedActor>) -> Option<NamedActor> {
+        let existing = self.registry.actors.get(&name).cloned();
         if let Some(claim) = claim.filter(|_| existing.is_none()) {
-            if let Some(lapsed) = listed {
-                self.remove_name(lapsed.actor);
-            }
             self.registry.names.insert(claim.actor, name.clone());
             self.registry.actors.insert(name, claim);
         }
@@ -72,23 +57,14 @@ impl Actors {
     }
 
     pub fn names(&self) -> Vec<String> {
-        let held = self.registry.actors.iter().filter(|(_, named)| !self.registry.lapsed.contains(&named.actor));
-        held.map(|(name, _)| name.clone()).collect()
-    }
-
-    pub fn on_name_lapsed(&mut self, actor: RecordId) {
-        if self.registry.names.contains_key(&actor) {
-            self.registry.lapsed.insert(actor);
-        }
+        self.registry.actors.keys().cloned().collect()
     }
 
     pub fn remove_name(&mut self, actor: RecordId) {
-        self.registry.lapsed.remove(&actor);
         self.registry.names.remove(&actor).and_then(|name| self.registry.actors.remove(&name));
     }
 
     pub fn remove_names_of_dead_owners(&mut self, ctx: &Context) {
-        self.registry.lapsed.retain(|actor| !ctx.is_dead(actor.owner));
         self.registry.names.retain(|actor, _| !ctx.is_dead(actor.owner));
         self.registry.actors.retain(|_, named| !ctx.is_dead(named.actor.owner));
     }
@@ -102,14 +78,13 @@ impl Actors {
         objects: &mut Objects,
         name: String,
         claim: Option<NamedActor>,
-        seeker: NameSeeker,
     ) -> OperationId {
         let (operation, claimant) = (ctx.open_operation(), claim.as_ref().map(|claim| claim.actor));
         if let Some(actor) = claimant {
             self.register(objects, actor, true);
         }
         self.name_requests.unanswered.insert(operation, claimant);
-        ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ResolveActorName { operation, name, claim, seeker });
+        ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ResolveActorName { operation, name, claim });
         operation
     }
 

@@ -142,13 +142,10 @@ fn a_claim_whose_answer_is_never_taken_ends_its_actor() {
     for is_taken in [false, true] {
         let Creator { ctx, objects, placement, tasks, actors, .. } = &mut Creator::new(0);
         let claim = NamedActor { actor: ctx.own_record(2), description: Blob::default() };
-        let operation = actors.resolve_name(ctx, objects, "name".to_owned(), Some(claim.clone()), Default::default());
-        let existing = actors.look_up_or_claim("name".to_owned(), Some(claim.clone()), Default::default());
+        let operation = actors.resolve_name(ctx, objects, "name".to_owned(), Some(claim.clone()));
+        let existing = actors.look_up_or_claim("name".to_owned(), Some(claim.clone()));
         actors.on_name_resolved(ctx, objects, placement, tasks, operation, existing);
-        assert_eq!(
-            actors.look_up_or_claim("name".to_owned(), None, Default::default()).map(|named| named.actor),
-            Some(claim.actor)
-        );
+        assert_eq!(actors.look_up_or_claim("name".to_owned(), None).map(|named| named.actor), Some(claim.actor));
         if is_taken {
             actors.on_answer_taken(operation);
         }

@@ -4,7 +4,7 @@
 //! cannot overtake that end. It goes to the actor's creator, which has the holders of its handles send their releases, stops
 //! the actors whose handles no living process has, and only then
 //! passes the question on to the node. If the creator is suspect, the driver asks the node itself, and waits for the creator only
-//! if that has an actor there.
+//! if that has an actor there. It waits in the same way for a creator that is ending, whose actors are taking their turns.
 
 use super::Actors;
 use crate::Set;
@@ -27,6 +27,9 @@ pub struct WindDownQuestions {
     sent: Option<Question>,
     /// The driver has begun to ask.
     is_job_ending: bool,
+    /// The creators that the driver knew of then. Only their turns give the job more time, since they have only so many.
+    first_creators: Set<OwnerId>,
+    turns_begun: u64,
     /// The driver has waited for as long as it will for the actors that end in turn.
     is_last_turn: bool,
     /// The holders of handles whose releases the unsent question waits for.
@@ -59,14 +62,28 @@ impl WindDownQuestions {
     }
 
     /// What a question may wait for. The nodes and the creators are watched all at once, so that their silences do not add up.
-    pub fn watched_endpoints(&self) -> impl Iterator<Item = Endpoint> {
-        let hosts = self.is_job_ending.then_some(&self.hosts).into_iter().flatten();
+    pub fn watched_endpoints(&self, ctx: &Context) -> impl Iterator<Item = Endpoint> {
+        let hosts = (self.is_job_ending && ctx.is_driver()).then_some(&self.hosts).into_iter().flatten();
         hosts.flat_map(|&(node, creator)| [node.into(), creator.into()]).chain(self.awaited.iter().map(|&it| it.into()))
     }
 
     /// Whether the job's end would kill an actor that went on waiting for its turn to end.
     pub fn is_last_turn(&self) -> bool {
         self.is_last_turn
+    }
+
+    pub(super) fn on_turn_begun(&self, ctx: &mut Context) {
+        if self.is_job_ending {
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::TurnBegun);
+        }
+    }
+
+    pub fn count_turn_of(&mut self, creator: OwnerId) {
+        self.turns_begun += u64::from(creator.is_driver() || self.first_creators.contains(&creator));
+    }
+
+    pub fn turns_begun(&self) -> u64 {
+        self.turns_begun
     }
 
     pub fn on_asked_for_releases(&mut self, creator: OwnerId) {
@@ -113,8 +130,9 @@ impl Actors {
         for id in objects.actors_without_live_handles(ctx, self.running_on(node)) {
             self.on_last_handle_dropped(ctx, objects, placement, tasks, id);
         }
-        let (job, suspect_creator) = (ctx.job_id(), (health_of_creator == Some(Health::Suspect)).then_some(creator));
-        ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job, is_last_turn, suspect_creator });
+        let is_awaited = health_of_creator.map_or(self.family.is_ending() && !is_last_turn, |it| it == Health::Suspect);
+        let (job, awaited_creator) = (ctx.job_id(), is_awaited.then_some(creator));
+        ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job, is_last_turn, awaited_creator });
     }
 
     fn running_on(&self, node: NodeId) -> impl Iterator<Item = RecordId> {
@@ -141,7 +159,9 @@ impl Actors {
         if ctx.health(node) >= Health::GivenUp {
             return Step::Done(Answer::WindingDown(false));
         }
-        self.wind_down.is_job_ending = true;
+        if !std::mem::replace(&mut self.wind_down.is_job_ending, true) {
+            self.wind_down.first_creators = self.wind_down.hosts.iter().map(|&(_, creator)| creator).collect();
+        }
         if ctx.health(node) == Health::Suspect {
             return Step::Done(Answer::WindingDown(true));
         }
@@ -158,6 +178,7 @@ impl Actors {
         (node, creator): (NodeId, OwnerId),
         is_last_turn: bool,
     ) {
+        self.wind_down.is_job_ending = true;
         self.wind_down.is_last_turn |= is_last_turn;
         let actors = self.running_on(node).filter(|_| creator == ctx.id());
         let holders = actors.flat_map(|id| objects.other_holders_of(id));

@@ -57,6 +57,7 @@ use self::state::table::ObjectTable;
 pub use self::state::table::{Record, RecordScan, RecordState, SearchResult, Watcher};
 use self::state::unavailable::UnavailableRecords;
 pub use self::state::unavailable::{DeclaredLoss, Recheck};
+pub use self::state::unread_errors::Unread;
 use self::state::unread_errors::UnreadErrors;
 pub use self::values::inline_limit;
 use crate::protocol::ids::{InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};

@@ -134,7 +134,7 @@ impl Objects {
         debug_assert!(self.table[id].is_pending(), "an outcome is recorded once");
         debug_assert!(!matches!(&state, RecordState::Failed(it) if it.is_transient()), "{state:?} is no outcome");
         if let RecordState::Failed(failure) = &state {
-            self.unread_errors.track(failure);
+            self.unread_errors.track(id, failure);
             if let Some(cause) = failure.stored_cause() {
                 self.keep_stored_cause(ctx, id, cause);
             }

@@ -50,6 +50,10 @@ fn rate_limit(ctx: &Context) -> LineRateLimit {
     if ctx.is_driver() { DRIVER_LIMIT } else { WORKER_LIMIT }
 }
 
+fn shortened_lines(text: &str) -> impl Iterator<Item = String> {
+    text.lines().map(|line| line.chars().take(LONGEST_ERROR_LINE).collect())
+}
+
 impl Printing {
     /// A worker sends the lines to the driver. The driver keeps them for [`Self::take_unshown`].
     pub fn print(&mut self, ctx: &mut Context, mut printed: PrintedLines) {
@@ -77,6 +81,11 @@ impl Printing {
         );
     }
 
+    pub fn print_text(&mut self, ctx: &mut Context, text: &str) {
+        let lines = shortened_lines(text).collect();
+        self.print(ctx, PrintedLines { label: "treadle".to_owned(), is_stderr: true, lines, omitted: 0 });
+    }
+
     /// Shows the first few of the errors that were dropped unread, and counts the rest.
     pub fn print_errors(&mut self, ctx: &mut Context, errors: &[Arc<Failure>]) {
         let mut lines = Vec::new();
@@ -84,10 +93,10 @@ impl Printing {
             let text = match &**error {
                 Failure::OutOfMemory { reason } => format!("memory ran out: {reason}").into(),
                 Failure::WorkerCrashed { reason } => format!("a task's worker died: {reason}").into(),
-                error => error.exception_text().unwrap_or_default(),
+                error => error.describe(),
             };
             let text = format!("Unhandled error (suppress with TREADLE_IGNORE_UNHANDLED_ERRORS=1): {text}");
-            lines.extend(text.lines().map(|line| line.chars().take(LONGEST_ERROR_LINE).collect()));
+            lines.extend(shortened_lines(&text));
         }
         if errors.len() > MOST_ERRORS_AT_ONCE {
             lines.push(format!("... {} more tasks' errors were dropped unread", errors.len() - MOST_ERRORS_AT_ONCE));

@@ -20,6 +20,7 @@ use crate::protocol::message::{Inheritance, Message, OwnerToNode, OwnerToOwner, 
 use crate::protocol::task::Job;
 use crate::protocol::time::{RunningClock, Time};
 use crate::protocol::timing::{FORGET_AFTER, LOSS_DEADLINE, SMALL_READ_DEADLINE};
+use crate::transport::Receipt;
 
 #[derive(Debug)]
 pub struct Context {
@@ -210,6 +211,15 @@ impl Context {
     /// Whether any message to this endpoint waits for a poll or for credit.
     pub fn has_unsent(&self, endpoint: impl Into<Endpoint>) -> bool {
         self.outbox.transport().has_unsent(endpoint.into())
+    }
+
+    /// Returns what [`Self::is_delivered`] needs in order to tell when all that has been sent to this process has arrived.
+    pub fn request_receipt(&mut self, process: OwnerId) -> Receipt {
+        self.outbox.transport_mut().request_receipt(process.into())
+    }
+
+    pub fn is_delivered(&self, receipt: Receipt) -> bool {
+        self.outbox.transport().is_delivered(receipt)
     }
 
     /// The attempts that were sent to this node, and that the node has not acknowledged.

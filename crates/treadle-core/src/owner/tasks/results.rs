@@ -177,6 +177,7 @@ impl Tasks {
                 self.on_input_missing(ctx, objects, placement, id, node, miss);
             }
             (AttemptResult::ActorGone { may_have_run }, Some(actor)) => {
+                objects.unread_errors_mut().on_actor_gone(id, may_have_run);
                 self.calls.on_instance_gone(actor, id.serial, may_have_run);
             }
             (AttemptResult::ActorGone { .. }, None) => self.events.push_back(TaskEvent::ConstructorExited(id)),

@@ -9,8 +9,9 @@
 //! arguments and calls the function. The tasks that a running task submits belong to `tasks`, like any others.
 //!
 //! **Where a new rule goes.** A rule about which queued task starts next goes in `queue`. A rule about when a worker may
-//! exit goes in `retirement`, and one about when a generator may go on in `unread_items`.
+//! exit goes in `retirement`, one about its actor's `__ray_shutdown__` in `last_calls`, and one about when a generator may go on in `unread_items`.
 
+mod last_calls;
 mod queue;
 mod retirement;
 #[cfg(test)]
@@ -20,6 +21,7 @@ mod unread_items;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::last_calls::LastCalls;
 use self::queue::TaskQueue;
 use self::retirement::Retirement;
 use self::unread_items::UnreadItems;
@@ -34,8 +36,8 @@ use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Batch, ChildPolicy, ErrorItem, Execution, NameSeeker, NestedRefs, OutputBody,
-    OwnerToNode, OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
+    AttemptReport, AttemptResult, Batch, ChildPolicy, ErrorItem, Execution, NestedRefs, OutputBody, OwnerToNode,
+    OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
 };
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
@@ -74,12 +76,11 @@ pub struct Worker {
     latest_concurrent_calls: Map<OwnerId, u64>,
     /// The last attempt that ended while this worker had refs that their owners may not have known of.
     last_to_keep_refs: Option<AttemptId>,
-    /// The actor that this worker hosts, if another worker created it and has not been told that it may make last calls.
-    unannounced_actor: Option<RecordId>,
     /// The process that created the actor which this worker hosts.
     creator: Option<OwnerId>,
     tasks_started: u64,
     last_started_at: Time,
+    last_calls: LastCalls,
     retirement: Retirement,
     unread_items: UnreadItems,
 }
@@ -200,9 +201,17 @@ impl Worker {
         }
     }
 
-    pub fn announce_last_calls(&mut self, ctx: &mut Context) {
-        if let Some(actor) = self.unannounced_actor.take() {
-            ctx.send_to_owner(actor.owner, OwnerToOwner::MayMakeLastCalls(actor));
+    pub fn last_calls(&self) -> &LastCalls {
+        &self.last_calls
+    }
+
+    pub fn last_calls_mut(&mut self) -> &mut LastCalls {
+        &mut self.last_calls
+    }
+
+    pub fn begin_turn_if_idle(&mut self, ctx: &mut Context) {
+        if self.running.is_empty() && self.queue.is_empty() && !self.retirement.refuses_tasks() {
+            self.last_calls.on_idle(ctx);
         }
     }
 
@@ -273,6 +282,9 @@ impl Worker {
     }
 
     pub fn on_halt(&mut self, ctx: &mut Context) {
+        if self.last_calls.may_be_in_hook(self.has_program_stopped()) {
+            self.last_calls.report_failure(ctx, "was halted by its node before it had finished ending.");
+        }
         self.retirement.halt(ctx);
         self.queue.clear();
     }
@@ -309,8 +321,9 @@ impl Worker {
             self.latest_concurrent_calls.insert(task.owner, self.tasks_started);
         }
         let (template, restarted) = (batch.template.clone(), batch.restarted);
-        if template.kind == Kind::Actor && !task.owner.is_driver() {
-            (self.unannounced_actor, self.creator) = (Some(task), Some(task.owner));
+        if template.kind == Kind::Actor {
+            self.creator = Some(task.owner).filter(|creator| !creator.is_driver());
+            self.last_calls.on_constructor_started(task, &template.name);
         }
         let running = RunningTask {
             kind: template.kind,
@@ -647,10 +660,6 @@ impl Worker {
         self.retirement.refuses_tasks() && self.retirement.policy().is_some()
     }
 
-    pub fn name_seeker(&self) -> NameSeeker {
-        NameSeeker { is_ending: self.is_retiring_at_once(), creator: self.creator }
-    }
-
     pub fn has_program_stopped(&self) -> bool {
         self.retirement.has_program_stopped()
     }
@@ -693,7 +702,16 @@ impl Worker {
         // If the program is halted only now, `own_tasks` does not yet count the actors that must end with it.
         let had_program_stopped = self.retirement.has_program_stopped();
         self.retirement.end_program(ctx, self.running.is_empty() && self.queue.is_empty(), is_needed);
-        if !had_program_stopped || is_needed || objects.has_unstored_puts() {
+        // Only a halt stops a program here.
+        if !had_program_stopped
+            && self.retirement.has_program_stopped()
+            && self.last_calls.has_unfinished_hook()
+            && !self.retirement.is_killed()
+        {
+            let what = "was halted, because it took too long to end. Do such long work in a method, and wait for that.";
+            self.last_calls.report_failure(ctx, what);
+        }
+        if !had_program_stopped || is_needed || objects.has_unstored_puts() || self.last_calls.awaits_driver(ctx) {
             return;
         }
         inheritance.advance_handover(ctx, objects, may_lend_more, estate);

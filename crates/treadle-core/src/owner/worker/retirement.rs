@@ -41,6 +41,10 @@ impl Retirement {
         self.is_killed = true;
     }
 
+    pub fn is_killed(&self) -> bool {
+        self.is_killed
+    }
+
     /// The policy by which the worker is to exit, unless it has not been asked to or is exiting already.
     pub fn policy(&self) -> Option<RetirePolicy> {
         self.policy.filter(|_| self.stage != Stage::Exiting)

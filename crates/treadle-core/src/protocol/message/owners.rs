@@ -96,7 +96,7 @@ pub enum OwnerToOwner {
     KillHeard { actor: RecordId, request: RequestId },
     /// From any process to the job's driver, which keeps the actors' names: looks a name up, and takes it for `claim`
     /// if it is free. Answered by `ActorNameResolved`.
-    ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor>, seeker: NameSeeker },
+    ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor> },
     /// From the driver, in answer to `ResolveActorName`: gives the actor that already had the name, if there is one.
     ActorNameResolved { operation: OperationId, existing: Option<NamedActor> },
     /// From a process that has found an actor by its name to the actor's owner, after the `AddBorrows` of its handle.
@@ -104,12 +104,22 @@ pub enum OwnerToOwner {
     AskIfActorLives(OperationId, RecordId),
     /// Answers `AskIfActorLives`.
     ActorLives(OperationId, bool),
+    /// Answers `AskIfActorLives` for an actor that is ending with its creator, so that its name will soon be free.
+    ActorIsEnding(OperationId),
     /// From an actor's owner, or a process that it has told, to the job's driver: releases the name of an actor that has ended.
     RemoveActorName(RecordId),
-    /// From an actor's owner to the job's driver: says that the actor only waits for its turn to end, so its name is free.
-    ActorNameLapsed(RecordId),
     /// From an actor to the worker that created it: says that it has a `__ray_shutdown__`, or actors of its own.
     MayMakeLastCalls(RecordId),
+    /// From an ending creator to the worker of one of its actors: has the actor run its hook, and stay. Answered by `TurnTaken`.
+    TakeTurn,
+    /// Answers `TakeTurn`, once the actor's hook, its calls and the turns of its own actors have ended.
+    TurnTaken,
+    /// From an ending creator to a driver that is waiting to end the job: says that another actor has begun to end.
+    TurnBegun,
+    /// From a worker to the job's driver.
+    Ending(EndingNews),
+    /// From a driver that is about to end the job to a worker that has unread errors.
+    PrintUnreadErrors,
     /// From any process to the job's driver: asks for the names of the job's actors. Answered by `ActorNames`.
     ListActorNames(OperationId),
     /// Answers `ListActorNames`.
@@ -155,13 +165,15 @@ pub struct NamedActor {
     pub description: Blob,
 }
 
-/// A process that asks for a name. One that has lapsed is found only by an actor that is ending, and by a look-up in what
-/// that actor has started or in one of its holder's siblings, which may be serving a last call.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct NameSeeker {
-    pub is_ending: bool,
-    /// The worker that created the actor which asks.
-    pub creator: Option<OwnerId>,
+/// What the end of the job must not destroy in silence.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum EndingNews {
+    /// The last calls of the worker's actor, which is named here, are under way.
+    Began(String),
+    Over,
+    /// Says, for people, how a last call has failed.
+    Failed(String),
+    HasUnreadErrors(bool),
 }
 
 /// Asks whether the record `inside` keeps an actor alive. It is the record `about`, or is somewhere inside that one.

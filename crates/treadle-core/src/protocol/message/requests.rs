@@ -100,9 +100,9 @@ pub enum OwnerToNode {
     /// To any node: asks for a page of the job's attempts that have finished there. Answered by `History`.
     AskHistory { operation: OperationId, job: JobId, before: u64 },
     /// To any node: asks whether an actor of the job may be winding down there. The job's driver is sent `WindingDown`.
-    /// In the last turn, only the actors that have just ended count. Every actor of `suspect_creator` counts, since that
+    /// In the last turn, only the actors that have just ended count. Every actor of `awaited_creator` counts, since that
     /// process may be about to end it.
-    AskIfWindingDown { operation: OperationId, job: JobId, is_last_turn: bool, suspect_creator: Option<OwnerId> },
+    AskIfWindingDown { operation: OperationId, job: JobId, is_last_turn: bool, awaited_creator: Option<OwnerId> },
 
     // A process sends the remaining messages only to its own node.
     /// Asks the node to subscribe to these borrowed records at their owners. Answered by `Outcomes`, as each record

@@ -5,8 +5,7 @@
 //! any thread submits descends from the running task, so that a retry misses nothing that a thread has taken. Only
 //! the tasks that may run twice are listed. The list travels with a task's arguments.
 //!
-//! So does the fact that the code works for a program that is winding down, which lets it find the actors that were kept for that
-//! program's last calls. It is not passed to another process's actor, which may be starting a successor.
+//! So does the fact that the code is a *last call*: that it works for a program that is ending.
 
 use std::mem;
 use std::sync::Mutex;
@@ -15,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde::{Deserialize, Serialize};
-use treadle_core::owner::{Answer, Target};
+use treadle_core::owner::Answer;
 use treadle_core::protocol::failure::Loss;
 use treadle_core::protocol::ids::{AttemptId, RecordId};
 use treadle_core::protocol::task::Kind;
@@ -23,7 +22,7 @@ use treadle_core::protocol::wire;
 
 use super::Task;
 use super::running::current_task;
-use crate::session::{self, Session};
+use crate::session;
 use crate::sync::lock;
 
 /// A longer list loses its middle, or the arguments of a chain of nested tasks would grow with the square of its length.
@@ -46,7 +45,7 @@ impl Ancestor {
 
 /// The ancestors of the actor that this worker hosts. This is locked only while the GIL is held.
 static OF_ACTOR: Mutex<Vec<Ancestor>> = Mutex::new(Vec::new());
-/// Whether this worker's program has begun to wind down.
+/// Whether this worker's program has begun to wind down, or its actor's hook has begun.
 static IS_WINDING_DOWN: AtomicBool = AtomicBool::new(false);
 
 pub fn note_wind_down() {
@@ -60,7 +59,11 @@ pub(super) fn inherit(task: &Task, encoded: &[u8]) {
     task.serves_an_ending.store(serves_an_ending, Ordering::Relaxed);
 }
 
-/// Whether the task was started, directly or not, by a program that was winding down.
+/// Whether this thread's code belongs to a program that is ending, or to a task that such a program started, directly or not.
+pub fn is_last_call(py: Python<'_>) -> PyResult<bool> {
+    Ok(IS_WINDING_DOWN.load(Ordering::Relaxed) || serves_an_ending(current_task(py)?.as_ref().map(Py::get)))
+}
+
 pub fn serves_an_ending(task: Option<&Task>) -> bool {
     task.is_some_and(|task| task.serves_an_ending.load(Ordering::Relaxed))
 }
@@ -87,15 +90,11 @@ fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
 }
 
 /// Encodes what a task that this thread submits inherits, if there is anything.
-pub fn of_child(py: Python<'_>, session: &Session, target: &Target) -> PyResult<Option<Vec<u8>>> {
+pub fn of_child(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
     let parent = current_task(py)?;
     let parent = parent.as_ref().map(Py::get);
     let ancestors = ancestors_of(parent);
-    let is_for_an_ending = (IS_WINDING_DOWN.load(Ordering::Relaxed) || serves_an_ending(parent))
-        && match target {
-            Target::Function(_) => true,
-            Target::Actor(actor) => actor.owner == session.with(|owner| owner.id())?,
-        };
+    let is_for_an_ending = IS_WINDING_DOWN.load(Ordering::Relaxed) || serves_an_ending(parent);
     Ok((is_for_an_ending || !ancestors.is_empty()).then(|| wire::to_bytes(&(ancestors, is_for_an_ending))))
 }
 

@@ -9,7 +9,7 @@ use super::in_flight::InFlight;
 use super::table::TaskTable;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
-use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::failure::{Failure, KILLED, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{ActorState, OwnerToOwner, RequestId};
@@ -205,7 +205,7 @@ impl CallQueues {
     ) {
         self.subscribe(ctx, objects, actor).unanswered_kill = restart;
         if restart.is_none() {
-            self.set_actor_state(actor, ActorState::Dead(actor_died(actor, "it was killed by `kill`")));
+            self.set_actor_state(actor, ActorState::Dead(actor_died(actor, KILLED)));
         }
     }
 

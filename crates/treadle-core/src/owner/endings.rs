@@ -1,0 +1,119 @@
+//! Connects the components that take part in an actor's ending, and in the reports of errors that nobody has read.
+
+use super::Owner;
+use super::actors::FamilyGoal;
+use super::objects::Unread;
+use super::tasks::Task;
+use crate::protocol::message::{EndingNews, OwnerToOwner};
+use crate::protocol::task::Kind;
+
+/// These calls are made by the program of a worker that hosts an actor.
+impl Owner {
+    /// The actor has a `__ray_shutdown__`.
+    pub fn announce_hook(&mut self) {
+        self.worker.last_calls_mut().announce(&mut self.ctx, true);
+    }
+
+    /// Returns whether the actor's hook must run now, before any call. [`Self::hook_returned`] must then follow.
+    pub fn start_hook(&mut self) -> bool {
+        self.worker.last_calls_mut().start_hook()
+    }
+
+    /// Call this just before the hook runs, and before the program winds down.
+    pub fn begin_last_calls(&mut self) {
+        if let Some(serial) = self.worker.last_calls_mut().begin(&mut self.ctx) {
+            self.objects.unread_errors_mut().count_as_last_calls_from(serial);
+        }
+    }
+
+    pub fn hook_returned(&mut self) {
+        self.worker.last_calls_mut().on_hook_returned();
+    }
+
+    /// `what` completes a sentence that begins with the actor's name.
+    pub fn report_failed_ending(&mut self, what: &str) {
+        self.worker.last_calls_mut().report_failure(&mut self.ctx, what);
+    }
+
+    /// Call this as the actor is about to be dropped.
+    pub fn keep_named_actors(&mut self) {
+        if self.worker.is_retiring_at_once() {
+            self.actors.keep_named_actors(&mut self.ctx, &mut self.objects);
+        }
+    }
+}
+
+/// These calls are made by a driver that is about to end its job.
+impl Owner {
+    /// How many times an actor that the job's end waits for has been given its turn, or has been ended.
+    pub fn turns_begun(&self) -> u64 {
+        self.actors.wind_down().turns_begun()
+    }
+
+    pub fn ask_for_last_reports(&mut self) {
+        self.actors.endings_mut().ask_for_last_reports(&mut self.ctx);
+    }
+
+    pub fn awaits_last_reports(&self, time_for_calls: bool) -> bool {
+        self.actors.endings().awaits_last_reports(&self.ctx, time_for_calls)
+    }
+
+    /// Says what became of the first last call that failed, came too late or is about to be cut short, if any did.
+    pub fn conclude_endings(&mut self) -> Option<String> {
+        let failure = self.actors.endings_mut().conclude(&self.ctx);
+        self.print_failed_endings();
+        failure
+    }
+}
+
+impl Owner {
+    pub(super) fn print_failed_endings(&mut self) {
+        for failure in self.actors.endings_mut().review(&self.ctx) {
+            self.printing.print_text(&mut self.ctx, &format!("A last call may be lost. {failure}"));
+        }
+    }
+
+    pub(super) fn report_unread_errors(&mut self, which: Unread) {
+        let (last_calls, others) = self.objects.unread_errors_mut().take(which);
+        self.printing.print_errors(&mut self.ctx, &others);
+        if let Some(failure) = last_calls.first() {
+            self.report_failed_ending(&format!("made a call as it ended, which failed: {}", failure.describe()));
+        }
+        self.announce_unread_errors();
+    }
+
+    /// Tells the driver whether it must ask this worker for its unread errors before it ends the job.
+    pub(super) fn announce_unread_errors(&mut self) {
+        if let Some(has_any) = self.objects.unread_errors_mut().take_news().filter(|_| !self.ctx.is_driver()) {
+            self.ctx.send_to_owner(self.ctx.driver_id(), OwnerToOwner::Ending(EndingNews::HasUnreadErrors(has_any)));
+        }
+    }
+
+    /// Moves the actor's turn on, and tells the driver whether its last calls are under way.
+    pub(super) fn advance_last_calls(&mut self) {
+        let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
+        worker.begin_turn_if_idle(ctx);
+        if worker.last_calls().has_hook_returned() && !worker.is_retiring_at_once() {
+            actors.keep_named_actors(ctx, objects);
+            let living = Vec::from_iter(actors.living());
+            if tasks.unfinished_count() <= living.len()
+                && !actors.advance_family(ctx, objects, placement, tasks, &living, FamilyGoal::RunHooks)
+            {
+                worker.last_calls_mut().end_turn(ctx);
+            }
+        }
+        let has_stopped = worker.has_program_stopped();
+        let last_calls = worker.last_calls_mut();
+        let Some(first) = last_calls.first_serial() else { return };
+        if !last_calls.unfinished.and_then(|id| tasks.get(id)).is_some_and(Task::is_unfinished) {
+            let unfinished = (ctx.next_serial() > first).then(|| tasks.unfinished()).into_iter().flatten();
+            let calls = unfinished.filter(|(id, task)| id.serial >= first && task.template.kind != Kind::Actor);
+            last_calls.unfinished = calls.map(|(id, _)| id).max_by_key(|id| id.serial);
+        }
+        let are_under_way = last_calls.unfinished.is_some() || last_calls.may_be_in_hook(has_stopped);
+        if has_stopped {
+            self.report_unread_errors(Unread::OfLastCalls);
+        }
+        self.worker.last_calls_mut().set_under_way(&mut self.ctx, are_under_way);
+    }
+}
