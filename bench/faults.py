@@ -5,9 +5,10 @@
     python faults.py --size 600 --brief       a smaller job, and waits of seconds where the promises say minutes
 
 A drill in `tests/drills/faults.py` injects a fault into one run of `shuffle.py`, and is judged against an undisturbed
-run made just before it on the same nodes. The other drills put data that cannot be recomputed at risk, while
-`shuffle.py` runs repeatedly as background load. Each trial prints a line of JSON, and the last line is a summary. The
-exit status is 1 if any trial failed.
+run made just before it on the same nodes. One that has a time limit runs with default tasks, and again as
+NAME-idempotent. The other drills put data that cannot be recomputed at risk, while `shuffle.py` runs repeatedly as
+background load. Each trial prints a line of JSON, and the last line is a summary. The exit status is 1 if any trial
+failed.
 """
 
 import argparse
@@ -29,19 +30,22 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 import treadle
 from drills import copies, losses
-from drills.faults import FAULTS
+from drills.faults import FAULTS, kill
 from drills.main_job import Fault, drill
 from drills.shuffle import Shuffle
+from drills.waiters import WAIT_TO_GIVE_UP_S
 from faultkit import Fleet
 
 Figures = dict[str, Any]
 
 
-def inject_into_the_job(fault: Fault, args: argparse.Namespace) -> Figures:
-    trial = drill(fault, args.nodes, args.size, args.form)
+def inject_into_the_job(fault: Fault, args: argparse.Namespace, *, idempotent: bool = False) -> Figures:
+    trial = drill(fault, args.nodes, args.size, args.form, idempotent=idempotent)
     if fault.limit is None:
         return dataclasses.asdict(trial)
-    limit_s = round(fault.limit(trial.undisturbed_s), 3)
+    # A killed node is proved dead, so no task waits to give up on it.
+    waits = not idempotent and fault.script is not kill
+    limit_s = round(fault.limit(trial.undisturbed_s) + (WAIT_TO_GIVE_UP_S if waits else 0), 3)
     return dataclasses.asdict(trial) | {"limit_s": limit_s, "passed": trial.wall_s <= limit_s}
 
 
@@ -65,7 +69,10 @@ def all_drills(brief: bool) -> dict[str, Callable[[argparse.Namespace], Figures]
         "drain-half": copies.drain,
     }
     injected = {name: partial(inject_into_the_job, fault) for name, fault in FAULTS.items()}
-    return injected | {name: partial(beside_the_job, exercise) for name, exercise in exercises.items()}
+    timed = {
+        f"{name}-idempotent": partial(run, idempotent=True) for name, run in injected.items() if FAULTS[name].limit
+    }
+    return injected | timed | {name: partial(beside_the_job, exercise) for name, exercise in exercises.items()}
 
 
 def parse_args() -> argparse.Namespace:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from check.actors import call_may_fail, may_have_died, start_may_be_held_up
 from check.copies import can_be_recomputed, had_one_copy, may_all_be_on
-from check.history import DYING_S, HEAL_S, PAUSE_S, SKEW_S, Fault, History, Request, process_of
+from check.history import DYING_S, HEAL_S, SKEW_S, Fault, History, Request, process_of
 from check.reachability import COPIES, LATE_HEAL, OWNER, is_felt_by, out_of_reach
 
 ALL_DESTROYED = "final (a): every copy may have been destroyed before a repair was due"
@@ -85,7 +85,7 @@ def _lost_its_only_run(history: History, request: Request, name: str) -> bool:
     if is_late:
         felt = [each for each in faults if is_felt_by(history, request, each)]
     else:
-        felt = [each for each in faults if each.destroys or each.start + PAUSE_S - SKEW_S <= until]
+        felt = [each for each in faults if each.destroys]
     return any(_may_cost_a_retry(history, fault, name) for fault in felt)
 
 

@@ -1,10 +1,12 @@
 """One client program. It runs the workloads in parallel until SIGTERM, and then checks that every node still works."""
 
 import itertools
+import os
 import signal
 import threading
 import time
 import traceback
+import zlib
 from collections.abc import Callable, Sequence
 from functools import partial, update_wrapper
 from random import Random
@@ -35,8 +37,11 @@ def drive(
     """
     signal.signal(signal.SIGTERM, lambda *_: STOPPING.set())
     signal.signal(signal.SIGUSR1, lambda *_: targeted_partition.PARTITION_MADE.set())
+    # About half of the jobs are idempotent, so that both ways of surviving a silence meet every fault.
+    is_idempotent = zlib.crc32(name.encode()) % 2 == 1
+    os.environ["TREADLE_IDEMPOTENT"] = str(int(is_idempotent))
     treadle.init(address=address)
-    recorder.note("hello", job=name, floods=floods, cpus=client.cpus_by_host(), via=via)
+    recorder.note("hello", job=name, idempotent=is_idempotent, floods=floods, cpus=client.cpus_by_host(), via=via)
     rows = [[flood]] if floods else [[_targeted_workload(target_host)]] if target_host else _rows(via, basic)
     threads = [
         threading.Thread(target=_run_workloads, args=(f"{name}/{index}", row), daemon=True)

@@ -88,7 +88,7 @@ def _path_of(name: str) -> Path:
     return folder / name.replace("/", "-")
 
 
-@treadle.remote(num_cpus=0, scheduling_strategy="SPREAD")
+@treadle.remote(num_cpus=0, scheduling_strategy="SPREAD", idempotent=False)
 def _write(name: str) -> Any:
     """Writes the same bytes in every run, so that the file is whole whenever every run has reached its end."""
     recorder.note("started", names=[name])

@@ -2,10 +2,24 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 
 from check.actors import may_have_died
 from check.allowed_errors import justify_error
-from check.history import BLOCKED_S, SLOW_TO_WAKE_S, Event, Findings, History, Process, Request, process_of
+from check.history import (
+    BLOCKED_S,
+    HEAL_S,
+    PAUSE_S,
+    SKEW_S,
+    SLOW_TO_WAKE_S,
+    Event,
+    Fault,
+    Findings,
+    History,
+    Process,
+    Request,
+    process_of,
+)
 
 # The probe tries twice a second, and needs two failures in a row.
 _VISIBLE_PARTITION_S = 2.9
@@ -63,6 +77,44 @@ def tasks_run_once(history: History) -> Findings:
     for name, count in runs.items():
         if count > 1 and history.objects[name].get("once"):
             yield f"{name} ran {count} times, with no retries allowed"
+
+
+def repeats_have_a_cause(history: History) -> Findings:
+    """Unless its job is idempotent, a task starts again only after something has died, or has been silent for long."""
+    idempotent = {hello["job"] for hello in history.events["hello"] if hello.get("idempotent")}
+    for name, runs in _runs_of_tasks(history):
+        for earlier, later in pairwise(runs if name.partition("/")[0] not in idempotent else []):
+            start, end = earlier["time"], later["time"]
+            if not any(_may_cause_a_repeat(each, start, end) for each in history.faults):
+                yield f"{name} started at {start:.2f} and again at {end:.2f}, though nothing could be given up on"
+
+
+def _may_cause_a_repeat(fault: Fault, start: float, end: float) -> bool:
+    if not fault.overlaps(start, end, lingering=HEAL_S):
+        return False
+    # An attempt is over if it was killed for its memory, or if its result found no room.
+    is_fatal = fault.destroys or fault.kind in ("full", "memory")
+    return is_fatal or (fault.kind != "clock" and min(fault.end, end) - fault.start > PAUSE_S + SKEW_S)
+
+
+def superseded_attempts_stop(history: History) -> Findings:
+    """An attempt that has lost to another makes nothing once every fault has healed."""
+    for name, runs in _runs_of_tasks(history):
+        saved = history.saved_at(history.objects[name]["names"][-1])
+        for made in history.makings(name) if len(runs) > 1 else []:
+            time, worker = made["time"], process_of(made)
+            began = max(
+                (each["time"] for each in runs if process_of(each) == worker and each["time"] < time), default=time
+            )
+            is_calm = not any(each.overlaps(time, time, lingering=HEAL_S) for each in history.faults)
+            if began < history.made_at(name) and saved + HEAL_S < time and is_calm:
+                yield f"{name} was saved at {saved:.2f}, and an attempt that had lost ran on until {time:.2f}"
+
+
+def _runs_of_tasks(history: History) -> Iterator[tuple[str, list[Event]]]:
+    for name in dict.fromkeys(event["names"][0] for event in history.events["started"]):
+        if "actor" not in history.objects[name]:
+            yield name, history.attempts(name)
 
 
 def cpus_are_a_limit(history: History) -> Findings:
@@ -123,6 +175,8 @@ WORK_RULES: list[Callable[[History], Findings]] = [
     failures_have_a_cause,
     actors_outlast_partitions,
     tasks_run_once,
+    repeats_have_a_cause,
+    superseded_attempts_stop,
     cpus_are_a_limit,
     submissions_return,
     partitions_were_real,

@@ -54,6 +54,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [timeouts](timeouts.md) | Suspect at 2 s, give up at 15 s, tell waiters by 20 s, delete after an hour. | They follow from a harmless pause of 10 s and a promise of 30 s. |
 | [failure-detector](failure-detector.md) | There is one failure detector, between nodes. | False suspicions on a starved machine fell from up to 326 to at most 1. |
 | [local-liveness-override](local-liveness-override.md) | A node believes its own evidence over gossip, and tells nobody else. Replaced. | Refuting the gossip failed tasks on three other nodes after 15.6 s. |
+| [one-attempt](one-attempt.md) | A task is started again only once it is given up on, unless it is idempotent. | A pause of 4 s counted six tasks as nine. |
 | [silence-never-kills](silence-never-kills.md) | Only proof of death, or an hour, deletes anything. | One dropped connection ended a healthy job after 10 s. |
 | [driver-failover](driver-failover.md) | A driver tries one node of each machine in turn. | With five nodes on a dead machine, a driver never moved. |
 | [slow-driver-links](slow-driver-links.md) | Bytes that are still arriving count as a sign of life. | A put of 4 MiB at 8 Mbit/s never finished, and now takes about 9 s. |

@@ -1,5 +1,7 @@
 # The orderly end of its owner interrupted a losing attempt
 
+[A later rule](losing-attempt-overwrote-later-output.md) replaced this fix and its tests.
+
 ## How it showed
 
 An actor submitted a task, had the result of its second attempt, and exited. The first attempt was then interrupted in

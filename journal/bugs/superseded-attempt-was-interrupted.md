@@ -1,5 +1,7 @@
 # An attempt that had lost to another was interrupted
 
+[A later rule](losing-attempt-overwrote-later-output.md) replaced this fix and its tests.
+
 ## How it showed
 
 After a pause of 7 s a task's second attempt wrote its file and returned. The first attempt then woke, opened the file

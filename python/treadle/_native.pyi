@@ -364,6 +364,7 @@ class Template:
         node_id: str | None = None,  # The node to run on. A string that is not a node's id is a `ValueError`.
         soft: bool = False,
         retries: int = 0,  # For an actor, this counts restarts. -1 means no limit.
+        idempotent: bool | None = False,  # None leaves it to the job's TREADLE_IDEMPOTENT.
         max_calls: int = 0,
         timeout: float | None = None,
         second_copy: bool = True,
@@ -498,6 +499,9 @@ class Task:
 
     def lend_cpus(self) -> None:
         """Lets other tasks have this function's CPUs until it ends."""
+
+    def is_superseded(self) -> bool:
+        """Asks a function's owner whether it has stopped waiting for this attempt. An owner that is silent has not."""
 
     def note_error_item(self, is_a_lack: bool) -> None:
         """Says that the last item will be an exception, so that the result waits for any other attempt in flight."""

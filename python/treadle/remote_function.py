@@ -78,6 +78,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             function=pickled,
             # A GPU task's worker is not reused by default, since libraries rarely free GPU memory before they exit.
             max_calls=options.get("max_calls", 1 if options.get("num_gpus") else 0),
+            idempotent=options.get("idempotent"),
             timeout=options.get("timeout"),
             check=self._signature.check,
             **self._definition.worker_keywords(options),

@@ -618,6 +618,10 @@ FURTHER_LOSSES: Cases = {
         [*VARYING, *RETRIED, *get(20, 21, error=DIVERGED)],
         [*VARYING, kill(10, "n1"), *get(20, 21, error=DIVERGED)],
     ),
+    "a stream diverges in a long pause": (
+        [*VARYING, *RETRIED, *get(20, 21, error=DIVERGED)],
+        [*VARYING, fault("freeze", 2, 40, "n1"), started(X, 18, "n2"), *get(20, 21, error=DIVERGED)],
+    ),
     "a stream diverges in a short pause": (
         [*VARYING, *RETRIED, *get(20, 21, error=DIVERGED)],
         [*VARYING, fault("freeze", 10, 19, "n1"), started(X, 12, "n2"), *get(20, 21, error=DIVERGED)],

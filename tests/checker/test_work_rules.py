@@ -43,6 +43,10 @@ def ran(start: float, end: float, cpus: float, name: str = "job/x", node: str = 
     return event("ran", end, start=start, cpus=cpus, name=name, node=node)
 
 
+def run_of_x(time: float, host: str) -> Event:
+    return event("started", time, host, names=["job/x"])
+
+
 def outage(start: float, end: float, near: str, far: str) -> list[Event]:
     return [event("outage", end, start=start, end=end, host=a, peer=b) for a, b in ((near, far), (far, near))]
 
@@ -117,6 +121,21 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [event("given_up", 17, node="n1")],
     ),
     "a task with no retries runs again": (work_rules.tasks_run_once, ONCE, ONCE[1:]),
+    "a short pause repeats a task": (
+        work_rules.repeats_have_a_cause,
+        [run_of_x(2, "n1"), fault("freeze", 3, 30, "n1"), run_of_x(18, "n2"), fault("freeze", 40, 49, "n2")],
+        [run_of_x(39, "n2"), run_of_x(43, "n0")],
+    ),
+    "a task is repeated early in a long pause": (
+        work_rules.repeats_have_a_cause,
+        [run_of_x(2, "n1"), fault("freeze", 3, 30, "n1")],
+        [run_of_x(6, "n2")],
+    ),
+    "an attempt that has lost runs on": (
+        work_rules.superseded_attempts_stop,
+        [run_of_x(1, "n1"), run_of_x(1.5, "n0"), *request(3, digests=VALUE), fault("cut", 1, 20, "n1")],
+        [event("made", 27, "n1", digests=VALUE)],
+    ),
     "a job takes more CPUs than there are": (
         work_rules.cpus_are_a_limit,
         [ran(3, 4, 2), ran(4, 5, 1), ran(4, 5, 1), ran(3, 5, 2, name="other/x"), ran(3, 5, 2, node="restarted")],

@@ -42,7 +42,7 @@ class Fault:
     """
 
     script: Callable[[FaultContext], Iterator[None]]
-    # Gives the longest that the job may take under this fault, from the seconds that an undisturbed run took.
+    # Gives the longest that an idempotent job may take under this fault, from the seconds that an undisturbed run took.
     limit: Callable[[float], float] | None = None
     victim: Literal["any", "first", "driver's"] = "any"
     networked: bool = False
@@ -59,9 +59,9 @@ class Trial:
     wall_s: float
 
 
-def drill(fault: Fault, nodes: int, size: int, form: str = "returns") -> Trial:
+def drill(fault: Fault, nodes: int, size: int, form: str = "returns", *, idempotent: bool = False) -> Trial:
     for misses in range(MOST_DRAWS):
-        job = Shuffle(size, random.SystemRandom().randrange(2**32), form)
+        job = Shuffle(size, random.SystemRandom().randrange(2**32), form, idempotent)
         with Fleet(networked=fault.networked, object_store_memory=f"{40 / nodes}%") as fleet:
             try:
                 return _trial(fault, fleet, nodes, job, EARLIER**misses)

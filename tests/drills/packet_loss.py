@@ -17,7 +17,7 @@ from support.signals import Gate
 from support.tasks import after
 from treadle import _daemon
 
-# The most that one node's packet loss may add to a job.
+# The most that one node's packet loss may add to an idempotent job.
 MOST_EXTRA_S = 10
 
 LOSSES: dict[str, Callable[[Network, Host, Way], None]] = {
@@ -46,9 +46,9 @@ def lose_packets(fleet: Fleet, node: Member, loss: str, way: Way) -> None:
     LOSSES[loss](fleet.network, node.host, way)
 
 
-def run_job(loss: str, way: Way, victim: Victim, size: int) -> Trial:
+def run_job(loss: str, way: Way, victim: Victim, size: int, *, idempotent: bool) -> Trial:
     """Runs the main job on five nodes before, during and after the loss. Only the victim may be blamed."""
-    job = Shuffle(size, seed=1)
+    job = Shuffle(size, seed=1, idempotent=idempotent)
     with Fleet(networked=True, object_store_memory="1GiB") as fleet:
         *others, bad = fleet.start(5)
         home = others[0] if victim == "other" else bad

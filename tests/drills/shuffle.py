@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import sys
 import threading
@@ -28,6 +29,7 @@ class Shuffle:
     size: int
     seed: int
     form: str = "returns"
+    idempotent: bool = False
 
     def command(self, *arguments: str) -> list[str]:
         return [
@@ -51,6 +53,7 @@ class Shuffle:
     @contextlib.contextmanager
     def running(self, node: Member, environment: Mapping[str, str] | None = None) -> Iterator["Run"]:
         command = self.command("--defer-check", f"--address={node.address}")
+        environment = {**(environment or os.environ), "TREADLE_IDEMPOTENT": str(int(self.idempotent))}
         with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
             try:
                 yield Run(self, process)

@@ -11,6 +11,8 @@ from support.tasks import Keeper, echo
 from treadle.exceptions import ObjectLostError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
+# What a fault may cost a task that is not idempotent, beyond what it costs one that is: 15 s of silence, and not 2 s.
+WAIT_TO_GIVE_UP_S = 13
 PROMISE_S = 30
 
 

@@ -222,6 +222,7 @@ def test_an_actor_that_was_replaced_keeps_the_actors_that_a_needed_task_was_give
 
 
 @pytest.mark.parametrize("is_name_shared", [True, False], ids=["get_if_exists", "plain"])
+@pytest.mark.usefixtures("idempotent_job")
 def test_a_short_pause_does_not_fail_a_task_that_creates_a_named_actor(gate, log, is_name_shared):
     @treadle.remote
     def set_up():
@@ -269,6 +270,7 @@ def test_get_if_exists_does_not_give_an_actor_that_its_paused_creator_is_about_t
         assert treadle.get(found.all.remote(), timeout=30) == []
 
 
+@pytest.mark.usefixtures("idempotent_job")
 def test_a_short_pause_does_not_fail_a_task_that_is_about_to_create_a_named_actor(tmp_path, gate, log):
     paused = Gate(tmp_path / "paused")
 
@@ -295,15 +297,16 @@ def test_a_short_pause_does_not_fail_a_task_that_is_about_to_create_a_named_acto
         assert treadle.get(treadle.get(made, timeout=60).all.remote(), timeout=60) == ["state"]
 
 
-def test_the_calls_of_an_attempt_that_has_lost_still_run(tmp_path, log):
+def test_the_calls_that_an_attempt_made_before_it_lost_still_run(tmp_path, log):
     paused, busy = Gate(tmp_path / "paused"), Gate(tmp_path / "busy")
 
-    @treadle.remote
+    @treadle.remote(idempotent=True)
     def order(keeper):
         if log.add() == 1:
-            paused.hold()
             keeper.call.remote(lambda _: busy.hold())
             keeper.add.remote("credit")
+            busy.wait_for()
+            paused.hold()
 
     with connected_fleet(2) as fleet:
         home, other = fleet.members
@@ -312,10 +315,7 @@ def test_the_calls_of_an_attempt_that_has_lost_still_run(tmp_path, log):
         other.freeze_worker(*paused.wait_for())
         treadle.get(done, timeout=60)
         other.thaw()
-        time.sleep(2)  # The first attempt hears in this time that it has lost.
-        paused.open()
-        eventually(lambda: busy.arrivals())
-        time.sleep(1)  # It ends in this time.
+        time.sleep(3)  # The first attempt is stopped in this time.
         busy.open()
         eventually(lambda: treadle.get(keeper.all.remote()) == ["credit"])
 

@@ -12,18 +12,19 @@ import pytest
 import treadle
 from support import MIB, ON_RAY, eventually
 from support.needs import need
+from support.processes import is_gone
 from support.signals import Gate, Log
 
 if ON_RAY:
     pytest.skip("treadle_only: Ray does not notice a frozen worker", allow_module_level=True)
 
 from drills.shuffle import Shuffle
-from drills.waiters import PROMISE_S
+from drills.waiters import PROMISE_S, WAIT_TO_GIVE_UP_S
 from faultkit import Fleet
 from treadle.exceptions import ObjectLostError, WorkerCrashedError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-# The most that a frozen worker may add to a job whose tasks may be retried.
+# The most that a frozen worker may add to a job whose tasks are idempotent.
 FROZEN_WORKER_COSTS_S = 6
 # This is longer than a node takes to give up on a silent process.
 LONG_S = 17
@@ -45,25 +46,32 @@ def pid_after(gate=None):
     return os.getpid()
 
 
+def cost_of_a_frozen_worker(idempotent):
+    return FROZEN_WORKER_COSTS_S + (0 if idempotent else WAIT_TO_GIVE_UP_S)
+
+
+@pytest.mark.parametrize("idempotent", [True, False], ids=["idempotent", "default"])
 @pytest.mark.parametrize("options", [{}, {"resources": {"licence": 1}}], ids=["cpu", "custom resource"])
-def test_a_frozen_workers_task_and_those_behind_it_go_to_another_worker(node, tmp_path, options):
+def test_a_frozen_workers_task_and_those_behind_it_go_to_another_worker(node, tmp_path, options, idempotent):
     gate = Gate(tmp_path / "gate")
-    refs = [pid_after.options(**options).remote(gate) for _ in range(20)]
+    refs = [pid_after.options(idempotent=idempotent, **options).remote(gate) for _ in range(20)]
     frozen = node.freeze_worker(gate.wait_for()[0])
     gate.open()
-    assert frozen not in treadle.get(refs, timeout=FROZEN_WORKER_COSTS_S)
-    assert psutil.Process(frozen).status() == psutil.STATUS_STOPPED
+    assert frozen not in treadle.get(refs, timeout=cost_of_a_frozen_worker(idempotent))
+    eventually(lambda: is_gone(frozen))
 
 
-def test_a_worker_that_froze_while_idle_is_passed_over_and_keeps_what_it_owns(node):
+@pytest.mark.parametrize("idempotent", [True, False], ids=["idempotent", "default"])
+def test_a_worker_that_froze_while_idle_is_passed_over_and_keeps_what_it_owns(node, idempotent):
     @treadle.remote
     def lend():
         return os.getpid(), treadle.put("kept")
 
     frozen, ref = treadle.get(lend.remote())
     node.freeze_worker(frozen)
-    assert frozen not in treadle.get([pid_after.remote() for _ in range(1000)], timeout=FROZEN_WORKER_COSTS_S)
-    time.sleep(LONG_S)
+    refs = [pid_after.options(idempotent=idempotent).remote() for _ in range(1000)]
+    assert frozen not in treadle.get(refs, timeout=cost_of_a_frozen_worker(idempotent))
+    time.sleep(LONG_S if idempotent else LONG_S - WAIT_TO_GIVE_UP_S)
     node.thaw()
 
     def read():

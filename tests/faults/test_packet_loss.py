@@ -16,7 +16,7 @@ if ON_RAY:
 from drills import packet_loss
 from drills.losses import seeded_bytes
 from drills.shuffle import Shuffle
-from drills.waiters import PROMISE_S, pinned, timed
+from drills.waiters import PROMISE_S, WAIT_TO_GIVE_UP_S, pinned, timed
 from faultkit import Fleet
 from support.fleets import connected_fleet
 from treadle.exceptions import ObjectLostError
@@ -25,10 +25,11 @@ from treadle.exceptions import ObjectLostError
 @pytest.mark.parametrize(
     ("loss", "way", "victim"), [("large", "in", "other"), ("random", "both", "other"), ("large", "both", "driver's")]
 )
-def test_a_job_goes_round_a_node_that_loses_packets(loss, way, victim):
+@pytest.mark.parametrize("idempotent", [True, False], ids=["idempotent", "default"])
+def test_a_job_goes_round_a_node_that_loses_packets(loss, way, victim, idempotent):
     need(networked=True)
-    trial = packet_loss.run_job(loss, way, victim, size=240)
-    assert trial.wall_s <= trial.undisturbed_s + packet_loss.MOST_EXTRA_S
+    trial = packet_loss.run_job(loss, way, victim, size=240, idempotent=idempotent)
+    assert trial.wall_s <= trial.undisturbed_s + packet_loss.MOST_EXTRA_S + (0 if idempotent else WAIT_TO_GIVE_UP_S)
 
 
 @pytest.mark.parametrize(("loss", "way"), [("large", "out"), ("random", "both")])

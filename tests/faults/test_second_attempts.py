@@ -19,6 +19,8 @@ from treadle.exceptions import ObjectLostError
 from treadle.util.queue import Queue
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
+pytestmark = pytest.mark.usefixtures("idempotent_job")
+
 VALUE = bytes(300 * KIB)
 
 

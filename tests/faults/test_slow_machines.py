@@ -37,14 +37,15 @@ def start_long_task(node, gate, **options):
     return ref
 
 
-def test_only_the_tasks_on_a_slow_node_that_may_be_retried_are_started_again(tmp_path):
+def test_only_the_idempotent_tasks_on_a_slow_node_that_may_be_retried_are_started_again(tmp_path):
     with connected_fleet(4, cpus=2) as fleet:
         _, healthy, _, slow = fleet.members
-        gates = movable, not_retryable, merely_long = [Gate(tmp_path / name) for name in "abc"]
+        gates = movable, not_retryable, merely_long, default = [Gate(tmp_path / name) for name in "abcd"]
         refs = [
-            start_long_task(slow, movable),
-            start_long_task(slow, not_retryable, max_retries=0),
-            start_long_task(healthy, merely_long),
+            start_long_task(slow, movable, idempotent=True),
+            start_long_task(slow, not_retryable, idempotent=True, max_retries=0),
+            start_long_task(healthy, merely_long, idempotent=True),
+            start_long_task(slow, default, num_cpus=0),
         ]
         with slowed(slow.pid):
             _, backup = movable.wait_for(2)
@@ -53,11 +54,12 @@ def test_only_the_tasks_on_a_slow_node_that_may_be_retried_are_started_again(tmp
         eventually(lambda: set(states(healthy).values()) == {"alive"})
         for gate in gates:
             gate.open()
-        assert treadle.get(refs) == ["done"] * 3
-        assert [len(gate.arrivals()) for gate in gates] == [2, 1, 1]
+        assert treadle.get(refs) == ["done"] * 4
+        assert [len(gate.arrivals()) for gate in gates] == [2, 1, 1, 1]
         assert [node.metrics()["found_slow_total"] for node in fleet.members] == [0, 0, 0, 1]
 
 
+@pytest.mark.usefixtures("idempotent_job")
 def test_nothing_runs_twice_when_every_node_is_equally_slow(tmp_path):
     with connected_fleet(4, cpus=2) as fleet:
         gates = [Gate(tmp_path / node.node_id) for node in fleet.members]

@@ -1,4 +1,4 @@
-"""An attempt that has lost to another runs to its end, unless a user stops it."""
+"""A task is started again only once it is given up on, unless it is idempotent. The attempt that loses is stopped."""
 
 import os
 import signal
@@ -7,148 +7,121 @@ import time
 import pytest
 
 import treadle
-from support import MIB, eventually
+from support import MIB, ON_RAY, eventually
 from support.processes import is_gone
-from support.signals import Gate
-from support.tasks import Keeper, after, echo, stays_pending
+from support.tasks import Keeper, after, echo
+
+if ON_RAY:
+    pytest.skip("treadle_only: these tests inject faults with the fault kit", allow_module_level=True)
+
+from support.command import ask
+from support.fleets import connected_fleet
 from treadle.exceptions import ObjectLostError
-
-pytestmark = pytest.mark.treadle_only("Ray starts no second attempt beside a frozen one")
-
-
-@treadle.remote
-def write(log, gate, box):
-    """Only the first attempt waits at the gate."""
-    if log.add("began") == 1:
-        try:
-            gate.hold()
-        except KeyboardInterrupt:
-            log.add("interrupted")
-            raise
-    log.add(f"wrote {len(treadle.get(box[0]))}")
-    return os.getpid()
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
-def supersede(log, gate, **options):
-    """Returns the ref of a task that has finished, and the process in which its first attempt is still running."""
-    treadle.init(num_cpus=1, num_gpus=1, resources={"licence": 1}, object_store_memory=100 * MIB)
-    ref = write.options(**options).remote(log, gate, [treadle.put(bytes(MIB))])
-    [first] = gate.wait_for()
-    os.kill(first, signal.SIGSTOP)
-    try:
-        assert treadle.get(ref, timeout=30) != first
-    finally:
-        os.kill(first, signal.SIGCONT)
-    return ref, first
+def on(node):
+    return {"scheduling_strategy": NodeAffinitySchedulingStrategy(node.node_id, soft=True)}
 
 
-def test_it_is_not_interrupted_and_keeps_its_inputs_and_its_cpu(log, gate):
-    supersede(log, gate)
-    # A task starts only until the node has heard that the first attempt's worker has thawed.
-    eventually(lambda: treadle.available_resources().get("CPU", 0) == 0)
-    queued = echo.remote(1)
-    assert stays_pending(queued)
-    gate.open()
-    assert log.wait_for(4) == ["began", "began", f"wrote {MIB}", f"wrote {MIB}"]
-    assert treadle.get(queued, timeout=30) == 1
+def repeats(node):
+    return [job["tasks"]["repeated"] for job in ask("jobs", "--address", node.address)["jobs"]]
 
 
-@pytest.mark.parametrize(("name", "needs"), [("GPU", {"num_gpus": 1}), ("licence", {"resources": {"licence": 1}})])
-def test_it_keeps_its_other_resources_too(log, gate, name, needs):
-    supersede(log, gate, **needs)
-    eventually(lambda: not any(map(treadle.available_resources().get, ["CPU", name])))
-    queued = echo.options(num_cpus=0, **needs).remote(1)
-    assert stays_pending(queued)
-    gate.open()
-    assert treadle.get(queued, timeout=30) == 1
+def test_a_short_pause_repeats_neither_a_running_task_nor_a_finished_one(log, gate):
+    with connected_fleet(2, cpus=2) as fleet:
+        home, node = fleet.members
+        finished = treadle.remote(copies=1, **on(node))(lambda: log.add("finished") and bytes(MIB)).remote()
+        treadle.wait([finished], fetch_local=False)
+        running = after.options(**on(node)).remote(gate, "value")
+        gate.wait_for()
+        node.freeze()
+        reader = echo.options(**on(home)).remote(finished)
+        time.sleep(6)
+        node.thaw()
+        gate.open()
+        assert treadle.get([running, reader], timeout=60) == ["value", bytes(MIB)]
+        assert (log.lines(), len(gate.arrivals()), repeats(home)) == (["finished"], 1, [0])
 
 
-@pytest.mark.parametrize("ending", ["exit", "drain"])
-def test_the_orderly_end_of_its_owner_does_not_interrupt_it(cluster, log, gate, ending):
-    cluster.add_node(num_cpus=1, object_store_memory=100 * MIB)
-    home = cluster.add_node(num_cpus=0, resources={"home": 1}, object_store_memory=100 * MIB)
-    cluster.wait_for_nodes()
-    cluster.connect()
+@pytest.mark.parametrize(("paused", "idempotent"), [("node", False), ("node", True), ("worker", True)])
+def test_an_attempt_that_wakes_runs_no_further_and_what_its_worker_owns_is_kept(log, gate, capfd, paused, idempotent):
+    @treadle.remote(idempotent=idempotent)
+    def write(keeper):
+        if not gate.arrivals():
+            treadle.get(keeper.add.remote([treadle.put("kept")]))
+            try:
+                gate.hold()
+            finally:
+                log.add("late")
 
-    def submit(_=None):
-        treadle.get(write.remote(log, gate, [mine]))
-        return os.getpid()
-
-    mine, at_home = treadle.put("x"), {"num_cpus": 0, "resources": {"home": 1}}
-    if ending == "exit":
-        actor = Keeper.options(**at_home).remote()
-        ref = actor.call.remote(submit)
-    else:
-        ref = treadle.remote(submit).options(**at_home).remote()
-    [first] = gate.wait_for()
-    os.kill(first, signal.SIGSTOP)
-    try:
-        owner = treadle.get(ref, timeout=30)
-    finally:
-        os.kill(first, signal.SIGCONT)
-    if ending == "exit":
-        actor.__ray_terminate__.remote()
-    else:
-        os.kill(home.pid, signal.SIGTERM)
-    # Nothing tells that the owner has decided to stay, so it is given ample time to leave.
-    time.sleep(5)
-    gate.open()
-    assert log.wait_for(4) == ["began", "began", "wrote 1", "wrote 1"]
-    eventually(lambda: is_gone(owner))
+    with connected_fleet(2) as fleet:
+        home, node = fleet.members
+        keeper = Keeper.options(num_cpus=0, **on(home)).remote()
+        ref = write.options(**on(node)).remote(keeper)
+        [first] = gate.wait_for()
+        node.freeze() if paused == "node" else node.freeze_worker(first)
+        treadle.get(ref, timeout=30)
+        gate.open()
+        node.thaw()
+        eventually(lambda: is_gone(first))
+        assert log.lines() == []
+        assert treadle.get(keeper.call.remote(lambda items: treadle.get(items[0][0])), timeout=30) == "kept"
+        eventually(lambda: repeats(home) == [1])
+    assert capfd.readouterr().err.count("write() is being run again") == 1
 
 
-@pytest.mark.parametrize("force", [False, True])
-def test_a_cancellation_stops_it_and_leaves_the_result(log, gate, force):
-    ref, first = supersede(log, gate)
-    treadle.cancel(ref, force=force)
-    eventually(lambda: is_gone(first) if force else "interrupted" in log.lines())
-    assert treadle.get(ref) != first
-
-
-def test_its_timeout_stops_it(log, gate):
-    _, first = supersede(log, gate, timeout=20)
-    eventually(lambda: is_gone(first), 45)
-    assert "interrupted" not in log.lines()
-
-
-def test_its_running_children_are_not_interrupted_either(log, gate, tmp_path):
+@pytest.mark.usefixtures("idempotent_job")
+def test_the_child_of_an_attempt_that_has_lost_is_stopped_too(tmp_path, gate):
     @treadle.remote
-    def parent(parents_gate):
-        if not parents_gate.arrivals():
-            write.options(num_cpus=0).remote(log, gate, [treadle.put("x")])
-            gate.wait_for()
-            parents_gate.hold()
+    def parent():
+        if not gate.arrivals():
+            (tmp_path / "parent").write_text(str(os.getpid()))
+            treadle.get(after.options(num_cpus=0).remote(gate))
 
-    treadle.init(num_cpus=1, object_store_memory=100 * MIB)
-    parents_gate = Gate(tmp_path / "parent")
-    ref = parent.remote(parents_gate)
-    [first] = parents_gate.wait_for()
-    os.kill(first, signal.SIGSTOP)
-    treadle.get(ref, timeout=30)
-    os.kill(first, signal.SIGCONT)
-    eventually(lambda: treadle.available_resources().get("CPU", 0) == 0)
-    parents_gate.open()
-    treadle.get(echo.remote(1), timeout=30)
-    gate.open()
-    assert log.wait_for(2) == ["began", "wrote 1"]
+    with connected_fleet(1) as fleet:
+        ref = parent.remote()
+        [child] = gate.wait_for()
+        fleet.members[0].freeze_worker(int((tmp_path / "parent").read_text()))
+        treadle.get(ref, timeout=30)
+        fleet.members[0].thaw()
+        eventually(lambda: is_gone(child))
 
 
-def test_the_tasks_that_it_submits_as_it_ends_still_run(log, gate):
+@pytest.mark.usefixtures("idempotent_job")
+def test_a_job_is_idempotent_for_its_nested_tasks_too_and_counts_their_repeats(gate):
+    with connected_fleet(1, cpus=2) as fleet:
+        [node] = fleet.members
+        ref = treadle.remote(lambda: treadle.get(after.remote(gate, "value"))).remote()
+        node.freeze_worker(*gate.wait_for())
+        gate.open()
+        assert treadle.get(ref, timeout=10) == "value"
+        eventually(lambda: repeats(node) == [1])
+
+
+def test_a_generator_that_no_retry_can_match_goes_on_after_a_long_pause(gate):
     @treadle.remote
-    def borrow():
+    def rows():
+        yield os.getpid()
         if not gate.arrivals():
             gate.hold()
-            treadle.remote(lambda: log.add("given back")).remote()
+        yield os.getpid()
 
-    treadle.init(num_cpus=1, object_store_memory=100 * MIB)
-    ref = borrow.remote()
-    [first] = gate.wait_for()
-    os.kill(first, signal.SIGSTOP)
-    treadle.get(ref, timeout=30)
-    os.kill(first, signal.SIGCONT)
-    eventually(lambda: treadle.available_resources().get("CPU", 0) == 0)
-    gate.open()
-    assert log.wait_for(1) == ["given back"]
+    def next_row():
+        try:
+            return treadle.get(next(stream))
+        except ObjectLostError as error:
+            assert not error.is_final
+
+    with connected_fleet(2) as fleet:
+        stream = rows.options(**on(fleet.members[1])).remote()
+        assert [first := next_row()] == gate.wait_for()
+        fleet.members[1].freeze()
+        assert next_row() is None
+        fleet.members[1].thaw()
+        gate.open()
+        assert eventually(next_row) == first
+        assert list(stream) == []
 
 
 def test_what_an_attempt_submits_as_a_transient_loss_ends_it_still_runs(log, gate):

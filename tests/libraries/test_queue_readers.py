@@ -103,6 +103,7 @@ def test_a_long_pause_of_the_queues_node_loses_no_item(fleet, log):
 
 
 @pytest.mark.parametrize("before_the_pause", [0, 3])
+@pytest.mark.usefixtures("idempotent_job")
 def test_a_reader_that_runs_twice_at_once_gets_every_item(fleet, log, before_the_pause):
     @treadle.remote
     def collect(queue):
@@ -212,6 +213,7 @@ def start_beside_the_queue(fleet, task, queue, earlier_task=None):
 
 
 @pytest.mark.parametrize("way", ["finds none", "waits on a thread", "never asks"])
+@pytest.mark.usefixtures("idempotent_job")
 def test_an_attempt_that_wins_with_no_items_loses_none_that_its_rival_has_taken(fleet, log, tmp_path, way):
     @treadle.remote
     def poll(queue):
@@ -251,6 +253,7 @@ def test_an_attempt_that_wins_with_no_items_loses_none_that_its_rival_has_taken(
 
 
 @pytest.mark.parametrize("reader", ["a grandchild", "an actor", "an actor that another calls", "a kept thread's"])
+@pytest.mark.usefixtures("idempotent_job")
 def test_the_readers_that_two_attempts_have_started_do_not_share_the_items(fleet, log, gate, reader):
     def read(queue):
         log.add("reading")

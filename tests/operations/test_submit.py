@@ -79,7 +79,9 @@ def test_a_machine_with_only_the_key_submits_a_folder_and_gets_the_output_and_th
     assert all(words in good.stdout for words in ("driver reads shipped", "task reads shipped", "[1, 2]"))
     first, second, _ = ask("jobs", "--all")["jobs"]
     assert [first[key] for key in ("name", "user", "outcome")] == ["nightly.py", getpass.getuser(), "succeeded"]
-    assert first["functions"] == [{"name": "step", "tasks": {"submitted": 2, "succeeded": 2, "failed": 0}}]
+    assert first["functions"] == [
+        {"name": "step", "tasks": {"submitted": 2, "succeeded": 2, "failed": 0, "repeated": 0}}
+    ]
     assert (second["outcome"], second["exit_status"]) == ("failed", 1)
     assert second["exception"] == "ValueError: invalid literal for int() with base 10: 'two'"
     assert all(words in run("jobs", "--all") for words in ("treadle.get([step.remote", "return int(row)"))
@@ -186,7 +188,7 @@ def test_the_drivers_that_one_command_starts_are_one_job():
     program += "print(treadle.get_runtime_context().get_job_id())"
     drivers = run("submit", "--", "sh", "-c", 'python -c "$0" && python -c "$0"', program).split()
     [job] = ask("jobs", "--all")["jobs"]
-    assert job["tasks"] == {"submitted": 2, "succeeded": 2, "failed": 0}
+    assert job["tasks"] == {"submitted": 2, "succeeded": 2, "failed": 0, "repeated": 0}
     assert [past_job(driver)["job_id"] for driver in drivers] == [job["job_id"]] * 2
     treadle.init(address)
     assert treadle.get_runtime_context().get_job_id() not in [job["job_id"], *drivers]

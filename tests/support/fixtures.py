@@ -87,3 +87,9 @@ def gate(tmp_path: Path) -> Gate:
 @pytest.fixture
 def log(tmp_path: Path) -> Log:
     return Log(tmp_path / "log")
+
+
+@pytest.fixture
+def idempotent_job(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Has the test's tasks started again after 2 s of silence. It must come before the test's driver connects."""
+    monkeypatch.setenv("TREADLE_IDEMPOTENT", "1")

@@ -36,6 +36,7 @@ function drawSummary(job) {
     [job.outcome === "running" ? "Running for" : "Ran for", large(duration(Math.max(0, until - job.started)))],
     ["Tasks succeeded", large(count(job.tasks.succeeded)), ` of ${count(job.tasks.submitted)}`],
     ["Tasks failed", large(element("span", job.tasks.failed ? "bad" : "", count(job.tasks.failed)))],
+    ["Attempts repeated", large(count(job.tasks.repeated))],
   ];
   show(byId("totals"), totals.map(item));
   const facts = [

@@ -45,6 +45,10 @@ class TaskOptions(_Placement, _Call, total=False):
     """A task's options, except `num_returns`. That one changes a call's type, so each signature spells it out."""
 
     max_retries: int | None
+    # This starts a task again after 2 s of silence instead of 15 s, and beside an attempt on a slow machine. It is off
+    # by default because a short pause would then repeat the task's effects. Turn it on for a task that may run twice at
+    # once and be stopped at any point, or for a whole job with TREADLE_IDEMPOTENT=1. See journal/one-attempt.md.
+    idempotent: bool | None
     max_calls: int | None
     timeout: float | None
 
@@ -98,7 +102,12 @@ _CALL: dict[str, Check] = {
     "retry_exceptions": checks.retry_exceptions,
     "_generator_backpressure_num_objects": checks.limit,
 }
-_TASK: dict[str, Check] = {"max_retries": checks.count(-1), "max_calls": checks.count(0), "timeout": checks.seconds}
+_TASK: dict[str, Check] = {
+    "max_retries": checks.count(-1),
+    "max_calls": checks.count(0),
+    "timeout": checks.seconds,
+    "idempotent": checks.of_type(bool),
+}
 _METHOD: dict[str, Check] = {"max_task_retries": checks.count(-1)}
 _ACTOR: dict[str, Check] = {
     "name": checks.not_empty,

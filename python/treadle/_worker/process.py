@@ -16,7 +16,7 @@ from treadle._serialization import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
-from treadle._worker import generators, zeroed_arrays
+from treadle._worker import generators, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, wait_for_subtasks_after_a_timeout
 from treadle._worker.wind_down import wind_down
@@ -195,6 +195,7 @@ def main(
     zeroed_arrays.install()
     _native.connect_worker(socket, key_file, node_id, number)
     worker = _Worker(code_cache, output)
+    waking.hold_functions_that_wake()
     try:
         _native.serve(worker.dispatch, worker.cancel, worker.install_packages, worker.run_hook)
         wind_down(worker.close)

@@ -180,6 +180,7 @@ impl Node {
             OwnerToNode::DefineInputList { id, sources } => executor.client(owner).define_input_list(id, &sources.0),
             OwnerToNode::ForgetInputList(id) => executor.client(owner).forget_input_list(id),
             OwnerToNode::RunTasks { batch, specs } => executor.accept_tasks(ctx, owner, batch, specs),
+            OwnerToNode::RecallIfUnstarted(attempt_id) => executor.recall_if_unstarted(ctx, attempt_id),
             OwnerToNode::RecallAttempt(attempt_id) => executor.recall_attempt(ctx, attempt_id),
             OwnerToNode::RecallQueuedTasks { resources, constraint, most } => {
                 executor.recall_queued_tasks(ctx, owner, resources, constraint, most)

@@ -118,6 +118,7 @@ pub fn template(name: &str) -> Template {
         strategy: Strategy::Default,
         label_selector: Default::default(),
         retries: 0,
+        is_idempotent: false,
         max_calls: 0,
         timeout: None,
         second_copy: true,

@@ -143,6 +143,9 @@ impl Owner {
             WorkerFrozen { attempt_id, is_given_up } => {
                 tasks.on_worker_frozen(ctx, objects, placement, attempt_id, is_given_up)
             }
+            WorkerThawed(attempt_id) => tasks.on_worker_thawed(ctx, objects, placement, attempt_id),
+            ResultStalled(attempt_id) => tasks.on_result_stalled(ctx, objects, placement, attempt_id),
+            AttemptRestarted(attempt_id) => tasks.on_attempt_restarted(ctx, attempt_id),
             ResourcesBusy(resources) => placement.on_backpressure(node, &resources, true),
             ResourcesAvailable(resources) => placement.on_backpressure(node, &resources, false),
             QueuedTasksRecalled { resources, constraint, more } => {
@@ -362,6 +365,7 @@ impl Owner {
                 self.ctx.send_to_owner(from, Explained(operation, explanation));
             }
             Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),
+            TaskRepeated { function, repeat } => tasks.on_repeat(ctx, &function, repeat),
             Printed(printed) => printing.print(ctx, printed),
         }
     }

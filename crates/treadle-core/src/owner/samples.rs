@@ -64,6 +64,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         strategy: Strategy::Default,
         label_selector: Default::default(),
         retries,
+        is_idempotent: false,
         max_calls: 0,
         timeout: None,
         second_copy: true,

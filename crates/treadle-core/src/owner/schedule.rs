@@ -106,7 +106,7 @@ steps! {
         Demand,
         Functions,
         Lineage,
-        SupersededAttempts,
+        UnwantedReruns,
         Actors,
         Loans,
         Calls,
@@ -281,7 +281,7 @@ impl Owner {
             Flush::Estate => {
                 let has_any =
                     objects.may_be_relied_on() || inheritance.needs_ticks(objects) || tasks.has_news_of_lineage();
-                worker.announce_estate(ctx, has_any || !tasks.superseded().is_empty());
+                worker.announce_estate(ctx, has_any || !tasks.unwanted_reruns().is_empty());
             }
             Flush::Notifications => objects.send_notifications(ctx),
         }
@@ -377,7 +377,7 @@ impl Owner {
                 tasks.review_stand_ins(ctx, objects, placement);
                 tasks.tick_lineage(ctx, objects);
             }
-            Periodic::SupersededAttempts => tasks.expire_superseded_attempts(ctx),
+            Periodic::UnwantedReruns => tasks.expire_unwanted_reruns(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Loans => actors.review_loans(ctx, objects, tasks),
             Periodic::Calls => tasks.recheck_calls(),
@@ -409,7 +409,7 @@ impl Owner {
             Periodic::UnreadErrors => !objects.unread_errors().is_empty(),
             Periodic::Endings => self.actors.endings().needs_ticks() || worker.last_calls().is_in_its_turn(),
             Periodic::Printing => self.printing.needs_ticks(),
-            Periodic::SupersededAttempts => !tasks.superseded().is_empty(),
+            Periodic::UnwantedReruns => !tasks.unwanted_reruns().is_empty(),
             Periodic::Interrupts => worker.has_interrupted_tasks(),
             Periodic::UnstartedFunctions => worker.has_function_to_start(),
             Periodic::LoanToRerun => worker.has_loan_to_rerun(),
@@ -477,14 +477,14 @@ impl Owner {
             _ => self.tasks.unfinished_count() > 0,
         };
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
-        // The exit of their owner would have the superseded attempts interrupted. A drain may do that at its timeout, and
+        // The exit of their owner would have the unwanted reruns interrupted. A drain may do that at its timeout, and
         // does not wait for a node that has been given up on, which may be gone for good.
         let is_draining = ctx.cluster().member_state(ctx.node().id).is_some_and(MemberState::has_begun_to_drain)
             || policy == RetirePolicy::BeforeItsNodeLeaves;
-        let awaits_superseded = policy < RetirePolicy::OutOfTime
-            && tasks.superseded().nodes().any(|node| !(is_draining && ctx.is_given_up(node)));
-        let are_any_awaited = are_any_awaited || awaits_superseded;
-        let are_any_unfinished = tasks.unfinished_count() > 0 || awaits_superseded;
+        let awaits_reruns = policy < RetirePolicy::OutOfTime
+            && tasks.unwanted_reruns().nodes().any(|node| !(is_draining && ctx.is_given_up(node)));
+        let are_any_awaited = are_any_awaited || awaits_reruns;
+        let are_any_unfinished = tasks.unfinished_count() > 0 || awaits_reruns;
         let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited };
         worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| estate(objects, tasks));
     }
@@ -571,7 +571,7 @@ impl Owner {
             .extend(objects.holders().chain(reads.watched_nodes()).chain(queries.watched_nodes()).map(Endpoint::Node));
         watching
             .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
-        watching.extend(tasks.superseded().nodes().map(Endpoint::Node).chain(actors.witnesses(ctx, tasks)));
+        watching.extend(tasks.unwanted_reruns().nodes().map(Endpoint::Node).chain(actors.witnesses(ctx, tasks)));
         watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
         let awaits_driver = actors.awaits_driver() || worker.last_calls().awaits_driver(ctx);

@@ -23,6 +23,9 @@ pub struct JobOrigin {
     /// The submitted job whose command started this driver, if there is one. Such a driver cannot outlive the node that
     /// runs the command, which is the `home` in this id.
     pub submission: Option<JobId>,
+    /// Whether the job's tasks are idempotent unless their options say otherwise.
+    #[serde(default)]
+    pub is_idempotent: bool,
 }
 
 impl JobOrigin {

@@ -14,12 +14,15 @@ const LONGEST_NAME_BYTES: usize = 200;
 const MOST_FAILURE_GROUPS: usize = 8;
 const LONGEST_MESSAGE_BYTES: usize = 4 << 10;
 
-/// Counts the tasks and actor calls that were submitted, and how they have ended. Retries and reruns do not count.
+/// Counts the tasks and actor calls that were submitted, and how they have ended. Retries and reruns count only in `repeated`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskCounts {
     pub submitted: u64,
     pub succeeded: u64,
     pub failed: u64,
+    /// The attempts that were made although an earlier attempt at the same task may have started.
+    #[serde(default)]
+    pub repeated: u64,
 }
 
 impl TaskCounts {
@@ -33,7 +36,18 @@ impl AddAssign for TaskCounts {
         self.submitted += other.submitted;
         self.succeeded += other.succeeded;
         self.failed += other.failed;
+        self.repeated += other.repeated;
     }
+}
+
+/// Why a task that may have started is started again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Repeat {
+    /// The task raised an exception that its user wants retried.
+    Exception,
+    LostAttempt,
+    Straggler,
+    LostResult,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +87,7 @@ impl Progress {
     }
 
     #[inline]
-    fn place_of(&mut self, name: &str) -> usize {
+    pub(crate) fn place_of(&mut self, name: &str) -> usize {
         let name = &name[..name.floor_char_boundary(LONGEST_NAME_BYTES)];
         self.functions.iter().position(|function| *function.name == *name).unwrap_or_else(|| {
             if self.functions.len() <= MOST_FUNCTIONS {

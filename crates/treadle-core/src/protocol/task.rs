@@ -28,6 +28,8 @@ pub struct Template {
     /// The number of further attempts after a crash or a retryable exception, or the number of an actor's restarts.
     /// `u32::MAX` means no limit.
     pub retries: u32,
+    /// Whether the user has said that a function may run twice at once, and so need not wait to be given up on.
+    pub is_idempotent: bool,
     /// A worker retires after this many calls of the function. Zero means no limit.
     pub max_calls: u32,
     pub timeout: Option<Duration>,
@@ -69,6 +71,11 @@ impl Template {
     /// Whether a task is run again when its result is lost.
     pub fn may_be_rerun(&self) -> bool {
         self.kind == Kind::Function && self.retries > 0
+    }
+
+    /// Whether a task is started again as soon as its attempt, or every replica of its result, is suspect.
+    pub fn allows_speculation(&self) -> bool {
+        self.may_be_rerun() && self.is_idempotent
     }
 
     /// Whether the task can run only on nodes that it names, and to which `other` is not tied as well. A node that is

@@ -32,15 +32,15 @@ const PROBE_HELD_FOR: Duration = TICK.saturating_mul(3);
 pub const WATCH_FOR: Duration = Duration::from_secs(3);
 /// A peer is late after this much silence, which is longer than the gap between two heartbeats but is not yet suspect.
 pub const LATE_AFTER: Duration = Duration::from_secs(1);
-/// After this much silence a peer is suspect, as long as local health is good. It gets no new work, and its work is
-/// started elsewhere.
+/// After this much silence a peer is suspect, as long as local health is good. It gets no new work, and its idempotent
+/// tasks are also started elsewhere.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 /// A peer is suspect after this long without a round trip, whatever local health and its heartbeats say.
 pub const SUSPECT_AT_THE_LATEST: Duration = Duration::from_secs(8);
 /// A pause or a partition of up to this long causes no error.
 pub const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
-/// After this long without a round trip, a peer is given up on, and the waiters that nothing else can help are failed.
-/// Nothing is deleted.
+/// After this long without a round trip, a peer is given up on. Its tasks are started elsewhere, and the waiters that nothing
+/// else can help are failed. Nothing is deleted.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 /// A node that has been silent for this long no longer counts against the observer's local health.
 pub const IGNORE_IN_LOCAL_HEALTH_AFTER: Duration = Duration::from_secs(60);
@@ -53,7 +53,7 @@ const _: () = assert!(fit_within(&[DETECTION_LIMIT], LOSS_DEADLINE));
 // A pause that begins just before a probe is due ends in time for the next probe's reply.
 const _: () =
     assert!(fit_within(&[PROBE_EVERY, TICK, HARMLESS_PAUSE, HEARTBEAT_INTERVAL, PROBE_HELD_FOR], GIVE_UP_AFTER));
-// A frozen worker's task is started again within 6 s, even if the worker froze while it was idle.
+// A frozen worker's idempotent task is started again within 6 s, even if the worker froze while it was idle.
 const _: () = assert!(fit_within(&[PROBE_EVERY, TICK, SUSPECT_AFTER, TICK], Duration::from_secs(6)));
 const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 

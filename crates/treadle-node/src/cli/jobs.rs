@@ -14,10 +14,22 @@ use super::cluster::{ClusterOptions, TIMEOUT};
 use super::history::{self, History};
 use super::{Error, say, text};
 
-const HEADINGS: [&str; 11] =
-    ["JOB", "NAME", "DRIVER", "AGE", "TASKS ENDED", "FAILED", "RUNNING", "WORKERS", "MEMORY", "CPUS", "SHARE"];
-const HISTORY_HEADINGS: [&str; 9] =
-    ["JOB", "NAME", "USER", "STARTED", "ENDED", "TOOK", "OUTCOME", "TASKS FAILED", "ERROR"];
+const HEADINGS: [&str; 12] = [
+    "JOB",
+    "NAME",
+    "DRIVER",
+    "AGE",
+    "TASKS ENDED",
+    "FAILED",
+    "REPEATED",
+    "RUNNING",
+    "WORKERS",
+    "MEMORY",
+    "CPUS",
+    "SHARE",
+];
+const HISTORY_HEADINGS: [&str; 10] =
+    ["JOB", "NAME", "USER", "STARTED", "ENDED", "TOOK", "OUTCOME", "TASKS FAILED", "REPEATED", "ERROR"];
 /// The list of all jobs is followed by the tracebacks of this many of the latest jobs that have one.
 const TRACEBACKS_SHOWN: usize = 3;
 const POLL: Duration = Duration::from_millis(200);
@@ -87,6 +99,7 @@ fn cells(job: &JobRow) -> [String; HEADINGS.len()] {
         job.age_s.map_or_else(unknown, text::duration),
         format!("{} of {}", job.tasks.ended(), job.tasks.submitted),
         job.tasks.failed.to_string(),
+        job.tasks.repeated.to_string(),
         job.tasks_running.to_string(),
         job.workers.to_string(),
         ByteSize(job.memory_bytes).to_string(),
@@ -107,6 +120,7 @@ fn history_cells(job: &JobView) -> [String; HISTORY_HEADINGS.len()] {
         job.ended.map_or_else(unknown, |ended| text::duration(ended.saturating_sub(job.started))),
         job.outcome.name().to_owned(),
         format!("{} of {}", job.tasks.failed, job.tasks.submitted),
+        job.tasks.repeated.to_string(),
         job.details.as_ref().and_then(|details| details.exception.clone()).or(exit_status).unwrap_or_default(),
     ]
 }
@@ -135,11 +149,12 @@ fn describe(job: &JobView) -> Result<(), Error> {
     }
     if !job.functions.is_empty() {
         let rows = job.functions.iter().map(|function| {
-            let counts = [function.tasks.submitted, function.tasks.succeeded, function.tasks.failed];
-            let [submitted, succeeded, failed] = counts.map(|count| count.to_string());
-            [function.name.to_string(), submitted, succeeded, failed]
+            let counts =
+                [function.tasks.submitted, function.tasks.succeeded, function.tasks.failed, function.tasks.repeated];
+            let [submitted, succeeded, failed, repeated] = counts.map(|count| count.to_string());
+            [function.name.to_string(), submitted, succeeded, failed, repeated]
         });
-        say(format_args!("\n{}", text::table(["FUNCTION", "SUBMITTED", "SUCCEEDED", "FAILED"], rows)))?;
+        say(format_args!("\n{}", text::table(["FUNCTION", "SUBMITTED", "SUCCEEDED", "FAILED", "REPEATED"], rows)))?;
     }
     for group in &details.failures {
         let (function, traceback) = (text::escape_controls(&group.function), text::indented(&group.traceback));

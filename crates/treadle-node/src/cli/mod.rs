@@ -59,6 +59,8 @@ Environment:
   TREADLE_ADDRESS   the cluster that drivers and commands use [default: the latest on this machine]
   TREADLE_KEY_FILE  the key of a cluster that is not on this machine
   TREADLE_JOB_NAME  what a driver calls its job [default: the name of its script]
+  TREADLE_IDEMPOTENT
+                    set to 1 for a driver, so that its job's tasks are idempotent by default
   TREADLE_PUBLIC_TITLES
                     if 1, `ps` shows every user which functions a node is running
   TREADLE_LOG       how much nodes log: error, warn, info or debug [default: info]";

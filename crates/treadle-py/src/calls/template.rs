@@ -127,7 +127,7 @@ impl Template {
     #[new]
     #[pyo3(signature = (
         kind, function_id, name, *, function = None, num_returns = 1, resources = None, spread = false, node_id = None,
-        soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
+        soft = false, retries = 0, idempotent = Some(false), max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
         concurrency = 1,
         concurrency_group = 0, details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(),
         installs_packages = false, archives = Vec::new(),
@@ -135,6 +135,7 @@ impl Template {
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
+        py: Python<'_>,
         kind: &str,
         function_id: [u8; 16],
         name: String,
@@ -145,6 +146,7 @@ impl Template {
         node_id: Option<&str>,
         soft: bool,
         retries: i64,
+        idempotent: Option<bool>,
         max_calls: u32,
         timeout: Option<f64>,
         second_copy: bool,
@@ -171,6 +173,12 @@ impl Template {
             None if spread => Strategy::Spread,
             None => Strategy::Default,
         };
+        let is_idempotent = match idempotent {
+            Some(is_idempotent) => is_idempotent,
+            None => {
+                session::connect::current(py)?.with(|owner| owner.job().is_some_and(|job| job.origin.is_idempotent))?
+            }
+        };
         let requirement = |(key, values, is_negated)| LabelRequirement { key, values, is_negated };
         let alternatives = label_selector.into_iter().map(|it| it.into_iter().map(requirement).collect()).collect();
         let template = Arc::new(task::Template {
@@ -188,6 +196,7 @@ impl Template {
             strategy,
             label_selector: LabelSelector { alternatives },
             retries: retries.try_into().unwrap_or(u32::MAX),
+            is_idempotent,
             max_calls,
             timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
             second_copy,

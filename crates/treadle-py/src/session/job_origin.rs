@@ -18,6 +18,8 @@ pub fn of_this_process(py: Python<'_>) -> JobOrigin {
         pid: process::id(),
         started: unix_seconds(),
         submission: env::var("TREADLE_SUBMISSION").ok().and_then(|id| JobId::parse(&id)),
+        // This is off by default for the reasons that are given beside the `idempotent` option, in `_options`.
+        is_idempotent: env::var_os("TREADLE_IDEMPOTENT").is_some_and(|value| value == "1"),
     }
 }
 

@@ -10,7 +10,9 @@ use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::ids::{JobId, ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::task::{Function, Job, Kind, Returns, Strategy, Template};
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER, HEARTBEAT_INTERVAL, LOSS_DEADLINE, PROMISED_LIMIT};
+use treadle_core::protocol::timing::{
+    FORGET_AFTER, GIVE_UP_AFTER, HARMLESS_PAUSE, HEARTBEAT_INTERVAL, LOSS_DEADLINE, PROMISED_LIMIT,
+};
 
 use super::shuffle::{submit_as, template};
 use super::{LockstepCluster, TIME_LIMIT};
@@ -206,7 +208,9 @@ fn a_rerun_is_dropped_when_nobody_wants_its_result_any_more() {
     let record = cluster.make_on(1, 3, Vec::new());
     cluster.hosts.iter_mut().for_each(|host| host.task_takes = TIME_LIMIT);
     cluster.partition = Some(|one, _| one == 1);
-    cluster.run_for(Duration::from_secs(5));
+    cluster.run_for(HARMLESS_PAUSE);
+    assert_eq!(cluster.hosts[DRIVER].driver(cluster.now).census().reruns, 0);
+    cluster.run_for(LOSS_DEADLINE - HARMLESS_PAUSE);
     assert_eq!(cluster.hosts[DRIVER].driver(cluster.now).census().reruns, 1);
     cluster.hosts[DRIVER].driver(cluster.now).release(record.span(0..1));
     cluster.run_for(HEARTBEAT_INTERVAL);

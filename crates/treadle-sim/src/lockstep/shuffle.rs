@@ -64,6 +64,7 @@ pub fn number_in(piece: &Bytes) -> u64 {
 }
 
 /// Submits one task for each list of inputs.
+#[cfg(test)]
 pub fn submit(driver: &mut Owner, returns: u32, inputs: impl Iterator<Item = Vec<ObjectId>>) -> Vec<RecordId> {
     submit_as(driver, template(returns), &Bytes::new(), inputs)
 }
@@ -78,6 +79,7 @@ pub fn template(returns: u32) -> Template {
         strategy: Strategy::Default,
         label_selector: Default::default(),
         retries: 3,
+        is_idempotent: false,
         max_calls: 0,
         timeout: None,
         second_copy: true,
@@ -115,11 +117,17 @@ pub fn submit_as(
 impl LockstepCluster {
     /// Runs the shuffle from a driver on the first host, and calls `before_step` before each step.
     fn shuffle(&mut self, size: u32, before_step: impl Fn(&mut Self)) -> Shuffled {
+        self.shuffle_as(false, size, before_step)
+    }
+
+    fn shuffle_as(&mut self, is_idempotent: bool, size: u32, before_step: impl Fn(&mut Self)) -> Shuffled {
         self.hosts[0].driver(self.now);
         self.run_for(10 * STEP);
         let (started, driver) = (self.now, self.hosts[0].driver(self.now));
-        let maps = submit(driver, size, (0..size).map(|_| Vec::new()));
-        let reducers = submit(driver, 1, (0..size).map(|index| maps.iter().map(|map| map.object(index)).collect()));
+        let returning = |returns| Template { is_idempotent, ..template(returns) };
+        let maps = submit_as(driver, returning(size), &Bytes::new(), (0..size).map(|_| Vec::new()));
+        let columns = (0..size).map(|index| maps.iter().map(|map| map.object(index)).collect());
+        let reducers = submit_as(driver, returning(1), &Bytes::new(), columns);
         let mut drivers_heartbeats = 0;
         for (index, reducer) in (0..).zip(reducers) {
             while self.hosts[0].driver(self.now).status(reducer) == Status::Pending {
@@ -208,24 +216,34 @@ mod tests {
 
     #[test]
     fn nodes_that_are_heard_only_now_and_then_cost_few_links_and_no_error() {
-        let shuffled = LockstepCluster::start(NODES).shuffle(SIZE, |cluster| {
-            for host in
-                cluster.hosts[100..108].iter_mut().filter(|host| host.unreachable_until + 20 * STEP < cluster.now)
-            {
-                host.unreachable_until = cluster.now + Duration::from_secs(6);
-            }
-        });
-        assert!(shuffled.speculative_attempts > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
+        for is_idempotent in [true, false] {
+            let shuffled = LockstepCluster::start(NODES).shuffle_as(is_idempotent, SIZE, |cluster| {
+                for host in
+                    cluster.hosts[100..108].iter_mut().filter(|host| host.unreachable_until + 20 * STEP < cluster.now)
+                {
+                    host.unreachable_until = cluster.now + Duration::from_secs(6);
+                }
+            });
+            assert!(
+                (shuffled.speculative_attempts > 0) == is_idempotent && shuffled.peers <= GRID_PEERS * 1.25,
+                "{shuffled:?}"
+            );
+        }
     }
 
     #[test]
     fn a_driver_that_suspects_everyone_now_and_then_keeps_its_readers_in_their_columns() {
-        let shuffled = LockstepCluster::start(NODES).shuffle(SIZE, |cluster| {
-            if cluster.hosts[0].unreachable_until + 50 * STEP < cluster.now {
-                cluster.hosts[0].unreachable_until = cluster.now + Duration::from_secs(6);
-            }
-        });
-        assert!(shuffled.speculative_attempts > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
+        for is_idempotent in [true, false] {
+            let shuffled = LockstepCluster::start(NODES).shuffle_as(is_idempotent, SIZE, |cluster| {
+                if cluster.hosts[0].unreachable_until + 50 * STEP < cluster.now {
+                    cluster.hosts[0].unreachable_until = cluster.now + Duration::from_secs(6);
+                }
+            });
+            assert!(
+                (shuffled.speculative_attempts > 0) == is_idempotent && shuffled.peers <= GRID_PEERS * 1.25,
+                "{shuffled:?}"
+            );
+        }
     }
 
     /// The driver's node starts with a link to every node, because all joined through it. Those links may be why it is
@@ -246,31 +264,36 @@ mod tests {
     /// machine.
     #[test]
     fn a_machine_that_is_isolated_is_waited_for_twice_at_the_most() {
-        let mut cluster = LockstepCluster::start_on_machines_of(4, NODES);
-        let partitioned_at = cluster.now + 18 * STEP;
-        let shuffled = cluster.shuffle(SIZE, |cluster| {
-            if cluster.now == partitioned_at {
-                cluster.hosts[100..104]
-                    .iter_mut()
-                    .for_each(|host| host.unreachable_until = partitioned_at + TIME_LIMIT);
-            }
-        });
-        assert!(
-            shuffled.speculative_attempts > 0 && shuffled.simulated_s < 3.0 * SUSPECT_AFTER.as_secs_f64(),
-            "{shuffled:?}"
-        );
+        for is_idempotent in [true, false] {
+            let mut cluster = LockstepCluster::start_on_machines_of(4, NODES);
+            let partitioned_at = cluster.now + 18 * STEP;
+            let shuffled = cluster.shuffle_as(is_idempotent, SIZE, |cluster| {
+                if cluster.now == partitioned_at {
+                    cluster.hosts[100..104]
+                        .iter_mut()
+                        .for_each(|host| host.unreachable_until = partitioned_at + TIME_LIMIT);
+                }
+            });
+            let limit = 3 * SUSPECT_AFTER + if is_idempotent { Duration::ZERO } else { GIVE_UP_AFTER - SUSPECT_AFTER };
+            assert!(
+                (shuffled.speculative_attempts > 0) == is_idempotent && shuffled.simulated_s < limit.as_secs_f64(),
+                "{shuffled:?}"
+            );
+        }
     }
 
     #[test]
     fn a_reader_that_is_isolated_does_not_turn_to_every_first_copy() {
-        let shuffled = LockstepCluster::start(NODES).shuffle(SIZE, |cluster| {
-            if has_begun_to_read(cluster) && cluster.hosts[100].unreachable_until == Time(0) {
-                cluster.hosts[100].unreachable_until = cluster.now + GIVE_UP_AFTER;
-                cluster.run_for(GIVE_UP_AFTER - HEARTBEAT_INTERVAL);
-                assert!(cluster.hosts[100].linked.len() < NODES / 4, "{}", cluster.hosts[100].linked.len());
-            }
-        });
-        assert!(shuffled.speculative_attempts > 0, "{shuffled:?}");
+        for is_idempotent in [true, false] {
+            let shuffled = LockstepCluster::start(NODES).shuffle_as(is_idempotent, SIZE, |cluster| {
+                if has_begun_to_read(cluster) && cluster.hosts[100].unreachable_until == Time(0) {
+                    cluster.hosts[100].unreachable_until = cluster.now + GIVE_UP_AFTER;
+                    cluster.run_for(GIVE_UP_AFTER - HEARTBEAT_INTERVAL);
+                    assert!(cluster.hosts[100].linked.len() < NODES / 4, "{}", cluster.hosts[100].linked.len());
+                }
+            });
+            assert!((shuffled.speculative_attempts > 0) == is_idempotent, "{shuffled:?}");
+        }
     }
 
     /// The four nodes are in one row and one column, so some stripes have both replicas on them, and some readers run

@@ -22,6 +22,8 @@ pub enum AllowedError {
     OwnerOutOfReach,
     /// Not final: a partition, packet loss, a pause or a failing disk keeps every copy out of reach.
     CopiesOutOfReach,
+    /// Not final: the generator that must yield the object is out of reach, and no retry has repeated its items.
+    GeneratorOutOfReach,
     /// Not final: the object is being computed again, and the rerun is slow.
     SlowRerun,
     /// A task with no retry left failed, because its process died or was given up on, or its code met a lost error.
@@ -37,7 +39,7 @@ pub enum AllowedError {
 }
 
 impl AllowedError {
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 14] = [
         Self::DestroyedBeforeRepairWasDue,
         Self::OneCopyByChoice,
         Self::NoSecondNode,
@@ -45,6 +47,7 @@ impl AllowedError {
         Self::OwnerDiedWithoutHeir,
         Self::OwnerOutOfReach,
         Self::CopiesOutOfReach,
+        Self::GeneratorOutOfReach,
         Self::SlowRerun,
         Self::NoRetryLeft,
         Self::ActorCallInFlight,
@@ -55,7 +58,7 @@ impl AllowedError {
 
     /// Whether the error may last. If not, the object must be readable again once every fault has healed.
     pub fn is_final(self) -> bool {
-        !matches!(self, Self::OwnerOutOfReach | Self::CopiesOutOfReach | Self::SlowRerun)
+        !matches!(self, Self::OwnerOutOfReach | Self::CopiesOutOfReach | Self::GeneratorOutOfReach | Self::SlowRerun)
     }
 }
 

@@ -34,10 +34,13 @@ use Justification::{Allowed, ProgramAskedForIt};
 
 impl Oracle {
     pub fn has_errors_to_judge(&self) -> bool {
-        !self.errors_to_judge.is_empty()
+        !self.errors_to_judge.is_empty() || !self.repeats_to_judge.is_empty()
     }
 
     pub fn judge_errors(&mut self) {
+        for (id, had_started) in std::mem::take(&mut self.repeats_to_judge) {
+            self.check_may_be_repeated(id, &had_started);
+        }
         for error in std::mem::take(&mut self.errors_to_judge) {
             match self.justify(&error) {
                 Some(ProgramAskedForIt) => {}
@@ -111,8 +114,12 @@ impl Oracle {
             // The first run must have been ended by a fault or by its own code. An item that found no room has no digest.
             Failure::StreamDiverged => {
                 let may_diverge = |(id, task): (RecordId, &Task)| {
+                    let is_cut_short = match task.actor {
+                        Some(_) => self.attempts_spent(id) > 0,
+                        None => self.has_lost_a_run_for_good(id),
+                    };
                     (task.has_runs_that_differ() || self.found_no_room(id.object(0)))
-                        && (self.attempts_spent(id) > 0 || !task.interrupted_by.is_empty() || self.met_a_drain(id))
+                        && (is_cut_short || !task.interrupted_by.is_empty() || self.met_a_drain(id))
                 };
                 tasks.any(may_diverge).then_some(Allowed(AllowedError::NoRetryLeft))
             }

@@ -44,7 +44,12 @@ impl Oracle {
         let own =
             || self.justify_final_loss(object, period).or_else(|| self.justify_transient_loss(reader, object, period));
         let host = || is_actor.then(|| self.justify_silent_actor(reader, object.record, period))?;
-        let found = own().into_iter().chain(host()).max_by_key(|it| it.is_final());
+        let is_held_up = needs_inputs && self.had_a_silent_source(object.record.task(), period);
+        let found = own()
+            .into_iter()
+            .chain(host())
+            .chain(is_held_up.then_some(AllowedError::GeneratorOutOfReach))
+            .max_by_key(|it| it.is_final());
         if found.is_some_and(AllowedError::is_final) || !needs_inputs {
             return found;
         }

@@ -7,6 +7,7 @@
 //! - `tasks`, `objects` and `actors` record what programs did, and check that all readers get the right bytes.
 //! - `reachability`, `replicas`, `heirs` and `silences` record what the faults really did.
 //! - `errors`, `losses` and `retries` accept an error only if it is one of the `allowed_errors`.
+//! - `repeats` checks that no task is started again too soon, and that a superseded attempt is stopped.
 //! - `deadlines` checks that every waiter is answered in time.
 //! - `diagnosis` writes the message for an error that is not allowed.
 
@@ -19,6 +20,7 @@ mod heirs;
 mod losses;
 mod objects;
 mod reachability;
+mod repeats;
 mod replicas;
 mod retries;
 mod silences;
@@ -90,6 +92,8 @@ pub struct Oracle {
     dropped_for_room: Set<RecordId>,
     borrowers: Map<RecordId, Set<OwnerId>>,
     errors_to_judge: Vec<ErrorSeen>,
+    /// The tasks that have just been started again. Like errors, they are judged once the world has inspected the stores.
+    repeats_to_judge: Vec<(RecordId, Vec<bool>)>,
     outages: Vec<(Period, Outage)>,
     /// The time and the node of each worker's death by a fault.
     crashes: Vec<(Time, NodeId)>,

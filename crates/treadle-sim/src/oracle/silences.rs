@@ -48,6 +48,10 @@ impl Oracle {
         self.ended(driver.into(), End::Fault);
     }
 
+    pub(super) fn has_had_an_hour_of_silence(&self) -> bool {
+        self.outages.iter().any(|(period, _)| period.until.min(self.now) - period.from >= AN_HOUR)
+    }
+
     /// Whether no fault has killed or silenced anything, so that no node had a reason to give up on a peer.
     pub fn all_have_been_in_touch(&self) -> bool {
         let was_hit =

@@ -49,6 +49,8 @@ pub(super) struct Run {
     pub attempt: Attempt,
     pub worker: OwnerId,
     pub since: Time,
+    pub has_started: bool,
+    pub has_returned: bool,
     /// When the task's code ended. This is `None` if the code is still running, or if its worker died first.
     pub until: Option<Time>,
     /// If a transient error ended the run, when the task had asked for the object, and which object that was.
@@ -142,7 +144,16 @@ impl Oracle {
             "a task with a timeout was given to a worker that owns records: {id:?}"
         );
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
-        task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None, missing: None });
+        task.runs.push(Run {
+            attempt,
+            worker,
+            since: self.now,
+            has_started: false,
+            has_returned: false,
+            until: None,
+            interruption: None,
+            missing: None,
+        });
         if task.runs.len() == 1 {
             let uses_no_refs = call.refs.is_empty() || call.steps == 0;
             task.is_pure = call.deterministic && uses_no_refs && call.end == CallEnd::Return;
@@ -159,7 +170,9 @@ impl Oracle {
     }
 
     /// Records that the task's inputs passed their checksums, and that the user's code is starting.
-    pub fn started(&mut self, id: RecordId) {
+    pub fn started(&mut self, id: RecordId, worker: OwnerId) {
+        self.note_if_repeated(id);
+        self.run_mut(id, worker).has_started = true;
         self.stats.tasks_started += 1;
         let task = self.task_mut(id);
         task.starts += 1;
@@ -215,7 +228,10 @@ impl Oracle {
         }
     }
 
-    pub fn finished(&mut self, id: RecordId, worker: OwnerId) {
+    pub fn finished(&mut self, id: RecordId, worker: OwnerId, has_returned: bool) {
+        let run = self.tasks[&id].runs.iter().rfind(|run| run.worker == worker);
+        run.into_iter().for_each(|run| self.check_was_not_superseded(id, run));
+        self.run_mut(id, worker).has_returned = has_returned;
         self.run_mut(id, worker).until = Some(self.now);
         if self.run_mut(id, worker).interruption.is_some() {
             self.call_interrupted(id, worker);

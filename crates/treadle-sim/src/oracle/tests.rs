@@ -102,7 +102,7 @@ impl Fixture {
     fn stored_result(&mut self) -> ObjectId {
         let id = self.function(driver());
         self.run(id, 1);
-        self.oracle.finished(id, worker(1));
+        self.oracle.finished(id, worker(1), true);
         let (row, moved) = Default::default();
         let locations = ReplicaLocations { attempt: Attempt(0), pieces: 1, bytes: 1, home: node(1), row, moved };
         self.oracle.owner_has_recorded(id, &Outcome::Stored(Arc::new(locations)));

@@ -109,7 +109,7 @@ impl Script {
             return self.ask(ctx, Request::Inputs, inputs, None);
         };
         let running = self.running_mut().expect("only a task has inputs");
-        ctx.oracle.started(running.id);
+        ctx.oracle.started(running.id, ctx.owner.id());
         let noise = if running.call.deterministic { 0 } else { ctx.rng.bits() };
         running.stamp = Some(piece::block_sum(&wire::to_bytes(&(running.id, stamps, noise))));
         // The runs of a nondeterministic generator differ in length as well as in their bytes.
@@ -167,7 +167,7 @@ impl Script {
         self.refs.release_if(ctx, |_, held| !returned.contains(&held.object().record));
         ctx.note(format_args!("finishes {id:?}: {ending:?}"));
         ctx.oracle.active_until(ctx.now);
-        ctx.oracle.finished(id, ctx.owner.id());
+        ctx.oracle.finished(id, ctx.owner.id(), matches!(ending, Ending::Returned(_)));
         ctx.owner.finish(ctx.local, task, ending, took);
         self.release_everything(ctx);
     }

@@ -49,6 +49,7 @@ pub struct Cluster {
     pub damages_files: bool,
     pub replicas_verified: usize,
     pub interrupts: Vec<(OwnerId, RecordId)>,
+    halted: Vec<OwnerId>,
     /// How often the driver has asked to be moved to another node.
     pub requests_to_move: usize,
     /// Whether the driver then moves to the first node that takes it.
@@ -87,6 +88,7 @@ impl Cluster {
             damages_files: false,
             replicas_verified: 0,
             interrupts: Vec::new(),
+            halted: Vec::new(),
             requests_to_move: 0,
             driver_fails_over: false,
             has_heartbeats: false,
@@ -298,6 +300,7 @@ impl Cluster {
                         self.move_driver(machine as usize);
                     }
                 }
+                owner::Effect::Halt => self.halted.push(id),
                 owner::Effect::WindDown => self.owner(id).wound_down(),
                 owner::Effect::Exit => self.kill_worker(id),
                 _ => {}
@@ -409,6 +412,7 @@ impl Cluster {
             strategy: Strategy::OnNode { node: self.node_id(machine), soft: true },
             label_selector: Default::default(),
             retries: 3,
+            is_idempotent: false,
             max_calls: 0,
             timeout: None,
             second_copy: true,
@@ -485,6 +489,19 @@ impl Cluster {
     pub fn start_task(&mut self, caller: OwnerId, machine: usize) -> (RecordId, OwnerId) {
         let task = self.submit(caller, self.template(machine, Returns::Fixed(1)));
         (task, self.start_attempt(task))
+    }
+
+    /// Returns the worker of a new actor on this machine's node. Unlike a task, an actor outlasts a long silence.
+    pub fn start_actor(&mut self, machine: usize) -> OwnerId {
+        let constructor = Template { kind: Kind::Actor, retries: 0, ..self.template(machine, Returns::Fixed(1)) };
+        let actor = self.submit(self.driver, constructor);
+        let worker = self.start_attempt(actor);
+        self.finish(worker, actor, Ending::Returned(output(actor, 1, SMALL, &[])));
+        worker
+    }
+
+    pub fn is_running(&self, process: OwnerId) -> bool {
+        self.processes.contains_key(&process) && !self.halted.contains(&process)
     }
 
     pub fn finish(&mut self, worker: OwnerId, task: RecordId, ending: Ending) {

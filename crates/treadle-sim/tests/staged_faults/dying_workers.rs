@@ -75,24 +75,6 @@ fn a_worker_whose_task_was_interrupted_though_nobody_cancelled_it_runs_no_other_
 }
 
 #[test]
-fn an_attempt_that_has_lost_to_another_is_interrupted_only_if_a_user_cancels_its_task() {
-    for silence in [seconds(0), GIVE_UP_AFTER * 2] {
-        let mut cluster = Cluster::start(2);
-        let (task, worker) = cluster.start_task(cluster.driver, 1);
-        cluster.cut_off(1);
-        let backup = cluster.start_attempt(task);
-        cluster.run_for(silence);
-        cluster.finish(backup, task, Ending::Returned(output(task, 1, SMALL, &[])));
-        cluster.heal();
-        cluster.run_for(GIVE_UP_AFTER);
-        assert!(cluster.interrupts.is_empty());
-
-        cluster.owner(cluster.driver).cancel(task, false, false).expect("it is a function");
-        cluster.run_until(|cluster| cluster.interrupts.contains(&(worker, task)).then_some(()));
-    }
-}
-
-#[test]
 fn a_drain_neither_waits_for_nor_loses_a_ref_that_was_returned_to_a_worker_that_has_died() {
     let mut cluster = Cluster::start(3);
     let (_, caller) = cluster.start_task(cluster.driver, 1);

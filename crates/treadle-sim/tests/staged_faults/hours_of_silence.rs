@@ -153,7 +153,7 @@ fn a_worker_reads_what_it_owns_and_what_its_driver_kept_after_hours_of_silence()
     for silence in SILENCES {
         let mut cluster = Cluster::start(3);
         let driver = cluster.driver;
-        let (_, worker) = cluster.start_task(driver, SILENT);
+        let worker = cluster.start_actor(SILENT);
         let child = cluster.submit(worker, Template { retries: 0, ..cluster.template(2, Returns::Fixed(1)) });
         let childs_worker = cluster.start_attempt(child);
         cluster.finish(childs_worker, child, Ending::Returned(output(child, 1, LARGE, &[])));

@@ -15,6 +15,7 @@ mod moving_drivers;
 mod overlapping_faults;
 mod partitions;
 mod passing_errors;
+mod repeats;
 mod reruns;
 mod stranded;
 mod streams;

@@ -52,7 +52,7 @@ fn a_worker_whose_node_was_paused_reads_what_a_worker_that_was_drained_meanwhile
     let mut cluster = Cluster::start(4);
     let driver = cluster.driver;
     let (parent, creator) = cluster.start_task(driver, 1);
-    let (_, reader) = cluster.start_task(driver, 2);
+    let reader = cluster.start_actor(2);
     let object = cluster.put(creator, LARGE);
     cluster.run_for(seconds(1));
     cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[object])));

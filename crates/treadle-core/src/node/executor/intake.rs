@@ -131,11 +131,30 @@ impl Executor {
                 }
             }
             Some(TaskState::Sent(worker)) if force => self.kill_worker_to_stop(ctx, worker, attempt_id, cancelled),
+            // A frozen worker would run on for a moment when it thaws, so it is killed if nothing else is lost with it.
+            Some(TaskState::Sent(worker))
+                if children == ChildPolicy::Superseded && self.is_frozen_and_useless(worker) =>
+            {
+                self.workers.mark_killed_to_stop(worker, attempt_id, cancelled);
+                self.workers.kill(ctx, worker);
+            }
             Some(TaskState::Sent(worker)) => ctx.send_to_owner(worker, NodeToOwner::Interrupt { attempt_id, children }),
             Some(TaskState::Queued | TaskState::AwaitingPackages(_) | TaskState::Assigned(_)) => {
                 self.end_task(ctx, attempt_id, AttemptResult::failed(cancelled))
             }
             None => {}
+        }
+    }
+
+    fn is_frozen_and_useless(&self, id: OwnerId) -> bool {
+        self.workers.get(id).is_some_and(|worker| {
+            worker.is_frozen_with_nothing_to_hand_over() && worker.sent.iter().all(|&it| self.tasks[it].is_cancelled)
+        })
+    }
+
+    pub fn recall_if_unstarted(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        if self.tasks.get(attempt_id).is_some_and(|task| !matches!(task.state, TaskState::Sent(_))) {
+            self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
         }
     }
 

@@ -14,12 +14,16 @@ use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner, OutputBody, SavedRecord, TaskOutput};
 use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::time::Time;
+use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(super) struct ResultReporter {
     /// The unsent reports of each task that has a result which is not ready, in order. The first is never ready.
     queues: Map<AttemptId, VecDeque<AttemptReport>>,
+    /// When each of those queues last moved, unless its owner has been told that it has stalled.
+    moved_at: Map<AttemptId, Time>,
     /// The queued results that are being committed, each with the job that is charged for its bytes, and those bytes.
     committing: Map<AttemptId, Option<(JobId, u64)>>,
     /// The attempts whose results are being committed under another id, by that id.
@@ -92,6 +96,9 @@ impl ResultReporter {
                     Some(CommitRequest { attempt_id, segment: segment.clone(), second_copy, is_already_saved, job });
             }
         }
+        if storage.charged_job.is_some() && self.queues.get(&attempt_id.task()).is_some_and(VecDeque::is_empty) {
+            self.moved_at.insert(attempt_id.task(), ctx.now());
+        }
         self.report(ctx, report);
         request
     }
@@ -132,6 +139,13 @@ impl ResultReporter {
         }
         self.send_ready(ctx, attempt_id.task());
         Some(worker)
+    }
+
+    pub fn announce_stalls(&mut self, ctx: &mut Context) {
+        let now = ctx.now();
+        for (task, _) in self.moved_at.extract_if(|_, at| now - *at >= GIVE_UP_AFTER) {
+            ctx.send_to_owner(task.record.owner, NodeToOwner::ResultStalled(task));
+        }
     }
 
     pub fn tasks_with_held_reports(&self) -> impl Iterator<Item = AttemptId> {
@@ -179,6 +193,11 @@ impl ResultReporter {
     fn send_ready(&mut self, ctx: &mut Context, task: AttemptId) {
         let mut queue = self.queues.remove(&task).expect("the caller has seen a result in the queue");
         while let Some(mut report) = queue.pop_front_if(|report| self.is_ready(report.attempt_id)) {
+            if queue.is_empty() {
+                self.moved_at.remove(&task);
+            } else {
+                self.moved_at.insert(task, ctx.now());
+            }
             if let Some(replacement) = self.replaced.remove(&report.attempt_id) {
                 // The owner will never see the refs inside the result, so it cannot unpin them. The stripes that other
                 // nodes have stored are left to orphan collection.

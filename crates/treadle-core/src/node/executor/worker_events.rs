@@ -307,11 +307,14 @@ impl Executor {
             }
             return self.actors.set_frozen(ctx, actor, id, health == Health::GivenUp);
         }
+        let is_frozen = health != Health::Healthy;
+        for &generator in worker.sent.iter().filter(|&&it| !is_frozen && self.tasks[it].has_yielded) {
+            ctx.send_to_owner(generator.record.owner, NodeToOwner::WorkerThawed(generator));
+        }
         // An installer owns no objects, and its lock would keep every node of its machine from installing the packages.
         if worker.is_installing && health == Health::GivenUp {
             self.workers.kill(ctx, id);
         }
-        let is_frozen = health != Health::Healthy;
         let is_active = self.workers.set_frozen(ctx.now(), id, is_frozen).is_active();
         if is_frozen {
             self.workers.allow_for_pause(id);
@@ -336,7 +339,7 @@ impl Executor {
         unsent.into_iter().for_each(|attempt_id| self.requeue(ctx, id, attempt_id));
         // A second attempt may need the resources that the first holds. A frozen process keeps its GPUs' memory,
         // though.
-        let may_run_twice = sent.iter().all(|&attempt_id| self.tasks[attempt_id].batch.template.retries > 0);
+        let may_run_twice = sent.iter().all(|&attempt_id| self.tasks[attempt_id].batch.template.allows_speculation());
         if self.scheduler.gpus_of(id).is_some_and(|gpus| is_given_up || (may_run_twice && gpus.is_empty())) {
             self.scheduler.set_on_loan(id, true);
         }
@@ -349,6 +352,7 @@ impl Executor {
     /// Retires the workers that have been idle for long, and hands back the tasks whose workers are failing to start.
     pub fn review_workers(&mut self, ctx: &mut Context, reader: &Reader) {
         self.workers.retire_long_idle(ctx);
+        self.results.announce_stalls(ctx);
         if !self.workers.are_starts_stalled(ctx.now()) {
             return;
         }
@@ -606,6 +610,9 @@ impl Executor {
                 }
                 _ if self.tasks[attempt_id].batch.call.is_some() => AttemptResult::ActorGone { may_have_run: true },
                 _ if position >= crashed && self.jobs.contains(worker.job) => {
+                    if position < started {
+                        self.announce_restart(ctx, attempt_id);
+                    }
                     self.tasks.require_to_run_alone(attempt_id);
                     self.requeue(ctx, id, attempt_id);
                     continue;
@@ -613,6 +620,13 @@ impl Executor {
                 _ => crash.clone(),
             };
             self.end_task_with(ctx, AttemptReport { borrower: Some(id), ..AttemptReport::new(attempt_id, result) });
+        }
+    }
+
+    fn announce_restart(&self, ctx: &mut Context, attempt_id: AttemptId) {
+        let task = &self.tasks[attempt_id];
+        if matches!(task.state, TaskState::Sent(_)) && !task.is_cancelled {
+            ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::AttemptRestarted(attempt_id));
         }
     }
 
@@ -626,8 +640,8 @@ impl Executor {
             && self.retry_alone(ctx, worker, task, &kill.competitors, kill.negligible_competition())
     }
 
-    /// Queues a task again that was killed for lack of memory, and returns whether it could. The task's owner is not
-    /// told, so the task loses no retry. Once the owner has been sent a stream's item, only the owner can retry
+    /// Queues a task again that was killed for lack of memory, and returns whether it could. The task loses no
+    /// retry. Once the owner has been sent a stream's item, only the owner can retry
     /// that stream.
     fn retry_alone(
         &mut self,
@@ -648,6 +662,7 @@ impl Executor {
             &template.name,
             "ran out of memory, and was retried alone",
         ));
+        self.announce_restart(ctx, attempt_id);
         self.tasks.require_to_run_alone(attempt_id);
         self.tasks.forbid_spill_back(attempt_id);
         self.requeue(ctx, worker, attempt_id);

@@ -173,6 +173,10 @@ impl Worker {
         self.owns_records && self.is_frozen
     }
 
+    pub fn is_frozen_with_nothing_to_hand_over(&self) -> bool {
+        self.is_frozen && !self.owns_records && !self.has_estate && !self.has_dependents
+    }
+
     /// Whether killing the worker would end tasks or actors that its earlier tasks have left running.
     pub fn has_live_dependents(&self) -> bool {
         self.has_dependents && !self.is_frozen

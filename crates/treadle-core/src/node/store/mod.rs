@@ -288,9 +288,14 @@ impl Store {
             self.inspector.forget_failures();
             let since = ctx.now().earlier_by(unreadable_for);
             let spilled = self.parts.spilled().map(|(id, part)| (id, part.indices.clone(), since.max(part.stored_at)));
-            self.reporter.report_unreadable(ctx, &self.worker_jobs, spilled);
+            self.reporter.report_unreadable(ctx, &self.worker_jobs, unreadable_for, spilled);
         } else {
-            self.reporter.report_unreadable(ctx, &self.worker_jobs, self.inspector.unreadable(&self.parts));
+            self.reporter.report_unreadable(
+                ctx,
+                &self.worker_jobs,
+                unreadable_for,
+                self.inspector.unreadable(&self.parts),
+            );
         }
     }
 

@@ -10,6 +10,7 @@
 
 use std::mem;
 use std::ops::Range;
+use std::time::Duration;
 
 use super::parts::{PartTable, Walk};
 use super::worker_jobs::WorkerJobs;
@@ -89,6 +90,7 @@ impl ReplicaReporter {
         &mut self,
         ctx: &mut Context,
         jobs: &WorkerJobs,
+        disk_unreadable_for: Duration,
         unreadable: impl Iterator<Item = (AttemptId, Range<u32>, Time)>,
     ) {
         let mut current = Map::<(OwnerId, AttemptId), (Vec<Range<u32>>, Time)>::default();
@@ -101,7 +103,8 @@ impl ReplicaReporter {
         }
         let (mut told, mut news) = (mem::take(&mut self.told_unreadable), Map::<OwnerId, Vec<_>>::default());
         let mut tell = |(owner, attempt_id), pieces, since| {
-            let report = UnreadablePieces { attempt_id, pieces, unreadable_for: ctx.now() - since };
+            let report =
+                UnreadablePieces { attempt_id, pieces, unreadable_for: ctx.now() - since, disk_unreadable_for };
             news.entry(owner).or_default().push(report);
         };
         for (key, (pieces, since)) in current {

@@ -1,7 +1,7 @@
 //! What happens when no replica of a saved record can be reached.
 //!
-//! Only the record's owner decides. It runs the record's task again if it can, and otherwise waits for the holders until
-//! it gives up on them. The driver also decides in place of a silent worker whose heir it is.
+//! Only the record's owner decides. It waits for the holders until it gives up on them, and then runs the record's task again
+//! if it can. An idempotent task is run again as soon as they are suspect. The driver also decides in place of a silent worker whose heir it is.
 //!
 //! **Guarantees.** The waiters of an unavailable record are told within `LOSS_DEADLINE` of its last being readable. A
 //! declared loss fails those waiters and deletes nothing, so later readers get the record if a replica comes back. Only
@@ -342,9 +342,14 @@ impl Recovery {
         let needs_rerun =
             record.lacks_wanted_pieces() && record.has_task() && !objects.unavailable().is_overdue(now, id);
         if health == Health::Healthy && !needs_rerun {
-            return objects.mark_available(ctx, id);
+            objects.mark_available(ctx, id);
+            return tasks.withdraw_unsent_rerun(ctx, objects, placement, id);
         }
-        let may_rerun = (record.has_task() || tasks.can_stand_in(objects, id)) && !tasks.is_being_computed(id);
+        // A rerun repeats the task's effects. A process that has no node has learnt nothing of the holders.
+        let is_given_up = health == Health::Dead || (health == Health::GivenUp && !ctx.has_no_node());
+        let may_rerun = (record.has_task() || tasks.can_stand_in(objects, id))
+            && (is_given_up || record.lacks_wanted_pieces() || tasks.allows_speculation(id))
+            && !tasks.is_being_computed(id);
         let last_good = self.stripes(ctx, objects, id).last_good();
         // After a move or a pause of the node, the deadline may pass before that node has given up on the holders, which is too
         // late to search.

@@ -1,7 +1,8 @@
 //! The health of each stripe of a stored record, going by what this process believes of its holders and their disks.
 //!
 //! A piece that its holder has been unable to read for [`GIVE_UP_AFTER`] counts like one on a node that has been silent for
-//! as long. Until then it is suspect if a read has missed it and it can be computed again. A piece that is damaged or unreadable
+//! as long. If a read has missed it and it can be computed again, it is suspect until then, and that time counts from when its
+//! disk failed, as the reader's deadline does. A piece that is damaged or unreadable
 //! at some holder is judged apart from the rest of its stripe.
 
 use std::collections::BTreeSet;
@@ -34,18 +35,20 @@ pub(super) struct UnreadableReplicas {
 struct UnreadableReplica {
     pieces: Vec<Range<u32>>,
     last_good: Time,
+    disk_last_good: Time,
 }
 
 impl UnreadableReplicas {
     pub fn set(&mut self, now: Time, node: NodeId, report: UnreadablePieces) {
-        let UnreadablePieces { attempt_id, pieces, unreadable_for } = report;
+        let UnreadablePieces { attempt_id, pieces, unreadable_for, disk_unreadable_for } = report;
         let by_holder = self.by_attempt.entry(attempt_id).or_default();
         if pieces.is_empty() {
             by_holder.remove(&node);
         } else {
-            let last_good = now.earlier_by(unreadable_for);
-            by_holder.insert(node, UnreadableReplica { pieces, last_good });
-            self.deadlines.insert((last_good + GIVE_UP_AFTER, attempt_id.record));
+            let (last_good, disk_last_good) = (now.earlier_by(unreadable_for), now.earlier_by(disk_unreadable_for));
+            by_holder.insert(node, UnreadableReplica { pieces, last_good, disk_last_good });
+            self.deadlines
+                .extend([last_good, last_good.min(disk_last_good)].map(|it| (it + GIVE_UP_AFTER, attempt_id.record)));
         }
         if by_holder.is_empty() {
             self.by_attempt.remove(&attempt_id);
@@ -221,8 +224,13 @@ impl<'a> Stripes<'a> {
 
     fn health(&self, locations: &ReplicaLocations, pieces: &Range<u32>, holders: &[NodeId]) -> Health {
         let is_suspect = || self.record.has_task() && self.unreadable.missed.get(&self.id) == Some(&locations.attempt);
+        let has_disk_failed = |node| {
+            self.ctx.now() - self.unreadable.by_attempt[&locations.attempt_id(self.id)][&node].disk_last_good
+                >= GIVE_UP_AFTER
+        };
         let of_replica = |&node: &NodeId| match self.stalled_since(node, locations, pieces) {
             Some(since) if self.ctx.now() - since >= GIVE_UP_AFTER => self.ctx.health(node).max(Health::GivenUp),
+            Some(_) if is_suspect() && has_disk_failed(node) => self.ctx.health(node).max(Health::GivenUp),
             Some(_) if is_suspect() => self.ctx.health(node).max(Health::Suspect),
             _ => self.ctx.health(node),
         };
@@ -244,7 +252,12 @@ mod tests {
     fn a_stalled_disk_is_given_up_on_when_a_silent_node_would_be() {
         let (mut replicas, node) = (UnreadableReplicas::default(), sample_node(2));
         let attempt_id = AttemptId { record: sample_record(1), attempt: Attempt(0) };
-        let report = UnreadablePieces { attempt_id, pieces: vec![2..4, 5..9], unreadable_for: Default::default() };
+        let report = UnreadablePieces {
+            attempt_id,
+            pieces: vec![2..4, 5..9],
+            unreadable_for: Default::default(),
+            disk_unreadable_for: Default::default(),
+        };
         replicas.set(at_second(0), node, report);
         assert_eq!([1, 2].map(|index| replicas.last_good(node, attempt_id, index)), [None, Some(at_second(0))]);
         assert_eq!(replicas.split(attempt_id, 0..6)[..], [0..2, 2..4, 4..5, 5..6]);

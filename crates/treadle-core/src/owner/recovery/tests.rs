@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Recovery;
@@ -10,7 +11,7 @@ use crate::protocol::failure::Loss;
 use crate::protocol::ids::RecordId;
 use crate::protocol::member::Health;
 use crate::protocol::message::AttemptReport;
-use crate::protocol::task::Kind;
+use crate::protocol::task::{Kind, Template};
 use crate::protocol::timing::LOSS_DEADLINE;
 
 /// A driver with the result of one task, whose replicas are on nodes 2 and 3.
@@ -25,11 +26,14 @@ struct SavedResult {
 
 impl SavedResult {
     fn new(retries: u32) -> Self {
+        Self::of(sample_template(Kind::Function, retries))
+    }
+
+    fn of(template: Arc<Template>) -> Self {
         let mut ctx = Context::sample_driver();
         let (mut objects, mut placement, mut tasks) =
             (Objects::new(ctx.id()), Placement::default(), Tasks::new(ctx.id()));
-        let (id, submission) =
-            (ctx.own_record(1), sample_submission(sample_template(Kind::Function, retries), Vec::new()));
+        let (id, submission) = (ctx.own_record(1), sample_submission(template, Vec::new()));
         objects.create(id, 1);
         tasks.submit(&mut ctx, &mut objects, &mut placement, id, submission, 0);
         tasks.launch_queued_tasks(&mut ctx, &mut objects, &mut placement);
@@ -66,8 +70,22 @@ fn nothing_is_run_again_while_one_holder_answers() {
 }
 
 #[test]
-fn a_task_is_run_again_once_both_holders_are_suspect_and_its_waiters_are_told_if_that_is_too_slow() {
+fn a_task_is_run_again_only_once_both_holders_are_given_up_on_and_not_if_one_is_back_before_it_is_sent() {
     let mut saved = SavedResult::new(1);
+    saved.set_health(&[2, 3], Health::Suspect);
+    assert_eq!((saved.loss_after(LOSS_DEADLINE / 2), saved.recovery.reruns()), (None, 0));
+    saved.set_health(&[2, 3], Health::GivenUp);
+    saved.objects.set_search_result(saved.id, Some(super::SearchResult::Incomplete));
+    assert_eq!((saved.loss_after(LOSS_DEADLINE / 2), saved.recovery.reruns()), (Some(Loss::RerunTooSlow), 1));
+    saved.set_health(&[2], Health::GivenUp);
+    assert_eq!(saved.loss_after(Duration::ZERO), None);
+    assert!(saved.tasks.get(saved.id).is_some_and(|task| !task.is_unfinished()));
+}
+
+#[test]
+fn an_idempotent_task_is_run_again_once_both_holders_are_suspect_and_its_waiters_are_told_if_that_is_too_slow() {
+    let template = Template { is_idempotent: true, ..Template::clone(&sample_template(Kind::Function, 1)) };
+    let mut saved = SavedResult::of(template.into());
     saved.set_health(&[2, 3], Health::Suspect);
     assert_eq!(saved.loss_after(Duration::ZERO), None);
     assert!(saved.tasks.is_unfinished(saved.id));

@@ -11,6 +11,7 @@ use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{InputListId, ObjectId, RecordId};
+use crate::protocol::member::Health;
 use crate::protocol::message::OwnerToNode;
 
 pub(super) fn watch_inline_input(ctx: &Context, objects: &mut Objects, task: RecordId, input: RecordId) {
@@ -73,15 +74,17 @@ impl Tasks {
         self.set_blocked_by(ctx, objects, id, loss.as_ref());
     }
 
-    /// A call is blocked while its actor is out of reach. Any task is recalled if it cannot get its inputs, because it may
-    /// be waiting for its turn on its node and not have looked for them yet.
+    /// A call is blocked while its actor is out of reach, and a generator while its source is. Any task is recalled if it
+    /// cannot get its inputs, because it may be waiting for its turn on its node and not have looked for them yet.
     fn advance_placed(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
-        if let Some(actor) = self.table[id].target.actor() {
-            match self.loss_of_actor(ctx, objects, actor, id) {
-                Some(_) if self.table[id].is_cancelled => return self.fail_as_cancelled(ctx, objects, placement, id),
-                loss => self.set_blocked_by(ctx, objects, id, loss.as_ref()),
-            }
+        let loss = match self.table[id].target.actor() {
+            Some(actor) => self.loss_of_actor(ctx, objects, actor, id),
+            None => self.loss_of_source(id).or_else(|| self.loss_behind_silent_nodes(ctx, objects, id)),
+        };
+        if loss.is_some() && self.table[id].is_cancelled {
+            return self.fail_as_cancelled(ctx, objects, placement, id);
         }
+        self.set_blocked_by(ctx, objects, id, loss.as_ref());
         let task = &self.table[id];
         let Some(list) = task.input_list() else { return };
         let cannot_get_inputs = match self.input_lists.state(list) {
@@ -93,6 +96,21 @@ impl Tasks {
         for attempt in self.in_flight.of(id.serial).iter().filter(|_| cannot_get_inputs) {
             ctx.send_to_node(attempt.node, OwnerToNode::RecallAttempt(attempt.attempt_id(id)));
         }
+    }
+
+    /// The transient loss of an input, if the task cannot be recalled. Its waiters must not wait for its node to be given up
+    /// on, since their deadline runs from the earlier fault.
+    fn loss_behind_silent_nodes(&mut self, ctx: &Context, objects: &Objects, id: RecordId) -> Option<Arc<Failure>> {
+        let task = &self.table[id];
+        let is_silent = self.in_flight.of(id.serial).iter().all(|attempt| ctx.health(attempt.node) != Health::Healthy);
+        let list =
+            task.input_list().filter(|_| is_silent && self.in_flight.has_any(id.serial) && !task.is_cancelled)?;
+        let loss = match self.input_lists.state(list) {
+            InputState::Blocked(record, loss) => self.failure_of_input(task, record, loss),
+            _ => self.lost_piece_among_inputs(objects, task).filter(|loss| loss.is_transient())?,
+        };
+        self.blocked_on_silent_nodes.insert(id.serial);
+        Some(loss)
     }
 
     /// Returns `None` if the task's inputs are inline, and one of them is unavailable or has failed.

@@ -12,11 +12,12 @@ use crate::owner::types::CannotForce;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::RecordId;
 use crate::protocol::message::{ChildPolicy, OwnerToNode, OwnerToOwner};
+use crate::protocol::progress::Repeat;
 use crate::protocol::task::Kind;
 
 impl Tasks {
     /// A task that has not been sent ends at once. A task that has been sent ends as its node reports, and is not retried.
-    /// Another process's task is cancelled by its owner. A superseded attempt is stopped even if its task has finished.
+    /// Another process's task is cancelled by its owner. An unwanted rerun is stopped even if its task has finished.
     pub fn cancel(
         &mut self,
         ctx: &mut Context,
@@ -31,7 +32,7 @@ impl Tasks {
             ctx.send_to_owner(id.owner, OwnerToOwner::Cancel { record: id, force, children });
             return Ok(());
         }
-        for &(node, attempt_id) in self.superseded.of(id) {
+        for &(node, attempt_id) in self.unwanted_reruns.of(id) {
             ctx.send_to_node(node, OwnerToNode::Cancel { attempt_id, force, children });
         }
         let Some(task) = self.table.get(id).filter(|_| objects[id].is_pending()) else { return Ok(()) };
@@ -149,12 +150,8 @@ impl Tasks {
         id: RecordId,
         is_repeatable: bool,
     ) {
-        // The rerun of a generator that was cut short is interrupted in its turn, and halted if it does not stop.
         if self.table[id].is_generator_cut_short() {
-            for attempt in self.in_flight.of(id.serial) {
-                let (attempt_id, children) = (attempt.attempt_id(id), ChildPolicy::Orphaned);
-                ctx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id, force: false, children });
-            }
+            self.let_rerun_run_out(ctx, objects, placement, id);
         }
         while let Some(attempt_id) = self.in_flight.oldest_of(id) {
             self.abandon(ctx, objects, placement, attempt_id);
@@ -211,6 +208,7 @@ impl Tasks {
     ) {
         if !objects[id].is_pending() {
             if !self.has_repeatable_items(id) {
+                self.let_rerun_run_out(ctx, objects, placement, id);
                 self.finish(ctx, objects, placement, id, true);
             }
         } else if objects.has_been_blocked_too_long(ctx.now(), id)
@@ -218,6 +216,24 @@ impl Tasks {
             || self.table.get(id).is_some_and(|task| is_tied_to_expired_node(ctx, &task.template.strategy))
         {
             self.fail_as_cancelled(ctx, objects, placement, id);
+        }
+    }
+
+    /// A record can be read again, so a rerun that no node has been given must not repeat the task's effects.
+    pub fn withdraw_unsent_rerun(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        let is_unsent = |task: &Task| task.repeat == Some(Repeat::LostResult) && !task.template.returns.yields_items();
+        if self.table.get(id).is_some_and(is_unsent)
+            && self.is_unfinished(id)
+            && !objects[id].is_pending()
+            && !objects[id].lacks_wanted_pieces()
+        {
+            self.finish(ctx, objects, placement, id, true);
         }
     }
 

@@ -242,6 +242,7 @@ impl Tasks {
         let replacements = self.unfinished().filter(|(_, task)| task.template.replaces.is_some() && reads_any(task));
         for id in replacements.map(|(id, _)| id).collect::<Vec<_>>() {
             self.table[id].is_cancelled = true;
+            self.let_rerun_run_out(ctx, objects, placement, id);
             self.fail_as_cancelled(ctx, objects, placement, id);
         }
     }

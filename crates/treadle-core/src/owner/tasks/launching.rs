@@ -14,6 +14,7 @@ use crate::owner::types::Target;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, ObjectId, RecordId};
 use crate::protocol::message::{ActorCall, ChildPolicy, OwnerToNode};
+use crate::protocol::progress::Repeat;
 use crate::protocol::task::Kind;
 
 /// A task with no inputs that is passed a longer list of refs most likely reads those refs itself, as a reducer does.
@@ -113,6 +114,9 @@ impl Tasks {
         destination: Destination,
     ) {
         self.set_blocked_by(ctx, objects, id, None);
+        if let Some(repeat) = self.table[id].repeat.take() {
+            self.count_repeat(ctx, id, repeat);
+        }
         let task = &mut self.table[id];
         ctx.send_job(node);
         placement.send_stripe_row(ctx, node);
@@ -155,6 +159,9 @@ impl Tasks {
         took: Option<Duration>,
     ) -> Option<NodeId> {
         let AttemptInFlight { node, room, bytes, .. } = self.in_flight.remove(attempt_id)?;
+        if !self.silent_sources.is_empty() {
+            self.silent_sources.remove(&attempt_id);
+        }
         let task = &self.table[attempt_id.record];
         if let Some(room) = room {
             placement.vacate(ctx, &task.template, node, room, took);
@@ -172,8 +179,7 @@ impl Tasks {
         }
     }
 
-    /// Stops waiting for an attempt. A constructor is stopped, and any other attempt is dropped only if it has not started.
-    /// Its arguments stay pinned until every ref that it took from them must have been registered.
+    /// Stops waiting for an attempt. A function or a constructor is stopped, and a call is dropped only if it has not started.
     pub(super) fn abandon(
         &mut self,
         ctx: &mut Context,
@@ -181,28 +187,59 @@ impl Tasks {
         placement: &mut Placement,
         attempt_id: AttemptId,
     ) {
-        let Some(node) = self.remove_attempt(ctx, placement, attempt_id, None) else { return };
+        let Some(node) = self.disown(ctx, objects, placement, attempt_id) else { return };
+        let cancel = |children| OwnerToNode::Cancel { attempt_id, force: false, children };
+        let stop = match self.table[attempt_id.record].template.kind {
+            Kind::Actor => OwnerToNode::HaltActor { actor: attempt_id.record, epoch: attempt_id.attempt },
+            Kind::Function => cancel(ChildPolicy::Superseded),
+            Kind::Method => cancel(ChildPolicy::Unwanted),
+        };
+        ctx.send_to_node(node, stop);
+    }
+
+    /// Stops waiting for a rerun that nobody needs any more. It is dropped if it has not started. The rerun of a generator
+    /// that was cut short may have no end, so it is interrupted in its turn.
+    pub(super) fn let_rerun_run_out(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        id: RecordId,
+    ) {
+        let children =
+            if self.table[id].is_generator_cut_short() { ChildPolicy::Orphaned } else { ChildPolicy::Unwanted };
+        while let Some(attempt_id) = self.in_flight.oldest_of(id) {
+            let node = self.disown(ctx, objects, placement, attempt_id).expect("the attempt is in flight");
+            self.unwanted_reruns.add(node, attempt_id);
+            ctx.send_to_node(node, OwnerToNode::Cancel { attempt_id, force: false, children });
+        }
+    }
+
+    /// Takes an attempt out of flight before it has been reported on, and returns its node. Its arguments stay pinned until
+    /// every ref that it took from them must have been registered.
+    fn disown(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        attempt_id: AttemptId,
+    ) -> Option<NodeId> {
+        self.note_possible_start(attempt_id, Repeat::LostAttempt);
+        let node = self.remove_attempt(ctx, placement, attempt_id, None)?;
         self.discard_held_items(ctx, objects, attempt_id);
         let task = &self.table[attempt_id.record];
         if let Some(actor) = task.target.actor() {
             self.calls.withdraw(actor, attempt_id);
         }
         if task.template.kind == Kind::Function {
-            self.superseded.add(node, attempt_id);
             self.losers.add(attempt_id);
         }
-        let stop = match task.template.kind {
-            Kind::Actor => OwnerToNode::HaltActor { actor: attempt_id.record, epoch: attempt_id.attempt },
-            Kind::Function | Kind::Method => {
-                OwnerToNode::Cancel { attempt_id, force: false, children: ChildPolicy::Unwanted }
-            }
-        };
         self.pin_arguments(ctx, objects, attempt_id, node.into());
-        ctx.send_to_node(node, stop);
+        Some(node)
     }
 
-    pub fn expire_superseded_attempts(&mut self, ctx: &Context) {
-        self.superseded.expire(ctx);
+    pub fn expire_unwanted_reruns(&mut self, ctx: &Context) {
+        self.unwanted_reruns.expire(ctx);
     }
 
     /// Keeps what an attempt was given alive beyond its end, if the attempt could have taken refs from that.

@@ -7,8 +7,9 @@
 //! **Guarantees.** The first result to arrive from an attempt that is in flight becomes the task's outcome, and every
 //! other result is discarded. That is what makes retries and speculative execution safe. A task keeps its inputs and the
 //! refs in its arguments alive until it ends. A transient loss blocks a task, but never fails it and spends no retry.
-//! Calls to one actor start in the order of their submission. A stream's items are those of one run. An attempt is never
-//! interrupted only because another has won.
+//! Calls to one actor start in the order of their submission. A stream's items are those of one run. A task that may have
+//! started is not started again until its attempt is dead or given up on, unless it is idempotent. An attempt that has been
+//! given up on, or has lost to another, is stopped.
 //!
 //! **Left to others.** `placement` chooses nodes. `recovery` decides when a finished task is run again. `actors` decides
 //! what the end of a constructor means for its actor, and when the actor is restarted.
@@ -23,6 +24,8 @@
 //! - `results` and `streaming`: what an attempt's report means.
 //! - `rerun_notes`: what an accepted result adds to its task's arguments.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
+//! - `silent_sources`: what follows when the attempt that a stream comes from is given up on.
+//! - `repeats`: counting the attempts that may repeat a task's effects.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
 //! - `lineage`: what a finished task keeps alive, and when the lineage has no room for more tasks.
 //! - `cycles`: forgetting the finished tasks whose results are kept only by what those tasks keep.
@@ -40,9 +43,11 @@ mod launching;
 mod lineage;
 mod missed_inputs;
 mod needed;
+mod repeats;
 mod rerun_notes;
 mod results;
 mod retries;
+mod silent_sources;
 mod speculation;
 mod state;
 mod streaming;
@@ -56,6 +61,7 @@ use std::sync::Arc;
 use self::delays::DelayReview;
 pub use self::missed_inputs::MissedInput;
 pub use self::rerun_notes::RerunNote;
+use self::silent_sources::Silence;
 use self::state::bequeathed::BequeathedTasks;
 use self::state::call_queues::CallQueues;
 pub use self::state::call_queues::actor_died;
@@ -71,14 +77,15 @@ use self::state::parked::ParkedTasks;
 use self::state::partitions::Partitions;
 pub use self::state::permit::Permit;
 use self::state::streams::Streams;
-use self::state::superseded::SupersededAttempts;
 use self::state::table::TaskTable;
 pub use self::state::table::{LONG_ARGUMENT_BYTES, Task, TaskState};
+use self::state::unwanted::UnwantedReruns;
 use super::objects::{Objects, RecordScan};
 use super::placement::Placement;
 use super::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId};
+use crate::{Map, Set};
 
 /// What this component needs a higher one to act on.
 #[derive(Debug, PartialEq, Eq)]
@@ -103,12 +110,16 @@ pub struct Tasks {
     bequeathed: BequeathedTasks,
     inherited: InheritedTasks,
     in_flight: InFlight,
-    superseded: SupersededAttempts,
+    unwanted_reruns: UnwantedReruns,
     former_workers: FormerWorkers,
     losers: Losers,
     calls: CallQueues,
     parked: ParkedTasks,
     streams: Streams,
+    /// The generators' attempts that have been given up on, and that stay in flight because nothing has matched them.
+    silent_sources: Map<AttemptId, Silence>,
+    /// The serials of the tasks that were blocked only because their nodes did not answer.
+    blocked_on_silent_nodes: Set<u64>,
     partitions: Partitions,
     functions: SentFunctions,
     /// The serials of the tasks whose inputs or actors have changed since they were last advanced.
@@ -132,12 +143,14 @@ impl Tasks {
             bequeathed: Default::default(),
             inherited: Default::default(),
             in_flight: Default::default(),
-            superseded: Default::default(),
+            unwanted_reruns: Default::default(),
             former_workers: Default::default(),
             losers: Default::default(),
             calls: Default::default(),
             parked: Default::default(),
             streams: Default::default(),
+            silent_sources: Default::default(),
+            blocked_on_silent_nodes: Default::default(),
             partitions: Default::default(),
             functions: Default::default(),
             to_advance: VecDeque::new(),
@@ -167,6 +180,12 @@ impl Tasks {
         self.get(id).is_some_and(Task::is_unfinished)
     }
 
+    /// Whether the task behind this record, which may be an item or another process's, may be run again on suspicion.
+    pub fn allows_speculation(&self, id: RecordId) -> bool {
+        let inherited = || self.inherited.get(id).map(|(task, _)| &task.template);
+        self.get(id.task()).map(|task| &task.template).or_else(inherited).is_some_and(|it| it.allows_speculation())
+    }
+
     pub fn unfinished_count(&self) -> usize {
         self.table.totals().unfinished
     }
@@ -175,7 +194,7 @@ impl Tasks {
         self.table.totals().backlog_bytes
     }
 
-    /// How many tasks this process has submitted, and how they ended. A rerun is not counted.
+    /// How many tasks this process has submitted, how they ended, and how often they were repeated.
     pub fn counter(&self) -> &TaskCounter {
         &self.counter
     }
@@ -188,8 +207,8 @@ impl Tasks {
         &self.in_flight
     }
 
-    pub fn superseded(&self) -> &SupersededAttempts {
-        &self.superseded
+    pub fn unwanted_reruns(&self) -> &UnwantedReruns {
+        &self.unwanted_reruns
     }
 
     pub fn calls(&self) -> &CallQueues {
@@ -210,6 +229,7 @@ impl Tasks {
         self.calls.check_invariants(ctx, &self.table, &self.in_flight);
         self.parked.check_invariants(ctx, &self.table);
         self.streams.check_invariants(ctx, objects, &self.table);
+        assert!(self.silent_sources.keys().all(|&it| self.in_flight.contains(it)), "a silent source has left flight");
         let occupying = self.in_flight.iter().filter(|(_, attempt)| attempt.room.is_some()).count();
         assert_eq!(placement.placed_count(), occupying, "the attempts that take up room on nodes are miscounted");
     }

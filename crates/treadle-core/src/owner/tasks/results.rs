@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::repeats::repeat_after;
 use super::retries::{move_to_larger_node, release_source};
 use super::state::call_queues::DroppedCalls;
 use super::{Task, TaskEvent, Tasks};
@@ -25,6 +26,9 @@ impl Tasks {
         node: NodeId,
         report: AttemptReport,
     ) {
+        if let Some(repeat) = repeat_after(&report).filter(|_| report.attempt_id.record.item == 0) {
+            self.note_possible_start(report.attempt_id, repeat);
+        }
         let AttemptReport { attempt_id, result, took, borrower, calls_kept, error_item, .. } = report;
         let (id, ends_in_error) = (attempt_id.record, error_item.is_some());
         if let Some(worker) = borrower
@@ -36,7 +40,6 @@ impl Tasks {
         if self.is_speculative_attempt_better(ctx, attempt_id, &result) {
             objects.discard_result(ctx, attempt_id, result);
             self.abandon(ctx, objects, placement, attempt_id.task());
-            self.superseded.remove(attempt_id);
             return self.try_again(ctx, objects, placement, id.task());
         }
         if id.item > 0 {
@@ -53,7 +56,7 @@ impl Tasks {
         let yielded = self.in_flight.get(attempt_id).map(|attempt| attempt.yielded).unwrap_or_default();
         let has_released_arguments = self.in_flight.get(attempt_id).is_some_and(|it| it.has_released_arguments);
         if self.remove_attempt(ctx, placement, attempt_id, took).is_none() {
-            self.superseded.remove(attempt_id);
+            self.unwanted_reruns.remove(attempt_id);
             if let Some((actor, dropped)) = self.calls.take_withdrawn(attempt_id).zip(dropped) {
                 self.take_back_calls(ctx, objects, placement, actor, dropped);
             }

@@ -65,13 +65,14 @@ impl Tasks {
             return self.put_off_rerun(ctx, objects, placement, id);
         }
         let has_other_attempt = self.has_other_attempt(id);
+        let has_silent_source = self.silent_source_of(id).is_some();
         let task = &mut self.table[id];
         if is_retryable && task.take_retry() {
             if matches!(failure, Failure::Raised(_)) && !has_other_attempt {
                 self.parked.back_off(ctx.now(), id.serial);
             }
             self.try_again(ctx, objects, placement, id);
-        } else if is_retryable && has_other_attempt && !task.is_cancelled {
+        } else if (is_retryable && has_other_attempt || has_silent_source) && !task.is_cancelled {
             self.advance(ctx, objects, placement, id);
         } else if task.is_cancelled && !matches!(failure, Failure::Raised(_) | Failure::CancelledWhileRunning { .. }) {
             self.fail_as_cancelled(ctx, objects, placement, id);

@@ -1,12 +1,14 @@
 //! Speculative execution, and attempts on nodes or workers that have fallen silent.
 //!
-//! An attempt on a suspect node is a straggler: it stays in flight, and another attempt is queued without spending a retry.
-//! An attempt on a node that has been given up on, or has died, is abandoned.
+//! An attempt on a node that has been given up on, or has died, is abandoned. Until then a suspect or degraded node is only
+//! asked to hand back what it has not started. The exceptions are an idempotent task, and a result that has long been
+//! unsaved. Such an attempt is a *straggler*: it stays in flight, and another is queued without spending a retry.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
 use super::Tasks;
+use super::silent_sources::Silence;
 use super::state::in_flight::AttemptInFlight;
 use super::state::table::{Task, TaskState};
 use crate::owner::objects::Objects;
@@ -15,7 +17,8 @@ use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberState, MemberStatus};
-use crate::protocol::message::{AttemptResult, OutputBody, TaskOutput};
+use crate::protocol::message::{AttemptResult, OutputBody, OwnerToNode, TaskOutput};
+use crate::protocol::progress::Repeat;
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::task::Kind;
 use crate::protocol::timing::GIVE_UP_AFTER;
@@ -37,6 +40,8 @@ fn stored_locations(result: &AttemptResult) -> Option<&ReplicaLocations> {
 impl Tasks {
     pub fn on_node_health_changed(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
         placement.tasks_tied_to_expired_nodes(ctx).for_each(|serial| objects.mark_for_gc(ctx.own_record(serial)));
+        self.resume_sources_that_answer(ctx, objects, placement);
+        self.to_advance.extend(self.blocked_on_silent_nodes.drain());
         if ctx.has_no_node() || !self.in_flight.nodes().any(|node| is_unreliable(ctx, node)) {
             return;
         }
@@ -63,7 +68,14 @@ impl Tasks {
         id: RecordId,
         attempt: AttemptInFlight,
     ) {
-        let (task, attempt_id, node) = (&self.table[id], attempt.attempt_id(id), attempt.node);
+        let (attempt_id, node) = (attempt.attempt_id(id), attempt.node);
+        if ctx.health(node) == Health::GivenUp
+            && ctx.may_be_alive(node)
+            && self.keep_if_source(ctx, objects, placement, attempt_id, Silence::Node)
+        {
+            return;
+        }
+        let task = &self.table[id];
         // If an unacknowledged retry cost a retry, one fault could spend them all: a partition round this process, or the
         // loss of a machine with several nodes. A task that hangs or kills its node still pays, since that node has
         // acknowledged it.
@@ -74,7 +86,9 @@ impl Tasks {
         // A silence destroys nothing, so it must not use up the retries on which a saved object depends.
         let is_silent_rerun = ctx.health(node) == Health::GivenUp && self.is_wanted_rerun(objects, id);
         // On a node that answers, a second attempt is worth making only if it can run elsewhere, and a third never is.
-        let may_speculate = placement.has_other_node(&task.template, node) && self.in_flight.of(id.serial).len() < 2;
+        let has_other_node = placement.has_other_node(&task.template, node);
+        let may_speculate = has_other_node && self.in_flight.of(id.serial).len() < 2;
+        let may_run_twice = task.may_retry() && (task.template.is_idempotent || attempt.is_result_stalled);
         match (ctx.health(node), task.template.kind) {
             (Health::Healthy, _) if !may_speculate => {}
             // The calls to one actor are abandoned together, in `calls`.
@@ -88,8 +102,13 @@ impl Tasks {
                 self.try_again(ctx, objects, placement, id);
             }
             (Health::GivenUp | Health::Dead, _) => self.give_up_on_attempt(ctx, objects, placement, attempt_id, node),
-            (_, Kind::Function) if task.may_retry() && !attempt.is_straggler => {
-                self.speculate(ctx, objects, placement, attempt_id)
+            _ if attempt.is_straggler => {}
+            (_, Kind::Function) if may_run_twice => self.speculate(ctx, objects, placement, attempt_id),
+            (_, Kind::Function) => {
+                if has_other_node {
+                    ctx.send_to_node(node, OwnerToNode::RecallIfUnstarted(attempt_id));
+                }
+                self.advance(ctx, objects, placement, id);
             }
             _ => {}
         }
@@ -108,12 +127,25 @@ impl Tasks {
         self.retry_or_fail(ctx, objects, placement, attempt_id.record, Failure::NodeDied(node), true);
     }
 
+    pub fn on_result_stalled(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        attempt_id: AttemptId,
+    ) {
+        let attempt = self.in_flight.mark_result_stalled(attempt_id);
+        if let Some(attempt) = attempt.filter(|it| !ctx.has_no_node() && is_unreliable(ctx, it.node)) {
+            self.replace_unreliable_attempt(ctx, objects, placement, attempt_id.record, attempt);
+        }
+    }
+
     /// For a node that has died, call this before the channel to it is dropped.
     pub fn mark_unacknowledged_attempts(&mut self, ctx: &mut Context, node: NodeId) {
         ctx.unacknowledged_attempts(node).into_iter().for_each(|it| self.in_flight.mark_unacknowledged(it));
     }
 
-    /// An attempt whose worker is suspect is a straggler. It is abandoned once its node has given up on that worker.
+    /// An idempotent attempt whose worker is suspect is a straggler. Any attempt is abandoned once its node has given up on that worker.
     pub fn on_worker_frozen(
         &mut self,
         ctx: &mut Context,
@@ -124,6 +156,9 @@ impl Tasks {
     ) {
         let Some(&AttemptInFlight { is_straggler, .. }) = self.in_flight.get(attempt_id) else { return };
         self.on_slot_released(ctx, placement, attempt_id);
+        if is_given_up && self.keep_if_source(ctx, objects, placement, attempt_id, Silence::Worker) {
+            return;
+        }
         if is_given_up && self.is_wanted_rerun(objects, attempt_id.record) {
             self.abandon(ctx, objects, placement, attempt_id);
             self.put_off_rerun(ctx, objects, placement, attempt_id.record);
@@ -131,7 +166,10 @@ impl Tasks {
             let reason = format!("it stopped answering for {GIVE_UP_AFTER:?}. Something may have paused or traced it");
             self.abandon(ctx, objects, placement, attempt_id);
             self.retry_or_fail(ctx, objects, placement, attempt_id.record, Failure::WorkerCrashed { reason }, true);
-        } else if self.table[attempt_id.record].may_retry() && !is_straggler {
+        } else if self.allows_speculation(attempt_id.record)
+            && self.table[attempt_id.record].may_retry()
+            && !is_straggler
+        {
             self.speculate(ctx, objects, placement, attempt_id);
         }
     }
@@ -139,7 +177,7 @@ impl Tasks {
     fn speculate(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, straggler: AttemptId) {
         // No other attempt may add to a stream while its source is in flight.
         if self.source_of_stream(straggler.record) != Some(straggler.attempt) {
-            self.in_flight.mark_straggler(straggler);
+            self.mark_straggler(straggler, Repeat::Straggler);
             self.try_again(ctx, objects, placement, straggler.record);
         }
     }
@@ -197,7 +235,7 @@ impl Tasks {
     }
 
     /// Turns a result into a failure if its node found nobody to take a second replica, and is silent itself. The result is
-    /// accepted if it cannot be computed again, because the node replicates it as soon as it can reach another node.
+    /// accepted unless its task is idempotent, because the node replicates it as soon as it can reach another node.
     pub(super) fn refuse_if_unreplicated(
         &self,
         ctx: &mut Context,
@@ -208,7 +246,7 @@ impl Tasks {
         let Some(locations) = stored_locations(&result) else { return result };
         let node = locations.home;
         let has_one_replica = locations.moved.iter().any(|(_, holders)| holders[..] == [node]);
-        let may_run_again = |task: &Task| task.template.kind == Kind::Function && task.retries_left > 0;
+        let may_run_again = |task: &Task| task.template.allows_speculation() && task.retries_left > 0;
         let is_at_risk = has_one_replica && ctx.health(node) != Health::Healthy && self.in_flight.contains(attempt_id);
         if !is_at_risk || !self.table.get(attempt_id.record).is_some_and(may_run_again) {
             return result;

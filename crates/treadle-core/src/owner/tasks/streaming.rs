@@ -2,7 +2,7 @@
 //!
 //! A stream is the output of one run. The attempt that yielded the latest item is the stream's *source*, and no other
 //! attempt may add to the stream or end it while the source is in flight. After that, another attempt may do so only if it
-//! has repeated all the items exactly. Any attempt may replace a lost item with one that has the same digest.
+//! has repeated all the items exactly. `silent_sources` says when a source that does not answer leaves flight. Any attempt may replace a lost item with one that has the same digest.
 //!
 //! A task with dynamic returns has no stream. Nobody sees its items before it ends, so those of the attempt that counts are
 //! accepted together with its result.
@@ -19,6 +19,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId};
 use crate::protocol::message::AttemptResult;
+use crate::protocol::progress::Repeat;
 use crate::protocol::task::Returns;
 
 /// These methods serve a stream's reader.
@@ -107,6 +108,7 @@ impl Tasks {
             }
             return;
         };
+        self.supersede_source_if_matched(ctx, objects, placement, attempt_id, before);
         if before != stream.arrived || self.has_other_source(attempt_id) {
             objects.discard_result(ctx, item, result);
             self.abandon(ctx, objects, placement, attempt_id);
@@ -160,6 +162,9 @@ impl Tasks {
             self.on_replacement_ended(ctx, objects, placement, (attempt_id, yielded.count), result);
             return None;
         }
+        if has_returned || matches!(result, AttemptResult::Failed { failure: Failure::Raised(_), .. }) {
+            self.supersede_source_if_matched(ctx, objects, placement, attempt_id, yielded);
+        }
         match self.running_stream(id) {
             _ if is_replacement || !yields_items => return Some(result),
             None if objects[id].is_pending() => {
@@ -183,8 +188,10 @@ impl Tasks {
                 self.finish(ctx, objects, placement, id, true);
             }
             Some(_) if has_returned && self.has_other_source(attempt_id) => {
-                self.forget_missing_items(objects, id, yielded.count)
+                self.forget_missing_items(objects, id, yielded.count);
+                self.advance(ctx, objects, placement, id)
             }
+            Some(_) if has_failed && self.silent_source_of(id).is_some() => return Some(result),
             Some(_) if has_failed && self.has_other_source(attempt_id) => {
                 self.repeat_if_items_are_missing(ctx, objects, placement, id)
             }
@@ -221,6 +228,8 @@ impl Tasks {
     ) {
         if !self.in_flight.has_any(id.serial) && self.table[id].state() == TaskState::Placed {
             self.retry_or_fail(ctx, objects, placement, id, Failure::StreamDiverged, false);
+        } else {
+            self.advance(ctx, objects, placement, id);
         }
     }
 
@@ -273,7 +282,7 @@ impl Tasks {
         id: RecordId,
     ) {
         for attempt in self.in_flight.of(id.serial).to_vec() {
-            self.in_flight.mark_straggler(attempt.attempt_id(id));
+            self.mark_straggler(attempt.attempt_id(id), Repeat::LostResult);
         }
         if !self.table[id].is_cancelled {
             self.try_again(ctx, objects, placement, id);
@@ -329,8 +338,10 @@ impl Tasks {
             }
             // The node could not store the item, so nothing is known of this run's bytes.
             AttemptResult::Failed { failure, retryable } if wanted.is_some() || objects[task].is_pending() => {
-                let (is_needed, is_call) =
-                    (!self.has_other_source(item.task()), self.table[task].target.actor().is_some());
+                let (is_needed, is_call) = (
+                    !self.has_other_source(item.task()) || self.silent_source_of(task).is_some(),
+                    self.table[task].target.actor().is_some(),
+                );
                 self.abandon(ctx, objects, placement, item.task());
                 if is_needed {
                     self.retry_or_fail(ctx, objects, placement, task, failure, retryable && !is_call);

@@ -9,6 +9,7 @@ use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::types::{Backpressure, Submission, Target};
 use crate::protocol::ids::{ObjectId, OperationId, RecordId, Span};
+use crate::protocol::progress::Repeat;
 use crate::protocol::task::Returns;
 
 /// This is room for well over a million small tasks.
@@ -140,6 +141,7 @@ impl Tasks {
             self.input_lists.restart_walk(list);
         }
         self.table.reopen(id);
+        self.table[id].repeat = Some(Repeat::LostResult);
         self.keep_dependencies_alive(ctx, objects, id);
         self.remove_from_lineage(ctx, objects, id);
         self.advance(ctx, objects, placement, id);

@@ -49,6 +49,11 @@ impl Submitter {
         self.submit(sample_submission(sample_template(Kind::Function, retries), inputs))
     }
 
+    fn submit_idempotent(&mut self, retries: u32) -> RecordId {
+        let template = Template { is_idempotent: true, ..Template::clone(&sample_template(Kind::Function, retries)) };
+        self.submit(sample_submission(template.into(), Vec::new()))
+    }
+
     /// Does what the `Owner`'s poll would do for tasks, and returns the attempts that were sent.
     fn poll(&mut self) -> Vec<(NodeId, AttemptId)> {
         let Self { ctx, objects, placement, tasks } = self;
@@ -131,10 +136,48 @@ fn a_task_fails_when_its_retries_are_spent_and_its_dependents_fail_without_runni
 }
 
 #[test]
+fn a_task_moves_off_a_suspect_node_only_if_it_is_handed_back_or_given_up_on() {
+    for is_handed_back in [true, false] {
+        let mut driver = Submitter::new();
+        driver.ctx.set_member(1, MemberStatus::Draining);
+        driver.submit_function(1, &[]);
+        let first = driver.only_attempt();
+        driver.set_health(first.0, Health::Suspect);
+        assert!(matches!(driver.ctx.take_sent_to_nodes()[..], [(_, OwnerToNode::RecallIfUnstarted(_))]));
+        assert!(driver.poll().is_empty());
+        if is_handed_back {
+            driver.report(first, AttemptResult::NotStarted);
+        } else {
+            driver.set_health(first.0, Health::GivenUp);
+            let sent = driver.ctx.take_sent_to_nodes();
+            assert!(matches!(sent[..], [(_, OwnerToNode::Cancel { children: ChildPolicy::Superseded, .. })]));
+        }
+        let second = driver.only_attempt();
+        driver.report(second, AttemptResult::NotStarted);
+        assert_ne!(driver.only_attempt().0, first.0);
+        assert_eq!(driver.tasks.counter().progress().total().repeated, u64::from(!is_handed_back));
+    }
+}
+
+#[test]
+fn a_task_on_a_degraded_node_is_started_again_only_once_its_result_has_stalled() {
+    let mut driver = Submitter::new();
+    driver.ctx.set_member(1, MemberStatus::Draining);
+    driver.submit_function(1, &[]);
+    let (node, attempt_id) = driver.only_attempt();
+    driver.ctx.avoid_nodes([node].into_iter().collect());
+    driver.set_health(node, Health::Healthy);
+    assert!(driver.poll().is_empty());
+    let Submitter { ctx, objects, placement, tasks } = &mut driver;
+    tasks.on_result_stalled(ctx, objects, placement, attempt_id);
+    assert_ne!(driver.only_attempt().0, node);
+}
+
+#[test]
 fn a_straggler_costs_no_retry_and_only_the_first_result_counts() {
     let mut driver = Submitter::new();
     driver.ctx.set_member(1, MemberStatus::Draining);
-    let task = driver.submit_function(1, &[]);
+    let task = driver.submit_idempotent(1);
     let straggler = driver.only_attempt();
     driver.set_health(straggler.0, Health::Suspect);
     let speculative = driver.only_attempt();
@@ -150,7 +193,7 @@ fn a_speculative_attempt_that_fails_is_not_retried_beside_the_first() {
     for failure in [raised, crash()] {
         let mut driver = Submitter::new();
         driver.ctx.set_member(1, MemberStatus::Draining);
-        let task = driver.submit_function(1, &[]);
+        let task = driver.submit_idempotent(1);
         let straggler = driver.only_attempt();
         driver.set_health(straggler.0, Health::Suspect);
         let speculative = driver.only_attempt();
@@ -193,7 +236,7 @@ fn an_owner_tells_an_attempt_that_raised_from_one_that_was_lost_until_the_task_f
 fn an_attempt_gives_back_the_room_that_it_took_even_if_a_soft_affinity_has_given_way_since() {
     let mut driver = Submitter::new();
     let strategy = Strategy::OnNode { node: sample_node(2), soft: true };
-    let template = Template { strategy, ..Template::clone(&sample_template(Kind::Function, 1)) };
+    let template = Template { strategy, is_idempotent: true, ..Template::clone(&sample_template(Kind::Function, 1)) };
     let task = driver.submit(sample_submission(template.into(), Vec::new()));
     let straggler = driver.only_attempt();
     driver.set_health(straggler.0, Health::Suspect);
@@ -207,7 +250,7 @@ fn an_attempt_gives_back_the_room_that_it_took_even_if_a_soft_affinity_has_given
 fn a_task_that_is_cancelled_while_its_speculative_attempt_is_queued_is_not_sent_again() {
     let mut driver = Submitter::new();
     driver.ctx.set_member(1, MemberStatus::Draining);
-    let task = driver.submit_function(1, &[]);
+    let task = driver.submit_idempotent(1);
     let straggler = driver.only_attempt();
     driver.set_health(straggler.0, Health::Suspect);
     let Submitter { ctx, objects, placement, tasks } = &mut driver;

@@ -49,7 +49,7 @@ pub struct Worker {
     running: Map<RecordId, RunningTask>,
     /// The functions that are still running although they were cancelled, each with the number of ticks since then.
     interrupted: Map<RecordId, u64>,
-    /// A function has been interrupted because its owner died. That may have left a library's state half
+    /// A function has been stopped because its owner died, or it was superseded. That may have left a library's state half
     /// changed, so this worker starts no other task.
     is_tainted: bool,
     /// The children of that function, once it has ended.
@@ -233,9 +233,16 @@ impl Worker {
         if self.queue.remove(attempt_id) {
             report(ctx, attempt_id, AttemptResult::failed(Failure::Cancelled { task }));
         } else if let Some(running) = self.running.get_mut(&task).filter(|it| it.attempt == attempt_id.attempt) {
-            let is_unasked = matches!(children, ChildPolicy::Unwanted | ChildPolicy::Orphaned);
+            let is_unasked =
+                matches!(children, ChildPolicy::Unwanted | ChildPolicy::Superseded | ChildPolicy::Orphaned);
             // An interrupt could leave a file half written, or an actor's state half changed.
             if children == ChildPolicy::Unwanted || (is_unasked && running.kind != Kind::Function) {
+                return ChildrenToCancel::None;
+            }
+            // An exception would let the function's handlers run, and those may undo what another attempt has done.
+            if children == ChildPolicy::Superseded {
+                self.taint(ctx);
+                self.on_halt(ctx);
                 return ChildrenToCancel::None;
             }
             ctx.emit(Effect::Interrupt(task));
@@ -243,16 +250,22 @@ impl Worker {
             if running.kind == Kind::Function {
                 self.interrupted.insert(task, 0);
             }
-            if is_unasked && !std::mem::replace(&mut self.is_tainted, true) {
-                ctx.send_to_own_node(OwnerToNode::WorkerTainted);
-                self.queue.hand_back(ctx, AttemptResult::NotStarted);
-            }
             if children == ChildPolicy::Cancelled {
                 running.cancels_children = true;
                 return ChildrenToCancel::All(running.children.clone());
             }
+            if is_unasked {
+                self.taint(ctx);
+            }
         }
         ChildrenToCancel::None
+    }
+
+    fn taint(&mut self, ctx: &mut Context) {
+        if !std::mem::replace(&mut self.is_tainted, true) {
+            ctx.send_to_own_node(OwnerToNode::WorkerTainted);
+            self.queue.hand_back(ctx, AttemptResult::NotStarted);
+        }
     }
 
     pub fn on_forced_cancellation(&mut self, attempt_id: AttemptId) -> ChildrenToCancel {

@@ -28,6 +28,12 @@ pub enum NodeToOwner {
     /// To a task's owner: says that the worker that was sent the task has stopped answering. It is sent when the worker
     /// becomes suspect, and again when the worker is given up on.
     WorkerFrozen { attempt_id: AttemptId, is_given_up: bool },
+    /// To a generator's owner: says that the frozen worker answers again.
+    WorkerThawed(AttemptId),
+    /// To a task's owner: says that the attempt's result, or its next item, has waited `GIVE_UP_AFTER` to be saved.
+    ResultStalled(AttemptId),
+    /// To a task's owner: says that the attempt had begun when its worker was stopped, and that this node runs it again.
+    AttemptRestarted(AttemptId),
     /// To an owner whose tasks are queued on this node for these resources. `ResourcesAvailable` follows when the node
     /// has room again.
     ResourcesBusy(Resources),
@@ -183,4 +189,6 @@ pub struct UnreadablePieces {
     pub pieces: Vec<Range<u32>>,
     /// How long ago they were last known to be readable.
     pub unreadable_for: Duration,
+    /// How long the whole disk has been unreadable, which is longer if the pieces were stored since it failed.
+    pub disk_unreadable_for: Duration,
 }

@@ -14,6 +14,7 @@ use super::{ActorState, ChildPolicy, ExplainTarget, Explanation, IdRuns, Inherit
 use crate::protocol::failure::{Failure, Loss};
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::outcome::Outcome;
+use crate::protocol::progress::Repeat;
 use crate::protocol::task::{Fate, Prospect};
 use crate::protocol::wire::Blob;
 
@@ -155,6 +156,8 @@ pub enum OwnerToOwner {
     Explained(OperationId, Box<Explanation>),
     /// From a worker to the job's driver: carries lines that a task printed.
     Printed(PrintedLines),
+    /// To the driver: says that a task which this worker owns is being started again.
+    TaskRepeated { function: String, repeat: Repeat },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

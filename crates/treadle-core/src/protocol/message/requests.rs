@@ -38,6 +38,8 @@ pub enum OwnerToNode {
     /// To an attempt's node, when one of its inputs has become unreachable: asks for the attempt back, unless it has
     /// its inputs already. The attempt is answered by `AttemptEnded` either way.
     RecallAttempt(AttemptId),
+    /// To a suspect or degraded node: asks for a function's attempt back, unless it has been sent to a worker.
+    RecallIfUnstarted(AttemptId),
     /// To a busy node: asks for up to `most` queued tasks of one scheduling class back, so that they can run elsewhere. Answered by
     /// `QueuedTasksRecalled`.
     RecallQueuedTasks { resources: Resources, constraint: Box<Constraint>, most: u32 },

@@ -72,6 +72,9 @@ pub enum ChildPolicy {
     /// No user asked for this cancellation, so no user may observe it. The attempt is dropped if it has not started, and
     /// otherwise runs to its end. Its children are left alone.
     Unwanted,
+    /// The attempt has been given up on, or has lost to another. A function is halted at once, so that it cannot overwrite
+    /// what has been written since. Its worker then exits, as after `Orphaned`.
+    Superseded,
     /// Nobody is left who could cancel the attempt, as when its owner has died. It is interrupted, and halted if it does not
     /// stop. Its worker then exits, which orphans those of its children that no other process needs.
     Orphaned,

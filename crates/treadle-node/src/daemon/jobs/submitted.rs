@@ -243,6 +243,7 @@ pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<Job
     let spawned = jobs.submitted.spawn_runner(job, mark, &context.member.address(), &submission);
     let (runner, output) = spawned.map_err(|error| SubmitError::NoRunner(error.to_string()))?;
     let origin = JobOrigin {
+        is_idempotent: false,
         name: JobOrigin::truncate_name(&submission.name),
         user: JobOrigin::truncate_name(&submission.user),
         host: treadle_net::host_name(),

@@ -8,8 +8,9 @@ use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use treadle_core::owner::{Answer, Backpressure, Ending, Target, UnreadLimits};
+use treadle_core::protocol::ids::AttemptId;
 use treadle_core::protocol::message::ErrorItem;
-use treadle_core::protocol::task::Kind;
+use treadle_core::protocol::task::{Fate, Kind};
 use treadle_core::protocol::{failure, wire};
 
 use super::{Task, ancestry, finish, running};
@@ -210,6 +211,15 @@ impl Task {
         self.session.with(|owner| owner.set_blocked(true))?;
         self.session.flush();
         Ok(())
+    }
+
+    fn is_superseded(&self, py: Python<'_>) -> PyResult<bool> {
+        if self.template.kind != Kind::Function {
+            return Ok(false);
+        }
+        let attempt_id = AttemptId { record: self.record, attempt: self.attempt };
+        let answer = self.session.ask(py, |owner| owner.ask_about_attempts(self.record.owner, vec![attempt_id]))?;
+        Ok(matches!(answer, Answer::Fates(fates) if !matches!(fates[..], [(Fate::Running | Fate::Repeating, _)])))
     }
 
     fn note_error_item(&self, is_a_lack: bool) -> PyResult<()> {

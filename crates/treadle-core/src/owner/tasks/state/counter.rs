@@ -1,7 +1,8 @@
-//! Counts this process's tasks by function, and keeps an example of each kind of failure. A rerun is not counted.
+//! Counts this process's tasks by function, and keeps an example of each kind of failure.
 
 use std::sync::{Arc, Weak};
 
+use crate::Set;
 use crate::protocol::failure::Failure;
 use crate::protocol::progress::Progress;
 
@@ -9,6 +10,8 @@ use crate::protocol::progress::Progress;
 pub struct TaskCounter {
     progress: Progress,
     changes: u64,
+    /// The places in `progress` of the functions whose repeats the user has been warned of.
+    warned_of: Set<usize>,
     /// The most recent failure and its message. A failure that spreads to many dependent tasks is described only once.
     last_failure: (Weak<Failure>, String),
 }
@@ -33,6 +36,16 @@ impl TaskCounter {
     pub fn on_succeeded(&mut self, function: &str) {
         self.progress.counts_of(function).succeeded += 1;
         self.changes += 1;
+    }
+
+    pub fn on_repeated(&mut self, function: &str) {
+        self.progress.counts_of(function).repeated += 1;
+        self.changes += 1;
+    }
+
+    /// Returns true only once for each function that is counted apart.
+    pub fn should_warn_of_repeats(&mut self, function: &str) -> bool {
+        self.warned_of.insert(self.progress.place_of(function))
     }
 
     pub fn on_failed(&mut self, function: &str, failure: &Arc<Failure>) {

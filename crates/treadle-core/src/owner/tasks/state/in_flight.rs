@@ -30,6 +30,8 @@ pub struct AttemptInFlight {
     pub is_unacknowledged: bool,
     /// Whether the attempt has fallen silent, so that a speculative attempt has been queued.
     pub is_straggler: bool,
+    /// Whether the attempt's node has been unable to save its result for `GIVE_UP_AFTER`.
+    pub is_result_stalled: bool,
     /// Whether the attempt's worker has exited, and has kept no ref from the arguments.
     pub has_released_arguments: bool,
     pub yielded: Yielded,
@@ -103,6 +105,7 @@ impl InFlight {
             bytes,
             is_unacknowledged: false,
             is_straggler: false,
+            is_result_stalled: false,
             has_released_arguments: false,
             yielded,
         };
@@ -147,6 +150,17 @@ impl InFlight {
     pub fn mark_straggler(&mut self, attempt_id: AttemptId) {
         self.get_mut(attempt_id).expect("the caller has seen the attempt").is_straggler = true;
         self.speculative_attempts += 1;
+    }
+
+    pub fn unmark_straggler(&mut self, attempt_id: AttemptId) {
+        self.get_mut(attempt_id).expect("the caller has seen the attempt").is_straggler = false;
+    }
+
+    /// Returns the attempt, if it is in flight.
+    pub fn mark_result_stalled(&mut self, attempt_id: AttemptId) -> Option<AttemptInFlight> {
+        let attempt = self.get_mut(attempt_id)?;
+        attempt.is_result_stalled = true;
+        Some(*attempt)
     }
 
     pub fn check_invariants(&self, ctx: &Context, table: &TaskTable) {

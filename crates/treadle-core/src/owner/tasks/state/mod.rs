@@ -15,5 +15,5 @@ pub mod parked;
 pub mod partitions;
 pub mod permit;
 pub mod streams;
-pub mod superseded;
 pub mod table;
+pub mod unwanted;

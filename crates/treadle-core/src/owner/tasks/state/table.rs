@@ -14,6 +14,7 @@ use crate::owner::objects::{Objects, Record};
 use crate::owner::types::Target;
 use crate::protocol::ids::{Attempt, FunctionId, InputListId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::message::{InputIndices, TaskSpec};
+use crate::protocol::progress::Repeat;
 use crate::protocol::task::{Returns, Template};
 use crate::serial_map::SerialMap;
 
@@ -44,6 +45,8 @@ pub struct Task {
     pub spillbacks: u8,
     /// Whether the task is a constructor that has succeeded before.
     has_constructed: bool,
+    /// Why the next attempt that is sent would repeat an earlier one, if it would.
+    pub repeat: Option<Repeat>,
 }
 
 /// What a task needs in order to run. Consecutive tasks that need the same share one of these.
@@ -87,6 +90,7 @@ impl Task {
     ) -> Self {
         Self {
             retries_left: template.retries,
+            repeat: template.replaces.map(|_| Repeat::LostResult),
             template,
             target,
             arguments: Vec::from(arguments).into(),

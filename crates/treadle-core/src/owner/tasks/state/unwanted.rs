@@ -1,6 +1,6 @@
-//! The attempts at functions whose results no longer count, and which may still be running.
+//! The reruns whose results are no longer wanted, and which may still be running.
 //!
-//! Such an attempt is left to run to its end, because an interrupt could damage what the accepted attempt has written. It
+//! Such an attempt is left to run to its end, because no other attempt would complete a file that it has begun to write. It
 //! is listed here until its node reports on it, so that a user can still cancel it.
 
 use crate::Map;
@@ -8,9 +8,9 @@ use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
 
 #[derive(Debug, Default)]
-pub struct SupersededAttempts(Map<RecordId, Vec<(NodeId, AttemptId)>>);
+pub struct UnwantedReruns(Map<RecordId, Vec<(NodeId, AttemptId)>>);
 
-impl SupersededAttempts {
+impl UnwantedReruns {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
