@@ -10,7 +10,7 @@ from treadle._serialization.class_history import take_class_copies
 from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.imports import import_module
 from treadle._serialization.pickling import pickle_parts
-from treadle._serialization.tables import polars_frame_maker, polars_survives_arrow
+from treadle._serialization.tables import polars_reader, polars_survives_arrow
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside
@@ -32,7 +32,7 @@ __all__ = [
     "follow_thread_pools",
     "lost_error",
     "pickle_parts",
-    "polars_frame_maker",
+    "polars_reader",
     "polars_survives_arrow",
     "problem_error",
     "ref_asyncio_future",

@@ -64,8 +64,8 @@ class Hooks(Protocol):
     def refs_inside(self, functions: list[object], /) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
         """Returns the refs that only these cached functions lead to, and those that something else leads to as well."""
 
-    def polars_frame_maker(self) -> Callable[[Any], Any]:
-        """Returns a function that makes a Polars frame from an object with `__arrow_c_stream__`."""
+    def polars_reader(self, is_frame: bool, has_categories: bool, /) -> Callable[[Any], Any]:
+        """Returns a function that makes a Polars value from an object with `__arrow_c_stream__`, or refuses to."""
 
     def polars_survives_arrow(self, names: list[str], dtypes: list[Any], /) -> bool:
         """Whether Polars columns of these names and types may be encoded through Arrow's C data interface."""

@@ -146,6 +146,7 @@ def test_a_generated_frame_is_shuffled_as_dask_shuffles_it(value, ignore_index, 
         frame.columns = [*map(str, range(frame.shape[1]))]
         frame["_partitions"] = np.array(targets, np.uint8)
         frames = [frame.iloc[:middle], frame.iloc[middle:]]
+        frame.take([])
         groups = [group_split_dispatch(it, it["_partitions"], 4, ignore_index) for it in frames]
         expected = {number: _concat([it[number] for it in groups], ignore_index) for number in set(targets)}
         for part in expected.values():

@@ -171,6 +171,33 @@ def test_an_older_polars_is_given_no_categories_through_arrow(monkeypatch):
         assert treadle.get(treadle.put(value)).equals(value)
 
 
+def test_a_much_older_polars_is_given_nothing_through_arrow(monkeypatch):
+    monkeypatch.setattr(pl, "__version__", "1.9.0")
+    frame = pl.DataFrame({"flat": [1, 2], "nested": [{"a": {"x": 1}}, {"a": None}]})[1:]
+    assert [treadle._native.table_buffers(value) for value in (frame, *frame)] == [None] * 3
+    assert treadle.get(treadle.put(frame)).equals(frame)
+
+
+@pytest.mark.parametrize(
+    ("writer", "reader", "dtype"),
+    [
+        ("2.2.0", "1.31.0", pl.Enum(["b", "a"])),
+        ("2.2.0", "1.31.0", pl.List(pl.Categorical)),
+        ("2.2.0", "1.9.0", pl.String),
+        ("1.31.0", "2.2.0", pl.Categorical),
+    ],
+    ids=str,
+)
+def test_a_column_that_the_readers_polars_might_change_is_refused(monkeypatch, writer, reader, dtype):
+    series = pl.Series(f"for {reader}", [["a"]] if dtype == pl.List else ["a"], dtype)
+    monkeypatch.setattr(pl, "__version__", writer)
+    saved = [treadle.put(value) for value in (series, series.to_frame(), [series])]
+    monkeypatch.setattr(pl, "__version__", reader)
+    for ref in saved:
+        with pytest.raises(treadle.exceptions.SerializationError, match="another release of Polars"):
+            treadle.get(ref)
+
+
 def test_a_column_that_polars_own_pickle_would_change_is_refused(monkeypatch):
     """Polars 1.30 loses the categories of some nested columns, and 1.38 an extension type that is not registered."""
     series = pl.Series([1], dtype=pl.Int128)

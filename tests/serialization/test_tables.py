@@ -235,6 +235,11 @@ SLICES = {
     "column": lambda table, rows: table["text"][rows],
     "array": lambda table, rows: table["list"].chunk(0)[rows],
     "unusual types": lambda table, rows: pa.table(unusual_arrays(len(table)))[rows],
+    "views in an extension": lambda table, rows: pa.json_(pa.string_view()).wrap_array(table["view"])[rows],
+    "views in a list view": lambda table, rows: pa.ListViewArray.from_arrays(
+        np.arange(len(table)), [1] * len(table), table["view"].chunk(0)
+    )[rows],
+    "polars strings, pickled": lambda table, rows: pl.from_arrow(table).select(pl.struct("text", n=2**100))[rows],
     "polars frame": lambda table, rows: pl.from_arrow(table)[rows],
     "polars series": lambda table, rows: pl.from_arrow(table)["text"][rows],
     "polars categories": lambda table, rows: pl.from_arrow(table)["text"].cast(pl.Categorical)[rows],

@@ -7,6 +7,7 @@ library only when it is given one of that library's values.
 
 from __future__ import annotations
 
+import contextlib
 from collections.abc import Callable
 from pickle import PickleBuffer
 from typing import Any
@@ -26,8 +27,9 @@ _SIMPLE_POLARS_TYPES = frozenset(
     | {"Float32", "Float64", "Decimal", "Boolean", "String", "Binary", "Null"}
     | {"Date", "Time", "Datetime", "Duration"}
 )
-# Earlier releases change categories on their way through Arrow, or abort the process.
-_TESTED_POLARS = (1, 38)
+# These are the first releases of Polars that are seen to write and read columns through Arrow unchanged. Earlier ones
+# drop chunks, abort the process, or take an `Enum` for a `Categorical`. See journal/bugs/older-polars-and-arrow.md.
+_ARROW_FROM, _CATEGORIES_FROM = (1, 20), (1, 38)
 
 
 def reduce(value: Any) -> Any:
@@ -66,11 +68,11 @@ def _reduce_pyarrow(value: Any) -> Any:
     except (pa.ArrowException, NotImplementedError):
         pass  # pyarrow cannot measure or copy every type, and the whole buffers are still a correct encoding.
     restore, arguments = value.__reduce__()
-    return restore, tuple(map(_with_null_counts, arguments))
+    return restore, tuple(map(_canonical, arguments))
 
 
-def _with_null_counts(data: Any) -> Any:
-    """Fills in every null count in a pickled array, so that equal arrays give equal bytes.
+def _canonical(data: Any) -> Any:
+    """Fills in every null count in a pickled array, so that equal arrays give equal bytes, and trims its string views.
 
     pyarrow counts an array's nulls when it first needs them, and pickles -1 until then. Before its release 26, it also
     aborts the process that loads a map whose keys have not been counted.
@@ -79,14 +81,20 @@ def _with_null_counts(data: Any) -> Any:
 
     match data:
         case (kind, rows, int(nulls), offset, buffers, list(children), dictionary):
+            storage = getattr(kind, "storage_type", kind)
+            if str(storage) in ("string_view", "binary_view"):
+                # pyarrow copies views, and never the strings that they point to.
+                views = pa.Array.from_buffers(storage, rows, buffers, nulls, offset)
+                views = _native.restore_table(*parts) if (parts := _native.table_buffers(views)) else views
+                nulls, offset, buffers = views.null_count, views.offset, views.buffers()
             if nulls < 0 and buffers and buffers[0] is not None:
                 nulls = pa.Array.from_buffers(pa.bool_(), rows, [None, buffers[0]], offset=offset).false_count
             elif nulls < 0:
-                nulls = rows if pa.types.is_null(getattr(kind, "storage_type", kind)) else 0
+                nulls = rows if pa.types.is_null(storage) else 0
             if nulls == 0 and buffers:
                 buffers = [None, *buffers[1:]]  # pyarrow keeps a needless bitmap only until it has counted.
-            children = list(map(_with_null_counts, children))
-            return kind, rows, nulls, offset, buffers, children, _with_null_counts(dictionary)
+            children = list(map(_canonical, children))
+            return kind, rows, nulls, offset, buffers, children, _canonical(dictionary)
     return data
 
 
@@ -105,9 +113,43 @@ def _reduce_polars(value: Any) -> Any:
         return pl.DataFrame, ({column.name: column.alias("") for column in value},)
     if type(value) is pl.Series:
         if (strings := _as_strings(value)) is not None:
-            return _cast, (strings, value.dtype)
-        return _load_polars_series, (_polars_state(value), value.dtype)
+            return _cast, (_WritersRelease(), strings, value.dtype)
+        return _load_polars_series, (_WritersRelease(), _polars_state(_trimmed(value)), value.dtype)
     return NotImplemented
+
+
+class _WritersRelease:
+    """Has the reader check the writer's release of Polars, before it unpickles a type that it might mistake."""
+
+    def __reduce__(self) -> Any:
+        return _check_writers_release, (_polars_release(),)
+
+
+def _check_writers_release(writers: tuple[int, ...]) -> None:
+    if writers != (own := _polars_release()) and min(writers, own) < _CATEGORIES_FROM:
+        raise _other_polars()
+
+
+def _other_polars() -> SerializationError:
+    return SerializationError(
+        f"This column was made with another release of Polars, and {import_module('polars').__version__} might not "
+        "read it unchanged. Install the same Polars for the driver and on every node"
+    )
+
+
+def _trimmed(series: Any) -> Any:
+    """Returns the series without the strings of other rows, if it can. Only Arrow's oldest format leaves them out."""
+    import polars as pl
+
+    # In an older Polars the order of categories is no part of their type, so a change to it would not be seen below.
+    if "Categorical" in repr(series.dtype) and _polars_release() < _CATEGORIES_FROM:
+        return series
+    with contextlib.suppress(Exception, pl.exceptions.PanicException):
+        stream = series.alias("").to_frame().write_ipc_stream(None, compat_level=pl.CompatLevel.oldest())
+        copy = pl.read_ipc_stream(stream.getvalue()).to_series().alias(series.name)
+        if copy.dtype == series.dtype and copy.equals(series):
+            return copy
+    return series
 
 
 def check_subclass(value: Any) -> None:
@@ -124,13 +166,15 @@ def _polars_state(series: Any) -> bytes:
 
     try:
         state: bytes = pl.Series.__getstate__(series)
-        _load_polars_series(state, series.dtype)
+        copy = _load_polars_series(None, state, series.dtype)
     except (pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
         raise _inexact_polars(series.dtype) from error
+    if (len(copy), copy.null_count()) != (len(series), series.null_count()):
+        raise _inexact_polars(series.dtype)
     return state
 
 
-def _load_polars_series(state: bytes, dtype: Any) -> Any:
+def _load_polars_series(_checked: None, state: bytes, dtype: Any) -> Any:
     """The reader checks the type as well, because it may not have registered the same extension types as the writer."""
     import polars as pl
 
@@ -169,19 +213,26 @@ def _as_strings(series: Any) -> Any:
         return None
     try:
         strings = series.cast(dtype)
-        restored = _cast(strings, series.dtype)
+        restored = strings.cast(series.dtype)
         return strings if restored.dtype == series.dtype and restored.equals(series) else None
     except (pl.exceptions.PolarsError, pl.exceptions.PanicException):
         return None
 
 
-def _cast(series: Any, dtype: Any) -> Any:
+def _cast(_checked: None, series: Any, dtype: Any) -> Any:
     return series.cast(dtype)
 
 
-def polars_frame_maker() -> Callable[[Any], Any]:
-    """Returns a function that makes a frame from an Arrow stream, without first trying other kinds of input."""
+def polars_reader(is_frame: bool, has_categories: bool) -> Callable[[Any], Any]:
+    """Returns a function that makes a frame or a series from an Arrow stream, if this release would read it unchanged.
+
+    A frame is made without first trying other kinds of input.
+    """
     pl = import_module("polars")
+    if _polars_release() < (_CATEGORIES_FROM if has_categories else _ARROW_FROM):
+        raise _other_polars()
+    if not is_frame:
+        return pl.Series  # type: ignore[no-any-return]
     try:
         series_class = type(pl.Series()._s)
         read, unnest, wrap = series_class.from_arrow_c_stream, series_class.struct_unnest, pl.DataFrame._from_pydf
@@ -191,14 +242,14 @@ def polars_frame_maker() -> Callable[[Any], Any]:
 
 
 def _polars_release() -> tuple[int, ...]:
-    import polars as pl
-
-    return tuple(map(int, pl.__version__.split(".")[:2]))
+    return tuple(map(int, import_module("polars").__version__.split(".")[:2]))
 
 
 def polars_survives_arrow(names: list[str], dtypes: list[Any]) -> bool:
     """Whether Polars can export columns of these names and types to Arrow, and import them again unchanged."""
-    return _are_plain(names) and all(_is_simple(dtype) or _is_known_dictionary(dtype) for dtype in dtypes)
+    if _polars_release() < _ARROW_FROM or not _are_plain(names):
+        return False
+    return all(_is_simple(dtype) or _is_known_dictionary(dtype) for dtype in dtypes)
 
 
 def _are_plain(names: list[str]) -> bool:
@@ -226,4 +277,4 @@ def _lacks_precision(dtype: Any) -> bool:
 def _is_known_dictionary(dtype: Any) -> bool:
     name = type(dtype).__name__
     is_known = name == "Enum" or (name == "Categorical" and dtype == type(dtype)())
-    return is_known and _polars_release() >= _TESTED_POLARS
+    return is_known and _polars_release() >= _CATEGORIES_FROM

@@ -7,7 +7,7 @@ use super::ffi::{ArrowArray, ArrowArrayStream};
 use super::schema::{Class, LastSchema, Schema, Source};
 use super::stream::StreamSource;
 use crate::hooks;
-use crate::interpreter::{self, Cached, are_equal, attribute};
+use crate::interpreter::{self, are_equal, attribute};
 
 pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Source>> {
     let py = value.py();
@@ -32,13 +32,9 @@ pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema)
 }
 
 pub fn assemble<'py>(py: Python<'py>, schema: &Schema, batches: Vec<ArrowArray>) -> PyResult<Bound<'py, PyAny>> {
-    static FRAME: Cached<Py<PyAny>> = Cached::new();
-    static SERIES: Cached<Py<PyAny>> = Cached::new();
-    let make = match schema.class {
-        Class::PolarsFrame => {
-            FRAME.get_or_compute(|| hooks::call(py, "polars_frame_maker", ()).map(Bound::unbind))?.bind(py)
-        }
-        _ => SERIES.import(py, "polars", "Series")?,
-    };
-    interpreter::call(make, (StreamSource::new(schema.root.clone(), batches),), None)
+    let make = schema.in_library.get_or_compute(|| {
+        let is_frame = schema.class == Class::PolarsFrame;
+        hooks::call(py, "polars_reader", (is_frame, schema.root.has_dictionary())).map(Bound::unbind)
+    })?;
+    interpreter::call(make.bind(py), (StreamSource::new(schema.root.clone(), batches),), None)
 }

@@ -89,7 +89,7 @@ fn are_equal(one: &Bound<'_, PyAny>, other: &Bound<'_, PyAny>) -> PyResult<bool>
 }
 
 fn in_pyarrow<'a, 'py>(py: Python<'py>, schema: &'a Schema) -> PyResult<&'a Bound<'py, PyAny>> {
-    let imported = schema.in_pyarrow.get_or_compute(|| {
+    let imported = schema.in_library.get_or_compute(|| {
         let functions = functions(py)?;
         let import = if has_columns(schema.class) { &functions.import_schema } else { &functions.import_type };
         call(import.bind(py), (address(&mut schema.root.export()),), None).map(Bound::unbind)

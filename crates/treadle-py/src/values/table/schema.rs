@@ -220,8 +220,9 @@ pub struct Schema {
     pub stored: Arc<[u8]>,
     pub class: Class,
     pub root: Field,
-    /// pyarrow's own `Schema` or `DataType` for `root`, which every value that is decoded with this schema shares.
-    pub in_pyarrow: Cached<Py<PyAny>>,
+    /// What every value that is decoded with this schema shares: pyarrow's own `Schema` or `DataType` for `root`, or the
+    /// function that makes a value of Polars.
+    pub in_library: Cached<Py<PyAny>>,
 }
 
 impl fmt::Debug for Schema {
@@ -256,7 +257,7 @@ impl Schema {
         }
         let (class, description) = wire::from_bytes(stored).ok()?;
         let root = Field::parse(description)?;
-        let schema = Arc::new(Self { stored: stored.into(), class, root, in_pyarrow: Cached::new() });
+        let schema = Arc::new(Self { stored: stored.into(), class, root, in_library: Cached::new() });
         let mut cache = lock(&CACHE);
         let evicted = (cache.bytes > CACHE_BYTES).then(|| mem::replace(&mut *cache, Cache::EMPTY));
         cache.bytes += stored.len();
