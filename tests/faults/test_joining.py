@@ -106,13 +106,16 @@ def test_the_new_nodes_of_one_machine_are_no_cluster_while_a_listed_machine_does
             eventually(lambda: all(len(alive(address)) == 2 for address in addresses))
 
 
-def test_a_loss_becomes_final_after_every_node_has_been_restarted():
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGTERM], ids=lambda it: it.name)
+def test_a_loss_becomes_final_after_every_node_has_been_restarted(ending):
     need(networked=True)
     with Fleet(networked=True) as fleet:
         nodes = fleet.start(2)
         with driver(RETRIES_UNTIL_FINAL.format(address=nodes[0].address), fleet.remote_environment()) as job:
             assert job.hear() == "1"
-            fleet.kill(*nodes)
+            for node in nodes:
+                os.kill(node.pid, ending)
+            eventually(lambda: not any(node.is_running() for node in nodes))
             for node in nodes:
                 fleet.restart(node)
             job.resume()

@@ -12,7 +12,7 @@ use crate::protocol::failure::stored_cause_in;
 use crate::protocol::frame::{Frame, HealthReport};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::link_quality::DriverLinkSample;
-use crate::protocol::member::{Health, Member, MemberState};
+use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToNode, OwnerToOwner, TaskOutput,
 };
@@ -92,11 +92,16 @@ impl Owner {
     pub fn reattached(&mut self, now: Time, node: Arc<Member>) {
         let Self { ctx, session, objects, reads, placement, progress_reporter, .. } = self;
         session.advance_clock(ctx, now);
+        let left = ctx.node().id;
         session.on_reattached(ctx, node);
         progress_reporter.on_reattached();
         placement.on_reattached(ctx, objects);
         reads.on_reattached(ctx, objects);
         objects.on_reattached(ctx);
+        // `on_death` had to put this off, and the new node may never have heard of the old one.
+        if ctx.cluster().status(left) == Some(MemberStatus::Dead) && left != ctx.node().id {
+            self.on_death(left.into());
+        }
         self.route_component_events();
         self.send_watch_request();
     }
