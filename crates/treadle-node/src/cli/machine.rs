@@ -11,8 +11,20 @@ pub fn cpus() -> u32 {
 
 pub fn gpus() -> u32 {
     let installed = fs::read_dir(GPUS_FOLDER).map_or(0, Iterator::count);
-    let visible = std::env::var("CUDA_VISIBLE_DEVICES").map_or(installed, |list| list.split_terminator(',').count());
-    installed.min(visible) as u32
+    std::env::var("CUDA_VISIBLE_DEVICES").map_or(installed, |list| count_visible(&list, installed)) as u32
+}
+
+/// Counts as CUDA does. The list ends at the first entry that names no device, and is empty if it names one twice.
+fn count_visible(list: &str, installed: usize) -> usize {
+    let is_device = |entry: &&str| match entry.parse::<usize>() {
+        Ok(index) => index < installed,
+        Err(_) => installed > 0 && (entry.starts_with("GPU-") || entry.starts_with("MIG-")),
+    };
+    let devices: Vec<&str> = list.split(',').map(str::trim).take_while(is_device).collect();
+    let has_repeat = (1..devices.len()).any(|at| devices[..at].contains(&devices[at]));
+    // One card may be divided into several MIG devices.
+    let most = if list.contains("MIG-") { usize::MAX } else { installed };
+    if has_repeat { 0 } else { devices.len().min(most) }
 }
 
 /// Returns the model of one of the machine's NVIDIA GPUs, by the name that the option `accelerator_type` uses for it.
@@ -40,6 +52,17 @@ pub fn address_facing(peer: &str) -> Option<IpAddr> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_devices_that_cuda_would_see_are_counted() {
+        for list in ["", " ", "-1", "-1,0", "NoDevFiles", "none", "void", "4", ",0", "0,0"] {
+            assert_eq!(count_visible(list, 4), 0, "{list:?}");
+        }
+        for list in ["0,2", "3, 1,", "0,2,-1,1", "1,0,4,2", "GPU-8932f937,GPU-0d1c2b3a"] {
+            assert_eq!(count_visible(list, 4), 2, "{list:?}");
+        }
+        assert_eq!([0, 1].map(|installed| count_visible("MIG-1a,MIG-2b", installed)), [0, 2]);
+    }
 
     #[test]
     fn a_model_has_no_brand_or_form_factor() {
