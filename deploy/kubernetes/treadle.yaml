@@ -3,7 +3,8 @@
 #   treadle key cluster.key && kubectl create secret generic treadle --from-file cluster.key
 #   kubectl apply --filename treadle.yaml
 #
-# A driver in another pod needs the same secret as TREADLE_KEY_FILE, and TREADLE_ADDRESS=treadle:7400.
+# A driver in another pod needs the same secret as TREADLE_KEY_FILE, and TREADLE_ADDRESS=treadle:7400. In another
+# namespace it also needs this one among its DNS search domains, since the nodes go by names such as treadle-0.treadle.
 apiVersion: v1
 kind: Service
 metadata:
@@ -59,11 +60,14 @@ spec:
           args:
             - node
             - --listen=$(POD_IP)
+            # A pod's successor has its name and another IP. Answering under that name proves the old node dead.
+            - --advertise=$(POD_NAME).treadle
             - --port=7400
             - --http-port=7401
             - --join=treadle-0.treadle:7400,treadle-1.treadle:7400,treadle-2.treadle:7400
             - --dir=/state/node
           env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: TREADLE_HOME, value: /state/home}
             - {name: TREADLE_KEY_FILE, value: /key/cluster.key}

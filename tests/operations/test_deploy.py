@@ -130,6 +130,18 @@ def test_systemd_accepts_the_unit(tmp_path):
     assert UNIT.name not in check("systemd-analyze", "verify", tmp_path / UNIT.name)
 
 
+def test_the_unit_has_no_specifier_or_credential_that_systemd_239_lacks():
+    settings = re.sub(r"(?m)^#.*", "", UNIT.read_text())
+    assert set(re.findall(r"%(.)", settings)) <= {"S", "t"} and "Credential" not in settings
+
+
+def test_a_pod_advertises_the_name_that_its_successor_will_have():
+    [pods] = [item["spec"] for item in yaml.safe_load_all(MANIFEST.read_text()) if item["kind"] == "StatefulSet"]
+    [node] = pods["template"]["spec"]["containers"]
+    assert f"--advertise=$(POD_NAME).{pods['serviceName']}" in node["args"]
+    assert {"name": "POD_NAME", "valueFrom": {"fieldRef": {"fieldPath": "metadata.name"}}} in node["env"]
+
+
 def test_the_container_file_and_the_manifest_are_valid():
     check("hadolint", DEPLOY / "Containerfile")
     assert check("kubernetes-validate", "--strict", MANIFEST).count("passed") == 3
@@ -143,7 +155,11 @@ def test_no_supervisor_kills_a_drain_that_takes_long():
 
 def unit_arguments(host, seeds, folder):
     command = re.search(r"^ExecStart=\S+ (.*)", UNIT.read_text().replace("\\\n", ""), re.MULTILINE)[1]
-    values = {"%d/key": os.environ["TREADLE_KEY_FILE"], "%S": folder, "${JOIN}": ",".join(f"{it}:7400" for it in seeds)}
+    values = {
+        "%t/treadle/key": os.environ["TREADLE_KEY_FILE"],
+        "%S": folder,
+        "${JOIN}": ",".join(f"{it}:7400" for it in seeds),
+    }
     for name, value in (values | {"0.0.0.0": host, "$OPTIONS": ""}).items():
         command = command.replace(name, str(value))
     return command
@@ -165,6 +181,7 @@ def pod_arguments(host, seeds, folder):
     [pods] = [item for item in yaml.safe_load_all(MANIFEST.read_text()) if item["kind"] == "StatefulSet"]
     command = " ".join(pods["spec"]["template"]["spec"]["containers"][0]["args"])
     command = re.sub(r"treadle-(\d)\.treadle", lambda name: seeds[int(name[1])], command)
+    command = command.replace("$(POD_NAME).treadle", host)
     return command.replace("$(POD_IP)", host).replace("/state", str(folder))
 
 

@@ -68,7 +68,7 @@ impl PingTable {
                 self.newcomers.push((node, now));
                 Watched { address, last_pinged: now, last_answered: Time(now.0 - 1) }
             });
-            self.watched.insert(node, watched);
+            self.watched.insert(node, Watched { address, ..watched });
         }
         self.awaited = self.watched.values().filter(|watched| watched.last_answered < watched.last_pinged).count();
     }
@@ -147,6 +147,13 @@ mod tests {
         ping_table.watch(nodes.map(|node| (node, ([127, 0, 0, 1], 1).into())).into(), START);
         assert_eq!(ping_table.take_due(START).len(), N, "newcomers are asked at once");
         (ping_table, nodes)
+    }
+
+    #[test]
+    fn pings_follow_a_node_to_its_new_address() {
+        let ((mut ping_table, [node]), address) = (watching(), ([127, 0, 0, 2], 1).into());
+        ping_table.watch(vec![(node, address)], START);
+        assert_eq!(ping_table.take_due(START + HEARTBEAT_INTERVAL)[0].1, address);
     }
 
     #[test]

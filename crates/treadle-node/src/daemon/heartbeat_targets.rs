@@ -10,11 +10,11 @@ use tokio::net::lookup_host;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use treadle_core::Map;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::link_quality::StallNotice;
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::time::Time;
+use treadle_core::{Map, Set};
 use treadle_net::heartbeat::Heartbeats;
 
 use super::Context;
@@ -25,6 +25,8 @@ const MOST_BATCHES: usize = 64;
 /// When more addresses than this are cached, those of the nodes that are no longer pinged are forgotten.
 const MOST_REMEMBERED: usize = 4096;
 const PAUSE_AFTER_FAILED_LOOKUP: Duration = Duration::from_secs(1);
+/// A name can lead to a new node's predecessor until the caches of DNS expire, so no answer is kept for good.
+const LOOK_UP_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 pub struct HeartbeatTargets {
     heartbeats: Arc<Heartbeats>,
@@ -65,22 +67,23 @@ impl HeartbeatTargets {
 /// Gives each node to the heartbeat thread as soon as its address is known, without waiting for the other nodes'
 /// lookups.
 async fn resolve(mut members: watch::Receiver<Vec<Arc<Member>>>, heartbeats: Arc<Heartbeats>, local: SocketAddr) {
-    let mut addresses: Map<NodeId, Option<SocketAddr>> = Map::default();
-    let mut lookups = JoinSet::new();
+    let mut addresses: Map<NodeId, SocketAddr> = Map::default();
+    let (mut lookups, mut being_looked_up) = (JoinSet::new(), Set::default());
     loop {
         tokio::select! {
             changed = members.changed() => if changed.is_err() { return },
-            Some(Ok((node, address))) = lookups.join_next() => match address {
-                Some(_) => drop(addresses.insert(node, address)),
-                None => drop(addresses.remove(&node)),
-            },
+            Some(Ok((node, address))) = lookups.join_next() => {
+                being_looked_up.remove(&node);
+                addresses.extend(Option::map(address, |address| (node, address)));
+            }
         }
         let mut address_of = |member: &Arc<Member>| {
             member.address().parse().ok().or_else(|| {
-                *addresses.entry(member.id).or_insert_with(|| {
-                    lookups.spawn(look_up(member.clone(), local));
-                    None
-                })
+                let known = addresses.get(&member.id).copied();
+                if being_looked_up.insert(member.id) {
+                    lookups.spawn(look_up(member.clone(), known, local));
+                }
+                known
             })
         };
         let members = members.borrow_and_update();
@@ -91,9 +94,13 @@ async fn resolve(mut members: watch::Receiver<Vec<Arc<Member>>>, heartbeats: Arc
     }
 }
 
-async fn look_up(member: Arc<Member>, local: SocketAddr) -> (NodeId, Option<SocketAddr>) {
+/// The known address is kept for as long as it is one of the name's.
+async fn look_up(member: Arc<Member>, known: Option<SocketAddr>, local: SocketAddr) -> (NodeId, Option<SocketAddr>) {
+    if known.is_some() {
+        sleep(LOOK_UP_AGAIN_AFTER).await;
+    }
     let found = lookup_host(member.address()).await.into_iter().flatten();
-    let address = found.min_by_key(|address| address.is_ipv4() != local.is_ipv4());
+    let address = found.min_by_key(|&address| (address.is_ipv4() != local.is_ipv4(), Some(address) != known));
     if address.is_none() {
         sleep(PAUSE_AFTER_FAILED_LOOKUP).await;
     }
