@@ -12,7 +12,7 @@ use rustix::net::sockopt;
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 use treadle_core::protocol::link_quality::DriverLinkSample;
-use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
+use treadle_core::protocol::timing::{CONNECT_LIMIT, LINK_SAMPLE_PERIOD};
 
 use crate::error::{Error, Result};
 use crate::framing::FRAGMENT_BYTES;
@@ -95,17 +95,24 @@ async fn dial(
     hello: &Hello,
     timeout: Duration,
 ) -> Result<(TlsStream<TcpStream>, Welcome)> {
-    let unreachable = |cause| Error::Unreachable { address: address.to_owned(), cause };
-    let timed_out = |_| unreachable(io::ErrorKind::TimedOut.into());
-    let socket = tokio::time::timeout(timeout, socket::dial(address)).await.map_err(timed_out)?.map_err(unreachable)?;
-    let (connector, began) = (tls::connector(), Instant::now());
-    let (mut stream, binding) =
-        tokio::time::timeout(timeout, start_tls(&connector, socket)).await.map_err(timed_out)??;
-    let timeout = timeout + began.elapsed() * HANDSHAKE_ROUND_TRIPS;
-    let welcome = tokio::time::timeout(timeout, handshake::call(&mut stream, key, &binding, hello))
-        .await
-        .map_err(timed_out)??;
-    Ok((stream, welcome))
+    let timed_out = |_| socket::unreachable(address, io::ErrorKind::TimedOut.into());
+    let addresses = tokio::time::timeout(timeout, socket::resolve(address)).await.map_err(timed_out)??;
+    let (connector, is_hello_spent) = (&tls::connector(), &AtomicBool::new(false));
+    let call = |one| async move {
+        let socket = socket::dial(address, one, timeout.min(CONNECT_LIMIT)).await?;
+        let began = Instant::now();
+        let (mut stream, binding) =
+            tokio::time::timeout(timeout, start_tls(connector, socket)).await.map_err(timed_out)??;
+        if is_hello_spent.swap(hello.is_a_move(), Ordering::Relaxed) {
+            return Err(Error::Closed);
+        }
+        let timeout = timeout + began.elapsed() * HANDSHAKE_ROUND_TRIPS;
+        let welcome = tokio::time::timeout(timeout, handshake::call(&mut stream, key, &binding, hello))
+            .await
+            .map_err(timed_out)??;
+        Ok((stream, welcome))
+    };
+    socket::first_to_answer(address, addresses, call).await
 }
 
 /// Sampling also tunes the socket to the path.

@@ -55,6 +55,16 @@ pub enum Hello {
     },
 }
 
+impl Hello {
+    /// Whether this numbers a driver's move. Two nodes that were given one number would both claim the driver.
+    pub(crate) fn is_a_move(&self) -> bool {
+        matches!(
+            self,
+            Self::Driver { returning: Some(_) } | Self::DriverOfIsolatedNode { .. } | Self::SearchingDriver { .. }
+        )
+    }
+}
+
 /// The identity of the node that answered. If the caller is a driver or a worker, `owner` is the caller's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {

@@ -8,11 +8,13 @@ use std::sync::LazyLock;
 use std::time::Duration;
 use std::{fs, io};
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with, sockopt};
 use rustix::process::{Pid, geteuid};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use treadle_core::protocol::timing::{CONNECT_LIMIT, LONGEST_RETRANSMISSION_TIMEOUT, UNACKNOWLEDGED_LIMIT};
+use tokio::time::timeout;
+use treadle_core::protocol::timing::{LONGEST_RETRANSMISSION_TIMEOUT, UNACKNOWLEDGED_LIMIT};
 
 use crate::error::{Error, Result};
 
@@ -20,6 +22,8 @@ const BUFFER_BYTES: usize = 4 << 20;
 /// The kernel doubles this. A link of 1 Mbit/s carries that much in 8.4 s, which is well before its driver gives up on a round trip.
 const SHORT_BUFFER_BYTES: usize = 512 << 10;
 const BACKLOG: u32 = 4096;
+/// A handshake takes this long only with a node that is in trouble or very far away.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 /// Setting a TCP buffer's size turns off the kernel's own tuning, so it is done only where the whole size is granted.
 static LARGEST_BUFFER_ALLOWED: LazyLock<usize> = LazyLock::new(|| {
@@ -78,23 +82,46 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Tries each IP address that the name resolves to, until one connects.
-pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
-    let mut failure = io::Error::other("the name has no address");
-    for address in lookup_host(address).await? {
-        match connect(address).await {
-            // When a free port of this machine is dialled, the kernel can pick that same port to dial from, which
-            // connects the socket to itself.
-            Ok(stream) if stream.local_addr()? == address => failure = io::ErrorKind::ConnectionRefused.into(),
-            Ok(stream) => return Ok(stream),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
+pub(crate) async fn resolve(address: &str) -> Result<Vec<SocketAddr>> {
+    Ok(lookup_host(address).await.map_err(|cause| unreachable(address, cause))?.collect())
 }
 
-async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
-    tokio::time::timeout(CONNECT_LIMIT, tcp_socket(address)?.connect(address)).await?
+/// Returns what the first handshake to succeed gives. The addresses are tried in order, each as soon as the one before it has
+/// failed or had its head start, as in RFC 8305. A connection alone shows nothing, since a frozen node's kernel accepts it.
+pub(crate) async fn first_to_answer<T, F: Future<Output = Result<T>>>(
+    name: &str,
+    addresses: Vec<SocketAddr>,
+    handshake: impl Fn(SocketAddr) -> F,
+) -> Result<T> {
+    let (mut untried, mut running) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut failure = unreachable(name, io::Error::other("the name has no address"));
+    loop {
+        running.extend(untried.next().map(&handshake));
+        let ended =
+            if untried.len() == 0 { Ok(running.next().await) } else { timeout(HEAD_START, running.next()).await };
+        match ended {
+            Ok(Some(Ok(answer))) => return Ok(answer),
+            // A wrong key or version says more about what to do than another address's silence.
+            Ok(Some(Err(error))) if !failure.is_mismatch() => failure = error,
+            Ok(Some(Err(_))) | Err(_) => {}
+            Ok(None) => return Err(failure),
+        }
+    }
+}
+
+/// Connects to one of the addresses of `name`.
+pub(crate) async fn dial(name: &str, address: SocketAddr, limit: Duration) -> Result<TcpStream> {
+    let connect = async {
+        let stream = timeout(limit, tcp_socket(address)?.connect(address)).await??;
+        // When a free port of this machine is dialled, the kernel can pick that same port to dial from, which connects
+        // the socket to itself.
+        if stream.local_addr()? == address { Err(io::ErrorKind::ConnectionRefused.into()) } else { Ok(stream) }
+    };
+    connect.await.map_err(|cause| unreachable(name, cause))
+}
+
+pub(crate) fn unreachable(address: &str, cause: io::Error) -> Error {
+    Error::Unreachable { address: address.to_owned(), cause }
 }
 
 /// Connects within the timeout. A plain `connect` waits for ever once callers have filled the queue of a paused node.
@@ -124,4 +151,32 @@ pub(crate) fn prepare_unix(socket: impl AsFd) -> Result<Option<Pid>> {
     }
     sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
     Ok(Pid::from_raw(peer.pid))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future;
+
+    use super::*;
+
+    /// Port 1 never answers, 2 closes the link, 3 has another key, and any other port gives its number.
+    async fn first_of(ports: &[u16]) -> Result<u16> {
+        let addresses = ports.iter().map(|&port| ([127, 0, 0, 1], port).into()).collect();
+        let handshake = |address: SocketAddr| async move {
+            match address.port() {
+                1 => future::pending().await,
+                2 => Err(Error::Closed),
+                3 => Err(Error::WrongKey),
+                port => Ok(port),
+            }
+        };
+        first_to_answer("name", addresses, handshake).await
+    }
+
+    #[tokio::test]
+    async fn a_name_leads_to_its_first_healthy_node() {
+        assert_eq!(first_of(&[1, 2, 3, 4, 5]).await.unwrap(), 4);
+        assert!(matches!(first_of(&[2, 3, 2]).await, Err(Error::WrongKey)));
+        assert!(matches!(first_of(&[]).await, Err(Error::Unreachable { .. })));
+    }
 }

@@ -1,11 +1,13 @@
 //! Makes a daemon's links, by dialling other nodes and by answering callers. These functions have no timeouts, so their
 //! callers must add one.
 
+use std::net::SocketAddr;
 use std::{fmt, io};
 
 use rustix::process::Pid;
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+use treadle_core::protocol::timing::CONNECT_LIMIT;
 
 use super::{Encrypted, Link, LinkSocket};
 use crate::error::{Error, Result};
@@ -41,8 +43,12 @@ impl Connector {
     }
 
     pub async fn dial(&self, address: &str, hello: &Hello) -> Result<(Link, Welcome)> {
-        let socket =
-            socket::dial(address).await.map_err(|cause| Error::Unreachable { address: address.into(), cause })?;
+        let addresses = socket::resolve(address).await?;
+        socket::first_to_answer(address, addresses, |one| self.call(address, one, hello)).await
+    }
+
+    async fn call(&self, name: &str, address: SocketAddr, hello: &Hello) -> Result<(Link, Welcome)> {
+        let socket = socket::dial(name, address, CONNECT_LIMIT).await?;
         let (mut stream, binding) = start_tls(&self.connector, socket).await?;
         let welcome = handshake::call(&mut stream, &self.key, &binding, hello).await?;
         let (socket, session) = stream.into_inner();
