@@ -10,6 +10,7 @@ import pytest
 from dask._task_spec import Task, TaskRef
 from dask.dataframe.core import _concat
 from dask.dataframe.dispatch import group_split_dispatch
+from dask.dataframe.utils import clear_known_categories
 from hypothesis import given, reject
 from hypothesis import strategies as st
 from pandas.testing import assert_frame_equal
@@ -18,6 +19,7 @@ from support import frames as generated_frames
 from treadle._dask import pieces
 from treadle._dask.backlog import Backlog
 from treadle._dask.plan import plan
+from treadle._serialization import pickling
 
 pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
 
@@ -108,7 +110,8 @@ def shuffled(frames, meta, ignore_index=False):
     layout = pieces.Layout(meta, "_partitions", ignore_index)
     rows = [pieces.split(frame, range(4), layout, index == 0) for index, frame in enumerate(frames)]
     exchange = dict(enumerate(zip(*rows, strict=True)))
-    return [pieces.gather(exchange, index, layout) for index in range(4)], [piece for row in rows for piece in row]
+    parts = [pieces.gather(exchange, index, layout, *range(4, len(exchange))) for index in range(4)]
+    return parts, [piece for row in rows for piece in row[:4]]
 
 
 def assert_same(actual, expected):
@@ -155,6 +158,8 @@ def test_a_generated_frame_is_shuffled_as_dask_shuffles_it(value, ignore_index, 
     except Exception:
         reject()  # pandas cannot cut, join or compare every type, and may infer another for an index that it joins.
     meta = frame.iloc[:0].reset_index(drop=True) if ignore_index else frame.iloc[:0]
+    if data.draw(st.booleans()):
+        meta = clear_known_categories(meta)
     parts, _ = shuffled(frames, meta, ignore_index)
     for number, part in expected.items():
         assert_same(parts[number], part.reset_index(drop=True) if ignore_index else part)
@@ -196,6 +201,17 @@ def test_a_shuffle_keeps_a_frames_flags():
     frame = pd.DataFrame({"_partitions": [0, 0]})
     parts, _ = shuffled([frame.set_flags(allows_duplicate_labels=False)], frame.iloc[:0])
     assert not parts[0].flags.allows_duplicate_labels
+
+
+@pytest.mark.parametrize("index", [False, True])
+def test_unknown_categories_are_stored_once_for_each_partition_and_all_arrive(index):
+    labels = [[f"{day}-{number}" for number in range(1000)] for day in "aaba"]
+    frames = [pd.DataFrame({"value": pd.Categorical(it[:4], it), "_partitions": range(4)}) for it in labels]
+    frames = [frame.set_index("value") for frame in frames] if index else frames
+    parts, cut = shuffled(frames, clear_known_categories(frames[0].iloc[:0]))
+    assert max(len(pickling.dumps(piece)) for piece in cut) < 1000
+    for number, part in enumerate(parts):
+        assert_same(part, _concat([frame.iloc[[number]] for frame in frames]))
 
 
 def test_categories_in_another_order_keep_their_values():

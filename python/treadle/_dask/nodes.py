@@ -26,7 +26,7 @@ class _Unfused(Task):  # type: ignore[misc]  # Dask's types are not checked.
 
 
 class Split(_Unfused):
-    """A task that returns a list with one piece for each `Gather` of its shuffle."""
+    """A task that returns a list with one piece for each `Gather` of its shuffle, and perhaps a shared one."""
 
     __slots__ = ()
 
@@ -46,7 +46,10 @@ class Exchange(_Unfused):
 
 
 class Gather(_Unfused):
-    """A task that reads one item of an `Exchange`. Its first two arguments are that exchange and the item's index."""
+    """A task that reads one item of an `Exchange`, and may also read an item that all the gathers share.
+
+    Its arguments are the exchange, its own item's index, a constant, and the shared item's index if there is one.
+    """
 
     __slots__ = ()
 
@@ -58,6 +61,10 @@ class Gather(_Unfused):
     @property
     def index(self) -> int:
         return int(self.args[1])
+
+    @property
+    def indexes(self) -> list[int]:
+        return [self.index, *self.args[3:]]
 
 
 class Write(_Unfused):

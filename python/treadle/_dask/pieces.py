@@ -6,6 +6,9 @@ if not, and `None` if it has no rows. Rows keep their order, so a task that runs
 
 The first partition gives an empty frame in place of `None`. A new partition with no rows is that frame, because the
 frame that Dask expects is only a guess, which may have made-up rows and categories.
+
+Categories that Dask does not know may differ between partitions, and a new partition needs all of them, used or not. A
+partition then gives one more piece, which has its categorical dtypes and which every new partition reads.
 """
 
 from __future__ import annotations
@@ -13,9 +16,10 @@ from __future__ import annotations
 import datetime
 import decimal
 import functools
+import hashlib
 import itertools
 import pickle
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from types import NoneType
 from typing import Any
 
@@ -23,16 +27,20 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 from dask.dataframe.core import _concat
+from dask.dataframe.utils import UNKNOWN_CATEGORIES
 
-from treadle._serialization import pickling
+from treadle._serialization import imports, pickling
 
 # A field's name says how its column is restored.
-_NUMPY, _OBJECTS, _AS_META, _OWN_DTYPE = "numpy", "objects", "meta", "dtype"
+_NUMPY, _OBJECTS, _AS_META, _OWN_DTYPE, _SHARED_DTYPE = "numpy", "objects", "meta", "dtype", "shared"
 _ARROW_TYPES = {str: pa.large_string(), bytes: pa.large_binary(), datetime.date: pa.date32()}
 _ARROW_BYTES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
 _DECIMAL_DIGITS = 38
 _BACKED_BY_ARROW = (pd.arrays.ArrowExtensionArray, pd.arrays.ArrowStringArray)
 _MASKED = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
+
+_LoadDtype = Callable[[bytes], Any]
+"""Returns the shared dtype that has a digest."""
 
 
 class Layout:
@@ -43,11 +51,16 @@ class Layout:
         self.column = column  # The column that holds the number of each row's new partition.
         self.ignore_index = ignore_index
         self.dtypes = [column.dtype for column in _columns_of(meta, ignore_index)]
+        self.shares_categories = any(map(_has_unknown_categories, self.dtypes))
         self._pickled: bytes | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         self._pickled = self._pickled or pickling.dumps((self.meta, self.column, self.ignore_index))
         return _restore_layout, (self._pickled,)
+
+
+def _has_unknown_categories(dtype: Any) -> bool:
+    return isinstance(dtype, pd.CategoricalDtype) and UNKNOWN_CATEGORIES in dtype.categories
 
 
 @functools.lru_cache(maxsize=16)
@@ -61,6 +74,12 @@ class _InexactError(Exception):
 
 def split(frame: Any, wanted: Sequence[int], layout: Layout, is_first: bool) -> list[Any]:
     """Returns one piece for each of the wanted partitions, with the rows of the frame that belong to it."""
+    shared: dict[bytes, bytes] = {}  # The pickled dtypes, by their digests.
+    pieces = _cut(frame, wanted, layout, is_first, shared)
+    return [*pieces, shared] if layout.shares_categories else pieces
+
+
+def _cut(frame: Any, wanted: Sequence[int], layout: Layout, is_first: bool, shared: dict[bytes, bytes]) -> list[Any]:
     empty = frame.take([]) if is_first else None
     if not len(frame):
         return [empty] * len(wanted)
@@ -70,7 +89,7 @@ def split(frame: Any, wanted: Sequence[int], layout: Layout, is_first: bool) -> 
     order = np.argsort(targets.astype(np.min_scalar_type(len(counts))), kind="stable")
     starts, lengths = (counts.cumsum() - counts).tolist(), counts.tolist()
     try:
-        cut = _to_table(frame, order, layout).slice
+        cut = _to_table(frame, order, layout, shared).slice
     except (_InexactError, pa.ArrowException, UnicodeError):
         rows = (frame.take(order).reset_index(drop=True) if layout.ignore_index else frame.take(order)).iloc
 
@@ -80,13 +99,15 @@ def split(frame: Any, wanted: Sequence[int], layout: Layout, is_first: bool) -> 
     return [cut(starts[target], lengths[target]) if lengths[target] else empty for target in wanted]
 
 
-def gather(exchange: Mapping[int, Sequence[Any]], index: int, layout: Layout) -> Any:
+def gather(exchange: Mapping[int, Sequence[Any]], index: int, layout: Layout, shared_index: int | None = None) -> Any:
     """Concatenates the pieces at `index` of the exchange into one new partition."""
     pieces = [piece for piece in exchange[index] if piece is not None and len(piece)]
+    shared = {} if shared_index is None else {k: v for dtypes in exchange[shared_index] for k, v in dtypes.items()}
+    load = functools.cache(lambda digest: imports.loads(shared[digest]))
     frames: list[Any] = []
     for kind, alike in itertools.groupby(pieces, type):
         run = list(alike)
-        frames += _to_frames(run, layout) if kind is pa.Table else run
+        frames += _to_frames(run, layout, load) if kind is pa.Table else run
     frames = frames or [exchange[index][0].copy()]
     frame = _concat(frames) if frames[1:] else frames[0]
     return frame.reset_index(drop=True) if layout.ignore_index else frame
@@ -99,7 +120,7 @@ def _columns_of(frame: Any, ignore_index: bool) -> list[Any]:
     return [column for _, column in frame.items()] + [index.get_level_values(level) for level in levels]
 
 
-def _to_table(frame: Any, order: Any, layout: Layout) -> Any:
+def _to_table(frame: Any, order: Any, layout: Layout, shared: dict[bytes, bytes]) -> Any:
     """Returns the rows of the frame in the given order."""
     meta = layout.meta
     has_same_index = layout.ignore_index or (frame.index.names == meta.index.names and _is_plain(frame.index, order))
@@ -111,7 +132,8 @@ def _to_table(frame: Any, order: Any, layout: Layout) -> Any:
         or not has_same_index
     ):
         raise _InexactError
-    fields, arrays = zip(*map(_to_arrow, _columns_of(frame, layout.ignore_index), layout.dtypes), strict=True)
+    convert = functools.partial(_to_arrow, shared)
+    fields, arrays = zip(*map(convert, _columns_of(frame, layout.ignore_index), layout.dtypes), strict=True)
     return pa.Table.from_arrays(arrays, schema=pa.schema(fields)).take(order)
 
 
@@ -127,19 +149,26 @@ def _is_plain(index: Any, order: Any) -> bool:
     return index.nlevels > 1 and not any(level.dtype.kind in "iu" and -1 in codes for level, codes in levels)
 
 
-def _to_arrow(column: Any, expected_dtype: Any) -> tuple[Any, Any]:
+def _to_arrow(shared: dict[bytes, bytes], column: Any, expected_dtype: Any) -> tuple[Any, Any]:
     """Returns the field and the array from which `_from_arrow` restores the column."""
     dtype, metadata = column.dtype, None
     if isinstance(dtype, np.dtype):
         values = column.to_numpy()
         name, array = (_OBJECTS, _objects_to_arrow(values)) if dtype.kind == "O" else (_NUMPY, _numpy_to_arrow(values))
     elif isinstance(dtype, pd.CategoricalDtype):
-        # Equal dtypes may list their categories in different orders.
-        if dtype != expected_dtype or not dtype.categories.identical(expected_dtype.categories):
-            raise _InexactError
+        name, array = _AS_META, pa.array(column.array.codes)
         if column.array.codes.dtype != pd.Categorical.from_codes([], dtype=dtype).codes.dtype:
             raise _InexactError
-        name, array = _AS_META, pa.array(column.array.codes)
+        # Objects of other kinds might hold refs, or be equal only to themselves.
+        if _has_unknown_categories(expected_dtype) and (
+            dtype.categories.dtype != object or dtype.categories.inferred_type == "string"
+        ):
+            pickled = pickling.dumps(dtype)
+            shared[digest := hashlib.sha256(pickled).digest()] = pickled
+            name, metadata = _SHARED_DTYPE, {_SHARED_DTYPE: digest}
+        # Equal dtypes may list their categories in different orders.
+        elif dtype != expected_dtype or not dtype.categories.identical(expected_dtype.categories):
+            raise _InexactError
     elif _survives_arrow(column.array):
         name, array = _AS_META, _extension_to_arrow(column.array)
         if type(dtype) is not type(expected_dtype) or dtype != expected_dtype:
@@ -192,20 +221,20 @@ def _objects_to_arrow(values: Any) -> Any:
     raise _InexactError
 
 
-def _to_frames(tables: list[Any], layout: Layout) -> list[Any]:
+def _to_frames(tables: list[Any], layout: Layout, load: _LoadDtype) -> list[Any]:
     """Returns one frame for each run of tables that have the same dtypes. There is nearly always only one run."""
     frames, start, schema = [], 0, tables[0].schema
     for end, table in enumerate([*tables[1:], None], 1):
         following = None if table is None else table.schema
         if following is None or not schema.equals(following, check_metadata=True):
-            frames.append(_to_frame(pa.concat_tables(tables[start:end]).combine_chunks(), layout))
+            frames.append(_to_frame(pa.concat_tables(tables[start:end]).combine_chunks(), layout, load))
             start, schema = end, following
     return frames
 
 
-def _to_frame(table: Any, layout: Layout) -> Any:
+def _to_frame(table: Any, layout: Layout, load: _LoadDtype) -> Any:
     meta = layout.meta
-    arrays = list(map(_from_arrow, table.schema, table.columns, layout.dtypes))
+    arrays = list(map(functools.partial(_from_arrow, load), table.schema, table.columns, layout.dtypes))
     # The dtype is given explicitly, because pandas would infer a different one for an array of objects.
     levels = [pd.Index(array, dtype=array.dtype, copy=False) for array in arrays[len(meta.columns) :]]
     columns = [pd.Series(array, dtype=array.dtype, copy=False) for array in arrays[: len(meta.columns)]]
@@ -216,14 +245,16 @@ def _to_frame(table: Any, layout: Layout) -> Any:
     return frame
 
 
-def _from_arrow(field: Any, column: Any, expected_dtype: Any) -> Any:
+def _from_arrow(load: _LoadDtype, field: Any, column: Any, expected_dtype: Any) -> Any:
     if field.name in (_NUMPY, _OBJECTS):
         # Arrow's memory is read-only, so it is copied: a function that is given the partition may write to it.
         values = column.combine_chunks()
         if field.name == _OBJECTS and pa.types.is_date(field.type):
             return values.to_numpy(zero_copy_only=False).astype(object)
         return values.to_numpy(zero_copy_only=False, writable=True)
-    dtype = expected_dtype if field.name == _AS_META else pickle.loads(field.metadata[_OWN_DTYPE.encode()])
+    dtype = expected_dtype
+    if field.name != _AS_META:
+        dtype = (load if field.name == _SHARED_DTYPE else pickle.loads)(field.metadata[field.name.encode()])
     if isinstance(dtype, pd.CategoricalDtype):
         return pd.Categorical.from_codes(column.to_numpy().copy(), dtype=dtype, validate=False)
     if (kind := dtype.construct_array_type()) in _MASKED:

@@ -64,7 +64,8 @@ def plan(graph: Mapping[Key, Any], outputs: Collection[Key], retries: Mapping[Ke
             steps[key] = Transposition(key, nodes[key].splits)
             continue
         # Sibling stages list their inputs in the same order, which lets their owner wait for all of them at once.
-        columns = [(node.exchange, node.index) for node in members if not exchanges.isdisjoint(node.dependencies)]
+        gathers = [node for node in members if not exchanges.isdisjoint(node.dependencies)]
+        columns = [(node.exchange, index) for node in gathers for index in node.indexes]
         columns.sort(key=lambda column: position(column[0]))
         inputs = sorted(sources[key] - exchanges, key=position)
         steps[key] = Stage(members, inputs, columns, widths.get(key), retries.get(key, 0))
