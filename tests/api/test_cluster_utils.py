@@ -7,7 +7,7 @@ import pytest
 
 import treadle
 from support import eventually, leaks, living_node_ids
-from support.command import free_ports
+from support.ports import free_ports
 from support.processes import driver, is_gone
 from treadle.cluster_utils import Cluster
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import json
 import os
 import shutil
@@ -19,10 +20,15 @@ from faultkit.disk import Disk
 from faultkit.network import Host, Network
 from faultkit.processes import workers_of
 from support.metrics import scrape
+from support.ports import PORTS_IN_A_RUN, free_ports
 from treadle import _daemon
 
 _JOIN_S = 60
 _BUSY_S = 30
+# A node is restarted at its old port. If the kernel had chosen that port, it could meanwhile give it to another test.
+_PORTS = itertools.chain.from_iterable(
+    range(first, first + PORTS_IN_A_RUN) for first in map(free_ports, itertools.repeat(PORTS_IN_A_RUN))
+)
 
 
 class Member(_daemon.Node):
@@ -199,7 +205,8 @@ class Fleet:
 
     def _launch(self, host: Host | None, options: dict[str, Any]) -> Member:
         seed = options.pop("seeds", None) or next((node.address for node in self.answering()), None)
-        self.members.append(Member(host, self._options | options | {"join": seed, "key_file": self.key_file}))
+        port = {} if host else {"port": next(_PORTS)}
+        self.members.append(Member(host, port | self._options | options | {"join": seed, "key_file": self.key_file}))
         return self.members[-1]
 
     def _stop(self) -> None:

@@ -9,8 +9,9 @@ import threading
 import pytest
 
 from support import MIB, ON_RAY, eventually
-from support.command import COMMAND, alive, ask, attempt, free_ports, refusal, run, submit, up
+from support.command import COMMAND, alive, ask, attempt, refusal, run, submit, up
 from support.needs import need
+from support.ports import free_ports
 from support.processes import is_gone
 from support.tools import running
 

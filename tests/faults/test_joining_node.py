@@ -7,7 +7,8 @@ import sys
 import pytest
 
 from support import ON_RAY, eventually
-from support.command import COMMAND, attempt, free_ports, run
+from support.command import COMMAND, attempt, run
+from support.ports import free_ports
 from support.tools import running
 
 if ON_RAY:

@@ -11,8 +11,9 @@ import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY, eventually
-from support.command import alive, ask, free_ports, run, up
+from support.command import alive, ask, run, up
 from support.needs import need
+from support.ports import free_ports
 from support.processes import driver, paused
 from support.signals import Gate, Log
 

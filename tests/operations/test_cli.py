@@ -12,7 +12,8 @@ import pytest
 
 import treadle
 from support import MIB, eventually, leaks
-from support.command import COMMAND, alive, foreground, free_ports, refusal, run, up
+from support.command import COMMAND, alive, foreground, refusal, run, up
+from support.ports import free_ports
 from support.processes import is_gone
 from support.tools import running
 

@@ -14,7 +14,8 @@ import yaml
 
 import treadle
 from support import eventually
-from support.command import COMMAND, alive, ask, free_ports, run
+from support.command import COMMAND, alive, ask, run
+from support.ports import free_ports
 from support.strangers import STRANGER, public_folder
 from support.tools import DEPLOY, PATH, check, running, tool
 

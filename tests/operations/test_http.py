@@ -12,8 +12,9 @@ import pytest
 
 import treadle
 from support import eventually
-from support.command import alive, free_ports, refusal, run, up
+from support.command import alive, refusal, run, up
 from support.metrics import scrape
+from support.ports import free_ports
 from support.tools import fetch
 
 pytestmark = [pytest.mark.treadle_only("Treadle's own HTTP server"), pytest.mark.usefixtures("down")]

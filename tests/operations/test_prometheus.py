@@ -11,7 +11,8 @@ import pytest
 
 import treadle
 from support import eventually
-from support.command import alive, free_ports, run, up
+from support.command import alive, run, up
+from support.ports import free_ports
 from support.processes import is_gone
 from support.tools import DEPLOY, check, fetch, running, tool
 

@@ -1,15 +1,11 @@
 """Runs the `treadle` command."""
 
 import json
-import socket
 import subprocess
 import sys
 from pathlib import Path
 
-import psutil
-
 COMMAND = Path(sys.executable).with_name("treadle")
-PORTS_IN_A_RUN = 10
 
 
 def attempt(*arguments):
@@ -41,27 +37,6 @@ def alive(address="auto"):
 
 def foreground(*arguments):
     return subprocess.Popen([COMMAND, "node", *map(str, arguments)], stdout=subprocess.PIPE, text=True)
-
-
-def free_ports(count):
-    """Reserves `count` consecutive ports below the kernel's ephemeral range, and returns the first."""
-    assert count <= PORTS_IN_A_RUN
-    used = {link.laddr.port for link in psutil.net_connections()}
-    for first in range(10_000, 32_000, PORTS_IN_A_RUN):
-        if used.isdisjoint(range(first, first + count)) and _claim(first):
-            return first
-    raise AssertionError("no free ports")
-
-
-def _claim(first):
-    """Reserves a run of ports until this process ends, by binding an abstract socket that is named after it."""
-    with socket.socket(socket.AF_UNIX) as claim:
-        try:
-            claim.bind(f"\0treadle-test-ports-{first}")
-        except OSError:
-            return False
-        claim.detach()
-        return True
 
 
 def ask(command, *arguments):
