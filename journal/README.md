@@ -118,6 +118,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 
 | Entry | Decision | What settled it |
 |---|---|---|
+| [lazy-refs](lazy-refs.md) | A call with over 3,000 returns makes its refs on demand. | At 10,000 squared the driver peaks at 46 MiB, against 3,907. |
 | [object-refs](object-refs.md) | Refs are hidden from Python's garbage collector. | 4 million refs take 0.40 s to make, against 3.02 s. |
 | [submission-queue](submission-queue.md) | Submitting a task does not take the owner's lock. | At least 272,000 tasks a second, against at most 178,000. |
 | [node-task-table](node-task-table.md) | A node's table of tasks is laid out for the CPU cache. | The node's CPU time fell from at least 1.78 s to at most 1.14 s. |

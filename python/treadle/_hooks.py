@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from treadle import exceptions
 from treadle._objects import futures
+from treadle._objects.ref_list import ObjectRefList
 from treadle._serialization.class_history import take_class_copies
 from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.imports import import_module
@@ -21,7 +22,7 @@ if TYPE_CHECKING:
     import asyncio
     import concurrent.futures
 
-    from treadle._native import ObjectRef, _Problem
+    from treadle._native import LazyRefs, ObjectRef, _Problem
 
 __all__ = [
     "coroutine_task",
@@ -37,6 +38,7 @@ __all__ = [
     "problem_error",
     "ref_asyncio_future",
     "ref_future",
+    "ref_list",
     "refs_inside",
     "take_class_copies",
 ]
@@ -68,3 +70,7 @@ def ref_future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:
 def ref_asyncio_future(ref: ObjectRef[T]) -> asyncio.Future[T]:
     future: asyncio.Future[T] = import_module("treadle._objects.asyncio_futures").value(ref)
     return future
+
+
+def ref_list(refs: LazyRefs) -> ObjectRefList:
+    return ObjectRefList(refs)

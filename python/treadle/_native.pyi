@@ -11,7 +11,7 @@ go straight to standard error, so they appear even while Python is busy.
 import asyncio
 import concurrent.futures
 import pickle
-from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from types import GenericAlias
 from typing import Any, Generic, Literal, Protocol, TypeAlias, TypeVar, final, overload, type_check_only
 
@@ -42,6 +42,9 @@ _Problem: TypeAlias = Literal[
 @type_check_only
 class Hooks(Protocol):
     """The functions of `treadle._hooks`."""
+
+    def ref_list(self, refs: LazyRefs, /) -> Sequence[Any]:
+        """Wraps the refs in what a program can use as a list."""
 
     def ensure_connected(self) -> None:
         """Connects to a cluster, or raises. This is called when a call that needs a session finds none."""
@@ -313,6 +316,16 @@ class CompletionQueue:
 
         Raises the "disconnected" problem once the session has ended.
         """
+
+@final
+class LazyRefs:
+    """The refs to all of a task's returns, which are made on demand."""
+
+    def __len__(self) -> int: ...
+    def __iter__(self) -> Iterator[Any]: ...
+    def at(self, position: int) -> Any: ...
+    def become_list(self) -> list[Any]:
+        """Makes all the refs, once. From then on, that list is what the other methods and every iterator see."""
 
 @final
 class Stream:

@@ -52,7 +52,9 @@ mod _native {
         wait::wait,
     };
     #[pymodule_export]
-    use crate::refs::{ObjectRef, name_of_ref, own_ref_if_alive, ref_named, restore_items, restore_ref};
+    use crate::refs::{
+        ObjectRef, lazy::LazyRefs, name_of_ref, own_ref_if_alive, ref_named, restore_items, restore_ref,
+    };
     #[pymodule_export]
     use crate::session::connect::{
         connect_driver, connect_worker, disconnect, flush, has_local_cluster, identity, is_connected, job_setup,

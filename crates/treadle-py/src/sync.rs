@@ -4,7 +4,10 @@
 //! waiting threads in a table that the whole process shares, so a forked child that starts its own session could hang
 //! on an entry that was locked at the fork.
 
+use std::cell::{RefCell, RefMut};
 use std::sync::{Mutex, MutexGuard};
+
+use pyo3::Python;
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("an earlier panic left this state half changed")
@@ -29,5 +32,24 @@ impl<T> FairMutex<T> {
     pub fn lock(&self) -> MutexGuard<'_, T> {
         let _next_in_line = lock(&self.next_in_line);
         lock(&self.value)
+    }
+}
+
+/// State that the GIL protects, for paths on which even an idle mutex costs too much: see journal/lazy-refs.md.
+#[derive(Debug, Default)]
+pub struct GilCell<T>(RefCell<T>);
+
+// SAFETY: the cell is reached only with a `Python` token, and this module declares that it uses the GIL.
+unsafe impl<T: Send> Sync for GilCell<T> {}
+
+impl<T> GilCell<T> {
+    pub fn new(value: T) -> Self {
+        Self(RefCell::new(value))
+    }
+
+    /// No Python code may run until the borrow has ended, since it could let another thread in.
+    #[inline]
+    pub fn get<'a>(&'a self, _: Python<'a>) -> RefMut<'a, T> {
+        self.0.borrow_mut()
     }
 }

@@ -19,7 +19,7 @@ use super::completion_queue::CompletionQueue;
 use super::failure::Failure;
 use crate::clock::{self, NEVER};
 use crate::hooks::Problem;
-use crate::refs::ObjectRef;
+use crate::refs::{ObjectRef, lazy};
 use crate::session::drop_queue::Dropped;
 use crate::session::waiting::SlotPolicy;
 use crate::session::{CHUNK, Session};
@@ -40,8 +40,7 @@ pub fn get<'py>(py: Python<'py>, refs: &Bound<'py, PyAny>, timeout: Option<f64>)
             .fetch_verified(&spans, |owner, retry| owner.get(&spans, retry))?;
         return pieces[0].decode(py, &session);
     }
-    // Copying the list keeps its refs alive, whatever other threads do to the original meanwhile.
-    let refs = refs.cast::<PyList>().map_err(|_| PyValueError::new_err(not_refs(refs)))?.get_slice(0, usize::MAX);
+    let refs = lazy::copy_of_list(refs)?.ok_or_else(|| PyValueError::new_err(not_refs(refs)))?;
     let mut spans = Vec::new();
     for item in &refs {
         let reference = item.cast_exact::<ObjectRef>().map_err(|_| PyTypeError::new_err(not_refs(&item)))?;

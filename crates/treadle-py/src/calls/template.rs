@@ -26,7 +26,7 @@ use super::stream::Stream;
 use crate::convert::parse_node_id;
 use crate::hooks::Problem;
 use crate::interpreter;
-use crate::refs::ObjectRef;
+use crate::refs::{ObjectRef, lazy};
 use crate::session::{self, Session};
 use crate::sync::lock;
 use crate::values::arguments::Arguments;
@@ -242,7 +242,7 @@ impl Template {
                 Ok(py.None())
             }
             Returns::Fixed(1) | Returns::Dynamic => ObjectRef::adopt(&session, task.object(0)).into_py_any(py),
-            Returns::Fixed(count) => ObjectRef::adopt_all(py, &session, &[task.span(0..count)])?.into_py_any(py),
+            Returns::Fixed(count) => Ok(lazy::of_returns(py, &session, task, count)?.unbind()),
             Returns::Stream => Stream::adopt(py, &session, task)?.into_py_any(py),
         }
     }

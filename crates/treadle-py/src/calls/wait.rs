@@ -22,7 +22,7 @@ use treadle_core::protocol::time::Time;
 use super::completion_queue::{CHECK_FOR_LOSSES_EVERY, CompletionQueue};
 use super::failure::Failure;
 use crate::interpreter;
-use crate::refs::ObjectRef;
+use crate::refs::{ObjectRef, lazy};
 use crate::session::waiting::{Poll, SlotPolicy};
 use crate::session::{self, CHUNK, Session};
 use crate::{clock, hooks};
@@ -38,8 +38,7 @@ type Lost = Vec<(Span, Arc<failure::Failure>)>;
 #[pyo3(signature = (refs, num_returns = 1, timeout = None))]
 pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64>) -> PyResult<Lists<'py>> {
     let py = refs.py();
-    // Copying the list keeps its refs alive, whatever other threads do to the original meanwhile.
-    let items = refs.cast::<PyList>().map_err(|_| not_refs(refs))?.get_slice(0, usize::MAX);
+    let items = lazy::copy_of_list(refs)?.ok_or_else(|| not_refs(refs))?;
     let deadline = clock::deadline(timeout)?;
     if items.is_empty() {
         return Ok((PyList::empty(py), items));

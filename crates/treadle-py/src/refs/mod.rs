@@ -7,10 +7,13 @@
 //! When any other code pickles a ref, there is no telling when the pickle is gone. The object is then kept until
 //! the job ends.
 
-use std::cell::RefCell;
+pub mod lazy;
+mod shared_counts;
+
+use std::cell::{RefCell, RefMut};
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -19,10 +22,17 @@ use rustc_hash::FxBuildHasher;
 use treadle_core::protocol::ids::{NodeId, ObjectId, OwnerId, RecordId, Span};
 use treadle_core::protocol::wire;
 
+use self::shared_counts::SharedCounts;
 use crate::hooks::{self, Problem};
 use crate::interpreter::Cached;
 use crate::session::drop_queue::DropQueue;
 use crate::session::{self, ClusterId, Session};
+use crate::sync::GilCell;
+
+/// The ref has a reference count of its own.
+const OWN_COUNT: u32 = u32::MAX;
+/// The ref has given up its count for now, as one in a worker's cached function does between that function's tasks.
+const PARKED: u32 = u32::MAX - 1;
 
 fn nil_object() -> ObjectId {
     let owner = OwnerId { home: NodeId::from_bits(u64::MAX), number: u32::MAX };
@@ -35,6 +45,8 @@ struct Record {
     id: RecordId,
     /// Where a dropped ref returns its count. `None` for refs that were never counted: nil, or from another cluster.
     drop_queue: Option<Arc<DropQueue>>,
+    /// Only for the refs of a lazy sequence.
+    shared_counts: Option<GilCell<SharedCounts>>,
 }
 
 #[pyclass(frozen, module = "treadle")]
@@ -42,15 +54,15 @@ struct Record {
 pub struct ObjectRef {
     record: Arc<Record>,
     index: u32,
-    /// The ref has given up its count for now, as one in a worker's cached function does between that function's tasks.
-    is_parked: AtomicBool,
+    /// [`OWN_COUNT`], [`PARKED`], or else the ref's slot in its record's shared counts.
+    hold: AtomicU32,
 }
 
 const _: () = assert!(size_of::<ObjectRef>() == 16, "with Python's header, a ref fits the allocator's 32-byte class");
 
 impl ObjectRef {
     fn new(record: Arc<Record>, index: u32) -> Self {
-        Self { record, index, is_parked: AtomicBool::new(false) }
+        Self { record, index, hold: AtomicU32::new(OWN_COUNT) }
     }
 
     /// Makes a ref that takes over a reference count which the owner has already added.
@@ -78,32 +90,38 @@ impl ObjectRef {
     }
 
     fn uncounted(object: ObjectId) -> Self {
-        Self::new(Arc::new(Record { id: object.record, drop_queue: None }), object.index)
+        Self::new(Arc::new(Record { id: object.record, drop_queue: None, shared_counts: None }), object.index)
     }
 
     /// Gives up the ref's count. It cannot be used until it is unparked.
     pub fn park(&self) {
         self.release();
-        self.is_parked.store(true, Ordering::Relaxed);
+        self.hold.store(PARKED, Ordering::Relaxed);
     }
 
     pub fn unpark(&self, session: &Session) -> PyResult<()> {
         session.acquire(&[self.object().span()], Vec::new())?;
-        self.is_parked.store(false, Ordering::Relaxed);
+        self.hold.store(OWN_COUNT, Ordering::Relaxed);
         session.flush_later();
         Ok(())
     }
 
     #[inline]
     fn release(&self) {
-        if let Some(drop_queue) = self.record.drop_queue.as_ref().filter(|_| !self.is_parked()) {
+        let was_last_hold = match self.hold.load(Ordering::Relaxed) {
+            OWN_COUNT => true,
+            PARKED => false,
+            // SAFETY: a ref with a slot lives only in a Python object, which only the GIL's holder parks or frees.
+            slot => self.record.shared_counts(unsafe { Python::assume_attached() }).remove_ref(slot, self.index),
+        };
+        if was_last_hold && let Some(drop_queue) = &self.record.drop_queue {
             drop_queue.release(self.object().span());
         }
     }
 
     #[inline]
     fn is_parked(&self) -> bool {
-        self.is_parked.load(Ordering::Relaxed)
+        self.hold.load(Ordering::Relaxed) == PARKED
     }
 
     #[inline]
@@ -146,8 +164,13 @@ impl ObjectRef {
 }
 
 impl Record {
+    #[inline]
+    fn shared_counts<'a>(&'a self, py: Python<'a>) -> RefMut<'a, SharedCounts> {
+        self.shared_counts.as_ref().expect("the record is a lazy sequence's").get(py)
+    }
+
     fn counted(session: &Session, id: RecordId) -> Arc<Self> {
-        Arc::new(Self { id, drop_queue: Some(Arc::clone(&session.drop_queue)) })
+        Arc::new(Self { id, drop_queue: Some(Arc::clone(&session.drop_queue)), shared_counts: None })
     }
 }
 

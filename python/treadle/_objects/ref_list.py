@@ -1,0 +1,61 @@
+"""What a call with very many returns gives instead of a list: see journal/lazy-refs.md."""
+
+from __future__ import annotations
+
+import dis
+import sys
+from collections import UserList
+from collections.abc import Iterator
+from functools import cached_property
+from types import FrameType
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from treadle._native import LazyRefs
+
+
+class ObjectRefList(UserList[Any]):
+    """Makes its refs on demand while it is only indexed, sliced or iterated. Any other use makes them all, for good.
+
+    It is a `list` to `isinstance`, and its copies, slices, sums and pickles are real lists.
+    """
+
+    def __init__(self, refs: LazyRefs) -> None:
+        self._refs = refs
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        # A subclass of `list` would not do, since C code reads a list's items without calling any of its methods.
+        return list
+
+    @cached_property
+    def data(self) -> list[Any]:  # type: ignore[override]
+        return self._refs.become_list()
+
+    def __len__(self) -> int:
+        return len(self._refs)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._refs)
+
+    def __getitem__(self, index: Any) -> Any:
+        if isinstance(index, slice):
+            return list(map(self._refs.at, range(len(self))[index]))
+        return self._refs.at(index)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return list, (), None, iter(self)
+
+    def __copy__(self) -> Any:
+        return list(self)
+
+    def __radd__(self, other: Any) -> Any:
+        # Python asks this method for `a_list += refs` too. Declining has the list extend itself, as its aliases expect.
+        if not isinstance(other, list) or _is_adding_in_place(sys._getframe(1)):
+            return NotImplemented
+        return [*other, *self]
+
+
+def _is_adding_in_place(frame: FrameType) -> bool:
+    add = next(it for it in dis.get_instructions(compile("a += b", "", "exec")) if it.argrepr == "+=")
+    return frame.f_code.co_code.startswith(bytes([add.opcode, add.arg or 0]), frame.f_lasti)
