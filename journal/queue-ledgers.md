@@ -34,8 +34,8 @@ what has become of this attempt, and may its task run again? That deleted the cl
 - After an exception, later attempts start where that one stopped.
 - When the task has its outcome, what the counting attempt has not read goes back to the front. A task that fails for good has consumed what it
   took, as one without retries has. Giving those back was the first plan, but cancelling a consumer would then have had all its items handled twice.
-- A rerun is given what the task was and nothing more, so a result that was made from items can now be recomputed.
-- What a failed attempt has left running is refused, since nobody wants its results. This is all that remains of `DuplicateAttemptError`.
+- A rerun is given what the task was and nothing more, so a result that was made from items can now be recomputed. One that waits for more fails.
+- What a failed attempt has left running is refused, since nobody wants its results. These two are all that remains of `DuplicateAttemptError`.
 
 A reader that never ends would have filled the actor's memory, and killed the queue. So the log moves to the object store after a second, where
 it can spill. It still grows until the task ends, which the rule makes unavoidable. `max_retries=0` keeps nothing.
@@ -54,4 +54,5 @@ Three runs of each in turn, on a machine that was loaded to twice its cores.
 
 - The queue hears of an attempt's end within a second, or when its retry first asks. Until then a child of an attempt that raised can go on taking
   items, if it has taken one before, and the retry is not given those. Items that a retry never asks for come back that much late.
+- A log is forgotten when its task's owner has gone. If the driver then reruns that task, it borrows other items, which go back afterwards, or waits for some.
 - A task that its node restarts after a kill for memory keeps its attempt's id. If the second run never asks the queue, the first run's items count as consumed.

@@ -443,6 +443,22 @@ def test_a_rerun_is_given_what_its_task_was_and_takes_nothing_more(fleet, source
     assert drained(shared) == [2]
 
 
+def test_a_rerun_that_wants_more_than_its_task_took_fails_and_does_not_wait_for_ever(fleet, log):
+    @treadle.remote(copies=1)
+    def load(queue):
+        return [queue.get() for _ in range(log.add())], bytes(300 * KIB)
+
+    queue = Queue()
+    queue.put_nowait_batch([0, 1])
+    [node] = fleet.start()
+    eventually(lambda: len(treadle.nodes()) == 2)
+    ref = load.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, soft=True)).remote(queue)
+    treadle.wait([ref], fetch_local=False)
+    node.kill()
+    assert ref.future().exception(60).is_final
+    assert drained(queue) == [1]
+
+
 def test_a_reader_that_was_killed_for_memory_does_not_go_on_without_its_items(gate, log):
     @treadle.remote
     def neighbour():

@@ -101,7 +101,8 @@ class Queue:
                 if (items := await self.actor.take.remote(ticket, _native.this_process(), 1, reader)) is not None:
                     self._tell("confirm", ticket)
                     return items[0]
-            if not await self.actor.wait_for_items.remote(1, reader, deadline.time_left()) and deadline.has_passed():
+            has_items = await self.actor.wait_for_items.remote(1, reader, deadline.time_left(), deadline.is_endless)
+            if not has_items and deadline.has_passed():
                 raise Empty("The queue is empty.")
 
     def get_nowait(self) -> Any:
@@ -142,8 +143,8 @@ class Queue:
                 if items is not None:
                     self._tell("confirm", ticket)
                     return items
-            has_items = treadle.get(self.actor.wait_for_items.remote(count, reader, deadline.time_left()))
-            if not has_items and deadline.has_passed():
+            has_items = self.actor.wait_for_items.remote(count, reader, deadline.time_left(), deadline.is_endless)
+            if not treadle.get(has_items) and deadline.has_passed():
                 return None
 
     @contextlib.contextmanager
@@ -178,6 +179,7 @@ class _Deadline:
         if block and timeout is not None and timeout < 0:
             raise ValueError(f"The timeout must not be negative, not {timeout}.")
         limit = timeout if block else 0
+        self.is_endless = limit is None
         self._end = math.inf if limit is None else time.monotonic() + limit
 
     def has_passed(self) -> bool:

@@ -84,8 +84,14 @@ class _QueueActor:
     async def full(self) -> bool:
         return 0 < self._maxsize <= await self.qsize()
 
-    async def wait_for_items(self, count: int, reader: Ancestry, timeout: float) -> bool:
+    async def wait_for_items(self, count: int, reader: Ancestry, timeout: float, is_endless: bool) -> bool:
         await self._catch_up(reader)
+        is_closed = any(it.is_rerun and it.ledger.is_closed for _, it in self._attempts_of(reader))
+        if is_endless and is_closed and self._source_for(reader).available() < count:
+            raise DuplicateAttemptError(
+                "This task is being run again because its result was lost, and waits for more items than it took the "
+                "first time. It cannot be given others, so submit it anew."
+            )
         return await self._wait_until(lambda: self._source_for(reader).available() >= count, timeout)
 
     async def wait_for_room(self, timeout: float) -> None:
