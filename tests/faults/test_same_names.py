@@ -61,6 +61,34 @@ def machines(monkeypatch):
         yield Machines(fleet, stack)
 
 
+def test_a_name_for_several_nodes_leads_past_those_that_are_frozen_joining_or_the_caller(machines, monkeypatch):
+    monkeypatch.setenv("RESOLV_MULTI", "on")
+    hosts = frozen, joining, new = [machines.fleet.network.add_host() for _ in range(3)]
+    names = machines.fleet.folder / "service"
+
+    def list_first(*first):
+        names.write_text("".join(f"{ip} service\n" for ip in [*(it.ip for it in first), machines.seed.split(":")[0]]))
+
+    def start(host, seed):
+        return machines._start(host, names, f"--advertise={host.ip}", f"--join={seed}")
+
+    def count_alive():
+        machine = ["unshare", "--mount", "sh", "-c", f'mount --bind {names} /etc/hosts && exec "$@"', "sh"]
+        printed = subprocess.check_output([*machine, COMMAND, "status", "--json", "--address=service:7400"])
+        return [it["state"] for it in json.loads(printed)["nodes"]].count("alive")
+
+    list_first(new)
+    assert start(new, "service:7400").stdout.readline()
+    victim = start(frozen, machines.seed)
+    assert victim.stdout.readline()
+    eventually(lambda: machines.states() == ["alive"] * 3)
+    list_first(*hosts)
+    with paused(victim):
+        start(joining, f"{joining.ip}:7999")
+        eventually(lambda: subprocess.run([COMMAND, "status", f"--address={joining.ip}:7400"]).returncode == 0)
+        assert count_alive() >= 2
+
+
 def test_a_clone_of_a_running_machine_cannot_join(machines):
     original, clone = (machines.fleet.network.add_host() for _ in range(2))
     machines.give_name_to(original)

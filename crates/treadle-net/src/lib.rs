@@ -33,7 +33,7 @@ pub use handshake::{Hello, Welcome};
 pub use key::ClusterKey;
 pub use link::{AuthenticatedCaller, Connector, Link, ProgressMeter};
 pub use machine::Machine;
-pub use socket::listen;
+pub use socket::{listen, nodes_behind};
 pub use spin::Spin;
 pub use system::{BURST_STACK_BYTES, boot_id, cores, host_name, now, pid_namespace, random, unix_seconds};
 pub use version::Version;

@@ -1,6 +1,6 @@
 //! Creates sockets with the options that every link needs.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -84,6 +84,16 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 pub(crate) async fn resolve(address: &str) -> Result<Vec<SocketAddr>> {
     Ok(lookup_host(address).await.map_err(|cause| unreachable(address, cause))?.collect())
+}
+
+/// Returns the address of each node if the name leads to several, as a Kubernetes Service's does, and otherwise nothing.
+/// One machine may have an address of each family, and several on loopback. This function blocks.
+pub fn nodes_behind(name: &str) -> Vec<String> {
+    let mut found: Vec<_> = name.to_socket_addrs().into_iter().flatten().filter(|it| !it.ip().is_loopback()).collect();
+    let is_ipv4 = found.first().is_some_and(SocketAddr::is_ipv4);
+    found.retain(|it| it.is_ipv4() == is_ipv4);
+    found.dedup();
+    if found.len() > 1 { found.iter().map(SocketAddr::to_string).collect() } else { Vec::new() }
 }
 
 /// Returns what the first handshake to succeed gives. The addresses are tried in order, each as soon as the one before it has

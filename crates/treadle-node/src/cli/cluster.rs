@@ -41,7 +41,20 @@ impl ClusterOptions {
     pub fn connect(&self, address: &str) -> Result<Admin, Error> {
         let connection = treadle_net::connect(address, self.key_file.as_deref(), Hello::Admin, TIMEOUT)
             .map(|(connection, _)| connection);
-        Admin::new(address, connection, TIMEOUT)
+        let mut first = Admin::new(address, connection, TIMEOUT)?;
+        // A name may lead to several nodes, and one that is still joining knows nothing of its cluster.
+        let has_joined = |node: &mut Admin| node.membership().is_ok_and(|all| all.iter().any(|it| !it.is_catching_up));
+        let others = treadle_net::nodes_behind(address);
+        if others.is_empty() || has_joined(&mut first) {
+            return Ok(first);
+        }
+        let key = self.key()?;
+        let joined = others.iter().find_map(|other| {
+            let connection = treadle_net::connect_tls(other, &key, Hello::Admin, TIMEOUT_FOR_EACH_NODE);
+            let mut node = Admin::new(other, connection, TIMEOUT).ok()?;
+            has_joined(&mut node).then_some(node)
+        });
+        Ok(joined.unwrap_or(first))
     }
 
     /// Connects to the node at `--address` for a command about its whole cluster, which it must have joined.

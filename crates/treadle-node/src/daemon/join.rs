@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::Set;
 use treadle_core::node::Event;
@@ -58,7 +58,11 @@ pub async fn greet_the_rest(addresses: Vec<String>, context: Arc<Context>) -> Op
         addresses.retain(|address| !known_addresses.contains(address));
         let greet = |address: String| {
             let (context, known_nodes) = (context.clone(), known_nodes.clone());
-            async move { greet(&address, &context, &known_nodes).await.err().map(|_| address) }
+            async move {
+                let nodes = nodes_behind(&address).await;
+                let is_left = nodes.is_empty() && greet(&address, &context, &known_nodes).await.is_err();
+                if is_left { vec![address] } else { nodes }
+            }
         };
         let greetings: JoinSet<_> = addresses.drain(..addresses.len().min(GREETINGS_AT_ONCE)).map(greet).collect();
         addresses.extend(greetings.join_all().await.into_iter().flatten());
@@ -130,7 +134,8 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
             Err(cause) => Err(cause),
         };
         match reached {
-            Ok(None) => {}
+            // A name that has led to this node may lead to others too.
+            Ok(None) => addresses.extend(nodes_behind(&address).await),
             Ok(Some(member)) => {
                 context.inbox.send(Event::JoinThrough(member)).await;
                 return Ok(Some(address));
@@ -158,6 +163,11 @@ async fn reached_at_own_address(seed: &str, context: &Context) -> Result<NodeId,
         Some(Reply::Reached(Some(node))) => Ok(node),
         _ => Err(treadle_net::Error::Closed),
     }
+}
+
+async fn nodes_behind(name: &str) -> Vec<String> {
+    let name = name.to_owned();
+    spawn_blocking(move || treadle_net::nodes_behind(&name)).await.unwrap_or_default()
 }
 
 fn is_namesake(me: &Member, state: &MemberState) -> bool {
