@@ -198,6 +198,24 @@ def test_a_column_that_the_readers_polars_might_change_is_refused(monkeypatch, w
             treadle.get(ref)
 
 
+def test_an_older_pandas_refuses_the_frames_of_a_newer_one(monkeypatch):
+    from treadle._serialization import pandas_frames
+
+    saved = [treadle.put(pd.DataFrame({"a": column})) for column in ([1], [["pickled"]])]
+    monkeypatch.setattr(pd, "__version__", "2.2.3")
+    monkeypatch.setattr(pandas_frames, "_IS_SUPPORTED", False)
+    for ref in saved:
+        with pytest.raises(treadle.exceptions.SerializationError, match="another release of pandas"):
+            treadle.get(ref)
+
+
+def test_an_arrow_type_that_the_reader_does_not_know_is_refused():
+    """No release has a decimal of 24 bits, as pyarrow 16 has none of 32."""
+    [stored] = treadle._native.table_buffers(pa.array([], pa.decimal32(5, 2)))
+    with pytest.raises(treadle.exceptions.SerializationError, match="same pyarrow"):
+        treadle._native.restore_table(bytes(stored).replace(b"d:5,2,32", b"d:5,2,24"))
+
+
 def test_a_column_that_polars_own_pickle_would_change_is_refused(monkeypatch):
     """Polars 1.30 loses the categories of some nested columns, and 1.38 an extension type that is not registered."""
     series = pl.Series([1], dtype=pl.Int128)

@@ -21,6 +21,7 @@ import pandas as pd
 
 from treadle import _native
 from treadle._serialization import file_views, imports, pickling
+from treadle.exceptions import SerializationError
 
 _IS_SUPPORTED = pd.__version__.startswith(("3.0.", "3.1."))
 # Columns of these kinds of object are pickled block by block. Other objects might refer to each other, or to the frame
@@ -158,13 +159,17 @@ def _read_index(layout: _Layout, items: Iterator[Any]) -> Any:
     return getattr(pd, class_name)._simple_new(values, name=name)
 
 
+def _other_pandas() -> SerializationError:
+    return SerializationError(
+        f"This frame was made with another release of pandas, and cannot be read with {pd.__version__}. "
+        "Install the same pandas for the driver and on every node"
+    )
+
+
 def assemble(schema: bytes, *items: Any) -> Any:
     """Rebuilds the frame or series that `split` took apart."""
     if not _IS_SUPPORTED:
-        raise pickle.UnpicklingError(
-            f"This frame was made with another release of pandas, and cannot be read with {pd.__version__}. "
-            "Install the same pandas for the driver and on every node."
-        )
+        raise _other_pandas()
     (name, axis_layouts, block_layouts), unread = imports.loads(schema), iter(items)
     axes, blocks = [_read_index(layout, unread) for layout in axis_layouts], []
     for layout, places in block_layouts:
@@ -188,7 +193,8 @@ def reduce(value: Any) -> Any:
         getattr(value, "__dict__", {}).pop("_cache", None)
     is_internal = type(value).__module__.startswith(_INTERNAL_MODULES)
     if is_array or is_internal or isinstance(value, pd.Index):
-        return _with_own_arrays(value.__reduce_ex__(pickle.HIGHEST_PROTOCOL), is_internal, {})
+        restore, arguments, *rest = _with_own_arrays(value.__reduce_ex__(pickle.HIGHEST_PROTOCOL), is_internal, {})
+        return _restore, (_WRITERS_RELEASE, restore, arguments), *rest
     return NotImplemented
 
 
@@ -200,6 +206,23 @@ class _Call:
 
     def __reduce__(self) -> Any:
         return self._reduced
+
+
+def _major_release() -> int:
+    return int(pd.__version__.partition(".")[0])
+
+
+def _check_writers_release(major: int) -> None:
+    """pandas reads the pickles of earlier releases. From a later one's it may make objects that fail when used."""
+    if major > _major_release():
+        raise _other_pandas()
+
+
+_WRITERS_RELEASE = _Call(_check_writers_release, _major_release())
+
+
+def _restore(_checked: None, restore: Any, arguments: tuple[Any, ...]) -> Any:
+    return restore(*arguments)
 
 
 def _with_own_arrays(state: Any, holds_columns: bool, seen: dict[int, Any]) -> Any:

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pyo3::exceptions::PyException;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyList};
@@ -97,8 +98,21 @@ fn in_pyarrow<'a, 'py>(py: Python<'py>, schema: &'a Schema) -> PyResult<&'a Boun
     Ok(imported.bind(py))
 }
 
+/// The writer has read its own schema back, so only another release of pyarrow can fail to.
+fn unknown_type(py: Python<'_>, cause: PyErr) -> PyErr {
+    if !cause.is_instance_of::<PyException>(py) {
+        return cause;
+    }
+    let message = format!(
+        "This value has a type that this release of pyarrow cannot read ({cause}). Install the same pyarrow for the driver \
+         and on every node"
+    );
+    let class = interpreter::import(py, "treadle.exceptions").and_then(|module| module.getattr("SerializationError"));
+    class.and_then(|class| call(&class, (message,), None)).map_or_else(|error| error, PyErr::from_value)
+}
+
 pub fn assemble<'py>(py: Python<'py>, schema: &Schema, batches: Vec<ArrowArray>) -> PyResult<Bound<'py, PyAny>> {
-    let (functions, own_schema) = (functions(py)?, in_pyarrow(py, schema)?);
+    let (functions, own_schema) = (functions(py)?, in_pyarrow(py, schema).map_err(|cause| unknown_type(py, cause))?);
     let import = if has_columns(schema.class) { &functions.import_batch } else { &functions.import_array };
     let mut batches =
         batches.into_iter().map(|mut batch| call(import.bind(py), (address(&mut batch), own_schema), None));
