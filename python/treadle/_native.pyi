@@ -611,6 +611,7 @@ def ask_about_attempts(process: bytes, attempts: Sequence[bytes]) -> tuple[str, 
 def call_for_no_task(submit: Callable[[], Any]) -> Any:
     """Calls `submit`. What that submits is no task's child, and so is not cancelled with one."""
 
+@final
 class Submitter:
     """The task on whose behalf this thread submits. What any thread submits inside `with` is a child of that task."""
 
