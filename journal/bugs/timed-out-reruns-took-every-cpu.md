@@ -17,7 +17,7 @@ A rerun that ends with a timeout first waits for its unfinished subtasks, and le
 because a subtask may be meant to run for ever. A rerun that holds anything but CPUs does not wait. A first version did, and a tester
 showed it keeping the only licence for ever from the subtask that it waited for. That version also missed the siblings of that subtask.
 
-**The rest is open.** Tasks that never end still pile up if they are not the rerun's own subtasks, or if the rerun does not wait, and
+**The rest was [cured later](timed-out-reruns-left-endless-grandchildren.md).** Tasks that never end still piled up if they are not the rerun's own subtasks, or if the rerun does not wait, and
 otherwise by one in five minutes. Cancelling them could leave a file half written. Giving up on such a rerun was built, and
 [lost results](rerun-that-times-out-on-a-future-is-lost.md) whose subtasks were only waiting for another rerun, which is worse.
 
@@ -28,5 +28,4 @@ Such a rerun keeps its worker while it waits, and readers have an error that is 
 ## The test
 
 `test_a_rerun_that_gave_up_on_a_subtask_is_not_tried_again_until_that_has_ended` and
-`test_a_rerun_that_timed_out_lets_its_subtask_have_the_resource_that_it_holds`. The open case is
-`tests/known_issues/hang/timed_out_reruns_leave_endless_grandchildren.py`, which is expected to fail.
+`test_a_rerun_that_timed_out_lets_its_subtask_have_the_resource_that_it_holds`.

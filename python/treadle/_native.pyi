@@ -507,12 +507,6 @@ class Task:
         Drop the arguments first, so that the refs among them need not be registered with their owners.
         """
 
-    def has_unfinished_children(self) -> bool:
-        """Whether this attempt has submitted any task or call that has not ended."""
-
-    def lend_cpus(self) -> None:
-        """Lets other tasks have this function's CPUs until it ends."""
-
     def is_superseded(self) -> bool:
         """Asks a function's owner whether it has stopped waiting for this attempt. An owner that is silent has not."""
 

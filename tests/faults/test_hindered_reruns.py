@@ -155,6 +155,29 @@ def test_a_rerun_that_gave_up_on_a_subtask_is_not_tried_again_until_that_has_end
         assert get_eventually(ref) == VALUE
 
 
+def test_the_endless_grandchild_of_a_rerun_that_timed_out_is_its_only_one_and_ends_with_the_result(tmp_path, log):
+    gate = Gate(tmp_path / "grandchild")
+
+    def hold():
+        try:
+            gate.hold()
+        finally:
+            log.add("stopped")
+
+    def make():
+        if log.add("began") > 1:
+            treadle.get(treadle.get(treadle.remote(lambda: treadle.remote(hold).remote()).remote()), timeout=0)
+        return VALUE
+
+    with connected_fleet(2, cpus=2) as fleet:
+        ref = saved_only_on(fleet.members[1], make)
+        fleet.kill(fleet.members[1])
+        gate.wait_for(1)
+        time.sleep(4)  # A further attempt would come after one second.
+        del ref
+        assert log.wait_for(3) == ["began", "began", "stopped"]
+
+
 def test_a_rerun_that_timed_out_lets_its_subtask_have_the_resource_that_it_holds(log):
     def make():
         if log.add() == 2:

@@ -3,14 +3,11 @@
 from __future__ import annotations
 
 import errno
-import time
 
 from treadle import _native, exceptions
 from treadle._serialization.errors import with_causes
 
 FAULTS_OF_A_MACHINE = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
-# A subtask may be meant to run for ever, and must not keep its parent's result from being computed again.
-_LONGEST_WAIT_FOR_SUBTASKS_S = 300
 _LACKS = (
     MemoryError,
     TimeoutError,
@@ -23,20 +20,6 @@ _LACKS = (
     exceptions.NodeDiedError,
     exceptions.ActorUnavailableError,
 )
-
-
-def wait_for_subtasks_after_a_timeout(task: _native.Task, error: BaseException) -> None:
-    """Holds up a rerun that has timed out until its subtasks have ended, or each further try could leave more of them.
-
-    Only CPUs can be lent, so a rerun that holds anything else does not wait, since its subtasks may need that.
-    """
-    is_rerun = task.kind == "function" and task.restarted
-    has_timed_out = is_rerun and any(isinstance(link, TimeoutError) for link in with_causes(error))
-    if has_timed_out and task.resources.keys() <= {"CPU"} and task.has_unfinished_children():
-        task.lend_cpus()
-        deadline = time.monotonic() + _LONGEST_WAIT_FOR_SUBTASKS_S
-        while task.has_unfinished_children() and not task.cancelled and time.monotonic() < deadline:
-            time.sleep(0.1)
 
 
 def is_a_lack(error: BaseException) -> bool:

@@ -125,6 +125,7 @@ pub fn template(name: &str) -> Template {
         may_be_passed: false,
         concurrency: 1,
         replaces: None,
+        serves_rerun: None,
         concurrency_group: 0,
         details: Blob::default(),
         preload: Blob::default(),

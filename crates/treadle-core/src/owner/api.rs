@@ -25,6 +25,7 @@ use crate::protocol::member::Member;
 use crate::protocol::message::{
     ChildPolicy, ErrorItem, ExplainTarget, Explanation, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
 };
+use crate::protocol::task::Kind;
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
@@ -224,9 +225,15 @@ impl Owner {
         self.start_task(id, submission);
     }
 
-    fn start_task(&mut self, id: RecordId, submission: Submission) {
+    fn start_task(&mut self, id: RecordId, mut submission: Submission) {
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let parent = submission.parent;
+        // An actor outlives the task that creates it, so its constructor is no leftover.
+        if let Some(rerun) =
+            parent.and_then(|it| worker.rerun_served_by(it)).filter(|_| submission.template.kind != Kind::Actor)
+        {
+            Arc::make_mut(&mut submission.template).serves_rerun = Some(rerun);
+        }
         tasks.submit(ctx, objects, placement, id, submission, parent.map_or(0, |it| worker.depth_of_child(it)));
         if let Some(parent) = parent {
             let children = worker.add_child(objects, parent, id);
@@ -432,11 +439,6 @@ impl Owner {
             self.launch_ready_tasks();
         }
         self.worker.set_blocked(&mut self.ctx, is_blocked);
-    }
-
-    /// Whether a running task has submitted any task or call that has not ended.
-    pub fn has_unfinished_children(&self, task: RecordId) -> bool {
-        self.worker.has_unfinished_children(&self.objects, task)
     }
 
     /// A running task is about to fail with an exception that this process has put. That must outlive this process.

@@ -370,6 +370,8 @@ impl Owner {
                 self.ctx.send_to_owner(from, Explained(operation, explanation));
             }
             Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),
+            HasLeftovers { rerun, has_any } => tasks.on_has_leftovers(from, rerun, has_any),
+            CancelLeftovers(rerun) => tasks.on_cancel_leftovers(ctx, objects, placement, rerun),
             TaskRepeated { function, repeat } => tasks.on_repeat(ctx, &function, repeat),
             Printed(printed) => printing.print(ctx, printed),
         }

@@ -71,6 +71,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         may_be_passed: false,
         concurrency: 1,
         replaces: None,
+        serves_rerun: None,
         concurrency_group: 0,
         details: Default::default(),
         preload: Default::default(),

@@ -52,6 +52,8 @@ pub struct Template {
     /// For a task with which the driver makes inherited records again, the task that first made them, and the attempt number under which
     /// the result of the task's first attempt is stored.
     pub replaces: Option<AttemptId>,
+    /// The nearest rerun that this task descends from, if there is one.
+    pub serves_rerun: Option<AttemptId>,
 }
 
 /// What decides, beside its resources, which nodes a task may be placed on.

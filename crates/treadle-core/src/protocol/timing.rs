@@ -250,6 +250,8 @@ pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The pause before a retry doubles each time that the task's own code is interrupted by a transient loss, up to this
 /// limit.
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(8);
+/// How long a rerun that must be tried again waits for the tasks that its last try started, before it cancels them.
+pub const LEFTOVERS_LIMIT: Duration = Duration::from_secs(300);
 /// A process that hears that its own silence blocks a borrowed record waits this long for the report to be withdrawn.
 pub const OWN_SILENCE_WITHDRAWN_WITHIN: Duration = Duration::from_secs(5);
 const _: () = assert!(fit_within(&[DETECTION_LIMIT, OWN_SILENCE_WITHDRAWN_WITHIN, TICK], Duration::from_secs(25)));

@@ -203,6 +203,7 @@ impl Template {
             may_be_passed,
             concurrency,
             replaces: None,
+            serves_rerun: None,
             concurrency_group,
             details: details.to_vec().into(),
             preload: preload.to_vec().into(),

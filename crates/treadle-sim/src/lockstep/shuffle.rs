@@ -86,6 +86,7 @@ pub fn template(returns: u32) -> Template {
         may_be_passed: false,
         concurrency: 1,
         replaces: None,
+        serves_rerun: None,
         concurrency_group: 0,
         details: Default::default(),
         preload: Default::default(),

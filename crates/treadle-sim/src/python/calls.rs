@@ -197,6 +197,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         may_be_passed: kind == Kind::Method && function == 0,
         concurrency: 1,
         replaces: None,
+        serves_rerun: None,
         concurrency_group: 0,
         details: Default::default(),
         preload: Default::default(),

@@ -419,6 +419,7 @@ impl Cluster {
             may_be_passed: false,
             concurrency: 1,
             replaces: None,
+            serves_rerun: None,
             concurrency_group: 0,
             details: Default::default(),
             preload: Default::default(),

@@ -12,7 +12,6 @@ use crate::owner::types::CannotForce;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::RecordId;
 use crate::protocol::message::{ChildPolicy, OwnerToNode, OwnerToOwner};
-use crate::protocol::progress::Repeat;
 use crate::protocol::task::Kind;
 
 impl Tasks {
@@ -157,6 +156,10 @@ impl Tasks {
             self.abandon(ctx, objects, placement, attempt_id);
         }
         self.former_workers.forget(id);
+        self.forget_leftovers(ctx, id);
+        if let Some(rerun) = self.table[id].template.serves_rerun {
+            self.remove_leftover(ctx, id, rerun);
+        }
         self.set_blocked_by(ctx, objects, id, None);
         let (template, record) = (&self.table[id].template, &objects[id]);
         let is_stream = template.returns.yields_items();
@@ -227,9 +230,9 @@ impl Tasks {
         placement: &mut Placement,
         id: RecordId,
     ) {
-        let is_unsent = |task: &Task| task.repeat == Some(Repeat::LostResult) && !task.template.returns.yields_items();
-        if self.table.get(id).is_some_and(is_unsent)
-            && self.is_unfinished(id)
+        let is_plain = |task: &Task| task.template.kind == Kind::Function && !task.template.returns.yields_items();
+        if self.table.get(id).is_some_and(|task| task.is_unfinished() && is_plain(task))
+            && !self.in_flight.has_any(id.serial)
             && !objects[id].is_pending()
             && !objects[id].lacks_wanted_pieces()
         {

@@ -25,6 +25,7 @@
 //! - `rerun_notes`: what an accepted result adds to its task's arguments.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `silent_sources`: what follows when the attempt that a stream comes from is given up on.
+//! - `leftovers`: what becomes of the tasks that a failed rerun has left running.
 //! - `repeats`: counting the attempts that may repeat a task's effects.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
 //! - `lineage`: what a finished task keeps alive, and when the lineage has no room for more tasks.
@@ -40,6 +41,7 @@ mod ending;
 mod fates;
 mod inherited_tasks;
 mod launching;
+mod leftovers;
 mod lineage;
 mod missed_inputs;
 mod needed;
@@ -59,6 +61,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use self::delays::DelayReview;
+use self::leftovers::Leftovers;
 pub use self::missed_inputs::MissedInput;
 pub use self::rerun_notes::RerunNote;
 use self::silent_sources::Silence;
@@ -113,6 +116,7 @@ pub struct Tasks {
     unwanted_reruns: UnwantedReruns,
     former_workers: FormerWorkers,
     losers: Losers,
+    leftovers: Leftovers,
     calls: CallQueues,
     parked: ParkedTasks,
     streams: Streams,
@@ -145,6 +149,7 @@ impl Tasks {
             in_flight: Default::default(),
             unwanted_reruns: Default::default(),
             former_workers: Default::default(),
+            leftovers: Default::default(),
             losers: Default::default(),
             calls: Default::default(),
             parked: Default::default(),

@@ -152,7 +152,7 @@ impl Tasks {
                 if kind == Kind::Function && (is_rerun || task.template.replaces.is_some()) =>
             {
                 Arc::make_mut(&mut task.template).timeout = Some(limit.saturating_mul(2));
-                self.try_again(ctx, objects, placement, id);
+                self.put_off_rerun(ctx, objects, placement, id);
             }
             (AttemptResult::Failed { failure: Failure::OutOfMemory { .. }, .. }, _)
                 if kind == Kind::Function

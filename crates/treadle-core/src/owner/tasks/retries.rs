@@ -104,6 +104,7 @@ impl Tasks {
         id: RecordId,
     ) {
         if !self.has_other_attempt(id) {
+            self.start_waiting_for_leftovers(ctx, id);
             if self.is_needless_replacement(ctx, objects, id) {
                 self.table[id].is_cancelled = true;
                 return self.fail_as_cancelled(ctx, objects, placement, id);
@@ -214,7 +215,7 @@ impl Tasks {
             }
             return self.parked.check_again_at_next_tick(serial);
         }
-        if ctx.now() < not_before || awaited.is_some() {
+        if ctx.now() < not_before || awaited.is_some() || self.waits_for_leftovers(ctx, ctx.own_record(serial)) {
             // The fault may be over, so the waiters wait with the task, for its backoff or for its actor's constructor.
             if self.parked.withdraw_loss(serial) {
                 self.advance(ctx, objects, placement, ctx.own_record(serial));

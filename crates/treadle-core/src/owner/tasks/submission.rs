@@ -80,6 +80,9 @@ impl Tasks {
             self.calls.add_call(ctx, objects, actor, id.serial, &template);
         }
         objects.set_has_task(id, true);
+        if let Some(rerun) = template.serves_rerun.filter(|_| template.replaces.is_none()) {
+            self.add_leftover(ctx, id, rerun);
+        }
         self.table.insert(id, Task::new(template, target, arguments, depth, dependencies));
         self.keep_dependencies_alive(ctx, objects, id);
         self.advance(ctx, objects, placement, id);

@@ -96,6 +96,8 @@ struct RunningTask {
     children: Vec<RecordId>,
     /// Whether the task has been cancelled together with its children, which includes those that it has yet to submit.
     cancels_children: bool,
+    /// This attempt if it is a rerun, and otherwise the nearest rerun that it descends from.
+    rerun: Option<AttemptId>,
     may_be_retried: bool,
     may_be_passed: bool,
     yielded_items: u32,
@@ -345,6 +347,7 @@ impl Worker {
             depth,
             children: Vec::new(),
             cancels_children: false,
+            rerun: (restarted && template.kind == Kind::Function).then_some(attempt_id).or(template.serves_rerun),
             may_be_retried: template.retries > 0,
             may_be_passed: template.may_be_passed,
             yielded_items: 0,
@@ -385,9 +388,8 @@ impl Worker {
         if *cancels_children { ChildrenToCancel::All(vec![child]) } else { ChildrenToCancel::None }
     }
 
-    pub fn has_unfinished_children(&self, objects: &Objects, task: RecordId) -> bool {
-        let mut children = self.running.get(&task).into_iter().flat_map(|running| &running.children);
-        children.any(|&child| objects.get(child).is_some_and(Record::is_pending))
+    pub fn rerun_served_by(&self, task: RecordId) -> Option<AttemptId> {
+        self.running.get(&task)?.rerun
     }
 
     pub fn note_error_item(&mut self, task: RecordId, item: ErrorItem) {

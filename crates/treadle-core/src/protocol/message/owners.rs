@@ -158,6 +158,10 @@ pub enum OwnerToOwner {
     Printed(PrintedLines),
     /// To the driver: says that a task which this worker owns is being started again.
     TaskRepeated { function: String, repeat: Repeat },
+    /// To a rerun's owner: says whether the sender has unfinished tasks that descend from that attempt.
+    HasLeftovers { rerun: AttemptId, has_any: bool },
+    /// To a process that has such tasks: has it cancel them.
+    CancelLeftovers(AttemptId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

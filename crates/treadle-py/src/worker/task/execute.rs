@@ -203,16 +203,6 @@ impl Task {
         finish::with_value(slf, value)
     }
 
-    fn has_unfinished_children(&self) -> PyResult<bool> {
-        Ok(self.session.with(|owner| owner.has_unfinished_children(self.record))?)
-    }
-
-    fn lend_cpus(&self) -> PyResult<()> {
-        self.session.with(|owner| owner.set_blocked(true))?;
-        self.session.flush();
-        Ok(())
-    }
-
     fn is_superseded(&self, py: Python<'_>) -> PyResult<bool> {
         if self.template.kind != Kind::Function {
             return Ok(false);
