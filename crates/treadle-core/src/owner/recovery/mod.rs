@@ -278,7 +278,7 @@ impl Recovery {
             self.holder_reports.on_replica(ctx, objects, node, (attempt_id, indices), is_expected);
         }
         self.damaged_pieces.prune(objects);
-        self.unreadable.prune(objects);
+        self.unreadable.prune(ctx.now(), objects);
         // A blackout has used up some of these records' deadlines, and their holders may not be given up on in time for a search.
         if mem::replace(&mut self.last_blackout_end, ctx.cluster().last_blackout_end()) != self.last_blackout_end {
             let judged = objects.unavailable().ids().filter(|&id| objects.judges_replicas_of(ctx, id));
@@ -350,7 +350,8 @@ impl Recovery {
         let may_rerun = (record.has_task() || tasks.can_stand_in(objects, id))
             && (is_given_up || record.lacks_wanted_pieces() || tasks.allows_speculation(id))
             && !tasks.is_being_computed(id);
-        let last_good = self.stripes(ctx, objects, id).last_good();
+        let before_stall = self.unreadable.last_good_before_stall(now, id).filter(|_| health == Health::Dead);
+        let last_good = self.stripes(ctx, objects, id).last_good().min(before_stall.unwrap_or(now));
         // After a move or a pause of the node, the deadline may pass before that node has given up on the holders, which is too
         // late to search.
         if health == Health::Suspect && self.last_blackout_end.is_some() && !objects.unavailable().contains(id) {

@@ -17,7 +17,7 @@ use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::UnreadablePieces;
 use crate::protocol::replica_locations::{Holders, ReplicaLocations};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{GIVE_UP_AFTER, LOSS_DEADLINE};
+use crate::protocol::timing::{GIVE_UP_AFTER, LONGEST_STALLED_READ, LOSS_DEADLINE};
 use crate::{Map, Set};
 
 /// The pieces that their holders keep, and have reported that they cannot read from their disks.
@@ -29,6 +29,8 @@ pub(super) struct UnreadableReplicas {
     /// For each record, the first attempt that a read missed while it was unreadable. A later one is not suspected, or a
     /// task with no better disk to go to would run again at every miss.
     missed: Map<RecordId, Attempt>,
+    /// For each record that has a replica which is readable again, since when, and when it was last good before.
+    recovered: Map<RecordId, (Time, Time)>,
 }
 
 #[derive(Debug)]
@@ -43,7 +45,7 @@ impl UnreadableReplicas {
         let UnreadablePieces { attempt_id, pieces, unreadable_for, disk_unreadable_for } = report;
         let by_holder = self.by_attempt.entry(attempt_id).or_default();
         if pieces.is_empty() {
-            by_holder.remove(&node);
+            self.recovered.extend(by_holder.remove(&node).map(|it| (attempt_id.record, (now, it.last_good))));
         } else {
             let (last_good, disk_last_good) = (now.earlier_by(unreadable_for), now.earlier_by(disk_unreadable_for));
             by_holder.insert(node, UnreadableReplica { pieces, last_good, disk_last_good });
@@ -61,8 +63,15 @@ impl UnreadableReplicas {
         }
     }
 
-    pub fn prune(&mut self, objects: &Objects) {
+    pub fn prune(&mut self, now: Time, objects: &Objects) {
         self.missed.retain(|&id, _| objects.contains(id));
+        self.recovered.retain(|_, (at, _)| now - *at <= LONGEST_STALLED_READ);
+    }
+
+    /// When the record was last good before a stall that has only just ended. A replica that is then found damaged has not
+    /// been good in between.
+    pub fn last_good_before_stall(&self, now: Time, id: RecordId) -> Option<Time> {
+        self.recovered.get(&id).filter(|(at, _)| now - *at <= LONGEST_STALLED_READ).map(|&(_, last_good)| last_good)
     }
 
     /// Returns the records of which the node had unreadable replicas.

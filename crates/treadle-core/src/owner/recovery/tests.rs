@@ -8,9 +8,9 @@ use crate::owner::samples::{sample_node, sample_submission, sample_template, sto
 use crate::owner::session::{Context, HealthChanges};
 use crate::owner::tasks::Tasks;
 use crate::protocol::failure::Loss;
-use crate::protocol::ids::RecordId;
+use crate::protocol::ids::{Attempt, AttemptId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::AttemptReport;
+use crate::protocol::message::{AttemptReport, UnreadablePieces};
 use crate::protocol::task::{Kind, Template};
 use crate::protocol::timing::LOSS_DEADLINE;
 
@@ -101,4 +101,23 @@ fn a_loss_is_declared_at_the_deadline_and_ends_when_a_holder_is_back() {
     saved.set_health(&[2], Health::Suspect);
     assert_eq!(saved.loss_after(Duration::ZERO), None);
     assert!(matches!(saved.objects.readability(&saved.ctx, saved.id.object(0)), Readability::Readable));
+}
+
+#[test]
+fn a_stalled_replica_that_comes_back_only_to_be_found_damaged_keeps_its_deadline() {
+    let mut saved = SavedResult::new(1);
+    let (node, attempt_id) = (sample_node(3), AttemptId { record: saved.id, attempt: Attempt(0) });
+    let report = |saved: &mut SavedResult, pieces| {
+        let (unreadable_for, disk_unreadable_for) = Default::default();
+        let report = UnreadablePieces { attempt_id, pieces, unreadable_for, disk_unreadable_for };
+        saved.recovery.on_unreadable(&saved.ctx, &mut saved.objects, node, vec![report]);
+    };
+    saved.set_health(&[2], Health::Dead);
+    report(&mut saved, Vec::from_iter(Some(0..1)));
+    assert_eq!(saved.loss_after(LOSS_DEADLINE / 2), None);
+    report(&mut saved, Vec::new());
+    assert_eq!(saved.loss_after(Duration::ZERO), None);
+    saved.recovery.on_damaged_pieces(&mut saved.objects, node, attempt_id, vec![0]);
+    assert_eq!(saved.loss_after(Duration::ZERO), None);
+    assert_eq!(saved.loss_after(LOSS_DEADLINE / 2), Some(Loss::RerunTooSlow));
 }
