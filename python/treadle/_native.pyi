@@ -377,7 +377,7 @@ class Template:
         node_id: str | None = None,  # The node to run on. A string that is not a node's id is a `ValueError`.
         soft: bool = False,
         retries: int = 0,  # For an actor, this counts restarts. -1 means no limit.
-        idempotent: bool | None = False,  # None leaves it to the job's TREADLE_IDEMPOTENT.
+        idempotent: bool | None = ...,  # False by default. None leaves it to the job's TREADLE_IDEMPOTENT.
         max_calls: int = 0,
         timeout: float | None = None,
         second_copy: bool = True,
