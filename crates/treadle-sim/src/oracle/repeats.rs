@@ -11,7 +11,7 @@ use treadle_core::protocol::timing::{GIVE_UP_AFTER, HARMLESS_PAUSE};
 use super::Oracle;
 use super::reachability::{HEALING_TIME, Outage, Period};
 use super::replicas::Replica;
-use super::tasks::Run;
+use super::tasks::{Run, Task};
 
 impl Oracle {
     /// Call this as a task's code starts, before the start is recorded.
@@ -73,7 +73,14 @@ impl Oracle {
             self.moments(period).any(is_gone)
                 || self.was_long(period, |time| self.was_saved(object.record, time) && is_out_of_reach(time))
         };
+        // A piece that its owner has freed may stay in a store beside the pieces that are kept.
+        let needs_a_freed_piece = |(&reader, it): (&RecordId, &Task)| {
+            task.template.returns.pieces() > 1
+                && it.inputs.iter().any(|input| input.record == id)
+                && self.has_lost_a_result(reader, period)
+        };
         (0..task.template.returns.pieces()).map(|index| id.object(index)).chain(items).any(is_lost)
+            || self.tasks.iter().any(needs_a_freed_piece)
     }
 
     fn is_silent(&self, owner: OwnerId, worker: OwnerId, time: Time) -> bool {
