@@ -12,7 +12,11 @@ Found by an independent tester of other environments.
 
 ## The fix
 
-The installer calls the machine's C library itself. The package uses no other call that depends on how Python was built.
+`_libc.py` calls the machine's C library itself.
+
+We first thought that this was the only such call, since the tests passed on conda's 3.13 and 3.15. Its 3.12.1 was built against a still
+older library, and lacks `resource.prlimit`, so the zygote died whenever a worker had ended. Comparing the names in ten system modules
+of that build with those that the package uses showed no third.
 
 ## The cost
 

@@ -8,7 +8,17 @@ import pytest
 PACKAGE = Path(__file__).parents[2] / "python" / "treadle"
 # The lowest layer comes first. Parts that share a layer may not import each other. "treadle" is the public API.
 LAYERS = [
-    {"_ids", "_native", "_native_types", "_terminal", "_threads", "runtime_env", "util.annotations", "util.debug"},
+    {
+        "_ids",
+        "_libc",
+        "_native",
+        "_native_types",
+        "_terminal",
+        "_threads",
+        "runtime_env",
+        "util.annotations",
+        "util.debug",
+    },
     {"_process_names", "exceptions", "types"},
     {"job_config", "util.scheduling_strategies"},
     {"_daemon", "_options", "_runtime_env", "_serialization"},

@@ -11,7 +11,6 @@ holds a slot during a build.
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import hashlib
 import json
 import math
@@ -26,7 +25,7 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
-from treadle import _native
+from treadle import _libc, _native
 from treadle._runtime_env import git_logins, local_files, package_versions
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
@@ -38,7 +37,6 @@ from treadle.exceptions import RuntimeEnvSetupError
 _DEFAULT_CACHE_GIB = "10"
 _LONGEST_MESSAGE = 4000
 # This file describes the local files that an environment's packages came from although no requirement names them.
-_MFD_CLOEXEC = 1
 _FURTHER_SOURCES = "further-sources.json"
 # With this ending, that file matches no description, so its environment is not used again.
 _UNKNOWN = "\n"
@@ -165,10 +163,7 @@ def _process_group() -> Iterator[int]:
 @contextlib.contextmanager
 def _file_in_memory() -> Iterator[Path]:
     """Gives the path of a file that this user's other processes can open, and that a full disk cannot cut short."""
-    # `os` has this call only if Python was built against a recent C library, which conda's is not.
-    if (descriptor := ctypes.CDLL(None, use_errno=True).memfd_create(b"uv.log", _MFD_CLOEXEC)) < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    with open(descriptor, "rb") as file:
+    with open(_libc.memfd_create("uv.log"), "rb") as file:
         yield Path(f"/proc/{os.readlink('/proc/self')}/fd/{file.fileno()}")
 
 

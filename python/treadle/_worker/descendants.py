@@ -15,6 +15,7 @@ import signal
 from collections.abc import Container, Iterator
 from pathlib import Path
 
+from treadle import _libc
 from treadle._process_names import name_processes
 
 _RLIMIT_LOCKS = 10
@@ -65,7 +66,7 @@ def _marked_children() -> Iterator[tuple[int, int]]:
     with contextlib.suppress(OSError):
         for pid in map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()):
             with contextlib.suppress(OSError):
-                if 0 < (number := resource.prlimit(pid, _RLIMIT_LOCKS)[0] - zygote) < _MOST_WORKERS:
+                if 0 < (number := _libc.soft_limit(pid, _RLIMIT_LOCKS) - zygote) < _MOST_WORKERS:
                     yield pid, number
 
 
