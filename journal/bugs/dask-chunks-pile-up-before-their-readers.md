@@ -34,6 +34,15 @@ So the backlog is the smaller of two numbers: the unread chunks, and the tasks t
 A few dictionary operations for each edge of the graph, but none for a shuffle's pieces. If the readers queue behind slow
 tasks on one node, other nodes now idle where they used to make more chunks.
 
+These are the best of three runs in seconds, in three rounds with 0.1.0 in turn, on 4 CPUs of a machine at a load of 90. They include
+[the settings](dask-tasks-missed-the-drivers-settings.md), and are noisy. Very short tasks seem to take a tenth to a fifth longer.
+
+| Graph | 0.1.0 | Now |
+|---|---|---|
+| 4,000 trivial calls | 2.25, 2.08, 2.17 | 2.56, 2.65, 2.14 |
+| A shuffle of 100 partitions | 0.58, 0.33, 0.43 | 0.63, 0.36, 0.40 |
+| `(a + a.T).mean()` of 256 chunks | 0.44, 0.23, 0.49 | 0.60, 0.33, 0.43 |
+
 ## The test
 
 `test_chunks_are_not_made_while_earlier_ones_are_unread` in `tests/libraries/test_dask.py`, and the two tests of the
