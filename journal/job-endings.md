@@ -34,6 +34,7 @@ Two things followed that were not foreseen.
 | Make the copy read-only | Root ignores that, and scratch files are legitimate. |
 | Compare with the archive | It reads every file again, and needs the archive at the end. |
 | Compare with a listing made after unpacking | The kernel's file times advance only once a tick, so a quick rewrite of the same size is missed. |
-| **Give unpacked files one fixed date** | Chosen. Any other date means a write, and whoever looks needs no listing. |
+| One fixed date for all unpacked files | Built first. It missed `gzip data`, which gives its output the date of its input. |
+| **A fixed day, and a time that follows from the file's size** | Chosen. Any other time means a write, and whoever looks needs no listing. |
 
 The list of exceptions is `__pycache__`, which is never shipped either. A name in `.gitignore` is not one, because that is just where results go.

@@ -22,7 +22,7 @@ a cluster of one node restarts, which works today. A stop that every disk has lo
 
 ## The cost
 
-One round trip and one synced file for each node, all at once. A node that has just fallen silent holds `stop` up for 3 s more.
+One round trip and one synced file for each node, all at once. On four nodes of a busy machine `stop` took 220 to 233 ms, against 217 to 227 ms. A node that has just fallen silent holds `stop` up for 3 s more.
 
 ## The test
 

@@ -12,7 +12,7 @@ The runner looked for files only in the empty folder that stands in for a missin
 
 ## The fix
 
-Every unpacked file gets one fixed date, so any file with another date was written by the job. Such a file fails the job with status 75, unless
+Every unpacked file gets a date that follows from its size, so any file with another date was written by the job. Such a file fails the job with status 75, unless
 it was submitted with `--discard-files`. [The design](../job-endings.md) has the options that lost.
 
 ## The cost

@@ -20,12 +20,17 @@ command asks all the others before it records the outcome, so a written file fai
 The first version named `multiprocessing`'s resource tracker for every task that had used `spawn`. A moment's grace would let such helpers exit by
 themselves, but the child of a task that has timed out would then go on writing beside its retry. So a helper with no children is not named.
 
-A driver on a shared cluster has exited by the time its job's workers are killed, so those notices are only in `treadle logs --job`. To wait for them
-would add a question to every node, and the workers' exit, to every driver's exit.
+At first a driver on a shared cluster was not told of what went with its job, since it has left by the time that its workers are killed. That is the
+commonest case, and a line in a log is little better than silence. A question to every node at every exit had looked too dear, but it runs beside the wait
+for the history's second copy. So the answer to a driver's last report now carries the warnings. A node that leaves takes its log with it, so it first
+gives its losses to the history's replicas.
+
+**Still open** is a node that does not answer when the job ends, or that crashes: its losses reach at most its own log.
 
 ## The cost
 
-A submitted job that has had a driver ends one round trip later, once its workers are gone, or 3 s later if a node has just fallen silent.
+On four nodes of a busy machine, the median `shutdown()` took 12.7 to 14.4 ms in three runs, against 4.7 to 8.2 ms before. It was not measured on a large
+cluster, where it is one message to each node. A node that has just fallen silent holds a driver's exit up for a second, and a submitted job's end for three.
 
 ## The test
 

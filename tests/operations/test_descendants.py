@@ -82,10 +82,14 @@ def test_the_driver_and_the_log_say_which_were_killed(node, log, capfd):
     eventually(lambda: "was killed: 'tail'" in run("logs", "--address", node.address, "--job", job))
 
 
-def test_a_driver_with_its_own_node_is_told_what_was_destroyed_with_that(tmp_path):
+@pytest.mark.parametrize("has_own_node", [True, False])
+def test_a_driver_is_told_what_was_destroyed_as_its_job_ended(has_own_node, cluster, tmp_path):
+    if not has_own_node:
+        cluster.add_node(num_cpus=0), cluster.add_node(num_cpus=1)
+    where = "num_cpus=1" if has_own_node else repr(cluster.address)
     program = f"""if True:
         import multiprocessing, os, treadle
-        treadle.init(num_cpus=1, runtime_env={{"working_dir": {str(tmp_path)!r}}})
+        treadle.init({where}, runtime_env={{"working_dir": {str(tmp_path)!r}}})
         treadle.get(treadle.remote(lambda: multiprocessing.get_context("spawn").Lock() and None).remote())
         print(treadle.get(treadle.remote(lambda: os.popen("setsid sleep 300 > result & echo $!").read()).remote()))
     """

@@ -232,6 +232,7 @@ def test_leftovers_are_ended_and_named_if_the_user_asks_for_that():
     [
         ("mkdir out; echo 1 > out/result", "out/result"),
         ("echo 2 > data", "data"),
+        ("gzip data", "data.gz"),
         ("(sleep 0.2; echo 1 > ignored) &", "ignored"),
         ("echo 1 > t; rm t data; mkdir out; mkfifo pipe; env -u PYTHONDONTWRITEBYTECODE python -c 'import m'", None),
     ],
@@ -264,6 +265,20 @@ def test_a_job_hears_what_is_destroyed_with_its_workers_on_any_node(tmp_path):
     assert done.returncode == 75 and "out/result" in done.stderr and "out/result" in past_job("job")["exception"]
     done = attempt("submit", "--discard-files", *command, "setsid sleep 600 > log & echo $!")
     assert done.returncode == 0 and f"(pid {done.stdout.split()[-1]})" in done.stderr
+
+
+def test_a_job_does_not_succeed_if_a_file_that_a_task_wrote_has_gone_with_a_drained_node(tmp_path):
+    address = up()
+    drained = up("--join", address, '--resources={"far": 1}')
+    program = """if True:
+        import os, sys, treadle
+        treadle.init(runtime_env={"working_dir": sys.argv[2]})
+        treadle.get(treadle.remote(resources={"far": 1})(lambda: os.system("echo 1 > result")).remote())
+        os.system(f"treadle drain {sys.argv[1]}")
+    """
+    (project := tmp_path / "project").mkdir()
+    done = attempt("submit", "--address", address, "--", "python", "-c", program, drained, project)
+    assert done.returncode == 75 and f'{drained}, such as "result"' in done.stderr
 
 
 def test_a_relative_path_means_the_same_file_in_a_submitted_driver_and_its_tasks(tmp_path):

@@ -53,8 +53,9 @@ impl Route {
 impl Courier {
     /// Calls `on_answered` whenever waiting any longer is unlikely to help: a node has taken the report but could not
     /// copy it, or every address has refused. Gives up when no node is left to try, or when the cluster would have ended
-    /// the silent job by itself.
-    pub fn deliver(mut self, on_answered: impl Fn()) {
+    /// the silent job by itself. `warn` is given what a node says of the job's end, once.
+    pub fn deliver(mut self, on_answered: impl Fn(), warn: impl Fn(&str)) {
+        let mut has_warned = false;
         // This counts as one more move, so that the report wins over whatever the driver's own node has concluded.
         self.report.moves += 1;
         let (began_at, mut time_limit, home) = (Instant::now(), FAILOVER_DIAL_LIMIT, Home::open().ok());
@@ -66,7 +67,12 @@ impl Courier {
         loop {
             let (mut to_try_again, mut has_met_silence) = (Vec::new(), false);
             for route in routes {
-                match self.send_by(&route, time_limit) {
+                let receipt = self.send_by(&route, time_limit).map(|(receipt, warnings)| {
+                    warnings.iter().filter(|_| !has_warned).for_each(|warning| warn(warning));
+                    has_warned |= !warnings.is_empty();
+                    receipt
+                });
+                match receipt {
                     Ok(Receipt::Safe) => return,
                     Ok(Receipt::OnlyHere) => {
                         on_answered();
@@ -97,7 +103,7 @@ impl Courier {
         }
     }
 
-    fn send_by(&mut self, route: &Route, time_limit: Duration) -> Result<Receipt> {
+    fn send_by(&mut self, route: &Route, time_limit: Duration) -> Result<(Receipt, Vec<String>)> {
         let hello = Hello::ExitingDriver { job: self.job };
         let connect_locally = |socket: &PathBuf| connect_unix(socket, &self.key, hello.clone(), time_limit);
         let mut connection = match route.socket.as_ref().map(connect_locally) {

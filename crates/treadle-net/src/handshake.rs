@@ -45,7 +45,7 @@ pub enum Hello {
         number: u32,
     },
     Admin,
-    /// A driver that has shut down. It sends its last report, and the node answers with a `Receipt`.
+    /// A driver that has shut down. It sends its last report, and the node answers with a `Receipt` and any warnings.
     ExitingDriver {
         job: JobId,
     },

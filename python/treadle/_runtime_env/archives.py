@@ -23,8 +23,6 @@ MOST_FILES = 50_000
 _NEVER_WANTED = (".git", "__pycache__")
 _IGNORE_FILES = (".gitignore", ".rayignore")
 _LARGEST_NAMED = 3
-# Every unpacked file is dated 1 January 2001, so a file with any other time has been written since.
-_UNPACKED_TIME = 978_307_200
 
 # Each rule has the name of its source, a folder, and the gitignore patterns that apply under that folder.
 _Rules = Sequence[tuple[str, Path, IgnoreFile]]
@@ -61,7 +59,12 @@ def unpack(archive: bytes, folder: str) -> None:
                 with opened.open(entry) as source, target.open("wb") as copy:
                     shutil.copyfileobj(source, copy)
                 target.chmod(_mode(entry.external_attr >> 16))
-                os.utime(target, (_UNPACKED_TIME, _UNPACKED_TIME))
+                os.utime(target, (_unpacked_time(entry.file_size),) * 2)
+
+
+def _unpacked_time(size: int) -> int:
+    """Returns a time on 1 January 2001. It depends on the size, because `gzip` gives its output its input's time."""
+    return 978_307_200 + size % 86_400
 
 
 def written_files(folder: str) -> Iterator[str]:
@@ -70,7 +73,8 @@ def written_files(folder: str) -> Iterator[str]:
         subfolders[:] = [name for name in subfolders if name != "__pycache__"]
         for path in (os.path.join(parent, name) for name in names):
             with contextlib.suppress(FileNotFoundError):
-                if stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_mtime != _UNPACKED_TIME:
+                status = os.lstat(path)
+                if stat.S_ISREG(status.st_mode) and status.st_mtime != _unpacked_time(status.st_size):
                     yield os.path.relpath(path, folder)
 
 

@@ -20,7 +20,7 @@ pub fn run() -> Result<(), Error> {
     let courier: Courier = wire::from_bytes(&input).map_err(|_| Error::Reported)?;
     let _ = env::set_current_dir("/");
     let key_file = courier.key.file().filter(|file| file.exists()).map(ToOwned::to_owned);
-    let delivery = thread::Builder::new().spawn(|| courier.deliver(|| ())).map_err(Error::Launch)?;
+    let delivery = thread::Builder::new().spawn(|| courier.deliver(|| (), |_| ())).map_err(Error::Launch)?;
     while !delivery.is_finished() && key_file.as_ref().is_none_or(|file| file.exists()) {
         thread::sleep(CHECK_EVERY);
     }

@@ -109,7 +109,7 @@ impl CoreLoop {
             tokio::join!(self.peers.close(), self.owners.close(), self.context.departure.closed())
         });
         let _ = tokio::join!(goodbyes, self.zygotes.stop(), jobs::leave(&self.context, self.node.membership()));
-        self.context.jobs.leftovers.clear_all().await;
+        jobs::leave_losses(&self.context, self.node.membership()).await;
         if self.node.was_declared_dead() {
             tracing::error!("{}", Error::DeclaredDead);
             return Err(Error::DeclaredDead);

@@ -148,7 +148,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     };
     let (inbox, inputs) = inbox::channel();
     let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());
-    let ((has_joined, departure, drain_callers, drivers), jobs) = (Default::default(), Jobs::new(&config, member.id));
+    let ((has_joined, departure, drain_callers, drivers), jobs) = (Default::default(), Jobs::new(&config, &member));
     let context = Arc::new(Context {
         member,
         _machine: machine,

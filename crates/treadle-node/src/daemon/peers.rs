@@ -287,7 +287,7 @@ mod tests {
         let ((inbox, mut ours), (heard, mut theirs)) = (inbox::channel(), inbox::channel());
         let (peer, connector, heartbeats) = (Arc::new(member.clone()), Connector::new(key.clone()), Default::default());
         let (has_joined, departure, drain_callers) = Default::default();
-        let (jobs, drivers) = (Jobs::new(&config_in(Path::new("unused")), member.id), Default::default());
+        let (jobs, drivers) = (Jobs::new(&config_in(Path::new("unused")), &member), Default::default());
         let context = Arc::new(Context {
             member,
             _machine: treadle_net::Machine::claim(&key),

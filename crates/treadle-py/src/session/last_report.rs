@@ -108,7 +108,8 @@ impl LastReport {
         let delivery = Arc::new(Delivery { last_report: self, began_at: Instant::now(), stage, advanced });
         let shared = delivery.clone();
         let send = move || {
-            shared.last_report.courier.clone().deliver(|| shared.advance_to(Stage::Answered));
+            let warn = |warning: &str| drop(io::stderr().write_all(format!("(treadle) {warning}\n").as_bytes()));
+            shared.last_report.courier.clone().deliver(|| shared.advance_to(Stage::Answered), warn);
             shared.advance_to(Stage::Ended);
         };
         // Without a thread, the report is left to another process at the exit.

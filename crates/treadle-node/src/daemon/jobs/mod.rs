@@ -23,17 +23,17 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, JobState, Milestone, Query, Recorder, Stamp, Version};
 use treadle_core::node::{Event, JobEvent, JobRecordCopies};
-use treadle_core::protocol::ids::{JobId, NodeId};
-use treadle_core::protocol::job::{JobOrigin, JobStats, Receipt};
-use treadle_core::protocol::member::{MemberState, MemberStatus};
+use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::job::{DriverReport, JobOrigin, JobStats, Receipt};
+use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
 use treadle_core::protocol::progress::exception_line;
 use treadle_core::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER};
 use treadle_net::Link;
 use treadle_net::courier::TIME_TO_COPY;
 
 pub use self::leftovers::CODE;
-pub(super) use self::leftovers::Leftovers;
-use self::leftovers::Loss;
+pub(super) use self::leftovers::{Leftovers, leave_losses};
+use self::leftovers::{Loss, losses_everywhere};
 pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
 pub(super) use self::routed::receive;
@@ -44,6 +44,7 @@ pub use self::submitted::{Follower, LiveOutput, Submission, SubmitError};
 use super::{Config, Context, admin};
 
 const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
+const MOST_LAST_WARNINGS: usize = 16;
 const TIME_FOR_LAST_PUSH: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,9 +68,11 @@ pub enum JobRequest {
     SaveStopsEverywhere(Vec<JobId>),
     /// From that node to each other. Answered by `StopsSaved`, within a second.
     SaveStops(Vec<JobId>),
-    /// From the node of a command that has ended: asks what was destroyed with the workers of its drivers. Answered by
+    /// From the node that has seen these jobs end: asks what was destroyed with their workers. Answered by
     /// `Losses`, within a second.
     Losses(Vec<JobId>),
+    /// From a node that has left, to a replica. Answered by `Losses`, with none.
+    KeepLosses(Vec<Loss>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,9 +131,9 @@ pub(super) struct Jobs {
 }
 
 impl Jobs {
-    pub fn new(config: &Config, node: NodeId) -> Self {
+    pub fn new(config: &Config, member: &Member) -> Self {
         let saved = watch::Sender::new(config.history.is_none().then_some(u64::MAX));
-        let mut recorder = Recorder::new(node);
+        let mut recorder = Recorder::new(member.id);
         recorder.advance_clock(treadle_net::now());
         recorder.set_clock(Stamp(now_ms() * 1000));
         let (recorder, has_read_disk) = (watch::Sender::new(recorder), config.history.is_none().into());
@@ -145,7 +148,7 @@ impl Jobs {
             copies,
             review,
             must_confirm,
-            leftovers: Leftovers::new(config),
+            leftovers: Leftovers::new(config, member.address()),
             routed,
             stops: Stops::new(config.history.is_some()),
             submitted: SubmittedJobs::new(config),
@@ -344,6 +347,10 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
         }
         JobRequest::Clock => JobReply::Clock(jobs.read_clock()),
         JobRequest::SaveStopsEverywhere(ids) => JobReply::StopsSavedExcept(stops::save_everywhere(context, ids).await),
+        JobRequest::KeepLosses(losses) => {
+            losses.into_iter().for_each(|loss| jobs.leftovers.keep(loss));
+            JobReply::Losses { losses: Vec::new(), is_complete: true }
+        }
         JobRequest::Losses(ids) => {
             let (losses, is_complete) = jobs.leftovers.losses_of(&ids, LONGEST_WAIT_FOR_DISK).await;
             JobReply::Losses { losses, is_complete }
@@ -352,20 +359,29 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
     }
 }
 
-/// Records how a driver has ended, and ends its job. The driver goes on trying until the record is safe.
+/// Records how a driver has ended, and ends its job. The driver goes on trying until the record is safe. It is also
+/// told what was destroyed with its workers.
 pub(super) async fn take_last_report(mut link: Link, context: Arc<Context>, job: JobId) -> Option<()> {
     let mut reports = Vec::new();
     while reports.is_empty() {
         timeout(GIVE_UP_AFTER, poll_fn(|cx| link.poll_receive(cx, &mut reports))).await.ok()?.ok()?;
     }
-    Jobs::on_event(&context, job, JobEvent::Reported(reports.pop()?));
+    let report: Box<DriverReport> = reports.pop()?;
+    let is_submitted = report.origin.submission.is_some();
+    Jobs::on_event(&context, job, JobEvent::Reported(report));
     context.inbox.send(Event::DriverLeft(job.driver)).await;
-    let receipt = match timeout(TIME_TO_COPY, await_second_copy(&context)).await {
+    // The node of a submitted command collects these itself.
+    let losses = async {
+        if is_submitted { Default::default() } else { losses_everywhere(&context, vec![job], TIME_TO_COPY).await }
+    };
+    let (copied, losses) = tokio::join!(timeout(TIME_TO_COPY, await_second_copy(&context)), losses);
+    let warnings: Vec<String> = losses.iter().take(MOST_LAST_WARNINGS).map(Loss::to_string).collect();
+    let receipt = match copied {
         _ if is_leaving(&context).await => Receipt::Leaving,
         Ok(Some(())) => Receipt::Safe,
         Ok(None) | Err(_) => Receipt::OnlyHere,
     };
-    admin::send(&mut link, &receipt).await
+    admin::send(&mut link, &(receipt, warnings)).await
 }
 
 /// Waits until the table as it is now would survive this node, and this machine if the cluster has another. A node that

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use treadle_core::Map;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::NodeId;
@@ -44,25 +44,28 @@ pub async fn ask(context: &Context, node: NodeId, request: JobRequest) -> Option
     replied.await.ok()
 }
 
-/// Asks every other member, and asks again for as long as it answers that it has not finished, up to `patience`. Returns each
-/// one's last reply, or `None` if it has stopped answering.
+/// Asks every other member, and asks again for as long as it answers that it has not finished. Returns within `patience`,
+/// with each one's last reply, or `None` if it does not answer.
 pub async fn ask_all_others(
     context: &Arc<Context>,
     request: JobRequest,
     patience: Duration,
 ) -> Vec<(MemberState, Option<JobReply>)> {
-    let give_up_at = Instant::now() + patience;
     let ask_one = |state: MemberState| {
         let (context, request) = (context.clone(), request.clone());
         async move {
-            while state.status.is_running()
-                && let Ok(Some(reply)) = timeout(TIME_TO_ANSWER, ask(&context, state.member.id, request.clone())).await
-            {
-                if reply.is_finished() || Instant::now() >= give_up_at {
-                    return (state, Some(reply));
+            let mut last = None;
+            let ask_until_finished = async {
+                while state.status.is_running() {
+                    let asked = ask(&context, state.member.id, request.clone());
+                    last = timeout(TIME_TO_ANSWER, asked).await.ok().flatten();
+                    if last.as_ref().is_none_or(JobReply::is_finished) {
+                        break;
+                    }
                 }
-            }
-            (state, None)
+            };
+            let _ = timeout(patience, ask_until_finished).await;
+            (state, last)
         }
     };
     let members = context.inbox.membership().await.unwrap_or_default().into_iter();

@@ -28,7 +28,7 @@ use treadle_core::protocol::job::{JobEnding, JobOrigin};
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::wire::Blob;
 
-use super::leftovers::{Loss, losses_everywhere};
+use super::leftovers::{Lost, losses_everywhere};
 use super::{Config, Context, is_leaving, now_ms, replication};
 use crate::daemon::descendants::Mark;
 use crate::exact_text;
@@ -47,6 +47,8 @@ const LONGEST_WAIT_FOR_OUTPUT: Duration = Duration::from_secs(1);
 const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
 /// A submitter that has not asked for output in this time may have hung up.
 const LONGEST_WAIT_FOR_SUBMITTER: Duration = Duration::from_secs(30);
+/// A job's workers are killed when it ends, so one that outlasts this is stuck.
+const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(30);
 /// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
 const TIME_TO_STOP: Duration = Duration::from_millis(3500);
 /// The runner and the processes that the command starts have the job's id in this environment variable.
@@ -389,13 +391,12 @@ impl Supervisor {
         if drivers.is_empty() {
             return;
         }
-        for (address, loss) in losses_everywhere(&self.context, drivers).await {
-            let words = loss.describe(&format!("the node at {address}"));
-            match loss {
-                Loss::Processes(_) => self.add_notice(words),
-                Loss::Files(_) if self.discard_files => {}
-                Loss::Files(_) => self
-                    .add_notice(format!("{ERROR_PREFIX}{words} If they are not needed, submit with --discard-files.")),
+        for loss in losses_everywhere(&self.context, drivers, LONGEST_WAIT_FOR_WORKERS).await {
+            match loss.what {
+                Lost::Processes(_) => self.add_notice(loss.to_string()),
+                Lost::Files(_) if self.discard_files => {}
+                Lost::Files(_) => self
+                    .add_notice(format!("{ERROR_PREFIX}{loss} If they are not needed, submit with --discard-files.")),
             }
         }
     }
