@@ -36,6 +36,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [checksum-covers-the-id](checksum-covers-the-id.md) | A checksum also covers the object's id. | A swapped spill file was returned as the wrong object. |
 | [rerun-digests](rerun-digests.md) | A recomputed result counts only if its bytes are the same. | Without the check, readers disagree in 58 of 2,000 simulated runs. |
 | [rerun-nested-refs](rerun-nested-refs.md) | Lineage does not keep nested refs alive. | No rival was built. |
+| [lineage-budgets](lineage-budgets.md) | Lineage has budgets, and a result gets a further copy before its task is cut. | Dropped batches filled a disk, and a job was refused at 1.6 million tasks. |
 | [owner-death](owner-death.md) | One process owns each record, and pending records die with it. Partly replaced. | No rival was built. |
 | [inheritance](inheritance.md) | The driver inherits the saved objects of a dead worker. | One kill failed 14 of 17 runs before. |
 | [repair-by-holders](repair-by-holders.md) | Nodes replace lost replicas without the owner. | With the driver paused, two kills lost 185 of 500 objects before, and none after. |

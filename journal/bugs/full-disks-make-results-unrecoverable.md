@@ -38,4 +38,4 @@ messages `WantSpares`, `OfferSpares` and `SparesAnswered`, and two more fields i
 
 `test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full` and `test_spare_copies_give_way_to_new_results`.
 The simulator's oracle excuses only a task that holds something, and whose keeper was asked for room after it had run.
-The rest is shown by `tests/known_issues/loss/full_disks_make_results_unrecoverable.py`, which is expected to fail.
+The rest is not fixed. The promises now list it as a limit, and `tests/faults/test_limits_of_reruns.py` shows that it gives a final error.

@@ -36,3 +36,5 @@ take 256 MiB, and is then refused, after a few million steps. The protocol has t
 `test_old_and_new_results_are_computed_again_when_their_closures_exceed_what_memory_may_keep`,
 `test_a_result_is_computed_again_although_many_tasks_have_been_kept_since`, and the unit test
 `a_full_lineage_refuses_only_the_tasks_that_could_add_to_it_and_forgets_none`.
+
+The refusal, and its unit test, have since been replaced by [budgets](../lineage-budgets.md).

@@ -49,4 +49,4 @@ None.
 
 `test_only_a_task_that_must_call_an_ended_actor_again_cannot_be_computed_again` shows the final error, and that nothing else is lost: neither a result
 with two copies, nor one whose actor lives, nor one whose task was given the answer.
-`tests/known_issues/loss/result_that_needs_an_ended_actor_is_not_recomputed.py`, which is expected to fail, shows the open case.
+The open case is not fixed. The promises now list it as a limit, and `tests/faults/test_limits_of_reruns.py` shows that it gives a final error.

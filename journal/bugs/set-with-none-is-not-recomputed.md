@@ -60,5 +60,5 @@ with two equal strings no longer takes the fastest path.
 
 ## The test
 
-`tests/faults/test_repeatable_results.py`. The case that is still open is
-`tests/known_issues/loss/set_of_alike_instances_is_not_recomputed.py`, which is expected to fail.
+`tests/faults/test_repeatable_results.py`. The case that is still open is not fixed. The promises now list it as a limit, and
+`tests/faults/test_limits_of_reruns.py` shows that it gives a final error.

@@ -15,7 +15,7 @@ A node wrote spill files until the file system refused one. The default folder i
 
 A spill file is refused, as on a full disk, if it would leave less than a tenth of the disk free, or 2 GiB if that is less
 (`daemon/spill_quota.rs`). A share alone would refuse every spill on a disk of 10 TB that others had filled to 91%, with 900 GB free.
-`--spill-limit` also bounds the node's files. That the batches were kept at all is another cause.
+`--spill-limit` also bounds the node's files. That the batches were kept at all is [another cause](dropped-arguments-were-kept-without-limit.md).
 
 ## The cost
 

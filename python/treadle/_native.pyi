@@ -28,7 +28,7 @@ VERSION: str
 
 _Problem: TypeAlias = Literal[
     "timeout",  # `get` ran out of time.
-    "backpressure",  # The backlog or the lineage stayed full for ten seconds. Nothing was submitted.
+    "backpressure",  # The backlog stayed full for ten seconds. Nothing was submitted.
     "pending_calls",  # This process has as many unfinished calls to the actor as it may. Nothing was submitted.
     "stale_ref",  # The ref is nil, or comes from another cluster, an ended session, or the parent of a fork.
     "disconnected",  # The session ended during the call.

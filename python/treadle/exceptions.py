@@ -254,7 +254,7 @@ class GetTimeoutError(RayError, TimeoutError):
 
 
 class BackpressureError(RayError):
-    """This process has too many unfinished tasks, or keeps too many for reruns. The refused task will never run."""
+    """This process has too many unfinished tasks. The refused task will never run."""
 
 
 class ObjectStoreFullError(RayError):

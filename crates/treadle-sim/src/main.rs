@@ -108,11 +108,12 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
     let failed: usize = failures.values().map(Vec::len).sum();
     let by_fault = by_fault.iter().map(|(fault, (failed, all))| format!("{fault:?} {failed}/{all}"));
     println!("Failed, of the seeds that met one kind of fault: {}", by_fault.collect::<Vec<_>>().join(", "));
-    let RunStats { steps, tasks_started, values_read, failures_read, faults, allowed_errors } = total;
+    let RunStats { steps, tasks_started, values_read, failures_read, faults, tasks_cut, allowed_errors } = total;
     println!("{failed} of {count} seeds failed in {:.1?}", began.elapsed());
     println!(
         "The rest: {steps} steps, {tasks_started} tasks, {values_read} values, {failures_read} errors, {faults} faults"
     );
+    println!("{tasks_cut:>9} tasks were cut from the lineage");
     allowed_errors.iter().for_each(|(allowed_error, uses)| println!("{uses:>9} errors allowed by {allowed_error:?}"));
     failures.is_empty()
 }

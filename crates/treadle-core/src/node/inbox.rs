@@ -233,6 +233,9 @@ impl Node {
                 store.remove_orphans(PartId(reported_up_to), &attempt_ids)
             }
             OwnerToNode::KeepsLineage => store.add_lineage_keeper(ctx, owner),
+            OwnerToNode::MakeSpares { id, stripes } => {
+                replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes)
+            }
             OwnerToNode::WantSpares(job) => replicator.want_spares(ctx, store, job),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),
@@ -298,8 +301,8 @@ impl Node {
 
             NodeToNode::OfferPush { id, bytes } => self.invitations.on_offer(ctx, Offer::Push(node, id), bytes),
             NodeToNode::MakeRoom(attempt_id) => store.on_no_room_anywhere(ctx, attempt_id),
-            NodeToNode::OfferSpares(attempt_ids) => {
-                replicator.on_spares_offered(ctx, cluster.peers(), store, node, attempt_ids)
+            NodeToNode::OfferSpares(stripes) => {
+                replicator.on_spares_offered(ctx, cluster.peers(), store, node, stripes)
             }
             NodeToNode::SparesAnswered { agreed, refused } => {
                 replicator.on_spares_answered(ctx, store, agreed, refused)

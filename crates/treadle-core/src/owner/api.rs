@@ -87,6 +87,11 @@ impl Owner {
         self.objects.put_in_memory(&mut self.ctx, piece)
     }
 
+    /// Keeps the piece of an argument that was just put, within a budget, so that it outlasts the loss of its replicas.
+    pub fn keep_argument(&mut self, object: ObjectId, piece: Bytes) {
+        self.objects.keep_argument(&self.ctx, object.record, piece);
+    }
+
     /// Has a value that was just put stay in this process's memory if the store has no room for it.
     pub fn make_put_optional(&mut self, object: ObjectId) {
         self.objects.make_put_optional(object.record);
@@ -203,14 +208,14 @@ impl Owner {
 
 /// These calls submit and cancel tasks, and read the items that generator tasks yield.
 impl Owner {
-    /// Makes the permit admit at least one more task, if the backlog has room. The lineage must have room too for a task
-    /// that `may_be_rerun`.
-    pub fn renew(&mut self, permit: &mut Permit, may_be_rerun: bool) -> Result<(), Backpressure> {
-        self.tasks.renew(&mut self.ctx, permit, may_be_rerun)
+    /// Makes the permit admit at least one more task, if the backlog has room.
+    pub fn renew(&mut self, permit: &mut Permit) -> Result<(), Backpressure> {
+        self.tasks.renew(&mut self.ctx, permit)
     }
 
-    pub fn is_lineage_full(&self) -> bool {
-        self.tasks.is_lineage_full()
+    /// Says how much memory this process may count on, which sizes what it keeps for reruns.
+    pub fn set_memory(&mut self, bytes: u64) {
+        self.ctx.memory_bytes = bytes;
     }
 
     /// Whether an argument or a function of more than [`LONG_ARGUMENT_BYTES`](super::LONG_ARGUMENT_BYTES) should be put,

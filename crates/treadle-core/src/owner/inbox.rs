@@ -194,6 +194,7 @@ impl Owner {
             DamagedPieces { attempt_id, pieces } => recovery.on_damaged_pieces(objects, node, attempt_id, pieces),
             Unreadable(reports) => recovery.on_unreadable(ctx, objects, node, reports),
             CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
+            SparesMade(id) => tasks.on_spares_made(ctx, objects, id),
             DiskFull { is_urgent } => tasks.make_room_on_disk(ctx, objects, node, is_urgent),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
@@ -288,7 +289,7 @@ impl Owner {
                 objects.on_actors_found(&records);
                 tasks.let_go_of_actors(ctx, objects);
             }
-            LineageIsFull(is_full) => tasks.on_drivers_lineage_changed(ctx, is_full),
+            CutLineage { up_to } => tasks.on_asked_to_cut(up_to),
             Inheritance(message) => {
                 let lineage = inheritance.on_message(ctx, objects, from, message);
                 if !lineage.is_empty() {

@@ -45,6 +45,8 @@ steps! {
         InlineInputScan,
         ParkedTasks,
         DelayReview,
+        /// This comes after `RecordsToExamine`, so that a cut knows which results are out of reach.
+        LineageCut,
     }
 }
 
@@ -204,6 +206,7 @@ impl Owner {
             Worklist::InlineInputScan => tasks.is_scanning_inline_inputs(),
             Worklist::ParkedTasks => tasks.has_parked_tasks_to_check(),
             Worklist::DelayReview => tasks.is_reviewing_delays(),
+            Worklist::LineageCut => tasks.has_cut_to_advance(),
         }
     }
 
@@ -242,6 +245,7 @@ impl Owner {
             Worklist::InlineInputScan => tasks.scan_one_record_for_inline_inputs(ctx, objects, placement),
             Worklist::ParkedTasks => tasks.check_one_parked_task(ctx, objects, placement),
             Worklist::DelayReview => tasks.review_one_delay(ctx, objects),
+            Worklist::LineageCut => tasks.advance_cut(ctx, objects),
         }
     }
 
@@ -414,7 +418,6 @@ impl Owner {
             Periodic::UnstartedFunctions => worker.has_function_to_start(),
             Periodic::LoanToRerun => worker.has_loan_to_rerun(),
             Periodic::Retirement => worker.retire_policy().is_some(),
-            Periodic::Lineage => tasks.awaits_room_in_lineage(),
             // These steps matter only while there is a record or an operation, for which `Link` needs ticks anyway.
             Periodic::RegistrationDeferral
             | Periodic::BorrowBarrier
@@ -431,6 +434,7 @@ impl Owner {
             | Periodic::Trimming
             | Periodic::SchedulingClasses
             | Periodic::Functions
+            | Periodic::Lineage
             | Periodic::Actors
             | Periodic::Loans
             | Periodic::Calls => false,

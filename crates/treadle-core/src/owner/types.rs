@@ -46,6 +46,8 @@ pub enum Effect {
     Exit,
     /// Run Python's cycle collector, because a store is nearly full.
     CollectGarbage,
+    /// These finished tasks are being forgotten, to keep the lineage within its budgets. There is nothing to do.
+    LineageCut(Vec<RecordId>),
 }
 
 /// A task, an actor's constructor or a call to an actor, as its caller describes it.

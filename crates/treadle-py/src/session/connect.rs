@@ -13,9 +13,11 @@ use pyo3::types::PyDict;
 use treadle_core::owner::Owner;
 use treadle_core::protocol::ids::{JobId, OwnerId};
 use treadle_core::protocol::job::JobEnding;
+use treadle_core::protocol::resources::{CPU, MEMORY, UNIT};
 use treadle_core::protocol::task::Job;
 use treadle_net::courier::Courier;
 use treadle_net::discovery::{AUTO, Home};
+use treadle_net::memory_limits;
 use treadle_net::{ClusterKey, Connection, Error, Hello};
 
 use super::drop_queue::DropQueue;
@@ -74,7 +76,8 @@ pub fn connect_driver(py: Python<'_>, address: &str, key_file: Option<PathBuf>, 
     let (connection, key) = py.detach(dial).map_err(|error| connection_error(address, &error))?;
     let driver = connection.welcome.owner.ok_or_else(|| connection_error(address, &Error::NotTreadle))?;
     let job = Job { id: JobId { driver }, origin: job_origin::of_this_process(py), setup: setup.into() };
-    let owner = Owner::driver(job, Arc::new(connection.welcome.member.clone()), seed(), clock::now());
+    let mut owner = Owner::driver(job, Arc::new(connection.welcome.member.clone()), seed(), clock::now());
+    owner.set_memory(memory_limits::tightest());
     let given_address = (address != "auto").then(|| address.to_owned());
     let failover = Failover::new(driver, key.clone(), given_address, connection.welcome.member.id);
     start(owner, connection, &key, Some(failover))
@@ -90,7 +93,11 @@ pub fn connect_worker(socket: &str, key_file: PathBuf, node_id: &str, number: u3
     if connection.welcome.owner != Some(id) {
         return Err(Problem::Refused.error("The node that asked for this worker is gone, and another has its socket."));
     }
-    start(Owner::worker(id, Arc::new(connection.welcome.member.clone()), seed(), clock::now()), connection, &key, None)
+    let mut owner = Owner::worker(id, Arc::new(connection.welcome.member.clone()), seed(), clock::now());
+    // A worker counts on one CPU's share of its node's memory.
+    let resources = &connection.welcome.member.resources;
+    owner.set_memory(resources.get(MEMORY) / resources.get(CPU).max(UNIT));
+    start(owner, connection, &key, None)
 }
 
 fn seed() -> u64 {

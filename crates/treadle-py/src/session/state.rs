@@ -59,7 +59,12 @@ impl State {
                 self.running.get(task)?.request();
                 self.newly_cancelled.push(*task);
             }
-            Effect::Send(_) | Effect::Warn(_) | Effect::Reattach(..) | Effect::Stopped | Effect::CollectGarbage => {
+            Effect::Send(_)
+            | Effect::Warn(_)
+            | Effect::Reattach(..)
+            | Effect::Stopped
+            | Effect::CollectGarbage
+            | Effect::LineageCut(_) => {
                 return None;
             }
         }

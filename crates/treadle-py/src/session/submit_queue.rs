@@ -37,9 +37,9 @@ impl SubmitQueue {
         Some(task)
     }
 
-    /// Asks the owner for a new permit, which it refuses while its backlog or its lineage is full.
-    pub fn renew_permit(&self, owner: &mut Owner, may_be_rerun: bool) -> Result<(), Backpressure> {
-        owner.renew(&mut lock(&self.0).permit, may_be_rerun)
+    /// Asks the owner for a new permit, which it refuses while its backlog is full.
+    pub fn renew_permit(&self, owner: &mut Owner) -> Result<(), Backpressure> {
+        owner.renew(&mut lock(&self.0).permit)
     }
 
     pub fn empty_into(&self, owner: &mut Owner) {

@@ -16,9 +16,6 @@ use crate::hooks::Problem;
 const BACKPRESSURE_LIMIT: Duration = Duration::from_secs(10);
 const BACKLOG_FULL: &str = "This task was not submitted, because too many earlier ones are still waiting to run. Wait \
     for some of them to finish, for example with wait() or as_completed(), and submit it again.";
-const LINEAGE_FULL: &str = "This task was not submitted, because the finished tasks that are kept for reruns take too \
-    much memory. A stored result keeps every task that led to it. Drop results that are no longer needed, replace the end \
-    of a long chain by a put() of its value, or submit tasks with max_retries=0.";
 
 impl Session {
     /// Queues a task, and first waits for room if the backlog is full. The caller gets one reference count on each
@@ -29,7 +26,6 @@ impl Session {
         submission: Submission,
         check: impl Fn() -> PyResult<()>,
     ) -> PyResult<RecordId> {
-        let may_be_rerun = submission.template.may_be_rerun();
         let mut submission = Some(submission);
         loop {
             self.check_open()?;
@@ -39,19 +35,17 @@ impl Session {
                 self.flush_soon();
                 return Ok(task);
             }
-            self.wait_for_permit(py, may_be_rerun)?;
+            self.wait_for_permit(py)?;
         }
     }
 
-    fn wait_for_permit(&self, py: Python<'_>, may_be_rerun: bool) -> PyResult<()> {
-        let mut why = BACKLOG_FULL;
+    fn wait_for_permit(&self, py: Python<'_>) -> PyResult<()> {
         let renewed = self.block_on(py, clock::now() + BACKPRESSURE_LIMIT, |State { owner, .. }, guard| {
-            let Err(Backpressure(operation)) = self.submit_queue.renew_permit(owner, may_be_rerun) else {
+            let Err(Backpressure(operation)) = self.submit_queue.renew_permit(owner) else {
                 return Poll::Ready(());
             };
-            why = if may_be_rerun && owner.is_lineage_full() { LINEAGE_FULL } else { BACKLOG_FULL };
             guard.wait_for(owner, operation, SlotPolicy::Release)
         })?;
-        renewed.ok_or_else(|| Problem::Backpressure.error(why))
+        renewed.ok_or_else(|| Problem::Backpressure.error(BACKLOG_FULL))
     }
 }

@@ -74,7 +74,7 @@ impl Arguments {
             let reference = if encoded.body_bytes() <= INLINE_BYTES {
                 pack::put_for_lineage(value.py(), session, encoded)?
             } else {
-                pack::put(value.py(), session, encoded, true)?
+                pack::put_argument(value.py(), session, encoded)?
             };
             self.add_input(&reference)?;
             self.puts.push(reference);

@@ -87,12 +87,26 @@ pub fn segment(py: Python<'_>, record: RecordId, values: &[Encoded], arena: Opti
 
 /// Stores the value as a new object. This does not wait until a large value is saved.
 pub fn put(py: Python<'_>, session: &Session, value: Encoded, second_copy: bool) -> PyResult<ObjectRef> {
-    put_and_then(py, session, value, second_copy, |_, _| {})
+    put_and_then(py, session, value, second_copy, |_, _, _| {})
 }
 
-/// Puts a value that could have travelled with its task, so that the lineage does not keep it in memory.
+/// Puts an argument that is too large to travel with its task.
+pub fn put_argument(py: Python<'_>, session: &Session, value: Encoded) -> PyResult<ObjectRef> {
+    put_and_then(py, session, value, true, keep_argument)
+}
+
+/// Puts a value that could have travelled with its task, so that the lineage need not keep it in memory.
 pub fn put_for_lineage(py: Python<'_>, session: &Session, value: Encoded) -> PyResult<ObjectRef> {
-    put_and_then(py, session, value, true, Owner::make_put_optional)
+    put_and_then(py, session, value, true, |owner, object, piece| {
+        owner.make_put_optional(object);
+        keep_argument(owner, object, piece);
+    })
+}
+
+/// A memory file is kept by a mapping of its own, which needs no descriptor: thousands of those would break `select`.
+fn keep_argument(owner: &mut Owner, object: ObjectId, piece: Bytes) {
+    let kept = if piece.len() < SHARE_FROM_BYTES { Some(piece) } else { memory::private_view(&piece).ok().flatten() };
+    kept.into_iter().for_each(|piece| owner.keep_argument(object, piece));
 }
 
 /// Saves a value that has no refs inside in this process's memory, where no loss of nodes can destroy it.
@@ -111,7 +125,7 @@ fn put_and_then(
     session: &Session,
     mut value: Encoded,
     second_copy: bool,
-    then: fn(&mut Owner, ObjectId),
+    then: fn(&mut Owner, ObjectId, Bytes),
 ) -> PyResult<ObjectRef> {
     let (nested, length) = (mem::take(&mut value.nested.spans), piece_bytes(&value));
     let written = (length > WRITE_UNDER_LOCK_BYTES).then(|| WrittenPieces::write(py, slice::from_ref(&value), None));
@@ -121,8 +135,9 @@ fn put_and_then(
         let mut piece =
             written.unwrap_or_else(|| WrittenPieces::write_in(owner.buffer_for_put(object, length), &value));
         piece::bind(piece.bytes(), IdHash::of(object));
-        owner.put(piece.freeze(), nested, second_copy);
-        then(owner, object);
+        let piece = piece.freeze();
+        owner.put(piece.clone(), nested, second_copy);
+        then(owner, object, piece);
         object
     })?;
     session.note_new_record();

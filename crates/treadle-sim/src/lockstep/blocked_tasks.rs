@@ -146,7 +146,7 @@ fn calls_go_on_though_the_one_before_them_was_cancelled_while_its_report_could_n
     let driver = cluster.hosts[DRIVER].driver(cluster.now);
     let mut permit = Permit::new(driver.id());
     let [first, second] = [vec![input.object(0)], Vec::new()].map(|inputs| {
-        driver.renew(&mut permit, true).expect("the backlog has room");
+        driver.renew(&mut permit).expect("the backlog has room");
         let call = submission(Template { kind: Kind::Method, retries: 0, ..template(1) }, Target::Actor(actor), inputs);
         let id = permit.admit(&call).expect("it has just been renewed");
         driver.submit(id, call);

@@ -205,7 +205,7 @@ fn calls_and_a_long_get_are_told_in_time_if_no_path_can_be_found() {
     let driver = cluster.hosts[SUBMITTER].driver(cluster.now);
     let mut permit = Permit::new(driver.id());
     let call_with = |input| {
-        driver.renew(&mut permit, true).expect("the backlog has room");
+        driver.renew(&mut permit).expect("the backlog has room");
         let call = submission(Template { kind: Kind::Method, ..template(1) }, Target::Actor(actor), vec![input]);
         let id = permit.admit(&call).expect("it has just been renewed");
         driver.submit(id, call);

@@ -107,7 +107,7 @@ pub fn submit_as(
         let (template, target, arguments) = (template.clone(), target.clone(), arguments.clone());
         let submission =
             Submission { template, target, arguments, inputs, put_bytes: 0, nested: Vec::new(), parent: None };
-        driver.renew(&mut permit, true).expect("the backlog has room");
+        driver.renew(&mut permit).expect("the backlog has room");
         let task = permit.admit(&submission).expect("it was just renewed");
         driver.submit(task, submission);
         task

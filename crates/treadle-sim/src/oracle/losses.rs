@@ -245,12 +245,14 @@ impl Oracle {
 
     /// Whether the task, and every task in its lineage, may be run again and is known to give the same bytes. A put or
     /// another process's object in that lineage must be kept, unless a fault has destroyed it or its task has
-    /// been dropped to make room. The driver must have the lineage of whatever has an heir.
+    /// been dropped to make room. So must the result of a task that was cut, if a task that was not cut reads it. The driver must have the lineage of whatever has an heir.
     fn can_surely_be_recomputed(&self, record: RecordId) -> bool {
         let is_kept = |object: ObjectId| {
             let is_foreign = object.record.owner != record.owner;
             let is_intact = !self.was_destroyed(object) && (!is_foreign || self.is_alive(object.record.owner.into()));
-            is_intact && (is_foreign || self.puts.contains_key(&object)) && self.is_settled(object)
+            is_intact
+                && (is_foreign || self.puts.contains_key(&object) || self.was_cut(object.record))
+                && self.is_settled(object)
         };
         let is_repeatable = |id: RecordId| {
             let Some(task) = self.tasks.get(&id) else { return false };
@@ -259,10 +261,19 @@ impl Oracle {
             let can_be_placed = !self.lost_its_node(task);
             let is_wanted = id.owner == record.owner && self.cancels_of(id).next().is_none();
             let is_held = |input: &ObjectId| {
-                input.record.owner != id.owner || self.puts.contains_key(input) || !self.is_settled(*input)
+                input.record.owner != id.owner
+                    || self.puts.contains_key(input)
+                    || !self.is_settled(*input)
+                    || self.was_cut(input.record)
             };
             let is_dropped = (task.has_refs || task.inputs.iter().any(is_held)) && self.was_dropped_for_room(id);
-            task.is_pure && !is_dropped && is_plain && can_be_placed && is_wanted && self.has_retry_left(id)
+            task.is_pure
+                && !is_dropped
+                && !self.was_cut(id)
+                && is_plain
+                && can_be_placed
+                && is_wanted
+                && self.has_retry_left(id)
         };
         let is_inherited = || {
             self.driver_of(record.owner).is_some_and(|driver| self.is_alive(driver.into()))
@@ -270,7 +281,7 @@ impl Oracle {
         };
         (self.is_alive(record.owner.into()) || is_inherited())
             && self
-                .ancestry(record.object(0))
+                .ancestry_up_to(record.object(0), |it| self.was_cut(it.record))
                 .iter()
                 .all(|&it| (it.record != record && is_kept(it)) || is_repeatable(it.record.task()))
     }

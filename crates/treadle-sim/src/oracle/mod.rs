@@ -17,6 +17,7 @@ mod deadlines;
 mod diagnosis;
 mod errors;
 mod heirs;
+mod lineage;
 mod losses;
 mod objects;
 mod reachability;
@@ -90,6 +91,8 @@ pub struct Oracle {
     interrupted_unasked: Set<OwnerId>,
     /// The tasks that a process forgot when a node told it that a disk was full.
     dropped_for_room: Set<RecordId>,
+    /// The tasks that a process forgot in order to stay within its budgets.
+    cut_from_lineage: Set<RecordId>,
     borrowers: Map<RecordId, Set<OwnerId>>,
     errors_to_judge: Vec<ErrorSeen>,
     /// The tasks that have just been started again. Like errors, they are judged once the world has inspected the stores.
@@ -140,6 +143,7 @@ pub struct RunStats {
     pub values_read: u64,
     pub failures_read: u64,
     pub faults: u64,
+    pub tasks_cut: u64,
     pub allowed_errors: AllowedErrorCounts,
 }
 
@@ -150,6 +154,7 @@ impl AddAssign for RunStats {
         self.values_read += other.values_read;
         self.failures_read += other.failures_read;
         self.faults += other.faults;
+        self.tasks_cut += other.tasks_cut;
         self.allowed_errors += other.allowed_errors;
     }
 }

@@ -58,6 +58,9 @@ pub(super) struct RecordHistory {
     pub saved_at: Option<Time>,
     pub failed_at: Option<Time>,
     pub failure_is_a_loss: bool,
+    pub stored_bytes: u64,
+    /// Since this time the owner has served its own copy of a record that was stored before.
+    restored_at: Option<Time>,
     /// Each stored attempt that the owner has accepted, with the time at which the world first saw that.
     accepted: Vec<(Time, AttemptId)>,
 }
@@ -77,9 +80,12 @@ impl Oracle {
             *first = Some(self.now);
             self.changes.insert(self.now);
         }
+        let is_restored = matches!(outcome, Outcome::WithOwner) && !history.accepted.is_empty();
+        history.restored_at = history.restored_at.or(Some(self.now)).filter(|_| is_restored);
         if let Outcome::Stored(locations) = outcome
             && history.accepted.last().is_none_or(|(_, attempt_id)| attempt_id.attempt != locations.attempt)
         {
+            history.stored_bytes = locations.bytes;
             history.accepted.push((self.now, locations.attempt_id(record)));
             self.changes.insert(self.now);
         }
@@ -252,7 +258,7 @@ impl Oracle {
         }
     }
 
-    fn wants_second_copy(&self, object: ObjectId) -> bool {
+    pub(super) fn wants_second_copy(&self, object: ObjectId) -> bool {
         let of_task = || self.tasks.get(&object.record.task()).is_none_or(|task| task.template.second_copy);
         self.puts.get(&object).map_or_else(of_task, |put| put.second_copy)
     }
@@ -290,6 +296,10 @@ impl Oracle {
     /// Returns the intact replicas of the attempt that the owner had accepted, or `None` if the object is not in the
     /// stores.
     pub(super) fn replicas(&self, object: ObjectId, time: Time) -> Option<&[Replica]> {
+        let restored_at = self.records.get(&object.record)?.restored_at;
+        if restored_at.is_some_and(|at| at <= time) && self.is_alive(object.record.owner.into()) {
+            return None;
+        }
         let Some(history) = self.pieces.get(&self.accepted_piece(object, time)?) else { return Some(&[]) };
         let then = history.intact.iter().rev().find(|(since, _)| *since <= time).or(history.intact.first());
         Some(then.map_or(&[], |(_, replicas)| replicas))

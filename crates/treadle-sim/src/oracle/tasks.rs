@@ -306,10 +306,17 @@ impl Oracle {
 
     /// Returns the object and everything from which it was computed, including actors.
     pub(super) fn ancestry(&self, object: ObjectId) -> Vec<ObjectId> {
+        self.ancestry_up_to(object, |_| false)
+    }
+
+    /// As `ancestry`, but does not look behind the objects that are `is_leaf`.
+    pub(super) fn ancestry_up_to(&self, object: ObjectId, is_leaf: impl Fn(ObjectId) -> bool) -> Vec<ObjectId> {
         let (mut found, mut seen, mut next) = (vec![object], Set::default(), 0);
         while let Some(object) = found.get(next) {
             next += 1;
-            if let Some(task) = self.tasks.get(&object.record.task()).filter(|task| seen.insert(task.submission_index))
+            if !is_leaf(*object)
+                && let Some(task) =
+                    self.tasks.get(&object.record.task()).filter(|task| seen.insert(task.submission_index))
             {
                 found.extend(task.inputs.iter().copied().chain(task.actor.map(|actor| actor.object(0))));
             }

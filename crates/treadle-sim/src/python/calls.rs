@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::owner::{Submission, Target};
+use treadle_core::owner::{Backpressure, Submission, Target};
 use treadle_core::protocol::ids::{FunctionId, ObjectId, RecordId};
 use treadle_core::protocol::resources::{CPU, Resources};
 use treadle_core::protocol::task::{Environment, Function, Kind, Returns, Strategy, Template};
@@ -73,8 +73,10 @@ impl Script {
         let actor = target.actor();
         let refs = self.draw_refs(ctx);
         let submission = self.draw_submission(ctx, template, target, inputs.clone(), refs.clone());
-        ctx.owner.renew(ctx.permit, true).expect("no program here can fill a backlog");
-        let task = ctx.permit.admit(&submission).expect("it was just renewed");
+        if let Err(Backpressure(operation)) = ctx.owner.renew(ctx.permit) {
+            ctx.owner.forget(operation);
+        }
+        let task = ctx.permit.admit(&submission).expect("no program here uses up a permit during one cut");
         ctx.owner.submit(task, submission);
         ctx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
         ctx.oracle.submitted(task, template.clone(), inputs, actor, self.task());
@@ -151,7 +153,11 @@ impl Script {
         let piece = value.to_piece(ctx.draw_size(), |bytes| ctx.owner.next_put_id(bytes, !nested.is_empty()));
         let second_copy = !(ctx.features.options && ctx.rng.one_in(4));
         let bytes = piece.len();
-        let object = ctx.owner.put(piece, nested, second_copy);
+        let object = ctx.owner.put(piece.clone(), nested, second_copy);
+        // Some puts stand for large arguments.
+        if value.stamp.is_multiple_of(4) {
+            ctx.owner.keep_argument(object, piece);
+        }
         ctx.note(format_args!("puts {object:?}, {bytes} bytes, second copy {second_copy}, with {:?}", value.refs));
         ctx.oracle.put(object, &value, second_copy);
         self.record_creation(object.record);

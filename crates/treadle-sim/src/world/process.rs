@@ -78,7 +78,8 @@ impl World {
         }
     }
 
-    fn start_process(&mut self, owner: Owner, python: Interpreter, site: Site) {
+    fn start_process(&mut self, mut owner: Owner, python: Interpreter, site: Site) {
+        self.plan.small_memory.into_iter().for_each(|bytes| owner.set_memory(bytes));
         let id = owner.id();
         let process = Process {
             owner,
@@ -231,6 +232,11 @@ impl World {
                 python.install_packages(settings, until);
             }
             Effect::Warn(_) | Effect::Stopped | Effect::CollectGarbage => {}
+            Effect::LineageCut(tasks) => {
+                self.observe();
+                let store_budget = self.plan.small_memory.is_none().then_some(self.plan.store_bytes / 2);
+                self.oracle.lineage_was_cut(id, &tasks, store_budget, self.processes[&id].python.held_objects());
+            }
             Effect::Reattach(candidates, isolation) => self.reattach(id, candidates, isolation),
             Effect::WindDown => python.wind_down(),
             Effect::Halt => {

@@ -462,7 +462,7 @@ impl Cluster {
         let nested = refs.iter().map(|object| object.span()).collect();
         let submission =
             Submission { template: template.into(), target, arguments, inputs, put_bytes: 0, nested, parent: None };
-        owner.renew(permit, true).expect("the backlog is empty");
+        owner.renew(permit).expect("the backlog is empty");
         let task = permit.admit(&submission).expect("the permit was just renewed");
         match submission.template.kind {
             Kind::Actor => owner.create_actor(task, submission, false),

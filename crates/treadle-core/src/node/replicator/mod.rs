@@ -18,7 +18,8 @@
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
 //! - `gaps` knows which pieces each holder cannot serve, so that a replica with gaps is kept but not counted.
-//! - `spares` gives up the replicas that a job was given in place of its forgotten lineage, when their room is needed.
+//! - `spare_requests` tells owners when results have the spare replicas that stand in for their lineage, and `spares` gives
+//!   those up when their room is needed.
 //! - `scrub_planner` decides which replicas to verify, in the background or because a co-holder has asked, and
 //!   `scrubber` carries that plan out. `co_holder_verification` keeps track of what this node has asked its co-holders
 //!   to verify.
@@ -38,6 +39,7 @@ mod repairer;
 mod replica_table;
 mod scrub_planner;
 mod scrubber;
+mod spare_requests;
 mod spares;
 mod targets;
 #[cfg(test)]
@@ -60,6 +62,7 @@ use self::repair_waiters::RepairWaiters;
 use self::repairer::Repairer;
 use self::replica_table::{ReplicaSet, ReplicaTable};
 use self::scrubber::Scrubber;
+use self::spare_requests::SpareRequests;
 use self::spares::Spares;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
@@ -83,6 +86,7 @@ pub(crate) struct Replicator {
     repairer: Repairer,
     scrubber: Scrubber,
     spares: Spares,
+    spare_requests: SpareRequests,
     co_holder_verification: CoHolderVerification,
     catch_up: CatchUp,
     job_records: JobRecords,
@@ -166,10 +170,11 @@ impl Replicator {
         replica: Replica,
         origin: PushOrigin,
     ) {
-        if matches!(&origin, PushOrigin::Repair(repair) if repair.wants_spare)
+        // A spare replica gives way on a full disk, just as lineage does.
+        if origin.is_spare()
             && let Some(job) = store.job_of(replica.stripe.attempt_id)
         {
-            self.want_spares(ctx, store, job);
+            store.add_lineage_keeper(ctx, job.driver);
         }
         let gaps = if let PushOrigin::Repair(repair) = &origin { repair.gaps.clone() } else { Vec::new() };
         let Some(Replica { stripe, segment }) = self.receiver.accept(ctx, peers, store, push, replica, origin) else {
@@ -324,6 +329,7 @@ impl Replicator {
     /// Watches the other holders, and works out afresh which stripes need copying.
     pub fn assess(&mut self, ctx: &mut Context, peers: &mut Peers) {
         self.repairer.assess(ctx, peers, &self.table, &self.co_holder_verification);
+        self.spare_requests.answer_if_done(ctx, &self.table, self.repairer.planner());
     }
 
     pub fn has_repairs_to_start(&self) -> bool {
@@ -360,8 +366,22 @@ impl Replicator {
     }
 }
 
-/// These methods keep spare replicas for the jobs that have forgotten some of their lineage.
+/// These methods keep spare replicas for the results whose lineage is forgotten.
 impl Replicator {
+    pub fn make_spares(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        owner: OwnerId,
+        id: RequestId,
+        stripes: Vec<(AttemptId, Range<u32>)>,
+    ) {
+        let stripes = Vec::from_iter(stripes.into_iter().map(|(attempt_id, indices)| StripeId { attempt_id, indices }));
+        stripes.iter().for_each(|stripe| self.table.want_spare(stripe));
+        self.spare_requests.add(owner, id, stripes);
+        self.assess(ctx, peers);
+    }
+
     pub fn want_spares(&mut self, ctx: &mut Context, store: &mut Store, job: JobId) {
         if store.want_spares(ctx, job) {
             let groups = self.table.groups().filter(|(set, _)| !set.second_copy());
@@ -371,7 +391,7 @@ impl Replicator {
     }
 
     fn review_spare(&mut self, store: &Store, stripe: &StripeId) {
-        if store.wants_spare(stripe.attempt_id) {
+        if store.wants_spare(stripe.attempt_id) && self.table.get(stripe).is_some_and(|(_, set)| !set.second_copy()) {
             self.table.want_spare(stripe);
         }
     }
@@ -387,9 +407,9 @@ impl Replicator {
         peers: &Peers,
         store: &Store,
         from: NodeId,
-        attempt_ids: Vec<AttemptId>,
+        stripes: Vec<(AttemptId, Range<u32>)>,
     ) {
-        for stripe in self.spares.on_offer(ctx, peers, (store, &self.table), from, attempt_ids) {
+        for stripe in self.spares.on_offer(ctx, peers, (store, &self.table), from, stripes) {
             self.on_replica_lost(ctx, store, from, &stripe);
         }
     }
@@ -398,8 +418,8 @@ impl Replicator {
         &mut self,
         ctx: &mut Context,
         store: &mut Store,
-        agreed: Vec<AttemptId>,
-        refused: Vec<AttemptId>,
+        agreed: Vec<(AttemptId, Range<u32>)>,
+        refused: Vec<(AttemptId, Range<u32>)>,
     ) {
         self.spares.on_answer(ctx, store, &self.table, (agreed, refused));
     }
@@ -533,9 +553,9 @@ impl Replicator {
         }
     }
 
-    /// Whether this node is catching up, or another node that is catching up waits for this one.
+    /// Whether this node is catching up, or another node or an owner waits for this one's copies.
     pub fn has_waiters(&self) -> bool {
-        self.is_catching_up() || !self.repair_waiters.is_empty()
+        self.is_catching_up() || !self.repair_waiters.is_empty() || !self.spare_requests.is_empty()
     }
 
     pub fn is_catching_up(&self) -> bool {

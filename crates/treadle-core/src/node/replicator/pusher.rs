@@ -239,7 +239,8 @@ impl Pusher {
         let (avoided, is_untried, now) = (push.machine_to_avoid(ctx, peers), push.untried(ctx.now()), ctx.now());
         for is_apart in [true, false] {
             let is_placed_so = |node: NodeId| (Some(node.machine()) != avoided) == is_apart;
-            let is_possible = |node: NodeId| is_placed_so(node) && is_untried(node);
+            let suits_goal = |node| if let PushReason::Repair(goal) = push.reason { goal.accepts(node) } else { true };
+            let is_possible = |node: NodeId| is_placed_so(node) && is_untried(node) && suits_goal(node);
             let is_allowed = |node: NodeId| is_possible(node) && !push.is_stalled(now, node);
             if let Some(node) = self.next_target(ctx, peers, store, push, is_allowed) {
                 return NextStep::SendTo(node);
@@ -250,9 +251,7 @@ impl Pusher {
             }
             let is_another_machine_full = push.refused_by.iter().any(|&node| is_placed_so(node))
                 || (matches!(push.reason, PushReason::FirstReplica { .. }) && is_placed_so(ctx.me()));
-            if matches!(push.reason, PushReason::Repair(Goal::AnotherMachine { .. }))
-                || (push.is_required() && is_another_machine_full)
-            {
+            if push.is_required() && is_another_machine_full {
                 break;
             }
         }
@@ -407,7 +406,7 @@ enum NextStep {
 }
 
 fn is_spare(reason: PushReason) -> bool {
-    matches!(reason, PushReason::Repair(Goal::SpareReplica))
+    matches!(reason, PushReason::Repair(Goal::SpareReplica { .. }))
 }
 
 impl Push {

@@ -41,7 +41,9 @@ impl Receiver {
         // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
         let is_on_failing_disk =
             store.disk_unreadable_for(ctx) >= DISK_UNUSABLE_AFTER && store.parts().is_on_disk(&replica.stripe);
-        let is_in_the_way = origin.is_spare() && store.is_making_room(ctx);
+        // Spilling frees no metadata, so spare replicas leave half of the room for that to others.
+        let is_crowded = || ctx.memory.metadata_bytes() > ctx.memory.metadata_limit(ctx.member().store_bytes) / 2;
+        let is_in_the_way = origin.is_spare() && (store.is_making_room(ctx) || is_crowded());
         if is_damaged
             || is_on_failing_disk
             || is_in_the_way
@@ -86,7 +88,12 @@ impl Receiver {
             let set =
                 ReplicaSet::new(holders.iter().chain(known).copied().filter(|&node| node != ctx.me()), second_copy);
             let is_spare = table.get(&stripe).map_or(origin.is_spare(), |(_, set)| set.is_spare());
+            let wants_spare = table.get(&stripe).is_some_and(|(_, set)| set.wants_spare())
+                || matches!(&origin, PushOrigin::Repair(repair) if repair.wants_spare);
             table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set.spare_if(is_spare));
+            if wants_spare {
+                table.want_spare(&stripe);
+            }
             peers.publish_that_replicas_exist(ctx);
             if matches!(origin, PushOrigin::Repair(_)) {
                 let (attempt_id, replaces) = (stripe.attempt_id, Some(from).filter(|from| !holders.contains(from)));

@@ -65,8 +65,11 @@ impl ClusterView {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Goal {
     AnotherReplica,
-    /// The stripe has the one replica that it asked for, and gets another only where there is room already.
-    SpareReplica,
+    /// The stripe has the replicas that it asked for, and gets another only where there is room already. A third replica
+    /// is not put on the machines of the first two, unless the cluster has only one.
+    SpareReplica {
+        not_on: Option<[u32; 2]>,
+    },
     /// The stripe has enough replicas, but those that are staying are all on this one machine.
     AnotherMachine {
         than: u32,
@@ -74,8 +77,12 @@ pub(super) enum Goal {
 }
 
 impl Goal {
-    fn accepts(self, target: NodeId) -> bool {
-        self != Self::AnotherMachine { than: target.machine() }
+    pub fn accepts(self, target: NodeId) -> bool {
+        match self {
+            Self::AnotherReplica => true,
+            Self::SpareReplica { not_on } => not_on.is_none_or(|machines| !machines.contains(&target.machine())),
+            Self::AnotherMachine { than } => than != target.machine(),
+        }
     }
 }
 
@@ -117,6 +124,8 @@ struct Shortage {
     left_to_co_holder: Option<(u64, Time)>,
     /// A copy has failed, and none has succeeded since.
     has_failed: bool,
+    /// The latest copy was taken by no node.
+    has_found_no_room: bool,
     retry_at: Time,
 }
 
@@ -155,7 +164,14 @@ impl RepairPlanner {
             if need == Need::Nothing || !view.has_target(set, goal) {
                 continue;
             }
-            let fresh = Shortage { goal, cursor: None, left_to_co_holder: None, has_failed: false, retry_at: now };
+            let fresh = Shortage {
+                goal,
+                cursor: None,
+                left_to_co_holder: None,
+                has_failed: false,
+                has_found_no_room: false,
+                retry_at: now,
+            };
             let mut shortage = Shortage { goal, ..known.swap_remove(set).unwrap_or(fresh) };
             shortage.left_to_co_holder = match shortage.left_to_co_holder {
                 _ if need != Need::CopyByCoHolder => None,
@@ -206,10 +222,11 @@ impl RepairPlanner {
             Need::Copy(Goal::AnotherReplica)
         } else if 1 + view.co_holders_where(set, is_staying).count() < wanted {
             Need::CopyByCoHolder
-        } else if is_confined(&is_staying) {
+        } else if view.spans_machines && is_confined(&is_staying) {
             Need::Copy(Goal::AnotherMachine { than: view.me.machine() })
-        } else if set.wants_spare() && view.co_holders_where(set, is_reachable).next().is_none() {
-            Need::Copy(Goal::SpareReplica)
+        } else if set.wants_spare() && view.co_holders_where(set, is_reachable).count() < wanted {
+            let second = view.co_holders_where(set, is_reachable).next().filter(|_| view.spans_machines);
+            Need::Copy(Goal::SpareReplica { not_on: second.map(|node| [view.me, node].map(NodeId::machine)) })
         } else {
             Need::Nothing
         }
@@ -278,6 +295,18 @@ impl RepairPlanner {
             shortage.has_failed = failed;
             shortage.retry_at = if failed { now + RETRY_REPAIR_AFTER } else { now };
         }
+    }
+
+    /// Call this when the push of a copy has ended, before [`Self::finished`].
+    pub fn note_room(&mut self, stripe: &StripeId, has_found_room: bool) {
+        if let Some(shortage) = self.shortages.get_mut(&self.running[stripe].set) {
+            shortage.has_found_no_room = !has_found_room;
+        }
+    }
+
+    /// Whether these stripes lacked a replica at the last assessment, and some node may have room for it.
+    pub fn expects_to_copy(&self, set: &ReplicaSet) -> bool {
+        self.shortages.get(set).is_some_and(|shortage| !shortage.has_found_no_room)
     }
 
     /// Returns whether `start` should be called again without waiting for the next tick.

@@ -26,7 +26,7 @@ pub(super) struct ReplicaSet {
     /// sorted too.
     lacking: Holders,
     second_copy: bool,
-    /// The stripe was made with one replica, and should have another while there is room for it.
+    /// The stripe should have one more replica than it was made with, while there is room for it.
     wants_spare: bool,
     /// This node's replica came to it as a spare one.
     is_spare: bool,
@@ -141,9 +141,9 @@ impl ReplicaTable {
         }
     }
 
-    /// Notes that a stripe should have a spare replica, unless it should have two replicas anyway.
+    /// Notes that a stripe should have a spare replica.
     pub fn want_spare(&mut self, id: &StripeId) {
-        if self.get(id).is_some_and(|(_, set)| !set.second_copy && !set.wants_spare)
+        if self.get(id).is_some_and(|(_, set)| !set.wants_spare)
             && let Some((bytes, set)) = self.remove(id)
         {
             self.insert(id.clone(), bytes, ReplicaSet { wants_spare: true, ..set });

@@ -226,7 +226,7 @@ fn with_a_spare_replica() -> Fixture {
 }
 
 fn agrees_to_offer(Fixture { ctx, cluster, store, replicator }: &mut Fixture, from: NodeId) -> bool {
-    replicator.on_spares_offered(ctx, cluster.peers(), store, from, vec![attempt(0)]);
+    replicator.on_spares_offered(ctx, cluster.peers(), store, from, vec![(attempt(0), stripe().indices)]);
     let agrees = |(_, message)| matches!(message, NodeToNode::SparesAnswered { agreed, .. } if !agreed.is_empty());
     sent_to_nodes(ctx).into_iter().any(agrees)
 }
@@ -238,7 +238,7 @@ fn a_spare_replica_is_deleted_only_once_the_other_holder_has_agreed() {
         replicator.offer_spares(&mut ctx, cluster.peers());
         assert!(matches!(sent_to_nodes(&mut ctx)[..], [(_, NodeToNode::OfferSpares(_))]));
         assert_eq!(store.parts().count(), 1);
-        let (agreed, refused) = [attempt(0)].into_iter().partition(|_| is_agreed);
+        let (agreed, refused) = [(attempt(0), stripe().indices)].into_iter().partition(|_| is_agreed);
         replicator.on_spares_answered(&mut ctx, &mut store, agreed, refused);
         assert_eq!(store.parts().count(), usize::from(!is_agreed));
     }

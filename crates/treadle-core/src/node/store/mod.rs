@@ -211,7 +211,10 @@ impl Store {
 
     /// Deletes a replica that another holder has agreed to do without, and tells the responsible process.
     pub fn remove_spare(&mut self, ctx: &mut Context, StripeId { attempt_id, indices }: StripeId) {
-        self.parts.remove(attempt_id);
+        let is_within = |part: &&Part| indices.start <= part.indices.start && part.indices.end <= indices.end;
+        for part in Vec::from_iter(self.parts.of(attempt_id).iter().filter(is_within).map(|part| part.id)) {
+            self.parts.remove_part(attempt_id, part);
+        }
         ctx.send_to_owner(self.responsible_for(ctx, attempt_id), NodeToOwner::ReplicaLost { attempt_id, indices });
     }
 

@@ -47,6 +47,7 @@ use self::state::borrowers::Borrowers;
 use self::state::delays::DelayedRecords;
 use self::state::driver_lookups::DriverLookups;
 use self::state::in_transit::InTransitPins;
+use self::state::kept_arguments::KeptArguments;
 use self::state::known_ready::KnownReady;
 use self::state::nested_refs::NestedRefQueue;
 use self::state::puts::Puts;
@@ -86,6 +87,7 @@ pub enum ObjectEvent {
 pub struct Objects {
     table: ObjectTable,
     puts: Puts,
+    kept_arguments: KeptArguments,
     nested: NestedRefQueue,
     subscriptions: Subscriptions,
     borrowed: BorrowedRefs,
@@ -118,6 +120,7 @@ impl Objects {
         Self {
             table: ObjectTable::new(me),
             puts: Default::default(),
+            kept_arguments: Default::default(),
             nested: Default::default(),
             subscriptions: Default::default(),
             borrowed: Default::default(),

@@ -238,6 +238,7 @@ impl Objects {
     /// of another record names it.
     pub fn free(&mut self, ctx: &mut Context, id: RecordId) -> bool {
         self.unavailable.remove(id);
+        self.kept_arguments.take(id);
         let may_remove = self.table.free(ctx, id);
         if may_remove {
             self.remove(id);

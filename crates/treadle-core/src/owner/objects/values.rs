@@ -59,6 +59,22 @@ impl Objects {
         self.puts.make_optional(id);
     }
 
+    /// Keeps a copy of an argument that has just been put, unless the put has stayed in memory anyway.
+    pub fn keep_argument(&mut self, ctx: &Context, id: RecordId, piece: Bytes) {
+        if self.is_unstored_put(id) {
+            self.kept_arguments.insert(id, piece, (ctx.lineage_memory_budget() / 2).min(ctx.lineage_store_budget()));
+        }
+    }
+
+    /// Serves an argument from this process's own copy from now on. Returns `false` if there is none.
+    pub fn restore_argument(&mut self, ctx: &mut Context, id: RecordId) -> bool {
+        let Some(piece) = self.kept_arguments.take(id) else { return false };
+        self.table.set_state(ctx, id, RecordState::Pieces(vec![piece]));
+        self.mark_available(ctx, id);
+        self.on_saved_record_changed(id);
+        true
+    }
+
     pub fn has_unstored_puts(&self) -> bool {
         !self.puts.is_idle()
     }

@@ -358,6 +358,9 @@ impl Recovery {
             self.search.request(id);
         }
         objects.mark_unavailable(now, id, last_good);
+        if health >= Health::GivenUp && objects.restore_argument(ctx, id) {
+            return;
+        }
         if health == Health::Dead && search.is_some() && objects.restore_value(ctx, id) {
             return;
         }

@@ -42,6 +42,7 @@ pub struct ClusterHealth {
     own_node_silent_since: Option<Time>,
     lag: Lag,
     long_loss_seen_at: Option<Time>,
+    most_store_bytes: u64,
     member_states: Map<NodeId, MemberState>,
     has_membership: bool,
     /// A driver that has moved may know of nodes that its present node has never heard of.
@@ -77,6 +78,7 @@ impl ClusterHealth {
             own_node_silent_since: None,
             lag: Lag::None,
             long_loss_seen_at: None,
+            most_store_bytes: 0,
             has_membership: false,
             has_moved: false,
             unhealthy: Map::default(),
@@ -115,6 +117,11 @@ impl ClusterHealth {
 
     pub fn member_state(&self, node: NodeId) -> Option<&MemberState> {
         self.member_states.get(&node)
+    }
+
+    /// The most that the members' stores have added up to. It does not fall when nodes die, which is when lineage is needed.
+    pub(super) fn most_store_bytes(&self) -> u64 {
+        self.most_store_bytes
     }
 
     /// Every node that the membership calls neither dead nor expired.
@@ -282,6 +289,7 @@ impl ClusterHealth {
 
     pub(super) fn finish_membership_update(&mut self) {
         self.has_membership = true;
+        self.most_store_bytes = self.most_store_bytes.max(self.members().map(|member| member.store_bytes).sum());
         self.note_changes(HealthChanges::NODES);
     }
 

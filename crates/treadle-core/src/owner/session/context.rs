@@ -27,6 +27,8 @@ pub struct Context {
     id: OwnerId,
     /// This process is a driver whose link is a network connection, so it shares no memory with its node.
     pub is_remote: bool,
+    /// The memory that this process may count on.
+    pub memory_bytes: u64,
     pub(super) job: Option<Arc<Job>>,
     pub(super) clock: RunningClock,
     pub(super) now: Time,
@@ -49,6 +51,7 @@ impl Context {
         Self {
             id,
             is_remote: false,
+            memory_bytes: u64::MAX,
             job: None,
             clock: RunningClock::new(now),
             now,
@@ -66,6 +69,16 @@ impl Context {
 
     pub fn id(&self) -> OwnerId {
         self.id
+    }
+
+    /// What the finished tasks may take of this process's memory.
+    pub fn lineage_memory_budget(&self) -> u64 {
+        self.memory_bytes / 8
+    }
+
+    /// The size that the stored objects may have which only finished tasks keep alive. Each has two replicas.
+    pub fn lineage_store_budget(&self) -> u64 {
+        self.cluster.most_store_bytes().max(self.node().store_bytes) / 2
     }
 
     pub fn is_driver(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::retries::release_source;
+use super::state::held::Hold;
 use super::state::table::{Task, TaskState};
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::{Objects, RecordState};
@@ -252,7 +253,9 @@ impl Tasks {
         let Some(task) = self.table.remove(id) else { return };
         self.forget_items_after(objects, id, 0);
         self.bequeathed.forget(id);
-        objects.release_all(ctx, &self.bequeathed.take_refs(id));
+        let lent = self.bequeathed.take_refs(id);
+        self.held.remove(&lent, Hold::Refs);
+        objects.release_all(ctx, &lent);
         debug_assert!(!task.is_unfinished());
         objects.set_has_task(id, false);
         if let Some(list) = task.input_list() {

@@ -14,6 +14,7 @@ use bytes::Bytes;
 
 use super::Tasks;
 use super::lineage::as_held;
+use super::state::held::Hold;
 use super::state::table::Task;
 use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::placement::Placement;
@@ -68,6 +69,7 @@ impl Tasks {
                 let small = inputs.iter().filter(|span| objects[span.record].is_in_memory());
                 let refs = Vec::from_iter(small.chain(nested).copied().filter(is_plain));
                 objects.add_own_refs(&refs);
+                self.held.add(&refs, Hold::Refs);
                 self.bequeathed.insert(id.task(), held.into_iter().collect(), refs);
                 self.bequeathed.queue(LineageEntry::Task(task.into()));
                 self.bequeath_result(objects, id.task());
@@ -103,6 +105,7 @@ impl Tasks {
         let can_be_made = |input: &&ObjectId| {
             let is_plain = |record: &Record| !record.is_in_memory() && !record.has_refs_inside();
             self.bequeathed.contains(input.record)
+                && !self.is_being_cut(input.record)
                 && objects.get(input.record).is_some_and(is_plain)
                 && !self.may_outlive_task_of(task, input.record)
         };
@@ -135,8 +138,8 @@ impl Tasks {
                     let function = &functions[&task.template.function];
                     let keeps_an_actor = |id| objects.get(id).is_some_and(Record::keeps_an_actor);
                     task.held.iter_mut().filter(|it| keeps_an_actor(it.record)).for_each(|it| *it = it.weak());
-                    let (creator, held) = (task.id.owner, self.inherited.insert_task(*task, function));
-                    self.stop_worker_if_full(ctx, creator);
+                    let held = self.inherited.insert_task(*task, function);
+                    self.held.add(&held, Hold::RefsOfInheritedTask);
                     objects.add_refs_for_worker(ctx, &held);
                     for span in held {
                         objects.watch_holders_of(span.record);
@@ -170,7 +173,8 @@ impl Tasks {
     pub fn on_takeover_completed(&mut self, ctx: &Context, objects: &mut Objects, creator: OwnerId) {
         for id in self.inherited.records_created_by(creator).collect::<Vec<_>>() {
             if !objects.get(id).is_some_and(Record::has_task) {
-                objects.release_all(ctx, &self.inherited.mark_unwanted(id));
+                let released = self.inherited.mark_unwanted(id);
+                self.release_inherited(ctx, objects, &released);
             }
         }
     }
@@ -179,16 +183,23 @@ impl Tasks {
         self.inherited.len()
     }
 
+    fn release_inherited(&mut self, ctx: &Context, objects: &mut Objects, spans: &[Span]) {
+        self.held.remove(spans, Hold::RefsOfInheritedTask);
+        objects.release_all(ctx, spans);
+    }
+
     pub(super) fn forget_inherited(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
         objects.set_has_task(id, false);
-        objects.release_all(ctx, &self.inherited.mark_unwanted(id));
+        let released = self.inherited.mark_unwanted(id);
+        self.release_inherited(ctx, objects, &released);
     }
 
     /// Drops an inherited item, or a task with its items. The tasks that read those records are kept.
     pub(super) fn give_up_on_inherited(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
         let records = if id.item == 0 { self.inherited.records_of(id).collect() } else { vec![id] };
         records.into_iter().for_each(|record| lose_hope(objects, record));
-        objects.release_all(ctx, &self.inherited.remove(id));
+        let released = self.inherited.remove(id);
+        self.release_inherited(ctx, objects, &released);
     }
 }
 
@@ -321,7 +332,8 @@ impl Tasks {
             return self.inherited.note_failed_stand_in(record);
         }
         lose_hope(objects, record);
-        objects.release_all(ctx, &self.inherited.forget_result(record));
+        let released = self.inherited.forget_result(record);
+        self.release_inherited(ctx, objects, &released);
     }
 
     pub(super) fn on_replacement_item(

@@ -1,27 +1,26 @@
-//! What a finished task keeps alive so that it can be run again, and when the lineage has no room for more tasks.
+//! What a finished task keeps alive so that it can be run again, and what gives way when the disks are full.
 //!
 //! A task in the lineage keeps everything that it needs and that cannot be computed again: puts, other processes' objects,
 //! the results of tasks that are tied to other nodes, and the refs inside its arguments. It also keeps any input that has
 //! refs inside, so a rerun is never given a ref whose object has been freed.
 //!
-//! A lineage that has filled its share of memory refuses new tasks. But it must never be the cause of a full disk, so the
-//! oldest tasks are forgotten when a replica finds no room anywhere. A task that is forgotten may be behind any later
-//! result, so from then on the job's results with one replica get spare replicas.
+//! `lineage_budget` bounds the lineage. Even so it must never be the cause of a full disk, so the oldest tasks are forgotten
+//! at once when a replica finds no room anywhere. Such a task may be behind any later result, and there is no room for a
+//! checkpoint, so from then on the job's results with one replica get spare replicas.
 //!
 //! A task keeps no actor alive, because a program counts on an actor's end to free resources. So its refs to whatever may
 //! have an actor's handle inside are weak (see [`Span::weak`]). A rerun may therefore be given a handle to a dead actor.
 
 use super::Tasks;
+use super::state::held::Hold;
 use super::state::lineage::Needs;
 use super::state::table::Task;
 use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::session::Context;
-use crate::protocol::ids::{JobId, NodeId, OwnerId, RecordId, Span};
-use crate::protocol::message::{OwnerToNode, OwnerToOwner};
+use crate::protocol::ids::{JobId, NodeId, RecordId, Span};
+use crate::protocol::message::OwnerToNode;
 use crate::{Map, Set};
 
-/// Once the finished tasks take this much of a process's memory, it refuses the tasks that could add to them.
-const MOST_LINEAGE_BYTES: usize = 2 << 30;
 /// Once the lineage has this many bytes of long arguments and functions, those of new tasks go to the store.
 const STORE_ARGUMENTS_FROM_BYTES: usize = 64 << 20;
 /// A search for actors follows only this many refs inside objects, or a chain of results would take quadratic time.
@@ -60,6 +59,10 @@ pub(super) fn as_held(objects: &Objects, span: Span) -> Span {
     if is_harmless(objects, &[span]) { span } else { span.weak() }
 }
 
+fn hold_of(spans: &[Span]) -> Hold {
+    if Objects::pins_list(spans) { Hold::Pins } else { Hold::Refs }
+}
+
 impl Tasks {
     /// Whether a long argument or function should be put, and not be kept in this process's memory with its task.
     pub fn prefers_stored_arguments(&self) -> bool {
@@ -74,7 +77,8 @@ impl Tasks {
             let record = &objects[span.record];
             // A small value stays for as long as any task names it, but its own task does not. So a chain of small results
             // keeps only what its last task needs. A worker keeps a ref to what it is likely to hand over.
-            let can_be_made = || record.has_task() && !self.may_outlive_task_of(task, span.record);
+            let can_be_made =
+                || record.has_task() && !self.is_being_cut(span.record) && !self.may_outlive_task_of(task, span.record);
             let can_be_had = if record.is_in_memory() { ctx.is_driver() || !is_stored } else { can_be_made() };
             if span.record.owner == ctx.id() && can_be_had && !record.has_refs_inside() {
                 continue;
@@ -85,10 +89,9 @@ impl Tasks {
         needs.holds_nested_refs = !nested.is_empty() && is_harmless(objects, nested);
         needs.held.extend(nested.iter().filter(|_| !needs.holds_nested_refs));
         needs.weak = needs.held.extract_if(.., |span| !is_harmless(objects, &[*span])).map(Span::weak).collect();
-        let nested = if needs.holds_nested_refs { nested } else { &[] };
-        objects.keep_alive(ctx, &needs.held);
-        objects.keep_alive(ctx, nested);
-        objects.add_refs(ctx, &needs.weak);
+        self.hold(ctx, objects, id, needs);
+        let needs = self.lineage.get(id.serial).expect("it was just entered");
+        let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
         for span in needs.held.iter().chain(nested).chain(&needs.weak) {
             if !span.is_weak() {
                 objects.look_for_actors_inside(ctx, span.record);
@@ -100,7 +103,26 @@ impl Tasks {
         if needs.holds_any() {
             self.announce_lineage(ctx, objects);
         }
+    }
+
+    /// Has a finished task keep these alive, in place of whatever it has kept until now.
+    fn hold(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId, needs: Needs) {
+        let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
+        for spans in [&needs.held, nested] {
+            objects.keep_alive(ctx, spans);
+            self.held.add(spans, hold_of(spans));
+        }
+        objects.add_refs(ctx, &needs.weak);
+        self.held.add(&needs.weak, Hold::Refs);
+        self.remove_from_lineage(ctx, objects, id);
         self.lineage.insert(id.serial, needs);
+    }
+
+    /// Has a finished task keep more of its inputs alive, which must have no refs inside.
+    pub(super) fn hold_too(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId, inputs: Vec<Span>) {
+        let old = self.lineage.get(id.serial).expect("the task has finished");
+        let needs = Needs { held: [&old.held[..], &inputs].concat(), weak: old.weak.clone(), ..*old };
+        self.hold(ctx, objects, id, needs);
     }
 
     /// Whether `task` may still be able to run when the nodes that are needed to make this input have gone.
@@ -116,63 +138,29 @@ impl Tasks {
             if is_harmless(objects, &needs.held) && is_harmless(objects, &nested) {
                 continue;
             }
-            let old = self.lineage.remove(id.serial).expect("it was just seen");
-            let all = old.held.iter().chain(&nested).map(|&span| as_held(objects, span));
+            let all = needs.held.iter().chain(&nested).map(|&span| as_held(objects, span));
             let (weak, held): (Vec<_>, Vec<_>) = all.partition(|span| span.is_weak());
-            objects.keep_alive(ctx, &held);
-            objects.add_refs(ctx, &weak);
-            objects.stop_keeping_alive(ctx, &old.held);
-            objects.stop_keeping_alive(ctx, &nested);
-            self.lineage.insert(id.serial, Needs { held, weak: [weak, old.weak].concat(), holds_nested_refs: false });
+            let needs = Needs { held, weak: [&weak[..], &needs.weak].concat(), holds_nested_refs: false };
+            self.hold(ctx, objects, id, needs);
         }
         let weakened = self.inherited.weaken(|span| objects.get(span.record).is_some_and(Record::keeps_an_actor));
         objects.weaken(ctx, &weakened);
-    }
-
-    /// Whether this process has no room for more finished tasks, or the driver has none for those of its workers.
-    pub fn is_lineage_full(&self) -> bool {
-        let own_bytes = self.table.totals().lineage_bytes + self.lineage.bytes() + self.input_lists.bytes();
-        own_bytes + self.inherited.bytes() >= MOST_LINEAGE_BYTES || self.lineage.is_full_in_driver
-    }
-
-    /// A worker has left a task to the driver, and must stop making more if the driver is full.
-    pub(super) fn stop_worker_if_full(&mut self, ctx: &mut Context, worker: OwnerId) {
-        if self.is_lineage_full() && self.lineage.stopped_workers.insert(worker) {
-            ctx.send_to_owner(worker, OwnerToOwner::LineageIsFull(true));
-        }
-    }
-
-    pub fn on_drivers_lineage_changed(&mut self, ctx: &mut Context, is_full: bool) {
-        self.lineage.is_full_in_driver = is_full;
-        self.admit_tasks_if_room(ctx);
-    }
-
-    /// Lets those who were refused go on, if results have been dropped since.
-    pub(super) fn admit_tasks_if_room(&mut self, ctx: &mut Context) {
-        if !self.is_lineage_full() {
-            for worker in self.lineage.stopped_workers.drain() {
-                ctx.send_to_owner(worker, OwnerToOwner::LineageIsFull(false));
-            }
-            self.wake_submitters_if_room(ctx);
-        }
     }
 
     pub fn in_lineage(&self) -> impl Iterator<Item = RecordId> {
         self.table.iter().filter(|(_, task)| !task.is_unfinished()).map(|(id, _)| id).chain(self.inherited.tasks())
     }
 
-    pub fn awaits_room_in_lineage(&self) -> bool {
-        !self.lineage.stopped_workers.is_empty()
-    }
-
     /// Releases what a task in the lineage keeps alive. The task is about to be run again or to be forgotten.
     pub(super) fn remove_from_lineage(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
         let Some(Needs { held, weak, holds_nested_refs }) = self.lineage.remove(id.serial) else { return };
-        objects.stop_keeping_alive(ctx, &held);
-        objects.release_all(ctx, &weak);
-        if holds_nested_refs {
-            objects.stop_keeping_alive(ctx, self.table[id].nested_refs());
+        let nested = if holds_nested_refs { self.table[id].nested_refs() } else { &[] };
+        for spans in [&held, nested] {
+            objects.stop_keeping_alive(ctx, spans);
+            self.held.remove(spans, hold_of(spans));
         }
+        objects.release_all(ctx, &weak);
+        self.held.remove(&weak, Hold::Refs);
     }
 }
 
@@ -181,7 +169,7 @@ impl Tasks {
     /// What the lineage keeps alive may have been copied to further nodes since the last task finished.
     pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.break_cycles(ctx, objects);
-        self.admit_tasks_if_room(ctx);
+        self.tick_budgets(ctx, objects);
         if self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
             self.announce_lineage(ctx, objects);
         }
@@ -236,7 +224,7 @@ impl Tasks {
         }));
         let mut inherited = Vec::from_iter(self.inherited.keeping(may_be_on_node));
         inherited.sort_unstable_by_key(|id| id.serial);
-        let needed = self.tasks_behind_unavailable_records(objects);
+        let needed = self.tasks_behind(objects, []);
         for tasks in [&mut own, &mut inherited] {
             tasks.retain(|id| !needed.contains(id));
             tasks.truncate(tasks.len().div_ceil(if is_urgent { 1 } else { 2 }));
@@ -248,13 +236,15 @@ impl Tasks {
         inherited.into_iter().for_each(|id| self.give_up_on_inherited(ctx, objects, id));
     }
 
-    fn tasks_behind_unavailable_records(&self, objects: &Objects) -> Set<RecordId> {
+    /// The tasks that it would take to make these records again, and those that are unavailable. An input whose task is being
+    /// cut may be freed later, so its task counts too.
+    pub(super) fn tasks_behind(&self, objects: &Objects, records: impl IntoIterator<Item = RecordId>) -> Set<RecordId> {
         let is_readable = |id: &RecordId| {
             !objects.unavailable().contains(*id)
+                && !self.is_being_cut(*id)
                 && objects.get(*id).is_some_and(|it| !it.is_freed() && !it.has_trimmed_any())
         };
-        let mut to_visit =
-            Vec::from_iter(objects.iter().map(|(id, _)| id).filter(|&id| objects.unavailable().contains(id)));
+        let mut to_visit = Vec::from_iter(objects.unavailable().ids().chain(records));
         let mut found = Set::default();
         while let Some(id) = to_visit.pop() {
             if found.insert(id.task()) {

@@ -28,7 +28,8 @@
 //! - `leftovers`: what becomes of the tasks that a failed rerun has left running.
 //! - `repeats`: counting the attempts that may repeat a task's effects.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
-//! - `lineage`: what a finished task keeps alive, and when the lineage has no room for more tasks.
+//! - `lineage`: what a finished task keeps alive, and what gives way on a full disk.
+//! - `lineage_budget`: how the oldest finished tasks are cut when there are too many.
 //! - `cycles`: forgetting the finished tasks whose results are kept only by what those tasks keep.
 //! - `inherited_tasks`: how the driver takes over a worker's lineage, and runs those tasks again.
 //! - `needed`: which tasks other processes need of a worker that is exiting.
@@ -43,6 +44,7 @@ mod inherited_tasks;
 mod launching;
 mod leftovers;
 mod lineage;
+mod lineage_budget;
 mod missed_inputs;
 mod needed;
 mod repeats;
@@ -69,8 +71,10 @@ use self::state::bequeathed::BequeathedTasks;
 use self::state::call_queues::CallQueues;
 pub use self::state::call_queues::actor_died;
 pub use self::state::counter::TaskCounter;
+use self::state::cut::Cut;
 use self::state::former_workers::FormerWorkers;
 use self::state::functions::SentFunctions;
+use self::state::held::HeldRecords;
 use self::state::in_flight::InFlight;
 use self::state::inherited::InheritedTasks;
 use self::state::input_lists::InputLists;
@@ -110,6 +114,8 @@ pub struct Tasks {
     table: TaskTable,
     input_lists: InputLists,
     lineage: Lineage,
+    held: HeldRecords,
+    cut: Option<Box<Cut>>,
     bequeathed: BequeathedTasks,
     inherited: InheritedTasks,
     in_flight: InFlight,
@@ -144,6 +150,8 @@ impl Tasks {
             table: TaskTable::new(me),
             input_lists: Default::default(),
             lineage: Default::default(),
+            held: Default::default(),
+            cut: None,
             bequeathed: Default::default(),
             inherited: Default::default(),
             in_flight: Default::default(),
@@ -229,6 +237,9 @@ impl Tasks {
         self.table.check_invariants(objects);
         let is_listed = |(id, task): (RecordId, &Task)| task.is_unfinished() == self.lineage.get(id.serial).is_none();
         assert!(self.table.iter().all(is_listed), "the lineage does not list exactly the finished tasks");
+        self.held.check_invariants();
+        let holds_nothing = self.lineage.is_empty() && self.inherited.len() == 0 && self.bequeathed.is_empty();
+        assert!(!holds_nothing || self.held.is_empty(), "a record counts as held by a task that is gone");
         self.input_lists.check_invariants(objects, &self.table);
         self.in_flight.check_invariants(ctx, &self.table);
         self.calls.check_invariants(ctx, &self.table, &self.in_flight);

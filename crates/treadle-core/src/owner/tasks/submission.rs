@@ -18,16 +18,15 @@ const MOST_INLINE_INPUTS: usize = 8;
 
 /// These methods make callers wait while the backlog of unfinished tasks is full.
 impl Tasks {
-    /// Makes the permit admit at least one more task, if the backlog has room. The lineage must have room too for a task
-    /// that `may_be_rerun`.
-    pub fn renew(&mut self, ctx: &mut Context, permit: &mut Permit, may_be_rerun: bool) -> Result<(), Backpressure> {
-        let is_lineage_full = self.is_lineage_full();
-        if !self.has_room(ctx) || (may_be_rerun && is_lineage_full) {
+    /// Makes the permit admit at least one more task, if the backlog has room.
+    pub fn renew(&mut self, ctx: &mut Context, permit: &mut Permit) -> Result<(), Backpressure> {
+        if !self.has_room(ctx) {
             let operation = ctx.open_operation();
             self.blocked_submitters.push(operation);
             return Err(Backpressure(operation));
         }
-        permit.refill(ctx, is_lineage_full);
+        self.lineage.has_permit_since_cut = false;
+        permit.refill(ctx);
         Ok(())
     }
 
@@ -39,7 +38,8 @@ impl Tasks {
         let Totals { unfinished, backlog_bytes, put_bytes, .. } = *self.table.totals();
         let all_stores = || ctx.cluster().members().map(|member| member.store_bytes).sum();
         let puts_fit = put_bytes < MOST_BACKLOG_BYTES || (put_bytes as u64) < all_stores();
-        (backlog_bytes + self.input_lists.bytes() < MOST_BACKLOG_BYTES && puts_fit) || unfinished == 0
+        let fits = backlog_bytes + self.input_lists.bytes() < MOST_BACKLOG_BYTES && puts_fit;
+        (fits || unfinished == 0) && !self.is_cut_behind(ctx)
     }
 
     pub(super) fn wake_submitters_if_room(&mut self, ctx: &mut Context) {

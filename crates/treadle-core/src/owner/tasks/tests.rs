@@ -4,22 +4,19 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::lineage::as_held;
-use super::{Permit, TaskEvent, Tasks};
+use super::{TaskEvent, Tasks};
 use crate::owner::objects::{DeclaredLoss, Objects, RecordState, Watcher};
 use crate::owner::placement::Placement;
 use crate::owner::samples::{
-    inline_result, other_worker, sample_node, sample_record, sample_submission, sample_template, stored_on,
-    stored_result,
+    inline_result, sample_node, sample_record, sample_submission, sample_template, stored_on, stored_result,
 };
 use crate::owner::session::Context;
 use crate::owner::types::{Status, Submission, Target};
 use crate::protocol::failure::{Failure, Loss, lost};
-use crate::protocol::ids::{Attempt, AttemptId, FunctionId, NodeId, RecordId, Span};
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId, Span};
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::{
-    ActorState, AttemptReport, AttemptResult, ChildPolicy, LineageEntry, OwnerToNode, OwnerToOwner, ReadMiss, SavedTask,
-};
-use crate::protocol::task::{Function, Kind, Returns, Strategy, Template};
+use crate::protocol::message::{ActorState, AttemptReport, AttemptResult, ChildPolicy, OwnerToNode, ReadMiss};
+use crate::protocol::task::{Kind, Returns, Strategy, Template};
 use crate::protocol::timing::{GIVE_UP_AFTER, LOSS_DEADLINE};
 
 /// A driver in a cluster of four nodes with one CPU each.
@@ -325,47 +322,6 @@ fn an_item_with_one_replica_on_a_suspect_node_is_never_recorded_as_failed() {
     Arc::make_mut(&mut locations).set_holders(0, [node].into_iter().collect());
     driver.report((node, item(2)), stored_result(locations, 0));
     assert_eq!(driver.status(item(2).record), Status::Saved);
-}
-
-#[test]
-fn a_full_lineage_refuses_only_the_tasks_that_could_add_to_it_and_forgets_none() {
-    let (Submitter { ctx, objects, tasks, .. }, code) = (&mut Submitter::new(), Bytes::from(vec![0; 64 << 20]));
-    let inherited = |serial| RecordId { owner: other_worker(1), serial, item: 0 };
-    for number in 0..32 {
-        assert!(!tasks.is_lineage_full());
-        let function = FunctionId([number; 16]);
-        let task = SavedTask {
-            id: inherited(number.into()),
-            template: Template { function, ..Template::clone(&sample_template(Kind::Function, 1)) }.into(),
-            function: Some(Function { id: function, code: code.clone().into() }.into()),
-            arguments: Default::default(),
-            inputs: Vec::new(),
-            nested: Vec::new(),
-            held: Vec::new(),
-        };
-        tasks.inherit_lineage(ctx, objects, vec![LineageEntry::Task(task.into())]);
-    }
-    let (mut permit, mut workers) = (Permit::new(ctx.id()), Tasks::new(other_worker(1)));
-    let mut is_admitted = |tasks: &mut Tasks, ctx: &mut Context, retries| {
-        let submission = sample_submission(sample_template(Kind::Function, retries), Vec::new());
-        let may_be_rerun = submission.template.may_be_rerun();
-        permit.admit(&submission).is_some()
-            || (tasks.renew(ctx, &mut permit, may_be_rerun).is_ok() && permit.admit(&submission).is_some())
-    };
-    assert_eq!(tasks.inherited_count(), 32);
-    assert_eq!([1, 0, 1].map(|retries| is_admitted(tasks, ctx, retries)), [false, true, false]);
-
-    let mut is_worker_stopped = |ctx: &mut Context| {
-        for (_, message) in ctx.take_sent_to_owners() {
-            let OwnerToOwner::LineageIsFull(is_full) = message else { continue };
-            workers.on_drivers_lineage_changed(&mut Context::sample_worker(), is_full);
-        }
-        workers.is_lineage_full()
-    };
-    assert!(is_worker_stopped(ctx));
-    tasks.inherit_lineage(ctx, objects, vec![LineageEntry::Forgotten(inherited(0))]);
-    tasks.tick_lineage(ctx, objects);
-    assert!(!is_worker_stopped(ctx) && is_admitted(tasks, ctx, 1));
 }
 
 #[test]

@@ -58,11 +58,11 @@ pub enum NodeToNode {
     /// To each node that has answered `NoRoomUnlessMade`, once no other node is left to try: asks it to have the objects
     /// that are kept only for reruns freed. A replica of this attempt's output may be pushed to it again.
     MakeRoom(AttemptId),
-    /// From a node that needs room, to another holder: offers to delete the sender's replicas of these outputs, which were
-    /// made with one replica. Answered by `SparesAnswered`.
-    OfferSpares(Vec<AttemptId>),
-    /// Answers `OfferSpares`. The sender keeps its own replicas of the outputs that it has `agreed` to.
-    SparesAnswered { agreed: Vec<AttemptId>, refused: Vec<AttemptId> },
+    /// From a node that needs room, to another holder: offers to delete the sender's spare replicas of these stripes.
+    /// Answered by `SparesAnswered`.
+    OfferSpares(Vec<(AttemptId, Range<u32>)>),
+    /// Answers `OfferSpares`. The sender keeps its own replicas of the stripes that it has `agreed` to.
+    SparesAnswered { agreed: Vec<(AttemptId, Range<u32>)>, refused: Vec<(AttemptId, Range<u32>)> },
     /// Answers `Push`, and says whether the replica was stored.
     Pushed { id: RequestId, push_result: PushResult },
     /// From a node that has just stored a replica of a stripe, to the other nodes that are thought to hold that stripe.
@@ -130,7 +130,7 @@ pub struct RepairOrigin {
     pub holders: Holders,
     /// Whether the stripe should have two replicas, and not just one.
     pub second_copy: bool,
-    /// Whether the stripe's job wants spare replicas. See `OwnerToNode::WantSpares`.
+    /// Whether the stripe should have a spare replica too. See `OwnerToNode::MakeSpares` and `WantSpares`.
     pub wants_spare: bool,
     /// Whether this is such a replica, which nothing depends on.
     pub is_spare: bool,

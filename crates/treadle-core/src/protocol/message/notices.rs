@@ -78,6 +78,8 @@ pub enum NodeToOwner {
     DiskFull { is_urgent: bool },
     /// To a driver: a line to show to its user.
     Warning(String),
+    /// Answers `MakeSpares`, once each copy has been made, or has found no room.
+    SparesMade(RequestId),
     /// Answers `FlushReports`.
     ReportsFlushed(RequestId),
     /// Answers `ListBarrierParticipants`, with the further endpoints that must answer the borrow barrier.

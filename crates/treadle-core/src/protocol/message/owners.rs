@@ -53,8 +53,9 @@ pub enum OwnerToOwner {
     LookForActors(Vec<ActorQuestion>),
     /// To a process that began a `LookForActors`: says that these records keep an actor alive.
     FoundActors(Vec<RecordId>),
-    /// From the driver to a worker that has left it tasks: says whether the worker must refuse tasks that could be rerun.
-    LineageIsFull(bool),
+    /// From a driver whose lineage is over its budget, to a worker: asks it to cut the tasks up to this serial that it has left
+    /// to the driver.
+    CutLineage { up_to: u64 },
     /// Carries one message of the protocol by which saved objects outlive their creator.
     Inheritance(Inheritance),
 

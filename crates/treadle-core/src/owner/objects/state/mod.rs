@@ -10,6 +10,7 @@ mod deferral;
 pub mod delays;
 pub mod driver_lookups;
 pub mod in_transit;
+pub mod kept_arguments;
 pub mod known_ready;
 pub mod nested_refs;
 pub mod puts;

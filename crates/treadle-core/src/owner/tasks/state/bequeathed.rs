@@ -16,6 +16,10 @@ pub struct BequeathedTasks {
 }
 
 impl BequeathedTasks {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     pub fn contains(&self, id: RecordId) -> bool {
         !self.all.is_empty() && self.all.contains_key(&id)
     }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use crate::protocol::ids::{Attempt, FunctionId, OwnerId, RecordId, Span};
@@ -149,6 +150,22 @@ impl InheritedTasks {
 
     pub fn tasks(&self) -> impl Iterator<Item = RecordId> {
         self.all.keys().copied().filter(|id| id.item == 0)
+    }
+
+    pub fn next_task_after(&self, task: Option<RecordId>) -> Option<RecordId> {
+        let from = task.map_or(Bound::Unbounded, |task| Bound::Excluded(RecordId { item: u32::MAX, ..task }));
+        self.all.range((from, Bound::Unbounded)).map(|(id, _)| *id).find(|id| id.item == 0)
+    }
+
+    /// A task that is kept, with the memory that is due to it. The tasks of one function count for it equally.
+    pub fn task_and_share_of_bytes(&self, id: RecordId) -> (&SavedTask, usize) {
+        let task = self.all[&id].task.as_deref().expect("only an item has no task of its own");
+        let (function, users) = &self.functions[&task.template.function];
+        (task, task.weight() + function.code.len() / users)
+    }
+
+    pub fn producers_of(&self, task: RecordId) -> impl Iterator<Item = RecordId> {
+        self.all[&task].producers.iter().copied()
     }
 
     /// The task's own record and its items, in order.

@@ -120,6 +120,11 @@ impl InputLists {
         &self.all[&id].records
     }
 
+    /// The part of a list's memory that is due to each task that names it.
+    pub fn share_of_bytes(&self, id: InputListId) -> usize {
+        bytes_of(self.records(id)) / self.count_of(id)
+    }
+
     pub fn count_of(&self, id: InputListId) -> usize {
         self.all[&id].refs
     }

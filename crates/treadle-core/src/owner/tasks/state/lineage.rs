@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::cut::Kind;
 use crate::Set;
-use crate::protocol::ids::{NodeId, OwnerId, Span};
+use crate::protocol::ids::{NodeId, Span};
 
 #[derive(Debug, Default)]
 pub struct Lineage {
@@ -15,10 +16,11 @@ pub struct Lineage {
     /// Some task has been forgotten for lack of room on the disks.
     is_incomplete: bool,
     asked_for_spares: Set<NodeId>,
-    /// In the driver, the workers that have been told that its lineage is full.
-    pub stopped_workers: Set<OwnerId>,
-    /// In a worker, whether it has been told so.
-    pub is_full_in_driver: bool,
+    /// The driver has asked this worker to cut the tasks up to this serial that it has left to the driver.
+    pub asked_to_cut_up_to: Option<u64>,
+    pub kind_cut_first: Kind,
+    /// Each cut that ends lets one more permit be renewed, however far the cuts are behind.
+    pub has_permit_since_cut: bool,
 }
 
 /// What a rerun needs, apart from the inputs that can be computed again.
@@ -37,7 +39,7 @@ impl Needs {
         self.holds_nested_refs || !self.held.is_empty() || !self.weak.is_empty()
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         size_of_val(&self.held[..]) + size_of_val(&self.weak[..])
     }
 }
@@ -45,6 +47,18 @@ impl Needs {
 impl Lineage {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_serial.is_empty()
+    }
+
+    pub fn next_after(&self, serial: Option<u64>) -> Option<u64> {
+        self.by_serial.range(serial.map_or(0, |it| it + 1)..).next().map(|(&serial, _)| serial)
+    }
+
+    pub fn next_holding_after(&self, serial: Option<u64>) -> Option<u64> {
+        self.holding.range(serial.map_or(0, |it| it + 1)..).next().copied()
     }
 
     pub fn get(&self, serial: u64) -> Option<&Needs> {

@@ -4,8 +4,10 @@
 pub mod bequeathed;
 pub mod call_queues;
 pub mod counter;
+pub mod cut;
 pub mod former_workers;
 pub mod functions;
+pub mod held;
 pub mod in_flight;
 pub mod inherited;
 pub mod input_lists;

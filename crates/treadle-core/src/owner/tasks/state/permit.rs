@@ -21,19 +21,18 @@ pub struct Permit {
     bytes: usize,
     /// The function of the latest task, whose code has been counted.
     function: Option<FunctionId>,
-    is_lineage_full: bool,
 }
 
 impl Permit {
     /// A new permit admits nothing until it is renewed.
     pub fn new(owner: OwnerId) -> Self {
-        Self { owner, serials: 0..0, bytes: 0, function: None, is_lineage_full: false }
+        Self { owner, serials: 0..0, bytes: 0, function: None }
     }
 
     /// Returns the task's id, unless the permit is used up. The owner must be given the task before it is told of that id,
     /// or of the release of anything that the task needs.
     pub fn admit(&mut self, submission: &Submission) -> Option<RecordId> {
-        if self.bytes == 0 || (self.is_lineage_full && submission.template.may_be_rerun()) {
+        if self.bytes == 0 {
             return None;
         }
         let serial = self.serials.next()?;
@@ -49,8 +48,7 @@ impl Permit {
         Some(RecordId { owner: self.owner, serial, item: 0 })
     }
 
-    pub(crate) fn refill(&mut self, ctx: &mut Context, is_lineage_full: bool) {
-        self.is_lineage_full = is_lineage_full;
+    pub(crate) fn refill(&mut self, ctx: &mut Context) {
         if self.serials.is_empty() {
             self.serials = ctx.reserve_serials(PERMIT_TASKS);
         }

@@ -311,6 +311,14 @@ impl TaskTable {
         self.by_serial.iter().map(|(&serial, task)| (RecordId { owner: self.me, serial, item: 0 }, &**task))
     }
 
+    /// The part of the lineage's memory that is due to a finished task. Tasks that share something count for it equally.
+    pub fn share_of_bytes(&self, task: &Task) -> usize {
+        let nested = task.nested_refs();
+        let of_nested = self.sharers.nested_refs.get(&nested.as_ptr().addr()).map_or(0, |n| size_of_val(nested) / n);
+        let Target::Function(function) = &task.target else { return task.bytes() + of_nested };
+        task.bytes() + of_nested + function.code.len() / self.sharers.functions[&(function.id, false)]
+    }
+
     /// Returns the previous task's dependencies if they are the same as these.
     pub fn share(&mut self, dependencies: Dependencies) -> Arc<Dependencies> {
         let latest = self.latest_dependencies.upgrade().filter(|latest| **latest == dependencies);

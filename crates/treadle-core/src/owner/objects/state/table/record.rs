@@ -201,7 +201,17 @@ impl Record {
 
     /// The refs to all of the record's objects, weak or not, and its lineage refs.
     pub fn total_count(&self) -> usize {
-        self.refs.runs().map(|(run, count)| run.len() * count as usize).sum::<usize>() + self.lineage_refs as usize
+        count_all(&self.refs) + self.lineage_refs as usize
+    }
+
+    /// The refs to all of the record's objects, weak or not, without those that only a pin keeps counted.
+    pub fn live_ref_count(&self) -> usize {
+        count_all(&self.refs) - self.rare.as_ref().map_or(0, |rare| count_all(&rare.released_while_pinned))
+    }
+
+    /// How many of the record's objects have any ref.
+    pub fn kept_count(&self) -> usize {
+        self.kept().runs().map(|(run, _)| run.len()).sum()
     }
 
     pub fn is_pinned(&self) -> bool {
@@ -398,6 +408,10 @@ impl Record {
             _ => self.outcome(),
         }
     }
+}
+
+fn count_all(refs: &RefCounts) -> usize {
+    refs.runs().map(|(run, count)| run.len() * count as usize).sum()
 }
 
 /// These setters change only fields on which none of the table's totals depends.

@@ -1,0 +1,35 @@
+//! The owners that wait for spare replicas to be made, before they forget the tasks that could make those results again.
+
+use super::repair_planner::RepairPlanner;
+use super::replica_table::ReplicaTable;
+use crate::node::context::Context;
+use crate::node::store::StripeId;
+use crate::protocol::ids::OwnerId;
+use crate::protocol::message::{NodeToOwner, RequestId};
+
+#[derive(Debug, Default)]
+pub(super) struct SpareRequests {
+    /// Each request has the stripes that may still be copied.
+    waiting: Vec<(OwnerId, RequestId, Vec<StripeId>)>,
+}
+
+impl SpareRequests {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn add(&mut self, owner: OwnerId, id: RequestId, stripes: Vec<StripeId>) {
+        self.waiting.push((owner, id, stripes));
+    }
+
+    /// Call this just after the planner has assessed the table.
+    pub fn answer_if_done(&mut self, ctx: &mut Context, table: &ReplicaTable, planner: &RepairPlanner) {
+        self.waiting.retain_mut(|(owner, id, stripes)| {
+            stripes.retain(|stripe| table.get(stripe).is_some_and(|(_, set)| planner.expects_to_copy(set)));
+            if stripes.is_empty() {
+                ctx.send_to_owner(*owner, NodeToOwner::SparesMade(*id));
+            }
+            !stripes.is_empty() && !ctx.is_dead(*owner)
+        });
+    }
+}

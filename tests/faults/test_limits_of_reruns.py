@@ -1,0 +1,107 @@
+"""What the promises say cannot be computed again gives a final error once every copy is gone, and never other bytes."""
+
+import contextlib
+import os
+import random
+
+import pytest
+
+import treadle
+from support import KIB, MIB, ON_RAY, eventually
+from support.needs import need
+from support.processes import is_gone
+from support.tasks import Keeper
+from treadle.exceptions import ObjectLostError, OutOfDiskError
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from faultkit import Fleet
+
+AT_WORK = {"resources": {"work": 1}, "copies": 1}
+
+
+def assert_is_lost_for_good(ref):
+    def is_final():
+        with pytest.raises(ObjectLostError) as raised:
+            treadle.get(ref, timeout=60)
+        return raised.value.is_final
+
+    eventually(is_final, within_s=60)
+
+
+def test_a_result_whose_lineage_gave_way_on_full_disks():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        disks = [fleet.add_disk(100 * MIB) for _ in range(2)]
+        [home], [doomed] = (
+            fleet.start(dir=disks[0].path / "n"),
+            fleet.start(dir=disks[1].path / "n", resources="work=1"),
+        )
+        with treadle.init(home.address):
+            result = treadle.remote(**AT_WORK)(lambda data: data[: 200 * KIB]).remote(bytes(MIB))
+            treadle.wait([result], fetch_local=False)
+            for disk in disks:
+                disk.fill()
+            others = []
+            with contextlib.suppress(OutOfDiskError):
+                while True:
+                    others.append(treadle.put(bytes(2 * MIB)))
+                    treadle.get(others[-1])
+            others.clear()
+            eventually(lambda: fleet.total("stored_parts") == 2)  # The result and its spare copy are all that is left.
+            fleet.start(resources="work=1")
+            eventually(lambda: len(treadle.nodes()) == 3)
+            fleet.kill(home, doomed)
+            assert_is_lost_for_good(result)
+
+
+def test_a_result_whose_lineage_was_cut_to_stay_within_its_budget():
+    with Fleet(object_store_memory="8MiB") as fleet:
+        [home], [doomed] = fleet.start(), fleet.start(resources="work=1")
+        with treadle.init(home.address):
+            result = treadle.remote(**AT_WORK)(lambda data: data[: 200 * KIB]).remote(bytes(10 * MIB))
+            treadle.wait([result], fetch_local=False)
+            eventually(lambda: fleet.total("store_memory_bytes") + fleet.total("store_spilled_bytes") < MIB)
+            assert fleet.total("stored_parts") == 2
+            fleet.start(resources="work=1")
+            eventually(lambda: len(treadle.nodes()) == 3)
+            fleet.kill(home, doomed)
+            assert_is_lost_for_good(result)
+
+
+def test_a_result_that_needs_an_actor_which_has_ended():
+    with Fleet() as fleet:
+        [home], [doomed] = fleet.start(resources="home=1"), fleet.start(resources="work=1")
+        with treadle.init(home.address):
+            actor = Keeper.options(resources={"home": 1}, max_restarts=-1, max_task_retries=-1).remote()
+            pid = treadle.get(actor.pid.remote())
+            result = treadle.remote(**AT_WORK)(lambda it: treadle.get(it.pid.remote()) and bytes(MIB)).remote(actor)
+            treadle.wait([result], fetch_local=False)
+            del actor
+            eventually(lambda: is_gone(pid))
+            fleet.restart(doomed, folder="none")
+            assert_is_lost_for_good(result)
+
+
+def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart():
+    class Token:
+        pass
+
+    def link_each_to_three_others():
+        # The gaps stand for what earlier tasks have left in the worker's memory.
+        spaced = [(Token(), [Token() for _ in range(os.urandom(1)[0])]) for _ in range(2000)]
+        tokens, shuffler, links = [token for token, _ in spaced], random.Random(1), set()
+        while len(links) < 3 * len(tokens) // 2:
+            shuffler.shuffle(tokens)
+            pairs = set(map(frozenset, zip(tokens[::2], tokens[1::2], strict=True)))
+            links |= pairs if links.isdisjoint(pairs) else set()
+        return links, bytes(300 * KIB)
+
+    with Fleet() as fleet:
+        [home], [doomed] = fleet.start(), fleet.start(resources="work=1")
+        with treadle.init(home.address):
+            result = treadle.remote(**AT_WORK)(link_each_to_three_others).remote()
+            treadle.wait([result], fetch_local=False)
+            fleet.restart(doomed, folder="none")
+            assert_is_lost_for_good(result)
