@@ -70,7 +70,16 @@ impl Oracle {
             let is_gone = |time| {
                 self.was_saved(object.record, time) && self.replicas(object, time).is_none_or(|it| it.is_empty())
             };
+            // The last replica within reach may have been destroyed only just now, long after the others fell silent.
+            let has_only_silent_replicas = |keeper: OwnerId| {
+                let is_given_up_on = |it: &Replica| {
+                    let is_silent = |time| self.obstructed(keeper.into(), it.node.into(), time);
+                    is_silent(self.now) && self.was_long(period, is_silent)
+                };
+                self.replicas(object, self.now).is_some_and(|all| all.iter().all(is_given_up_on))
+            };
             self.moments(period).any(is_gone)
+                || keepers().any(|it| self.is_alive(it.into()) && has_only_silent_replicas(it))
                 || self.was_long(period, |time| self.was_saved(object.record, time) && is_out_of_reach(time))
         };
         // A piece that its owner has freed may stay in a store beside the pieces that are kept.
