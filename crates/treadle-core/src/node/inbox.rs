@@ -72,6 +72,10 @@ impl Node {
         let Self { ctx, cluster, invitations, store, reader, executor, .. } = self;
         let now = ctx.now();
         ctx.memory.on_sample(now, sample.limit, sample.available);
+        // The cache gives way well before a worker has to, since its pages take a moment to come free.
+        if sample.available < sample.limit / 5 {
+            reader.drop_idle_shared_pieces(now);
+        }
         executor.on_memory_sampled(ctx, sample);
         invitations.on_memory_sampled(ctx, cluster.peers());
         reader.on_memory_sampled();
@@ -252,6 +256,7 @@ impl Node {
             OwnerToNode::CheckRead(id) => {
                 ctx.send_to_owner(owner, NodeToOwner::ReadChecked { id, is_under_way: reader.is_reading(owner, id) });
             }
+            OwnerToNode::HasRefs(objects) => reader.on_refs_reported(ctx.now(), objects),
             OwnerToNode::Fetched { id, pieces } => {
                 reader.on_fetched(ctx, cluster.peers_mut(), store, id, pieces, FetchStatus::Whole);
             }

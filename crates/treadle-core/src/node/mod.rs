@@ -114,6 +114,12 @@ impl Node {
         self
     }
 
+    /// Gives the node a way to tell whether a local process has some bytes mapped. By default none has.
+    pub fn with_mapping_test(mut self, is_mapped: fn(&[u8]) -> bool) -> Self {
+        self.reader.set_mapping_test(is_mapped);
+        self
+    }
+
     /// Makes the node catch up from its first moment, because [`Event::JoinThrough`] is to follow.
     pub fn look_for_cluster(&mut self) {
         self.cluster.look_for_cluster(&self.ctx);

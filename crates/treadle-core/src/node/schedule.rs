@@ -238,7 +238,7 @@ impl Node {
             }
             Periodic::Pulls => reader.review_pulls(ctx, cluster.peers_mut(), store),
             Periodic::Credit => store.review_credit(ctx, cluster.peers_mut()),
-            Periodic::Caches => reader.expire_caches(now),
+            Periodic::Caches => reader.expire_caches(ctx, store),
             Periodic::Store => store.tick(ctx, cluster.peers()),
             Periodic::Workers => {
                 executor.review_workers(ctx, reader);

@@ -182,6 +182,7 @@ impl Owner {
             Outcomes(outcomes) => {
                 outcomes.0.into_iter().for_each(|(id, outcome)| objects.learn_outcome(ctx, id, outcome))
             }
+            AskAboutRefs(cached) => objects.on_asked_about_refs(ctx, node, cached),
             Fetch { id, objects: wanted } => objects.on_fetch(ctx, node, id, &wanted),
             BarrierParticipants { id, endpoints } => objects.on_barrier_participants(ctx, node, id, endpoints),
             InvitePut(attempt_id) => objects.on_put_invited(ctx, attempt_id),

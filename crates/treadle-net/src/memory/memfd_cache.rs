@@ -74,6 +74,11 @@ pub(super) fn keep(file: OwnedFd, mapping: &Arc<Mapping>) -> OwnedFd {
 
 fn open_for_readers(file: &OwnedFd) -> io::Result<OwnedFd> {
     fs::flock(file, FlockOperation::Unlock)?;
+    reopen_for_readers(file)
+}
+
+/// Returns a new description of a file, which keeps the file's writer from reusing it.
+pub(super) fn reopen_for_readers(file: &OwnedFd) -> io::Result<OwnedFd> {
     // The file is opened again, because a duplicated descriptor would share the writer's description and so its lock.
     let for_readers =
         fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;

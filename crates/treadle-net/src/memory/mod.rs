@@ -9,6 +9,7 @@ mod mapping;
 mod memfd_cache;
 mod pool;
 mod ranges;
+mod readers;
 mod shared;
 mod sweeper;
 
@@ -26,6 +27,8 @@ pub use arena::SharedArena;
 pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
 pub use pool::{has_freed_pages, keep_freed_pages_for};
+pub(crate) use readers::for_new_reader;
+pub use readers::{has_readers, track_readers};
 pub(crate) use shared::{FileLocation, locate, map, map_whole};
 pub use shared::{private_view, raise_descriptor_limit};
 

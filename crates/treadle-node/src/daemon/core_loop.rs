@@ -12,7 +12,7 @@ use treadle_core::node::{Effect, Event, JobRecordCopies, Node};
 use treadle_core::protocol::ids::{Endpoint, JobId};
 use treadle_core::protocol::resources::UNIT;
 use treadle_core::protocol::time::Time;
-use treadle_net::memory::Buffer;
+use treadle_net::memory::{self, Buffer};
 use treadle_net::{now, random};
 
 use super::admin::{NodeStatus, Reply, Request};
@@ -63,8 +63,10 @@ impl CoreLoop {
         heartbeat_targets: HeartbeatTargets,
     ) -> Result<(Self, oneshot::Receiver<()>), Error> {
         let (joined, has_joined) = oneshot::channel();
+        memory::track_readers();
         let mut node = Node::new(context.member.clone(), u64::from_le_bytes(random()), now())
-            .with_allocator(|len| Some(Box::new(Buffer::shared(len).ok()?)));
+            .with_allocator(|len| Some(Box::new(Buffer::shared(len).ok()?)))
+            .with_mapping_test(memory::has_readers);
         if !config.join.is_empty() {
             node.look_for_cluster();
         }

@@ -1,5 +1,5 @@
-//! Caches fetched pieces that other readers on this node may want too. Objects never change, so an entry is never stale
-//! and no owner needs to know of it. An entry is evicted when it has not been used for a while.
+//! Caches fetched pieces that other readers on this node may want too. Objects never change, so an entry is never stale.
+//! A small piece is evicted when it has not been used for a while, and a large one is left to `shared_pieces`.
 //!
 //! As in the 2Q algorithm, a scan does not fill the cache. The pieces of a scan are kept on probation, under a small
 //! limit, unless they are asked for a second time.
@@ -10,12 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::gather::GatherIndex;
+use super::shared_pieces::{KEEP_CACHED_FOR, SharedPieces};
 use crate::Map;
 use crate::protocol::ids::ObjectId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::TICK;
+use crate::protocol::wire::SHARE_FROM_BYTES;
 
-pub(super) const KEEP_CACHED_FOR: Duration = Duration::from_secs(5);
 const PROBATION_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,23 +39,38 @@ pub(super) struct Cache {
     asked_once: Map<ObjectId, Time>,
     /// The pieces that are being pulled, and the gathers that wait for each.
     awaited: Map<ObjectId, Vec<GatherIndex>>,
+    pub shared: SharedPieces,
 }
 
 impl Cache {
     pub fn new(capacity: u64) -> Self {
         let (pieces, probation, asked_once, awaited) = Default::default();
-        Self { capacity, bytes: 0, pieces, probation, probation_bytes: 0, asked_once, awaited }
+        Self {
+            capacity,
+            bytes: 0,
+            pieces,
+            probation,
+            probation_bytes: 0,
+            asked_once,
+            awaited,
+            shared: SharedPieces::new(capacity),
+        }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes + self.shared.idle_bytes()
     }
 
     pub fn get(&mut self, now: Time, object: ObjectId) -> Option<Bytes> {
-        let (piece, used_at) = self.pieces.get_mut(&object)?;
+        let Some((piece, used_at)) = self.pieces.get_mut(&object) else { return self.shared.get(now, object) };
         *used_at = now;
         self.asked_once.remove(&object);
-        Some(piece.clone())
+        let piece = piece.clone();
+        if piece.len() >= SHARE_FROM_BYTES {
+            self.remove(object);
+            self.shared.insert(now, object, piece.clone(), true);
+        }
+        Some(piece)
     }
 
     /// Adds a waiter to a piece that is being pulled. Returns false, and does nothing, if the piece is not being
@@ -67,8 +83,7 @@ impl Cache {
         self.awaited.insert(object, vec![target]);
     }
 
-    /// Ends the pull of a piece, and returns the gathers that were waiting for it. The last piece to come in may
-    /// overfill the cache, so that a single object of any size can be shared.
+    /// Ends the pull of a piece, and returns the gathers that were waiting for it.
     pub fn arrived(
         &mut self,
         now: Time,
@@ -77,13 +92,18 @@ impl Cache {
         admission: CacheAdmission,
     ) -> Vec<GatherIndex> {
         let waiting = self.awaited.remove(&object).unwrap_or_default();
-        let Some(piece) = piece.filter(|_| self.bytes < self.capacity) else { return waiting };
+        let Some(piece) = piece else { return waiting };
         self.remove(object);
-        self.bytes += piece.len() as u64;
-        self.pieces.insert(object, (piece.clone(), now));
         let was_asked_before = self.asked_once.remove(&object).is_some() || waiting.len() > 1;
-        if admission == CacheAdmission::OnProbation && !was_asked_before {
-            self.put_on_probation(now, object, piece.len() as u64);
+        let is_on_probation = admission == CacheAdmission::OnProbation && !was_asked_before;
+        if piece.len() >= SHARE_FROM_BYTES && !is_on_probation {
+            self.shared.insert(now, object, piece.clone(), was_asked_before);
+        } else if self.bytes < self.capacity {
+            self.bytes += piece.len() as u64;
+            self.pieces.insert(object, (piece.clone(), now));
+            if is_on_probation {
+                self.put_on_probation(now, object, piece.len() as u64);
+            }
         }
         waiting
     }
@@ -102,15 +122,22 @@ impl Cache {
     }
 
     pub fn remove(&mut self, object: ObjectId) {
+        self.shared.remove(object);
         self.bytes -= self.pieces.remove(&object).map_or(0, |(piece, _)| piece.len() as u64);
     }
 
     pub fn expire(&mut self, now: Time) {
         // A full cache keeps only what is in use, to let new pieces in.
-        self.evict_unused(now, if self.bytes < self.capacity { KEEP_CACHED_FOR } else { TICK });
+        self.evict_small(now, if self.bytes < self.capacity { KEEP_CACHED_FOR } else { TICK });
     }
 
     pub fn evict_unused(&mut self, now: Time, unused_for: Duration) {
+        self.shared.review_mappings(now.earlier_by(unused_for));
+        self.shared.evict_unused(now, unused_for);
+        self.evict_small(now, unused_for);
+    }
+
+    fn evict_small(&mut self, now: Time, unused_for: Duration) {
         self.pieces.retain(|_, (_, used_at)| now - *used_at < unused_for);
         self.bytes = self.pieces.values().map(|(piece, _)| piece.len() as u64).sum();
         self.pieces.shrink_to(2 * self.pieces.len());
@@ -129,6 +156,7 @@ impl Cache {
     pub fn check_invariants(&self, being_pulled: impl Iterator<Item = ObjectId>) {
         let bytes: u64 = self.pieces.values().map(|(piece, _)| piece.len() as u64).sum();
         assert_eq!(self.bytes, bytes, "the cache has miscounted its bytes");
+        self.shared.check_invariants();
         let being_pulled: Vec<ObjectId> = being_pulled.collect();
         let is_one_each =
             being_pulled.len() == self.awaited.len() && being_pulled.iter().all(|it| self.awaited.contains_key(it));

@@ -11,7 +11,7 @@
 //! to reach a holder beyond a partition, and only names the owner's node as a possible relay.
 //!
 //! - `gather` collects the list of pieces that one read wants, and streams a long list.
-//! - `resolved_inputs` and `cache` avoid looking a piece up again and fetching it again.
+//! - `resolved_inputs`, `cache` and `shared_pieces` avoid looking a piece up again and fetching it again.
 //! - `puller` tries a piece's sources in turn. `request` is its state for one piece, and `pull_queues` batches and
 //!   paces its requests.
 //! - `sources` chooses which source to ask and when to stop waiting for it. A new rule about sources belongs there.
@@ -24,6 +24,7 @@ mod puller;
 mod request;
 mod resolved_inputs;
 mod server;
+mod shared_pieces;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -39,17 +40,21 @@ use self::puller::{Pulled, Puller};
 use self::request::PullRequest;
 use self::resolved_inputs::ResolvedInputCache;
 use self::server::Server;
+use self::shared_pieces::IsMapped;
+use crate::Map;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::event::{Extent, IoResult};
 use crate::node::store::{LoadFor, ReadLoad, Store};
 use crate::protocol::ids::{AttemptId, InputListId, NodeId, ObjectId, OwnerId};
 use crate::protocol::member::Member;
-use crate::protocol::message::{FetchOptions, FetchStatus, InputIndices, Message, Redirect, RequestId, Sources};
+use crate::protocol::message::{
+    FetchOptions, FetchStatus, InputIndices, LIST_LIMIT, Message, NodeToOwner, Redirect, RequestId, Sources,
+};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::time::Time;
-use crate::protocol::timing::REDIRECT_WAIT;
+use crate::protocol::timing::{REDIRECT_WAIT, TICK};
 use crate::protocol::wire::Blobs;
 
 /// A read of several pieces that come to more than this is a scan, whose pieces the cache takes only on probation.
@@ -326,10 +331,38 @@ impl Reader {
         self.resolved_inputs.remove_lists_with(attempt_id);
     }
 
-    pub fn expire_caches(&mut self, now: Time) {
+    pub fn set_mapping_test(&mut self, is_mapped: IsMapped) {
+        self.puller.shared_pieces().set_mapping_test(is_mapped);
+    }
+
+    pub fn on_refs_reported(&mut self, now: Time, objects: Vec<(ObjectId, bool)>) {
+        objects
+            .into_iter()
+            .for_each(|(object, has_refs)| self.puller.shared_pieces().on_owner_answered(now, object, has_refs));
+    }
+
+    /// Large pieces may also have the room that the store's replicas leave.
+    pub fn expire_caches(&mut self, ctx: &mut Context, store: &Store) {
+        let (now, unused) = (ctx.now(), ctx.member().store_bytes.saturating_sub(store.parts().memory_bytes()));
+        let mut by_owner = Map::<OwnerId, Vec<ObjectId>>::default();
+        for object in self.puller.shared_pieces().tick(now, unused) {
+            by_owner.entry(object.record.owner).or_default().push(object);
+        }
+        for (owner, objects) in by_owner {
+            if !ctx.is_dead(owner) && ctx.transport.has_credit(owner.into()) {
+                ctx.request_death_notice(owner);
+                objects
+                    .chunks(LIST_LIMIT)
+                    .for_each(|it| ctx.send_to_owner(owner, NodeToOwner::AskAboutRefs(it.into())));
+            }
+        }
         self.puller.expire_cache(now);
         self.server.expire_broadcast_trees(now);
         self.resolved_inputs.remove_unused();
+    }
+
+    pub fn drop_idle_shared_pieces(&mut self, now: Time) {
+        self.puller.shared_pieces().evict_unused(now, TICK);
     }
 
     /// Evicts the cached pieces that have not been used for this long.

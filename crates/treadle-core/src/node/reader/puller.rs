@@ -14,6 +14,7 @@ use super::cache::{Cache, CacheAdmission};
 use super::gather::{GatherIndex, Gathers, PullError, ReaderEvent};
 use super::pull_queues::{PullBatch, PullQueues, Source};
 use super::request::{CacheUse, NextSource, PullRequest};
+use super::shared_pieces::SharedPieces;
 use super::sources;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
@@ -464,6 +465,10 @@ impl Puller {
     /// Has `target` filled by the shared pull of `object` that is under way. Returns false if there is no such pull.
     pub fn join_shared_pull(&mut self, object: ObjectId, target: GatherIndex) -> bool {
         self.cache.join(object, target)
+    }
+
+    pub fn shared_pieces(&mut self) -> &mut SharedPieces {
+        &mut self.cache.shared
     }
 
     pub fn cached_bytes(&self) -> u64 {

@@ -10,8 +10,8 @@ use std::mem;
 
 use bytes::Bytes;
 
-use super::cache::KEEP_CACHED_FOR;
 use super::pull_queues::STEP_BYTES;
+use super::shared_pieces::KEEP_CACHED_FOR;
 use crate::Map;
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
@@ -68,7 +68,7 @@ impl Server {
         true
     }
 
-    /// A tree is forgotten when its readers would no longer have the piece in their caches.
+    /// A tree is forgotten when its readers may no longer have the piece in their caches.
     pub fn expire_broadcast_trees(&mut self, now: Time) {
         self.broadcast_trees.retain(|_, (_, asked_at)| now - *asked_at < KEEP_CACHED_FOR);
     }

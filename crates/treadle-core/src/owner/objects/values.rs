@@ -129,6 +129,14 @@ impl Objects {
         self.puts.store_again(ctx);
     }
 
+    /// A node asks whether these objects are worth keeping in its cache.
+    pub fn on_asked_about_refs(&self, ctx: &mut Context, node: NodeId, objects: Vec<ObjectId>) {
+        let has_refs = |ObjectId { record, index }| {
+            self.get(record).is_some_and(|it| it.is_pinned() || it.keeps(index..index + 1))
+        };
+        ctx.send_to_node(node, OwnerToNode::HasRefs(objects.into_iter().map(|it| (it, has_refs(it))).collect()));
+    }
+
     /// A node asks for pieces that are in this process's memory.
     pub fn on_fetch(&self, ctx: &mut Context, node: NodeId, id: RequestId, objects: &[ObjectId]) {
         let piece = |object: &ObjectId| self.get(object.record)?.piece(object.index).cloned();

@@ -59,6 +59,8 @@ pub enum NodeToOwner {
     Subscribe(IdRuns<RecordId>),
     /// To an owner that keeps these small objects in its own memory. Answered by `Fetched`.
     Fetch { id: RequestId, objects: Vec<ObjectId> },
+    /// To the owner of large objects that this node has cached. Answered by `HasRefs`.
+    AskAboutRefs(Vec<ObjectId>),
     /// To an owner: lists replicas of its records that this node has. `reported_up_to` is the store's latest sequence
     /// number, which covers all of them. Answered by `DeleteOrphans`, if the owner does not want some of them.
     ReplicaReport { reported_up_to: u64, replicas: Vec<(AttemptId, Range<u32>)> },

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{AttemptReport, Batch, ChildPolicy, IdRuns, InputIndices, RequestId, SavedRecord, Sources, TaskSpec};
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::{Attempt, AttemptId, FunctionId, InputListId, JobId, OperationId, OwnerId, RecordId};
+use crate::protocol::ids::{
+    Attempt, AttemptId, FunctionId, InputListId, JobId, ObjectId, OperationId, OwnerId, RecordId,
+};
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::Member;
 use crate::protocol::progress::Progress;
@@ -94,6 +96,8 @@ pub enum OwnerToNode {
     Outcomes(Sources),
     /// From an owner to a node, in answer to `NodeToOwner::Fetch`. A piece that the owner no longer has is empty.
     Fetched { id: RequestId, pieces: Blobs },
+    /// From an owner to a node, in answer to `AskAboutRefs`: says of each object whether any process has a ref to it.
+    HasRefs(Vec<(ObjectId, bool)>),
     /// From an owner that runs a borrow barrier, to each node: asks for the job's workers on that node. The `first`
     /// node to be asked also lists the other nodes and the driver. Answered by `BarrierParticipants`, unless some node
     /// is out of touch.
