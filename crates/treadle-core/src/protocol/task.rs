@@ -164,6 +164,12 @@ pub enum Strategy {
         node: NodeId,
         soft: bool,
     },
+    /// No user asks for this. An owner gives it to a task whose attempt was lost with a node. `is_repeat` means that it had
+    /// been lost with another node before.
+    Quarantined {
+        lost: NodeId,
+        is_repeat: bool,
+    },
 }
 
 /// A pickled function or class. It is sent to each node, and to each worker, only once.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Placement;
 use super::class::{ClassKey, SchedulingClass};
+use super::quarantine::Quarantine;
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::NodeId;
@@ -118,7 +119,9 @@ fn judge_stuck_class(ctx: &Context, key: &ClassKey, class: &SchedulingClass, wai
 impl Placement {
     pub(super) fn add_class(&mut self, ctx: &mut Context, key: ClassKey) -> usize {
         self.classes_by_resources.entry(key.resources.clone()).or_default().push(self.classes.len());
-        let (index, _) = self.classes.insert_full(key, SchedulingClass::default());
+        let mut class = SchedulingClass::default();
+        class.quarantine = Quarantine::of(key.strategy, ctx.now(), |node| ctx.health(node) == Health::Dead);
+        let (index, _) = self.classes.insert_full(key, class);
         self.update_candidates_of(ctx, index);
         index
     }

@@ -10,6 +10,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use super::capacity::{Affinity, Column, NodeCapacity};
+use super::quarantine::Quarantine;
 use crate::Set;
 use crate::protocol::ids::{FunctionId, NodeId};
 use crate::protocol::labels::LabelSelector;
@@ -89,6 +90,7 @@ pub(super) struct SchedulingClass {
     pub stuck_since: Option<Time>,
     /// Whether the user has been warned that the tasks are stuck.
     pub has_warned: bool,
+    pub quarantine: Option<Quarantine>,
     /// The tasks that prefer no node.
     anywhere: VecDeque<u64>,
     /// How many tasks have overtaken the first of `anywhere`, on nodes that it could have gone to.

@@ -27,6 +27,7 @@
 //! - `locality`: which node one task is best run on.
 //! - `round`: the order in which nodes are filled, and when tasks are recalled.
 //! - `class` and `capacity`: work stealing, the fan-out limit, and how long a node keeps the tasks that prefer it.
+//! - `quarantine`: how fast the tasks that were lost with a node spread to others.
 //! - `demand`: this process's share of a busy cluster.
 
 mod candidates;
@@ -35,6 +36,7 @@ mod class;
 mod demand;
 mod estimates;
 mod locality;
+mod quarantine;
 mod round;
 #[cfg(test)]
 mod tests;
@@ -52,6 +54,7 @@ use self::class::{ClassKey, SchedulingClass};
 use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 use self::locality::{preference_by_inputs, sample_inputs};
+pub use self::quarantine::quarantine;
 pub use self::round::{DispatchOptions, Room};
 use super::objects::Objects;
 use super::session::Context;

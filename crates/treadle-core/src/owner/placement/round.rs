@@ -162,6 +162,7 @@ impl Placement {
         if key.label_selector.has_fallbacks() {
             round.with_room.make_contiguous().sort_by_key(|&position| class.nodes[position].label_rank);
         }
+        class.quarantine.iter().for_each(|it| it.restrict(ctx.now(), &mut round.with_room));
         if pass == Pass::IdleSteal && !round.with_room.is_empty() {
             let can_steal = class.can_steal();
             round.with_room.retain(|&position| can_steal(&class.nodes[position]));
@@ -184,13 +185,15 @@ impl Placement {
         if key.strategy == Strategy::Spread {
             class.first_node = (position + 1) % class.nodes.len();
         }
+        class.quarantine.iter_mut().for_each(|it| it.on_placed(ctx.now(), position));
         self.demand.note_launch();
         DispatchOptions { room: Room { work, strategy: key.strategy }, may_spill_back }
     }
 
     fn recall_waiting_tasks(&mut self, ctx: &mut Context, index: usize) {
         let class = &self.classes[index];
-        if class.queued() > 0 || !class.nodes.values().any(NodeCapacity::may_recall) {
+        let may_spread = class.quarantine.as_ref().is_none_or(|it| it.may_spread(ctx.now()));
+        if class.queued() > 0 || !may_spread || !class.nodes.values().any(NodeCapacity::may_recall) {
             return;
         }
         let claimed: u32 =

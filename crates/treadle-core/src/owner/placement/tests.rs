@@ -168,3 +168,19 @@ fn a_drivers_short_tasks_wait_for_their_warm_worker_but_a_workers_do_not() {
         assert_eq!(scheduler.place(4, &[]).iter().collect::<Set<_>>().len(), expected_nodes);
     }
 }
+
+#[test]
+fn the_tasks_of_a_dead_node_wait_a_moment_and_then_reach_one_more_node_every_five_seconds() {
+    for (deaths, first_second) in [(1, 1), (2, 5)] {
+        let mut scheduler = Scheduler::new(Strategy::Spread);
+        (0..deaths).for_each(|_| super::quarantine(&mut scheduler.template, sample_node(2)));
+        scheduler.ctx.set_health(&[sample_node(2).into()], Health::Dead);
+        let (mut used, mut first_uses) = (Set::from_iter(scheduler.place(100, &[])), Vec::new());
+        for second in 1..20 {
+            scheduler.ctx.pass_time(Duration::from_secs(1));
+            scheduler.placement.tick_classes(&mut scheduler.ctx);
+            first_uses.extend(scheduler.place(0, &[]).into_iter().filter(|&node| used.insert(node)).map(|_| second));
+        }
+        assert_eq!(first_uses, [first_second, first_second + 5, first_second + 10]);
+    }
+}

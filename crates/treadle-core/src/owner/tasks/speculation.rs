@@ -12,7 +12,7 @@ use super::silent_sources::Silence;
 use super::state::in_flight::AttemptInFlight;
 use super::state::table::{Task, TaskState};
 use crate::owner::objects::Objects;
-use crate::owner::placement::Placement;
+use crate::owner::placement::{Placement, quarantine};
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
@@ -89,6 +89,10 @@ impl Tasks {
         let has_other_node = placement.has_other_node(&task.template, node);
         let may_speculate = has_other_node && self.in_flight.of(id.serial).len() < 2;
         let may_run_twice = task.may_retry() && (task.template.is_idempotent || attempt.is_result_stalled);
+        if task.template.kind == Kind::Function && ctx.health(node) >= Health::GivenUp && !was_drained {
+            quarantine(&mut self.table[id].template, node);
+        }
+        let task = &self.table[id];
         match (ctx.health(node), task.template.kind) {
             (Health::Healthy, _) if !may_speculate => {}
             // The calls to one actor are abandoned together, in `calls`.
