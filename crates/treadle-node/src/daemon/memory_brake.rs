@@ -5,7 +5,7 @@
 //! its own watches only what is left, and stops them with a signal. They go on when memory has been freed.
 //!
 //! The brake leaves the choice of a victim to the core. It kills a worker itself only where the kernel was about to: if pauses
-//! have not helped and a third of the margin is left, or if half is left and the worker is in a system call that goes on
+//! have not helped and a third of the margin is left, or if three quarters are left and the worker is in a system call that goes on
 //! taking memory, which only a fatal signal interrupts.
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -147,7 +147,7 @@ impl Watcher {
         self.mark = self.mark.max(next_mark).min(margin);
         if available < self.mark {
             self.mark = next_mark;
-            if available < margin / 2 {
+            if available < margin / 4 * 3 {
                 let has_grown =
                     |it: &&Paused| size_and_state(it.pid).is_some_and(|(now, _)| now > it.bytes + margin / 16);
                 self.paused.iter().filter(has_grown).for_each(|it| self.kill(it));
@@ -163,7 +163,9 @@ impl Watcher {
         if available >= 6 * margin {
             self.sizes = None;
         } else if self.sizes.is_none() && available < 4 * margin {
-            self.sizes = Some(self.processes().filter_map(|(_, pid)| Some((pid, size_if_running(pid)?))).collect());
+            // There may be no time to look for descendants, so they will count as growing.
+            let pids = Vec::from_iter(lock(&self.workers).values().map(|worker| worker.pid.as_raw_pid() as u32));
+            self.sizes = Some(pids.into_iter().filter_map(|pid| Some((pid, size_if_running(pid)?))).collect());
         }
         let is_falling = available + GROWTH_BYTES <= mem::replace(&mut self.last_available, available);
         let shortest = if is_falling { SHORTEST_SLEEP_WHILE_FALLING } else { SHORTEST_SLEEP };
