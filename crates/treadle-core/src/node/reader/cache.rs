@@ -19,6 +19,11 @@ use crate::protocol::wire::SHARE_FROM_BYTES;
 
 const PROBATION_BYTES: u64 = 16 << 20;
 
+/// A tiny piece takes more than its size: its entries here, in tables that may be half empty, and its buffer's header.
+fn charge(piece: &Bytes) -> u64 {
+    piece.len().max(512) as u64
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CacheAdmission {
     AtOnce,
@@ -99,10 +104,10 @@ impl Cache {
         if piece.len() >= SHARE_FROM_BYTES && !is_on_probation {
             self.shared.insert(now, object, piece.clone(), was_asked_before);
         } else if self.bytes < self.capacity {
-            self.bytes += piece.len() as u64;
+            self.bytes += charge(piece);
             self.pieces.insert(object, (piece.clone(), now));
             if is_on_probation {
-                self.put_on_probation(now, object, piece.len() as u64);
+                self.put_on_probation(now, object, charge(piece));
             }
         }
         waiting
@@ -123,7 +128,7 @@ impl Cache {
 
     pub fn remove(&mut self, object: ObjectId) {
         self.shared.remove(object);
-        self.bytes -= self.pieces.remove(&object).map_or(0, |(piece, _)| piece.len() as u64);
+        self.bytes -= self.pieces.remove(&object).map_or(0, |(piece, _)| charge(&piece));
     }
 
     pub fn expire(&mut self, now: Time) {
@@ -139,7 +144,7 @@ impl Cache {
 
     fn evict_small(&mut self, now: Time, unused_for: Duration) {
         self.pieces.retain(|_, (_, used_at)| now - *used_at < unused_for);
-        self.bytes = self.pieces.values().map(|(piece, _)| piece.len() as u64).sum();
+        self.bytes = self.pieces.values().map(|(piece, _)| charge(piece)).sum();
         self.pieces.shrink_to(2 * self.pieces.len());
         if self.pieces.is_empty() {
             (self.probation, self.probation_bytes) = Default::default();
@@ -154,7 +159,7 @@ impl Cache {
 
     /// `being_pulled` lists the piece of each shared pull that is under way.
     pub fn check_invariants(&self, being_pulled: impl Iterator<Item = ObjectId>) {
-        let bytes: u64 = self.pieces.values().map(|(piece, _)| piece.len() as u64).sum();
+        let bytes: u64 = self.pieces.values().map(|(piece, _)| charge(piece)).sum();
         assert_eq!(self.bytes, bytes, "the cache has miscounted its bytes");
         self.shared.check_invariants();
         let being_pulled: Vec<ObjectId> = being_pulled.collect();
