@@ -174,6 +174,9 @@ impl CoreLoop {
             }
             Input::MemorySampled { sample, pause } => {
                 self.memory_sampler.on_sampled(now, pause);
+                if sample.is_machine_short() {
+                    self.housekeeping.on_memory_short(now);
+                }
                 Some(Event::MemorySampled(sample))
             }
             Input::CompareIsolation(isolation, reply) => {

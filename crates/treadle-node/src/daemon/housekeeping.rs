@@ -15,12 +15,14 @@ const PERIOD: Duration = Duration::from_secs(2);
 const BUSY_INPUTS: usize = 200;
 /// Trimming the heap can take milliseconds, so a node that stays quiet trims only once in this many periods.
 const QUIET_PERIODS_A_TRIM: u32 = 3;
+const TRIM_WHILE_SHORT_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub struct Housekeeping {
     period_ends: Time,
     inputs: usize,
     quiet_periods: u32,
+    next_trim_at: Time,
     /// How many of the kernel's kills have been put down to a worker, or are too old to explain any worker's exit.
     kills_explained: u64,
     kills_at_period_start: u64,
@@ -29,7 +31,14 @@ pub struct Housekeeping {
 impl Housekeeping {
     pub fn new() -> Self {
         let kills = memory_limits::kills_by_kernel();
-        Self { period_ends: Time(0), inputs: 0, quiet_periods: 0, kills_explained: kills, kills_at_period_start: kills }
+        Self {
+            period_ends: Time(0),
+            inputs: 0,
+            quiet_periods: 0,
+            next_trim_at: Time(0),
+            kills_explained: kills,
+            kills_at_period_start: kills,
+        }
     }
 
     /// Call this when SIGKILL has ended a worker. It returns whether the kernel has just killed a process for its memory.
@@ -37,6 +46,14 @@ impl Housekeeping {
         let is_new = memory_limits::kills_by_kernel() > self.kills_explained;
         self.kills_explained += u64::from(is_new);
         is_new
+    }
+
+    /// Small replicas are on the heap, so spilling them gives the machine nothing back until the heap is trimmed.
+    pub fn on_memory_short(&mut self, now: Time) {
+        if now >= self.next_trim_at {
+            self.next_trim_at = now + TRIM_WHILE_SHORT_EVERY;
+            mimalloc::collect(true);
+        }
     }
 
     pub fn turn(&mut self, now: Time, inputs: usize, has_workers: bool) -> Option<Event> {

@@ -23,12 +23,15 @@ const MOST_REFS_IGNORED_FOR_LOCALITY: usize = 8;
 const FUNCTION_BYTES_ALWAYS_SENT: u64 = 100 << 20;
 /// The size of a task's inputs is estimated from this many of them.
 const SAMPLED_INPUTS: usize = 8;
+/// What a node needs in order to know where a stored input is, and to fetch it.
+const BYTES_PER_STORED_INPUT: usize = 384;
 
-/// Returns about how much a node keeps in memory for a queued task: its arguments, and the inputs that are not in a store.
-/// A node can neither spill those nor learn their size beforehand.
+/// Returns about how much a node keeps in memory for a queued task: its arguments, the inputs that are not in a store,
+/// and the metadata of the others. A node can neither spill those nor learn their size beforehand.
 fn queued_bytes(objects: &Objects, task: &Task, inputs: Inputs) -> u32 {
     let size = |input: ObjectId| match objects.get(input.record) {
         Some(record) if matches!(record.state(), RecordState::WithOwner) => inline_limit(0) as usize,
+        Some(record) if record.locations().is_some() => BYTES_PER_STORED_INPUT,
         record => record.and_then(|record| record.piece(input.index)).map_or(0, |piece| piece.len()),
     };
     let sampled: usize = inputs.iter().take(SAMPLED_INPUTS).map(size).sum();
