@@ -29,6 +29,9 @@ use crate::{BUDGET, Map};
 const BUDGET_BYTES: u64 = 32 << 20;
 /// A smaller stripe is charged this much, which bounds the number of copies in flight.
 const LEAST_CHARGE_BYTES: u64 = 64 << 10;
+/// The end of a copy makes room for about one more, so the search for that stops when this many stripes have not fitted.
+/// After a tick the search goes further, for stripes that have the other budget.
+const MISFITS_AFTER_A_COPY: usize = 8;
 
 /// What this node believes of the nodes that matter to its replicas.
 #[derive(Debug)]
@@ -111,6 +114,7 @@ pub(super) struct RepairPlanner {
     charged_from_disk: u64,
     /// Something has happened since the last call of `start` that may let another copy start.
     may_start: bool,
+    has_ticked: bool,
     shortfall: Shortfall,
 }
 
@@ -180,7 +184,7 @@ impl RepairPlanner {
             };
             self.shortages.insert(set.clone(), shortage);
         }
-        self.may_start = true;
+        (self.may_start, self.has_ticked) = (true, true);
     }
 
     /// Decides what one group needs, and adds the group's bytes to the shortfall.
@@ -247,6 +251,7 @@ impl RepairPlanner {
         let sizes = self.shortages.keys().filter_map(|set| table.group(set)).map(|group| group.stripes.len());
         let steps = sizes.max().unwrap_or(0) * self.shortages.len();
         let first = self.turn;
+        let mut misfits_left = if mem::take(&mut self.has_ticked) { BUDGET } else { MISFITS_AFTER_A_COPY };
         for step in 0..steps.min(BUDGET) {
             let turn = (first + step) % self.shortages.len();
             let (set, shortage) = self.shortages.get_index_mut(turn).expect("the turn is within the list");
@@ -258,13 +263,21 @@ impl RepairPlanner {
             let mut next = group.stripes.after(shortage.cursor.take()).chain(group.stripes.iter());
             let (stripe, goal) = (next.next().expect("a group is never empty"), shortage.goal);
             shortage.cursor = Some(stripe.clone());
-            if !self.running.contains_key(&stripe) && self.try_to_start(table, &stripe, is_on_disk(&stripe)) {
-                started.push((stripe, goal));
-                self.turn = turn + 1;
-                // After a failure, single stripes test whether copying works again.
-                if self.shortages[turn].has_failed {
-                    self.shortages[turn].retry_at = now + RETRY_REPAIR_AFTER;
+            if self.running.contains_key(&stripe) {
+                continue;
+            }
+            if !self.try_to_start(table, &stripe, is_on_disk(&stripe)) {
+                misfits_left -= 1;
+                if misfits_left == 0 {
+                    break;
                 }
+                continue;
+            }
+            started.push((stripe, goal));
+            self.turn = turn + 1;
+            // After a failure, single stripes test whether copying works again.
+            if self.shortages[turn].has_failed {
+                self.shortages[turn].retry_at = now + RETRY_REPAIR_AFTER;
             }
         }
         started
