@@ -28,3 +28,5 @@ One round trip and one synced file for each node, all at once. On four nodes of 
 
 `test_stop_waits_for_every_disk_and_names_the_nodes_that_do_not_answer`, in `tests/faults/test_job_history_faults.py`. The test of a restart before it no
 longer waits for the disks itself.
+
+The first script could not become the test. It restarted only the nodes whose disks had no word of the stop, and in 14 of 14 runs there is now no such node.
