@@ -11,7 +11,7 @@ import treadle
 from support import MIB, ON_RAY, eventually
 from support.needs import need
 from support.signals import Gate
-from support.tasks import after
+from support.tasks import Keeper, after
 
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
@@ -138,3 +138,20 @@ def test_a_node_whose_link_is_very_slow_and_full_is_not_given_up_on():
         fleet.network.unthrottle(slow.host)
         assert treadle.get(refs, timeout=60) == [seeded_bytes(MIB, MIB)] * len(refs)
         assert fleet.total("peers_given_up_total") == 0
+
+
+def test_a_node_that_is_reached_only_through_a_slow_and_full_link_is_not_given_up_on(gate):
+    """The relay's own tasks fill its main connection, and the task has no retry."""
+    with connected_fleet(3, networked=True) as fleet:
+        home, relay, far = fleet.members
+        ref = pinned(after, far, max_retries=0).remote(gate, "finished")
+        keeper = pinned(Keeper, relay).remote()
+        treadle.get(keeper.pid.remote())
+        gate.wait_for()
+        fleet.network.throttle(relay.host, mbit_s=4)
+        backlog = [keeper.add.remote(seeded_bytes(seed, 50_000)) for seed in range(300)]
+        fleet.network.cut([home.host], [far.host])
+        assert not treadle.wait([ref], timeout=17)[0]
+        fleet.network.unthrottle(relay.host)
+        gate.open()
+        assert treadle.get([ref, *backlog])[0] == "finished"

@@ -255,6 +255,7 @@ impl Frame {
     /// The connection that the frame takes from one node to the next.
     pub fn connection(&self) -> Connection {
         match (self.lane(), self) {
+            (Lane::Main, Self::SourceRouted(routed)) if routed.only_asks_through_a_relay() => Connection::Checks,
             (Lane::Main, _) => Connection::Main,
             (Lane::Bulk, Self::SourceRouted(_)) => Connection::Fallback,
             (Lane::Bulk, _) => Connection::Bulk,
@@ -285,10 +286,26 @@ impl Frame {
             }
             Self::SourceRouted(routed) => match &routed.body {
                 SourceRoutedBody::Frame(RoutedFrame::Packet(packet)) => packet.messages.is_some(),
-                body => matches!(body, SourceRoutedBody::Fragment(_)),
+                body => matches!(body, SourceRoutedBody::Fragment(_)) || body.is_full_size_check(),
             },
             _ => matches!(self, Self::TestTransfer { .. }),
         }
+    }
+}
+
+impl SourceRouted {
+    /// A check of a direct link is left out, since it is meant to test the main connection.
+    fn only_asks_through_a_relay(&self) -> bool {
+        use SourceRoutedBody::{Check, CheckReply, Probe};
+        self.path.len() > 2
+            && matches!(self.body, Check(_) | CheckReply(_) | Probe(_))
+            && !self.body.is_full_size_check()
+    }
+}
+
+impl SourceRoutedBody {
+    fn is_full_size_check(&self) -> bool {
+        matches!(self, Self::Check(check) | Self::CheckReply(check) if matches!(check.purpose, CheckPurpose::Confirm { .. }))
     }
 }
 
@@ -308,13 +325,16 @@ pub enum Connection {
     /// Carries the bulk lane of fallback paths. A relay is chosen by checks on the main lane, so other nodes' values must
     /// not wait behind a value of the relay's own, which may take any time.
     Fallback,
+    /// Carries the small checks and the probes of fallback paths. Those are the only sign of life of a node that is reached
+    /// through a relay, since no heartbeat is relayed, so they must not wait behind the backlog of a slow link.
+    Checks,
 }
 
 impl Connection {
-    pub const ALL: [Self; 3] = [Self::Main, Self::Bulk, Self::Fallback];
+    pub const ALL: [Self; 4] = [Self::Main, Self::Bulk, Self::Fallback, Self::Checks];
 
     pub fn lane(self) -> Lane {
-        if self == Self::Main { Lane::Main } else { Lane::Bulk }
+        if matches!(self, Self::Main | Self::Checks) { Lane::Main } else { Lane::Bulk }
     }
 }
 

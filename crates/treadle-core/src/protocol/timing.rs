@@ -78,6 +78,7 @@ pub const DIAL_MANY_DIRECTLY_AFTER: Duration = Duration::from_secs(7);
 // Fallback paths round a partition.
 
 /// A check that takes longer than this over a path does not count, because a peer on so slow a path would be suspect.
+/// That changes once the peer has been silent for [`SUSPECT_AT_THE_LATEST`], since any path is then better than none.
 pub const PATH_ANSWERS_WITHIN: Duration = SUSPECT_AFTER;
 /// The gap between two rounds of a search for a path doubles from one heartbeat interval up to this limit.
 pub const LONGEST_SEARCH_BACKOFF: Duration = Duration::from_secs(2);

@@ -737,6 +737,8 @@ impl Cluster {
             return;
         }
         for (node, health) in self.peers.transfer_monitor.take_changes() {
+            let is_in_use = !self.peers.detector.is_on_fallback_path(node);
+            ctx.counters.peers_given_up += u64::from(health == Health::GivenUp && is_in_use);
             if let Some(member) = self.peers.member(node).filter(|_| health == Health::Suspect) {
                 let mut ends = [ctx.member().address(), member.address()];
                 ends.sort();

@@ -2,10 +2,12 @@
 //!
 //! A link that has one bad sample is in doubt, and is sent test transfers until it has either proved itself or failed.
 //! Each bad sample adds its weight to the link's score. Each good sample takes its weight off, or twice its weight if
-//! it was full-size and needed no retransmission. The monitor guarantees four things:
+//! it was full-size and needed no retransmission. The monitor guarantees five things:
 //!
 //! - A link whose score reaches [`STALLED_AFTER`] makes its peer suspect at both ends, and the peer is given up on
 //!   [`GIVE_UP_AFTER`] after the link was last good. Good samples never cause that, however slow the link is.
+//! - It gives up on no peer while heartbeats show a long queue on the way, and leaves that to the failure detector. Such a
+//!   queue outlasts TCP's timers and a dial's, and starves single connections, although the path is moving data.
 //! - The peer is healthy again only when the score is back at zero and a full-size transfer has got through. Small
 //!   messages and new connections are not enough.
 //! - A peer that is completely silent is left to the failure detector, so this monitor does not delay its recovery.
@@ -24,8 +26,8 @@ use crate::protocol::link_quality::LinkSample;
 use crate::protocol::member::Health;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    CONTROL_TEST_INTERVAL, GIVE_UP_AFTER, LINK_TEST_INTERVAL, MOST_STALL_SCORE, SPOT_CHECK_INTERVAL,
-    STALL_NOTICE_LASTS, STALLED_AFTER, UNACKNOWLEDGED_LIMIT,
+    CONTROL_TEST_INTERVAL, GIVE_UP_AFTER, LINK_TEST_INTERVAL, LONGEST_RETRANSMISSION_TIMEOUT, MOST_STALL_SCORE,
+    SPOT_CHECK_INTERVAL, STALL_NOTICE_LASTS, STALLED_AFTER, UNACKNOWLEDGED_LIMIT,
 };
 use crate::{Map, Set};
 
@@ -65,6 +67,8 @@ struct Peer {
     /// The round trip of the peer's latest heartbeat. It is zero until a heartbeat is answered after a link came into
     /// doubt.
     heartbeat_round_trip: Duration,
+    /// Since when every heartbeat has taken longer than TCP waits before it retransmits.
+    queued_since: Option<Time>,
     /// What the peer has said about its own links to this node.
     notice: Option<Notice>,
     /// After a silence, TCP takes a while to retransmit. Until this time, a lack of progress is blamed on that delay.
@@ -134,6 +138,7 @@ impl Peer {
             health: Health::Healthy,
             links: Map::default(),
             heartbeat_round_trip: Duration::ZERO,
+            queued_since: None,
             notice: None,
             grace_until: Time(0),
             silent_for: Duration::ZERO,
@@ -160,6 +165,16 @@ impl Peer {
             self.notify_until = now + STALL_NOTICE_LASTS;
         }
         (mem::replace(&mut self.health, health) != health).then_some(health)
+    }
+
+    /// One late heartbeat shows only that a thread was held up, so the queue must have lasted.
+    fn excuse_long_queue(&mut self, now: Time) {
+        let is_queued = self.heartbeat_round_trip >= LONGEST_RETRANSMISSION_TIMEOUT;
+        self.queued_since = is_queued.then(|| self.queued_since.unwrap_or(now));
+        if self.queued_since.is_some_and(|since| now - since >= STALLED_AFTER) {
+            self.links.values_mut().for_each(|link| link.last_good = now);
+            self.notice.iter_mut().for_each(|notice| notice.last_good = now);
+        }
     }
 
     fn is_in_doubt(&self) -> bool {
@@ -189,6 +204,7 @@ impl TransferMonitor {
         self.update(now, node, |peer| {
             (peer.heartbeat_round_trip, peer.silent_for) = (round_trip, Duration::ZERO);
             peer.links.values_mut().for_each(judge);
+            peer.excuse_long_queue(now);
         });
     }
 
@@ -364,6 +380,7 @@ mod tests {
         monitor: TransferMonitor,
         now: Time,
         tests: Vec<LinkTest>,
+        heartbeat_round_trip: Duration,
     }
 
     impl Fixture {
@@ -373,7 +390,7 @@ mod tests {
                 self.now = self.now + PERIOD;
                 for &peer in peers {
                     self.monitor.on_sample(self.now, peer, Lane::Bulk, &sample);
-                    self.monitor.on_heartbeat(self.now, peer, Duration::ZERO);
+                    self.monitor.on_heartbeat(self.now, peer, self.heartbeat_round_trip);
                 }
                 self.monitor.tick(self.now, |_| true);
                 self.tests.extend(self.monitor.take_tests(self.now));
@@ -395,6 +412,26 @@ mod tests {
         assert_eq!(fixture.monitor.last_known_good(node(1)), Some(Time(0)));
         fixture.stall(&[node(1)], GIVE_UP_AFTER - STALLED_AFTER);
         assert_eq!(fixture.monitor.take_changes(), [(node(1), Health::GivenUp)]);
+    }
+
+    #[test]
+    fn neither_end_gives_up_behind_a_long_queue_but_one_late_heartbeat_excuses_nothing() {
+        for is_receiver in [false, true] {
+            let mut fixture = Fixture::default();
+            let mut health_after = |round_trip, duration: Duration| {
+                fixture.heartbeat_round_trip = round_trip;
+                for _ in 0..duration.as_micros() / PERIOD.as_micros() {
+                    fixture.monitor.on_stall_notice(fixture.now, node(1), is_receiver);
+                    let sample = if is_receiver { LinkSample::default() } else { LinkSample::stalled(PERIOD) };
+                    fixture.run(&[node(1)], sample, PERIOD);
+                }
+                fixture.monitor.health(node(1))
+            };
+            assert_eq!(health_after(2 * LONGEST_RETRANSMISSION_TIMEOUT, 2 * GIVE_UP_AFTER), Health::Suspect);
+            assert_eq!(health_after(Duration::ZERO, GIVE_UP_AFTER / 2), Health::Suspect);
+            assert_eq!(health_after(2 * LONGEST_RETRANSMISSION_TIMEOUT, PERIOD), Health::Suspect);
+            assert_eq!(health_after(Duration::ZERO, GIVE_UP_AFTER / 2), Health::GivenUp);
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use crate::node::cluster::{Peers, Relays};
 use crate::node::context::Context;
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::timing::{HARMLESS_PAUSE, SUSPECT_AFTER};
+use crate::protocol::timing::{HARMLESS_PAUSE, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST};
 
 #[derive(Clone, Copy)]
 pub(super) struct PathHealth<'a> {
@@ -52,6 +52,10 @@ impl NetworkView for PathHealth<'_> {
 
     fn answers(&self, node: NodeId) -> bool {
         self.peers.detector().health(node.into()) == Health::Healthy
+    }
+
+    fn is_long_silent(&self, node: NodeId) -> bool {
+        self.peers.silence(self.ctx, node) >= SUSPECT_AT_THE_LATEST
     }
 
     fn is_listed_running(&self, node: NodeId) -> bool {

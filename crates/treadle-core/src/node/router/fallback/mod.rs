@@ -11,6 +11,7 @@
 //!   reaches.
 //! - A node that is slow or dead gets no fallback path, because a path is used only after it has carried a full-size
 //!   transfer both ways while the preferred path stayed silent. A node that suspects the destination passes on no search.
+//! - A node that is about to be given up on gets any path that answers, however slowly.
 //! - A fallback path is given up as soon as the preferred path answers again.
 //! - Relays hold a bounded number of bytes (`credit`), however large a value is (`fragments`).
 //! - Each tick starts a bounded number of searches.
@@ -36,7 +37,9 @@ use crate::protocol::frame::{
 use crate::protocol::ids::NodeId;
 use crate::protocol::portion::LARGEST_WHOLE_BYTES;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{HEARTBEAT_INTERVAL, KEEP_SUGGESTION_FOR, PATH_ANSWERS_WITHIN, WATCH_FOR};
+use crate::protocol::timing::{
+    HEARTBEAT_INTERVAL, KEEP_SUGGESTION_FOR, PATH_ANSWERS_WITHIN, SUSPECT_AT_THE_LATEST, WATCH_FOR,
+};
 use crate::protocol::wire::Allocator;
 use crate::{Map, Set};
 
@@ -55,6 +58,8 @@ pub(crate) trait NetworkView {
     fn is_member(&self, node: NodeId) -> bool;
     /// Whether the failure detector finds the node healthy, over whatever path is in use. An unwatched node counts as healthy.
     fn answers(&self, node: NodeId) -> bool;
+    /// Whether nothing at all has been heard from the node for `SUSPECT_AT_THE_LATEST`.
+    fn is_long_silent(&self, node: NodeId) -> bool;
     /// Whether the membership expects the node to answer.
     fn is_listed_running(&self, node: NodeId) -> bool;
     /// Whether transfers over the direct link to the node are failing, although the node answers heartbeats.
@@ -192,10 +197,12 @@ impl FallbackPaths {
                 }
                 self.originate(origin, &way_back, Body::CheckReply(check));
             }
-            Body::CheckReply(check) if now - check.sent_at <= PATH_ANSWERS_WITHIN => {
-                self.on_path_answered(now, origin, way_back, &check.purpose, view);
+            Body::CheckReply(check) => {
+                let is_last_resort = !way_back.is_empty() && view.is_long_silent(origin);
+                if now - check.sent_at <= if is_last_resort { SUSPECT_AT_THE_LATEST } else { PATH_ANSWERS_WITHIN } {
+                    self.on_path_answered(now, origin, way_back, &check.purpose, view);
+                }
             }
-            Body::CheckReply(_) => {}
             Body::CreditRequest(request) => self.originate(origin, &way_back, Body::CreditReply(request)),
             Body::CreditReply(grant) => {
                 self.in_use.get_mut(&origin)?.windows[grant.lane as usize].on_reply(now, grant);
@@ -351,7 +358,7 @@ impl FallbackPaths {
         let mut confirmations = self.searches.values().filter(|search| search.is_confirming(now)).count();
         for (has_no_suggestions, _, node) in order {
             let search = self.searches.get_mut(&node).expect("it was just listed");
-            match search.next_step(now) {
+            match search.next_step(now, view.is_long_silent(node)) {
                 Step::BeginRound if failing.contains(&node) && rounds < ROUNDS_PER_TICK => {
                     rounds += 1;
                     let is_first = search.begin_round(now, !has_no_suggestions);

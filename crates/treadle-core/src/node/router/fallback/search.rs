@@ -2,7 +2,8 @@
 //!
 //! A candidate is adopted only if it has passed a full-size check, and the known paths have stayed silent for
 //! [`HEARTBEAT_INTERVAL`] after it was found. A node that was merely slow answers on all its paths at about the same time,
-//! so its search ends with no change. This module only keeps time. Its parent chooses the paths and sends the checks.
+//! so its search ends with no change. Behind a slow link the full-size check may take longer than the destination has left
+//! before it is given up on. So as a *last resort*, when nothing else has been heard for long, a small check is enough. This module only keeps time. Its parent chooses the paths and sends the checks.
 
 use crate::node::cluster::Relays;
 use crate::protocol::time::Time;
@@ -27,6 +28,8 @@ pub(super) struct Search {
 struct Candidate {
     relays: Relays,
     found_at: Time,
+    /// A small check has crossed the path both ways.
+    has_answered: bool,
     state: SearchState,
 }
 
@@ -55,14 +58,20 @@ impl Search {
 
     /// A step of the search that is due. The caller may put a step off, and says that it has taken one by calling the
     /// method for that step.
-    pub fn next_step(&mut self, now: Time) -> Step {
+    pub fn next_step(&mut self, now: Time, is_last_resort: bool) -> Step {
+        if let Some(Candidate { relays, found_at, has_answered: true, .. }) = &self.candidate
+            && is_last_resort
+            && now - *found_at >= HEARTBEAT_INTERVAL
+        {
+            return Step::Adopt(relays.clone());
+        }
         let has_timed_out =
             |state| matches!(state, SearchState::Confirming { since } if now - since > PATH_ANSWERS_WITHIN);
         self.candidate.take_if(|candidate| has_timed_out(candidate.state));
         match &self.candidate {
             None if now >= self.next_round_at => Step::BeginRound,
             Some(Candidate { relays, state: SearchState::Found, .. }) => Step::Confirm(relays.clone()),
-            Some(Candidate { relays, state: SearchState::Confirmed, found_at })
+            Some(Candidate { relays, state: SearchState::Confirmed, found_at, .. })
                 if now - *found_at >= HEARTBEAT_INTERVAL =>
             {
                 Step::Adopt(relays.clone())
@@ -100,7 +109,8 @@ impl Search {
 
     pub fn on_found(&mut self, now: Time, relays: Relays) {
         if !self.is_round_moot {
-            self.offer(now, relays);
+            self.offer(now, relays.clone());
+            self.candidate.iter_mut().for_each(|candidate| candidate.has_answered |= candidate.relays == relays);
         }
     }
 
@@ -142,7 +152,7 @@ impl Search {
             .as_ref()
             .is_none_or(|best| best.state == SearchState::Found && relays.len() < best.relays.len())
         {
-            self.candidate = Some(Candidate { relays, found_at: now, state: SearchState::Found });
+            self.candidate = Some(Candidate { relays, found_at: now, has_answered: false, state: SearchState::Found });
         }
     }
 }

@@ -19,6 +19,7 @@ fn node(number: usize) -> NodeId {
 #[derive(Default)]
 struct View {
     suspects: Set<NodeId>,
+    long_silent: Set<NodeId>,
     spare_relays: Vec<NodeId>,
     preferred_relays: Map<NodeId, NodeId>,
 }
@@ -29,6 +30,9 @@ impl NetworkView for View {
     }
     fn answers(&self, node: NodeId) -> bool {
         !self.suspects.contains(&node)
+    }
+    fn is_long_silent(&self, node: NodeId) -> bool {
+        self.long_silent.contains(&node)
     }
     fn is_listed_running(&self, _: NodeId) -> bool {
         true
@@ -199,6 +203,19 @@ fn a_relay_that_reaches_both_ends_takes_the_place_of_a_longer_path_through_it() 
     network.treatment = |from, to, _| lost_if(from.min(to) <= 1 && [1, 4].contains(&(from + to)));
     network.exchange_frames();
     network.run_for(GIVE_UP_AFTER);
+    assert_eq!(network.relays(0, 1), Some(vec![2]));
+}
+
+#[test]
+fn a_path_that_is_too_slow_for_a_full_size_check_is_taken_only_as_a_last_resort() {
+    let mut network = Network::triangle(|from, to, frame| {
+        let is_full_size = matches!(frame.body, Body::Check(PathCheck { purpose: CheckPurpose::Confirm { .. }, .. }));
+        lost_if(from + to == 1 || is_full_size)
+    });
+    network.run_for(SUSPECT_AT_THE_LATEST);
+    assert_eq!(network.relays(0, 1), None);
+    network.nodes[0].1.long_silent.insert(node(1));
+    network.run_for(PATH_ANSWERS_WITHIN + TICK);
     assert_eq!(network.relays(0, 1), Some(vec![2]));
 }
 
