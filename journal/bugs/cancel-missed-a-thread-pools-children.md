@@ -27,11 +27,18 @@ No rule can be right for every such thread. Take two programs whose thread takes
 task runs. In one the second task gave that order, and in the other the first task had left it. Both make the same calls to Treadle at the
 same moments. The cancellation must stop the child in the one, and spare it in the other.
 
+Never reusing a worker that has a leftover thread would make the question go away. But gRPC, tqdm, fsspec and most logging clients keep a
+thread, so under any of them each task would cost a process, and would lose the module's caches.
+
+So the rule is the one that loses nothing: **what a thread submits belongs to the task that started the thread.** The case is no longer
+silent. The worker lists what earlier tasks' threads submit while a function runs. If that function is cancelled with its children, the
+driver is warned of those that are unfinished, and told of three ways to be exact. The warning may be about an earlier task's own work.
+
 ## The cost
 
 In such a worker, the methods that give those two pools work are wrapped.
 
 ## The test
 
-`test_what_a_thread_pool_submits_is_a_child_of_the_task_that_gave_it_the_work`. The known issue
-`cancel_misses_children_of_a_kept_thread` shows what is left.
+`test_what_a_thread_pool_submits_is_a_child_of_the_task_that_gave_it_the_work`. The warning is tested by
+`test_a_cancellation_warns_of_what_a_kept_thread_has_submitted` in `tests/observability/test_kept_threads.py`.

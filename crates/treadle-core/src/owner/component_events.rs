@@ -129,7 +129,8 @@ impl Owner {
     }
 
     pub(super) fn cancel_children(&mut self, children: ChildrenToCancel) {
-        let Self { ctx, objects, placement, tasks, .. } = self;
+        let Self { ctx, objects, placement, tasks, worker, .. } = self;
+        worker.warn_of_uncancelled_tasks(ctx, objects);
         match children {
             ChildrenToCancel::None => {}
             ChildrenToCancel::All(children) => {

@@ -58,6 +58,8 @@ pub struct Worker {
     left_children: Map<RecordId, Vec<RecordId>>,
     /// How many entries `left_children` had when it was last rid of the children that have ended.
     left_children_kept: usize,
+    /// What earlier tasks' threads have submitted while the present function runs. That function may have asked for it.
+    tasks_of_kept_threads: Vec<RecordId>,
     /// For how many ticks a function has been queued while no task was running.
     ticks_without_a_start: u32,
     /// The running function has been given a transient error for this record, and counts as waiting until this time.
@@ -378,14 +380,35 @@ impl Worker {
 
     /// Notes a task that a running task has submitted. An actor is not cancelled with its parent, so it is left out.
     pub fn add_child(&mut self, objects: &Objects, parent: RecordId, child: RecordId) -> ChildrenToCancel {
-        let running = self.running.get_mut(&parent).filter(|_| !objects[child].is_living_actor());
-        let Some(RunningTask { children, cancels_children, .. }) = running else { return ChildrenToCancel::None };
-        if children.len() == children.capacity() {
-            children.retain(|&child| objects.get(child).is_some_and(Record::is_pending));
-            children.reserve(children.len());
+        if objects[child].is_living_actor() {
+            return ChildrenToCancel::None;
         }
-        children.push(child);
+        let Some(RunningTask { children, cancels_children, .. }) = self.running.get_mut(&parent) else {
+            if self.running_function().is_some() {
+                push_pending(&mut self.tasks_of_kept_threads, objects, child);
+            }
+            return ChildrenToCancel::None;
+        };
+        push_pending(children, objects, child);
         if *cancels_children { ChildrenToCancel::All(vec![child]) } else { ChildrenToCancel::None }
+    }
+
+    /// Nothing shows whose work a kept thread does, and to cancel an earlier task's would lose it. So the user is told instead.
+    pub fn warn_of_uncancelled_tasks(&mut self, ctx: &mut Context, objects: &Objects) {
+        if self.tasks_of_kept_threads.is_empty() {
+            return;
+        }
+        let Some((task, _)) = self.running.iter().find(|(_, running)| running.cancels_children) else { return };
+        let mut spared = std::mem::take(&mut self.tasks_of_kept_threads);
+        spared.retain(|&id| objects.get(id).is_some_and(Record::is_pending));
+        if let Some(first) = spared.first() {
+            ctx.warn(format!(
+                "Task {task} was cancelled with its children, but {} unfinished task(s), such as {first}, go on. A thread \
+                 that an earlier task had left in the worker submitted them meanwhile, so they count as that task's. If they \
+                 are this task's, cancel them by their own refs, use a ThreadPoolExecutor, or set max_calls=1.",
+                spared.len()
+            ));
+        }
     }
 
     pub fn rerun_served_by(&self, task: RecordId) -> Option<AttemptId> {
@@ -436,6 +459,7 @@ impl Worker {
         }
         let running = self.running.remove(&task).expect("only a running task finishes");
         self.interrupted.remove(&task);
+        self.tasks_of_kept_threads.clear();
         self.lends_slot_until = None;
         if running.waits > 0 {
             ctx.send_to_own_node(OwnerToNode::WorkerBlocked(false));
@@ -764,6 +788,15 @@ impl Worker {
         );
         assert!(!self.retirement.refuses_tasks() || self.queue.is_empty(), "a worker that is exiting has queued tasks");
     }
+}
+
+/// Adds a task to a list, from which those that have ended are dropped whenever it is full.
+fn push_pending(tasks: &mut Vec<RecordId>, objects: &Objects, task: RecordId) {
+    if tasks.len() == tasks.capacity() {
+        tasks.retain(|&id| objects.get(id).is_some_and(Record::is_pending));
+        tasks.reserve(tasks.len());
+    }
+    tasks.push(task);
 }
 
 fn report(ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
