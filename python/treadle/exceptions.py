@@ -55,6 +55,9 @@ class RayTaskError(RayError):
     def as_instanceof_cause(self) -> RayTaskError:
         """Returns this error as one that `except` also catches under the cause's class."""
         cause = self.cause
+        # As an `ObjectLostError` it would say either that the object is lost for good, or that asking again can help.
+        if isinstance(cause, ObjectLostError) and not cause.is_final:
+            return TaskInterruptedError(*self.__fields)
         # A remote SystemExit or KeyboardInterrupt must not end the process that reads it.
         if isinstance(self, type(cause)) or isinstance(cause, SystemExit | KeyboardInterrupt):
             return self
@@ -121,6 +124,15 @@ class TaskCancelledError(RayError):
     """The task was cancelled."""
 
 
+class TaskInterruptedError(RayTaskError):
+    """A task or a call that may not be retried let `cause` escape, which is an `ObjectLostError` that is not final.
+
+    Nothing has been lost. This ref keeps the error, but the same work can succeed if you submit it again.
+    """
+
+    is_final = False
+
+
 class TaskTimeoutError(RayError, TimeoutError):
     """The task ran for longer than its `timeout` option allows, and was stopped."""
 
@@ -176,6 +188,11 @@ class ActorDiedError(RayActorError):
     def actor_init_failed(self) -> bool:
         return self.cause is not None
 
+    @property
+    def is_final(self) -> bool:
+        """False if only a fault that may pass has failed the constructor, so that creating the actor again can help."""
+        return not isinstance(self.cause, TaskInterruptedError)
+
 
 class ActorUnavailableError(RayActorError):
     """The call was interrupted, and may or may not have run. The actor may take later calls."""
@@ -214,7 +231,7 @@ class ObjectLostError(RayError):
         """False if the cause is a partition, a pause, a stalled disk or a slow rerun, so that asking again can help.
 
         A task that lets a non-final error escape is run again when the fault has passed, and spends no retry. With
-        `max_retries=0` it cannot be, so the error becomes its outcome, and is final for that task's ref.
+        `max_retries=0` it cannot be, so it fails with `TaskInterruptedError`.
         """
         return self._interruption is None or isinstance(self, RayTaskError)
 

@@ -21,12 +21,14 @@ from drills.waiters import PROMISE_S, get_first, pinned, timed
 from faultkit import Fleet
 from support.fleets import connected_fleet
 from treadle.exceptions import (
+    ActorDiedError,
     ActorUnavailableError,
     GetTimeoutError,
     ObjectLostError,
     OwnerDiedError,
     RayTaskError,
     TaskCancelledError,
+    TaskInterruptedError,
 )
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -134,6 +136,15 @@ def count_from(start):
     yield from range(start, start + 3)
 
 
+@treadle.remote(num_cpus=0)
+class Reader:
+    def __init__(self, refs):
+        self.read(refs)
+
+    def read(self, refs):
+        return treadle.get(refs)
+
+
 @pytest.mark.parametrize("owner_returns", [True, False], ids=["owner returns", "owner dies"])
 def test_the_waiters_of_blocked_tasks_get_a_non_final_error_and_later_the_outcome(owner_returns, tmp_path):
     gate, runs = Gate(tmp_path / "gate"), Log(tmp_path / "runs")
@@ -163,6 +174,10 @@ def test_the_waiters_of_blocked_tasks_get_a_non_final_error_and_later_the_outcom
         }
         cancelled, unrepeatable = echo.remote(source), pinned(get_first, here, max_retries=0).remote([source])
         reads_an_outcome = pinned(get_first, here).remote([unrepeatable])
+        of_actors = {
+            "a call": pinned(Reader, here).remote([]).read.remote([source]),
+            "a constructor": pinned(Reader, here).remote([source]).read.remote([]),
+        }
         for kind, error in errors_of(refs).items():
             assert isinstance(error, OwnerDiedError) and not error.is_final, f"{kind} got {error!r:.300}"
             assert error.object_ref_hex == source.hex() and "not final" in str(error), kind
@@ -190,7 +205,11 @@ def test_the_waiters_of_blocked_tasks_get_a_non_final_error_and_later_the_outcom
         # A task that cannot be retried keeps the error as its outcome, and so does one that can only read that outcome.
         for ref in (unrepeatable, reads_an_outcome):
             eventually(lambda ref=ref: isinstance(errors_of({0: ref})[0], RayTaskError), HEALS_IN_S)
-            assert errors_of({0: ref})[0].is_final
+            error = errors_of({0: ref})[0]
+            assert type(error) is TaskInterruptedError and not error.is_final and not error.cause.is_final
+        # By default an actor's code may not be retried either.
+        for error, kind in zip(errors_of(of_actors).values(), [TaskInterruptedError, ActorDiedError], strict=True):
+            assert type(error) is kind and not error.is_final
 
 
 def test_work_for_a_paused_node_waits_for_it_and_an_actor_that_is_restarted_meanwhile_is_reported(capfd, tmp_path):

@@ -16,7 +16,7 @@ if ON_RAY:
 from drills import losses
 from drills.waiters import pinned
 from support.fleets import connected_fleet
-from treadle.exceptions import OwnerDiedError
+from treadle.exceptions import OwnerDiedError, TaskInterruptedError
 
 NODES = 72
 ESTABLISHED = "01"
@@ -54,8 +54,9 @@ def test_borrowing_from_everyone_needs_few_links_and_survives_a_partition():
         doomed = [it.read.remote(refs[-1:]) for it in lenders[:8]]
         assert treadle.wait(doomed, num_returns=len(doomed), timeout=30)[1] == []
         for ref in doomed:
-            with pytest.raises(OwnerDiedError):
+            with pytest.raises(TaskInterruptedError) as raised:
                 treadle.get(ref)
+            assert isinstance(raised.value.cause, OwnerDiedError)
         read_among(NODES - 1)
 
         fleet.heal()
