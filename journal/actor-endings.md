@@ -49,7 +49,7 @@ named actors are kept, and the rule of which calls inherit the mark of a last ca
 
 - Actors that are named, in a cycle or held by an outsider run their hooks one at a time, where those of one class ran together. So
   `shutdown` now waits for as long as further actors begin to end, and not for 25 s in all. The test in which siblings outstay the job
-  takes 51 s, and took about 26.
+  takes 51 s, where the old deadline fell at 25 s.
 - A last task cannot have the GPU or the custom resource of a named sibling. If the hook waits for it, the hook runs out of time, and the
   job fails. If it is the creator's own task that waits, the sibling is let go after 50 s.
 - A call that only reads, such as a question to a younger actor with a hook, is reported like a write.
