@@ -297,7 +297,7 @@ def test_tasks_have_the_drivers_settings_and_leave_none_in_their_workers(enabled
         monkeypatch.context() as patch,
         decimal.localcontext(rounding=decimal.ROUND_HALF_UP),
         pd.option_context("future.distinguish_nan_and_na", True),
-        dask.config.set({"array.chunk-size": "1kB"}),
+        dask.config.set({"array.chunk-size": "1kB", "mine": {"a.b": 1, 2: 3}}),
         np.errstate(divide="raise"),
         np.printoptions(precision=2),
         xr.set_options(keep_attrs=False),

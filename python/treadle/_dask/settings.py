@@ -14,6 +14,7 @@ import functools
 import itertools
 import locale
 import os
+import re
 import runpy
 import sys
 import time
@@ -28,7 +29,9 @@ from treadle._serialization import imports, pickling
 from treadle.exceptions import SerializationError, UnsupportedError
 
 # These say where and how the driver's own process computes. A task that computes a graph of its own has its own.
-_LOCAL_DASK_SETTINGS = {"scheduler", "pool", "cache", "callbacks", "num-workers", "temporary-directory", "distributed"}
+_LOCAL_DASK_SETTINGS = re.compile(
+    r"(scheduler|dataframe\.shuffle\.method|pool|cache|callbacks|num.workers|temporary.directory|distributed)(\.|$)"
+)
 _LOCALE_CATEGORIES = (locale.LC_COLLATE, locale.LC_MONETARY, locale.LC_NUMERIC, locale.LC_TIME)
 
 
@@ -81,36 +84,24 @@ def _changes(values: Mapping[Any, Any], defaults: Mapping[Any, Any]) -> dict[Any
     return {name: value for name, value in values.items() if not is_default(name, value)}
 
 
-def _flat(nested: Mapping[Any, Any], path: tuple[Any, ...] = ()) -> dict[tuple[Any, ...], Any]:
-    flat: dict[tuple[Any, ...], Any] = {}
+def _flat(nested: Mapping[Any, Any], prefix: str = "") -> dict[str, Any]:
+    """Returns the values by their dotted names. A dict whose keys cannot be part of such a name is one value."""
+    flat: dict[str, Any] = {}
     for name, value in nested.items():
-        flat |= _flat(value, (*path, name)) if type(value) is dict and value else {(*path, name): value}
+        is_section = type(value) is dict and value and all(type(key) is str and "." not in key for key in value)
+        flat |= _flat(value, f"{prefix}{name}.") if is_section else {f"{prefix}{name}": value}
     return flat
 
 
-def _read_dask(_dask: Any) -> dict[tuple[Any, ...], Any]:
+def _read_dask(_dask: Any) -> dict[str, Any]:
     changes = _changes(_flat(dask.config.config), _flat(dask.config.merge(*dask.config.defaults)))
-    changes.pop(("dataframe", "shuffle", "method"), None)  # This goes with the scheduler.
-    return {path: it for path, it in changes.items() if str(path[0]).replace("_", "-") not in _LOCAL_DASK_SETTINGS}
-
-
-@contextlib.contextmanager
-def _apply_dask(_dask: Any, changes: dict[tuple[Any, ...], Any]) -> Iterator[None]:
-    """A name may have a dot or be no string, so each section is replaced whole."""
-    sections: dict[str, Any] = {}
-    for (section, *names), value in changes.items():
-        for name in reversed(names):
-            value = {name: value}
-        own = sections.get(section, dask.config.get(section, None))
-        sections[section] = dask.config.merge(own, value) if names and isinstance(own, dict) else value
-    with dask.config.set(sections):
-        yield
+    return {name: it for name, it in changes.items() if not _LOCAL_DASK_SETTINGS.match(name)}
 
 
 def _read_pandas(pandas: Any) -> dict[str, Any]:
     config = pandas._config.config
     # `get_option` would warn of deprecated options. Choosing a library for plots imports it, and nodes may lack it.
-    values = {".".join(path): it for path, it in _flat(config._global_config).items() if path[0] != "plotting"}
+    values = {name: it for name, it in _flat(config._global_config).items() if not name.startswith("plotting.")}
     defaults = {name: option.defval for name, option in config._registered_options.items()}
     return _changes(values, defaults | {"compute.use_numexpr": False})  # Importing Dask's frames sets this one.
 
@@ -208,7 +199,7 @@ _KINDS = {
     "recursion limit": _single(sys.getrecursionlimit, sys.setrecursionlimit, 1000),
     "digits of an int": _single(sys.get_int_max_str_digits, sys.set_int_max_str_digits, 4300),
     "size of a CSV field": _single(csv.field_size_limit, csv.field_size_limit, 128 << 10),
-    "Dask": _Kind("dask", _read_dask, _apply_dask),
+    "Dask": _Kind("dask", _read_dask, lambda _, changes: dask.config.set(changes)),
     "NumPy's errors": _Kind("numpy", _read_error_handling, lambda numpy, changes: numpy.errstate(**changes)),
     "NumPy's printing": _Kind("numpy", _read_print_options, lambda numpy, changes: numpy.printoptions(**changes)),
     "pandas": _Kind(
