@@ -43,7 +43,8 @@ each of which would end a pod. Single runs, on a host with a load of 40 to 70 on
 ## Wrong guesses
 
 - We took `SIGSTOP` to stop anything. A read of a file and `MAP_POPULATE` look only for fatal signals. A process that has gone on
-  growing since it was paused is now killed when half of the margin is left.
+  growing since it was paused is now killed when three quarters of the margin are left. The table's last column was taken with
+  half. In six more rounds with three quarters, the kernel killed two workers with four threads, and none of any other kind.
 - The first version killed the largest paused process whenever a third of the margin was left after its turn. That killed a small,
   steady task for another node's memory, which `tests/operations/test_memory_limits.py` caught. It must now grow again first.
 - The thread first stayed for the node's life, and broke the limit on an idle node's threads. It now ends with the node's work.

@@ -45,7 +45,21 @@ load of 40 to 70 on 32 cores, so the times say little. No process was killed in 
 
 After 49 of every 50 results had been dropped, no spill file was left within 15 s in any of the last three rows.
 
+A 2,000² shuffle of 256-byte pieces on four nodes took the daemons 6.0 to 6.9 s of CPU, against 6.3 to 8.1 s for d757a03a, in four
+alternate runs each. Wall times ranged from 1.6 to 11 s with the host's load, and show nothing.
+
+## What the first version missed
+
+- Tasks with 5,000 small stored inputs each killed two of four nodes of 256 MiB. They were brief, so a node was sent very many at once, and
+  held a list and fetches for each. A stored input now counts for 384 bytes of a node's window.
+- Repairing 400,000 small results took 120 s. The planner looked at 2,048 stripes after each copy, with its budget full. It now takes about 20 s.
+- We expected trimming the heap earlier, with a third of the machine left, to lower a daemon's peak. It did not.
+
 ## What is left
+
+The count is of live bytes, and the heap is larger: 210 MiB for about 135 MiB, during such a repair on machines of 320 MiB. There the node
+killed an actor for memory in one run, and in another, before the planner's fix, the kernel killed a node. Reads and repairs of small pieces take their
+memory without a reservation.
 
 A disk that fails as a whole gives each part an entry in the inspector and in the reports of unreadable pieces, and those are not
 counted. The end of a job removes all of its parts in one turn of the core loop. A result with many returns is cut into stripes however
