@@ -8,7 +8,7 @@
 //!
 //! # Map
 //!
-//! - `plan` turns a seed into a cluster size, a set of API features and a list of faults.
+//! - `plan` turns a seed into a cluster size, a set of API features, the scale of the size thresholds and a list of faults.
 //! - `world` simulates everything around the state machines: links, daemons, processes and disks. It runs the main
 //!   loop, injects the faults, and checks for leaks at the end.
 //! - `python` simulates users' programs, which make random API calls on an `Owner`.

@@ -66,6 +66,18 @@ fn seeds_that_once_failed_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_take_the_bulk_paths() {
+    let mut unseen =
+        vec!["InvitePush", "Streamed", "status: Large", "status: Partial", "Portion(", "Redirect {", "LineageCut"];
+    let is_all_seen = (0..200).any(|seed| {
+        let trace = treadle_sim::run(seed, true).trace;
+        unseen.retain(|message| !trace.contains(message));
+        unseen.is_empty()
+    });
+    assert!(is_all_seen, "no seed has sent {unseen:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..14_u64).into_par_iter().for_each(|seed| {
         let first = treadle_sim::run(seed, true);

@@ -12,6 +12,7 @@ use crate::protocol::member::Member;
 use crate::protocol::message::{Message, NodeToNode, NodeToOwner, RequestId};
 use crate::protocol::report::Counters;
 use crate::protocol::resources::UNIT;
+use crate::protocol::scale::Scale;
 use crate::protocol::time::{RunningClock, Time};
 use crate::transport::Transport;
 
@@ -56,6 +57,10 @@ impl Context {
     }
 
     /// Returns the node's number of CPUs, rounded up.
+    pub fn scale(&self) -> Scale {
+        self.transport.scale
+    }
+
     pub fn cpus(&self) -> usize {
         self.member.resources.cpu.div_ceil(UNIT) as usize
     }

@@ -63,6 +63,7 @@ use crate::protocol::ids::{AttemptId, JobId, NodeId};
 use crate::protocol::job::JobStats;
 use crate::protocol::member::{Isolation, Member, MemberState, MemberStatus};
 use crate::protocol::report::NodeReport;
+use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Allocator;
 
@@ -105,6 +106,11 @@ impl Node {
     /// Gives clusters of more than `nodes` a grid of several rows, so that a small simulation can exercise relays.
     pub fn with_one_row_up_to(mut self, nodes: usize) -> Self {
         self.cluster.set_one_row_up_to(nodes);
+        self
+    }
+
+    pub fn with_scale(mut self, scale: Scale) -> Self {
+        self.ctx.transport.scale = scale;
         self
     }
 

@@ -25,6 +25,7 @@ use crate::protocol::member::Member;
 use crate::protocol::message::{
     ChildPolicy, ErrorItem, ExplainTarget, Explanation, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
 };
+use crate::protocol::scale::Scale;
 use crate::protocol::task::Kind;
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
@@ -211,6 +212,10 @@ impl Owner {
     /// Makes the permit admit at least one more task, if the backlog has room.
     pub fn renew(&mut self, permit: &mut Permit) -> Result<(), Backpressure> {
         self.tasks.renew(&mut self.ctx, permit)
+    }
+
+    pub fn set_scale(&mut self, scale: Scale) {
+        self.session.set_scale(&mut self.ctx, scale);
     }
 
     /// Says how much memory this process may count on, which sizes what it keeps for reruns.

@@ -17,6 +17,7 @@ pub mod progress;
 pub mod replica_locations;
 pub mod report;
 pub mod resources;
+pub mod scale;
 pub mod segment;
 pub mod speed;
 pub mod task;

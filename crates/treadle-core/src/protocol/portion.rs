@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::scale::Scale;
 use crate::protocol::wire::{self, Allocator, Blobs, Buffer};
 
 /// Anything of up to this weight crosses a third node whole.
@@ -25,16 +26,16 @@ pub struct Portion {
 }
 
 impl Portion {
-    pub(crate) fn cut(value: &impl Serialize) -> Vec<Self> {
+    pub(crate) fn cut(value: &impl Serialize, scale: Scale) -> Vec<Self> {
         let wire::Encoded { head, attachments, .. } = wire::encode(value);
-        let (mut portions, mut room) = (vec![Self::default()], PORTION_BYTES);
+        let (mut portions, mut room) = (vec![Self::default()], scale.of(PORTION_BYTES));
         for slices in [[Bytes::from(head)].into()].into_iter().chain(attachments) {
             portions[0].lengths.push(slices.iter().map(|slice| slice.len() as u64).sum());
             for mut slice in slices {
                 while !slice.is_empty() {
                     if room == 0 {
                         portions.push(Self::default());
-                        room = PORTION_BYTES;
+                        room = scale.of(PORTION_BYTES);
                     }
                     let next = slice.split_to(room.min(slice.len()));
                     room -= next.len();

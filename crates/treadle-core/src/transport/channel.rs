@@ -14,6 +14,7 @@ use crate::protocol::frame::{Lane, Packet, PacketFlags};
 use crate::protocol::ids::Endpoint;
 use crate::protocol::message::Message;
 use crate::protocol::portion::{Joined, LARGEST_WHOLE_BYTES, PartialValue, Portion};
+use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{HEARTBEAT_INTERVAL, LONGEST_PROBE_BACKOFF};
 use crate::protocol::wire::ON_THE_HEAP;
@@ -28,6 +29,7 @@ const ACKNOWLEDGE_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Channel {
+    scale: Scale,
     /// The messages that have not been put in a packet yet, each with its weight. A withdrawn one leaves its weight.
     waiting: VecDeque<(Option<Message>, usize)>,
     waiting_bytes: usize,
@@ -81,10 +83,14 @@ struct InFlight {
 }
 
 impl Channel {
+    pub fn new(scale: Scale) -> Self {
+        Self { scale, ..Self::default() }
+    }
+
     pub fn send(&mut self, message: Message, weight: usize) {
         // The window then bounds what the sender's node holds of the message.
-        if weight > LARGEST_WHOLE_BYTES && message.is_forwarded_unreserved() {
-            for portion in Portion::cut(&message).into_iter().map(Message::Portion) {
+        if weight > self.scale.of(LARGEST_WHOLE_BYTES) && message.is_forwarded_unreserved() {
+            for portion in Portion::cut(&message, self.scale).into_iter().map(Message::Portion) {
                 let weight = portion.weight();
                 self.send(portion, weight);
             }
@@ -125,7 +131,7 @@ impl Channel {
     }
 
     pub fn has_credit(&self) -> bool {
-        self.waiting_bytes + self.in_flight_bytes < WINDOW_BYTES
+        self.waiting_bytes + self.in_flight_bytes < self.scale.of(WINDOW_BYTES)
     }
 
     /// Asks the peer to acknowledge promptly, and returns a mark for `has_delivered` that covers every message queued
@@ -165,7 +171,7 @@ impl Channel {
             || self.acknowledge_due
             || (self.wants_acknowledgement && self.waiting.is_empty())
             || self.flags != PacketFlags::default()
-            || (!self.waiting.is_empty() && self.in_flight_bytes < WINDOW_BYTES)
+            || (!self.waiting.is_empty() && self.in_flight_bytes < self.scale.of(WINDOW_BYTES))
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -203,7 +209,7 @@ impl Channel {
         // A packet whose messages were all withdrawn must be acknowledged too.
         self.bytes_to_acknowledge += packet.weight().max(usize::from(packet.messages.is_some()));
         if let Some(messages) = packet.messages {
-            self.acknowledge_due |= self.bytes_to_acknowledge >= ACKNOWLEDGE_BYTES;
+            self.acknowledge_due |= self.bytes_to_acknowledge >= self.scale.of(ACKNOWLEDGE_BYTES);
             if packet.sequence == self.received {
                 self.received += 1;
                 delivery.messages = Arc::unwrap_or_clone(messages);
@@ -232,7 +238,7 @@ impl Channel {
             return;
         }
         let first_new = self.in_flight.len();
-        while !self.waiting.is_empty() && self.in_flight_bytes < WINDOW_BYTES {
+        while !self.waiting.is_empty() && self.in_flight_bytes < self.scale.of(WINDOW_BYTES) {
             self.pack(now);
         }
         let first = if mem::take(&mut self.resend_due) { 0 } else { first_new };
@@ -263,7 +269,7 @@ impl Channel {
         assert!((self.waiting_bytes + self.in_flight_bytes) as u64 <= self.sent_bytes);
         assert!(self.in_flight.iter().all(|packet| packet.weight > 0));
         let last_packet = self.in_flight.back().map_or(0, |packet| packet.weight);
-        assert!(self.in_flight_bytes - last_packet < WINDOW_BYTES, "a packet was sent without credit");
+        assert!(self.in_flight_bytes - last_packet < self.scale.of(WINDOW_BYTES), "a packet was sent without credit");
         assert!(self.gap_reported.is_none_or(|gap| gap <= self.received));
         assert!(self.probe_backoff <= LONGEST_PROBE_BACKOFF);
     }

@@ -12,6 +12,7 @@ use self::tombstones::Tombstones;
 use crate::protocol::frame::{Lane, Packet};
 use crate::protocol::ids::Endpoint;
 use crate::protocol::message::Message;
+use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
@@ -33,6 +34,7 @@ pub(crate) struct Transport {
     /// The channels that are waiting for an acknowledgement, or that owe one.
     needing_ticks: Set<(Endpoint, Lane)>,
     dead: Tombstones,
+    pub scale: Scale,
     pub messages_sent: u64,
     pub packets_sent: u64,
 }
@@ -47,7 +49,7 @@ pub(crate) struct Receipt {
 impl Transport {
     pub fn new(me: Endpoint) -> Self {
         let (channels, dirty, needing_ticks, dead) = Default::default();
-        Self { me, channels, dirty, needing_ticks, dead, messages_sent: 0, packets_sent: 0 }
+        Self { me, channels, dirty, needing_ticks, dead, scale: Scale::default(), messages_sent: 0, packets_sent: 0 }
     }
 
     /// Returns a channel, which is created if necessary and is marked dirty. Returns `None` if the peer is dead.
@@ -58,7 +60,7 @@ impl Transport {
         if self.dirty.last() != Some(&(peer, lane)) {
             self.dirty.push((peer, lane));
         }
-        Some(self.channels.entry((peer, lane)).or_default())
+        Some(self.channels.entry((peer, lane)).or_insert_with(|| Channel::new(self.scale)))
     }
 
     /// Queues a message, which leaves with the next `flush` for which the channel has credit.

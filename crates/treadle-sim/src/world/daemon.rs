@@ -77,7 +77,8 @@ impl World {
         self.note(format_args!("{id:?} starts at {site:?} with {}", member.resources));
         let daemon = Daemon {
             node: Node::new(member.clone(), self.rng.bits(), now + self.topology.uptime(site))
-                .with_one_row_up_to(self.plan.one_row_up_to),
+                .with_one_row_up_to(self.plan.one_row_up_to)
+                .with_scale(self.plan.scale),
             member: Arc::new(member),
             site,
             disk: Disk::default(),

@@ -79,6 +79,7 @@ impl World {
     }
 
     fn start_process(&mut self, mut owner: Owner, python: Interpreter, site: Site) {
+        owner.set_scale(self.plan.scale);
         self.plan.small_memory.into_iter().for_each(|bytes| owner.set_memory(bytes));
         let id = owner.id();
         let process = Process {

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use crate::Map;
+use crate::node::reader::BULK_FROM_BYTES;
 use crate::protocol::ids::{FunctionId, InputListId, JobId};
 use crate::protocol::message::{InputIndices, Sources};
 use crate::protocol::piece::{ColumnHashes, IdHash};
+use crate::protocol::scale::Scale;
 use crate::protocol::task::Function;
 use crate::protocol::wire;
 use crate::protocol::wire::Blob;
@@ -24,6 +26,7 @@ pub(super) struct InputList {
     pub sources: Arc<Sources>,
     /// The size of one task's stored inputs, estimated from the mean size of each record's pieces.
     pub expected_bytes: u64,
+    pub is_bulk: bool,
     column_hashes: ColumnHashes,
 }
 
@@ -65,10 +68,12 @@ impl Client {
         self.functions.remove(&id);
     }
 
-    pub fn define_input_list(&mut self, id: InputListId, encoded: &[u8]) {
+    pub fn define_input_list(&mut self, id: InputListId, encoded: &[u8], scale: Scale) {
         let sources: Sources = wire::from_bytes(encoded).expect("an owner with this protocol version encoded the list");
         let column_hashes = ColumnHashes::of(sources.0.iter().map(|(record, _)| *record));
-        let list = InputList { id, expected_bytes: sources.expected_bytes(), sources: sources.into(), column_hashes };
+        let expected_bytes = sources.expected_bytes();
+        let is_bulk = expected_bytes > scale.of(BULK_FROM_BYTES);
+        let list = InputList { id, expected_bytes, is_bulk, sources: sources.into(), column_hashes };
         self.input_lists.insert(id, Arc::new(list));
     }
 

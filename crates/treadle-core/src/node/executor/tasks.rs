@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::clients::InputList;
 use crate::Set;
 use crate::node::context::Context;
-use crate::node::reader::{BULK_FROM_BYTES, InputRequest};
+use crate::node::reader::InputRequest;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::message::{Batch, Execution, InputIndices, InputPieces, ReadMiss, TaskSpec};
 use crate::protocol::resources::Resources;
@@ -155,7 +155,7 @@ impl Task {
     }
 
     pub fn has_bulk_inputs(&self) -> bool {
-        self.input_list.as_ref().is_some_and(|(list, _)| list.expected_bytes > BULK_FROM_BYTES)
+        self.input_list.as_ref().is_some_and(|(list, _)| list.is_bulk)
     }
 
     /// Returns whether a worker may hold this task together with other tasks. It is not always known which of a

@@ -97,7 +97,11 @@ impl Fixture {
         let spec = |serial| {
             let sources =
                 Sources(vec![(attempt(1000 + serial).record, Outcome::Stored(locations(input_bytes).into()))]);
-            self.executor.client(owner).define_input_list(InputListId(serial), &wire::to_bytes(&sources));
+            self.executor.client(owner).define_input_list(
+                InputListId(serial),
+                &wire::to_bytes(&sources),
+                Default::default(),
+            );
             let inputs = (input_bytes > 0).then_some((InputListId(serial), InputIndices::Same(0)));
             TaskSpec {
                 serial,

@@ -126,6 +126,7 @@ impl Gathers {
     /// Opens a gather in which `missing` of the `pieces` are still empty. Returns the index of its first position.
     pub fn open(
         &mut self,
+        ctx: &Context,
         read: Read,
         sources: Arc<Sources>,
         pieces: Vec<Bytes>,
@@ -133,7 +134,7 @@ impl Gathers {
         is_bulk: bool,
     ) -> GatherIndex {
         let (recipient, most_unsent_bytes) =
-            (read.recipient, if is_bulk { read.prefetch_bytes } else { BULK_FROM_BYTES });
+            (read.recipient, if is_bulk { read.prefetch_bytes } else { ctx.scale().of(BULK_FROM_BYTES) });
         self.insert(
             read.purpose,
             Gather { sources, pieces, missing, is_bulk, recipient, most_unsent_bytes, ..Gather::default() },
@@ -231,7 +232,8 @@ impl Gathers {
         gather.pieces[position as usize] = bytes;
         if gather.missing == 0 {
             self.finish(ctx, purpose);
-        } else if gather.unsent_bytes >= if gather.is_bulk { STREAM_FROM_BYTES } else { BULK_FROM_BYTES }
+        } else if gather.unsent_bytes
+            >= ctx.scale().of(if gather.is_bulk { STREAM_FROM_BYTES } else { BULK_FROM_BYTES })
             && let Some(process) = gather.recipient
         {
             let stream = match purpose {

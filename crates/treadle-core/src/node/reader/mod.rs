@@ -190,9 +190,11 @@ impl Reader {
             return self.gathers.deliver(ctx, read.purpose, Ok(pieces));
         }
 
-        let (is_bulk, is_scan) =
-            (missing_bytes > BULK_FROM_BYTES, missing_bytes > SCAN_FROM_BYTES && missing.len() > 1);
-        let first = self.gathers.open(read, sources.clone(), pieces, missing.len(), is_bulk);
+        let (is_bulk, is_scan) = (
+            missing_bytes > ctx.scale().of(BULK_FROM_BYTES),
+            missing_bytes > ctx.scale().of(SCAN_FROM_BYTES) && missing.len() > 1,
+        );
+        let first = self.gathers.open(ctx, read, sources.clone(), pieces, missing.len(), is_bulk);
         for position in missing {
             let (record, outcome) = &sources.0[position];
             let (object, target) = (record.object(input_indices.at(position)), first.at(position));
@@ -203,7 +205,7 @@ impl Reader {
                 self.gathers.fill(ctx, peers, target, object, Ok(cached));
                 continue;
             }
-            let mut request = PullRequest::new(object, outcome, target, is_shareable);
+            let mut request = PullRequest::new(object, outcome, target, is_shareable, ctx.scale());
             (request.verify, request.is_paced, request.is_scan) = (read.verify, is_bulk, is_scan);
             self.puller.start(ctx, peers, store, request);
         }
@@ -303,7 +305,9 @@ impl Reader {
     ) {
         let only = if let [(attempt_id, index)] = *wanted { Some(attempt_id.record.object(index)) } else { None };
         // A reader must hear of a large piece's size from its holder, because a cache sends what it has at once.
-        let may_redirect = || store.parts().find(wanted[0].0, wanted[0].1).is_none_or(|it| options.allows(it.bytes()));
+        let may_redirect = || {
+            store.parts().find(wanted[0].0, wanted[0].1).is_none_or(|it| options.allows(ctx.scale().weigh(it.bytes())))
+        };
         match only {
             Some(object) if options.redirect == Redirect::Followed => self.serve_from_cache(ctx, peers, fetch, object),
             Some(object) if may_redirect() && self.server.try_to_redirect(ctx, fetch, object, options) => {}

@@ -14,6 +14,7 @@ use crate::Map;
 use crate::node::cluster::Transfer;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::message::{FetchOptions, Redirect, RequestId};
+use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
 
 /// The size of one step of a bulk read: one fetch, one load from the disk, or one range of a large spilled piece.
@@ -109,10 +110,10 @@ impl PullQueues {
 
     /// Returns the batches that may be sent now. The caller must give each batch back to `mark_in_flight` or to
     /// `discard`.
-    pub fn take_ready(&mut self, now: Time, is_paused: impl Fn(Purpose) -> bool) -> Vec<PullBatch> {
+    pub fn take_ready(&mut self, now: Time, scale: Scale, is_paused: impl Fn(Purpose) -> bool) -> Vec<PullBatch> {
         let mut batches = Vec::new();
         self.sources.retain(|&source, queues| {
-            queues.take_ready(now, source, &is_paused, &mut batches);
+            queues.take_ready(now, scale, source, &is_paused, &mut batches);
             queues.charged_bytes > 0 || !queues.paced.is_empty()
         });
         batches
@@ -202,8 +203,16 @@ impl PullQueues {
 }
 
 impl SourceQueues {
-    fn take_ready(&mut self, now: Time, source: Source, is_paused: impl Fn(Purpose) -> bool, out: &mut Vec<PullBatch>) {
-        let most_bytes = if source == Source::Disk { STEP_BYTES } else { u64::MAX };
+    fn take_ready(
+        &mut self,
+        now: Time,
+        scale: Scale,
+        source: Source,
+        is_paused: impl Fn(Purpose) -> bool,
+        out: &mut Vec<PullBatch>,
+    ) {
+        let step = scale.of(STEP_BYTES);
+        let most_bytes = if source == Source::Disk { step } else { u64::MAX };
         for mut queue in self.immediate.drain(..) {
             while !queue.requests.is_empty() {
                 let batch = queue.take_batch(now, source, most_bytes, false);
@@ -213,10 +222,10 @@ impl SourceQueues {
         }
         let is_queue_paused = |queue: &Queue| queue.reader.is_some_and(&is_paused);
         let may_go = |queue: &Queue| queue.requests[0].caching == CacheUse::Shared || !is_queue_paused(queue);
-        while self.charged_bytes + STEP_BYTES <= WINDOW_BYTES
+        while self.charged_bytes + step <= scale.of(WINDOW_BYTES)
             && let Some(mut queue) = self.paced.iter().position(may_go).and_then(|turn| self.paced.remove(turn))
         {
-            let batch = queue.take_batch(now, source, STEP_BYTES, is_queue_paused(&queue));
+            let batch = queue.take_batch(now, source, step, is_queue_paused(&queue));
             self.charged_bytes += batch.charged_bytes;
             out.push(batch);
             self.paced.extend((!queue.requests.is_empty()).then_some(queue));
@@ -277,28 +286,28 @@ mod tests {
     fn ordinary_requests_of_many_readers_go_to_a_node_as_one() {
         let mut pulls = PullQueues::default();
         (0..2000).for_each(|task| pulls.enqueue(holder(), FetchOptions::default(), request(task, 40 << 10)));
-        assert_eq!(pulls.take_ready(NOW, |_| true).len(), 1);
+        assert_eq!(pulls.take_ready(NOW, Scale::default(), |_| true).len(), 1);
         assert_eq!(pulls.sources().count(), 0);
     }
 
     #[test]
     fn bulk_reads_share_one_window_in_turn() {
         let mut pulls = with_bulk_reads(3);
-        let batches = pulls.take_ready(NOW, |_| false);
+        let batches = pulls.take_ready(NOW, Scale::default(), |_| false);
         assert_eq!(tasks_of(&batches), [0, 1, 2, 0]);
         assert_eq!(batches.iter().map(|batch| batch.requests.len() as u64 * MIB).sum::<u64>(), WINDOW_BYTES);
-        assert!(pulls.take_ready(NOW, |_| false).is_empty());
+        assert!(pulls.take_ready(NOW, Scale::default(), |_| false).is_empty());
         pulls.discard(&batches[0]);
-        assert_eq!(tasks_of(&pulls.take_ready(NOW, |_| false)), [1]);
+        assert_eq!(tasks_of(&pulls.take_ready(NOW, Scale::default(), |_| false)), [1]);
     }
 
     #[test]
     fn a_small_read_and_the_next_range_of_a_piece_pass_a_full_window() {
         let mut pulls = with_bulk_reads(1);
-        let _in_flight = pulls.take_ready(NOW, |_| false);
+        let _in_flight = pulls.take_ready(NOW, Scale::default(), |_| false);
         pulls.enqueue(holder(), FetchOptions::default(), request(7, 100));
         pulls.enqueue(holder(), FetchOptions { offset: STEP_BYTES, ..FetchOptions::default() }, paced(8, 100 * MIB));
-        assert_eq!(tasks_of(&pulls.take_ready(NOW, |_| true)), [7, 8]);
+        assert_eq!(tasks_of(&pulls.take_ready(NOW, Scale::default(), |_| true)), [7, 8]);
     }
 
     #[test]
@@ -307,19 +316,21 @@ mod tests {
         let mut shared = paced(0, MIB);
         shared.caching = CacheUse::Shared;
         pulls.enqueue(holder(), FetchOptions::default(), shared);
-        let batches = pulls.take_ready(NOW, |reader| reader == paused);
+        let batches = pulls.take_ready(NOW, Scale::default(), |reader| reader == paused);
         assert_eq!((tasks_of(&batches), batches[0].requests.len()), (vec![0, 1, 1, 1], 1));
     }
 
     #[test]
     fn a_cancelled_source_gives_back_what_was_sent_and_what_was_waiting() {
         let mut pulls = with_bulk_reads(1);
-        for (id, batch) in (0..).map(RequestId).zip(pulls.take_ready(NOW, |_| false)) {
+        for (id, batch) in (0..).map(RequestId).zip(pulls.take_ready(NOW, Scale::default(), |_| false)) {
             pulls.mark_in_flight(id, batch);
         }
         let cancelled = pulls.cancel(NOW, |_, _| true);
         assert_eq!(cancelled.iter().map(|batch| batch.requests.len()).sum::<usize>(), 1000);
-        assert!(pulls.complete(RequestId(0)).is_none() && pulls.take_ready(NOW, |_| false).is_empty());
+        assert!(
+            pulls.complete(RequestId(0)).is_none() && pulls.take_ready(NOW, Scale::default(), |_| false).is_empty()
+        );
         assert_eq!(pulls.sources().count(), 0);
     }
 }

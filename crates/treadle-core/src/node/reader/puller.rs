@@ -108,7 +108,7 @@ impl Puller {
                     return self.on_own_replica_read(ctx, peers, store, request, Ok(bytes), ctx.now());
                 }
                 Some(extent @ Extent::Disk { .. }) => {
-                    request.set_exact_size(extent.bytes());
+                    request.set_exact_size(extent.bytes(), ctx.scale());
                     Some(Source::Disk)
                 }
                 None => {
@@ -182,7 +182,7 @@ impl Puller {
     /// Sends the batches that may go now, and returns whether there were any. Sending them may make more batches ready.
     pub fn send_ready(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store, gathers: &Gathers) -> bool {
         self.has_new_requests = false;
-        let batches = self.queues.take_ready(ctx.now(), |purpose| gathers.is_paused(ctx, purpose));
+        let batches = self.queues.take_ready(ctx.now(), ctx.scale(), |purpose| gathers.is_paused(ctx, purpose));
         let has_any = !batches.is_empty();
         batches.into_iter().for_each(|batch| self.send_batch(ctx, peers, store, gathers, batch));
         has_any
@@ -322,7 +322,7 @@ impl Puller {
         for (position, mut request) in requests.into_iter().enumerate() {
             match (pieces.next(), status, source) {
                 (_, FetchStatus::Large(bytes), _) if position == 0 => {
-                    request.set_exact_size(bytes);
+                    request.set_exact_size(bytes, ctx.scale());
                     self.ask(source, request);
                 }
                 (Some(range), FetchStatus::Partial, _) if !range.is_empty() => {

@@ -13,6 +13,7 @@ use crate::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId};
 use crate::protocol::message::{RESERVE_FROM_BYTES, Redirect};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::Holders;
+use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, FIRST_READ_BACKOFF};
 use crate::protocol::wire::SHARE_FROM_BYTES;
@@ -87,7 +88,7 @@ pub(super) enum CacheUse {
 }
 
 impl PullRequest {
-    pub fn new(object: ObjectId, outcome: &Outcome, target: GatherIndex, is_shareable: bool) -> Self {
+    pub fn new(object: ObjectId, outcome: &Outcome, target: GatherIndex, is_shareable: bool, scale: Scale) -> Self {
         let request = |attempt, holders| {
             Self::from_holders(AttemptId { record: object.record, attempt }, object.index, holders, target)
         };
@@ -96,7 +97,7 @@ impl PullRequest {
             return Self { next: NextSource::Owner, caching, ..request(Attempt::default(), Holders::new()) };
         };
         let expected_bytes = locations.mean_piece_bytes();
-        let is_large = expected_bytes >= SHARE_FROM_BYTES as u64;
+        let is_large = expected_bytes >= scale.of(SHARE_FROM_BYTES as u64);
         let redirect = if is_shareable && is_large { Redirect::Accepted } else { Redirect::Refused };
         Self {
             expected_bytes,
@@ -131,9 +132,9 @@ impl PullRequest {
         self.attempt_id.record.object(self.index)
     }
 
-    pub fn set_exact_size(&mut self, bytes: u64) {
+    pub fn set_exact_size(&mut self, bytes: u64, scale: Scale) {
         self.expected_bytes = bytes;
-        if bytes >= RESERVE_FROM_BYTES {
+        if bytes >= scale.of(RESERVE_FROM_BYTES) {
             self.rare.get_or_insert_default().memory.get_or_insert(Memory::Needed { asked_at: None });
         }
     }

@@ -83,10 +83,10 @@ impl Server {
     ) {
         let pieces = Vec::with_capacity(wanted.len());
         let mut reply = Reply { verify, status: FetchStatus::Whole, pieces, extents: Vec::new() };
-        let (mut extents, mut disk_bytes) = (Vec::new(), 0);
+        let (mut extents, mut disk_bytes, step) = (Vec::new(), 0, ctx.scale().of(STEP_BYTES));
         for &(attempt_id, index) in wanted {
             match store.parts().find(attempt_id, index) {
-                Some(extent) if !options.allows(extent.bytes()) => {
+                Some(extent) if !options.allows(ctx.scale().weigh(extent.bytes())) => {
                     if reply.pieces.is_empty() {
                         reply.status = FetchStatus::Large(extent.bytes());
                     }
@@ -102,15 +102,15 @@ impl Server {
                     range.start = range.end.min(range.start + offset);
                     disk_bytes += range.end - range.start;
                     // A checksum covers a whole piece, so a piece that must be verified is loaded whole.
-                    let is_partial = range.end - range.start > LARGEST_WHOLE_BYTES && !verify;
-                    if (is_partial && !reply.pieces.is_empty()) || (disk_bytes > STEP_BYTES && !extents.is_empty()) {
+                    let is_partial = range.end - range.start > ctx.scale().of(LARGEST_WHOLE_BYTES) && !verify;
+                    if (is_partial && !reply.pieces.is_empty()) || (disk_bytes > step && !extents.is_empty()) {
                         break;
                     }
                     reply.extents.push((reply.pieces.len(), (attempt_id, index), file));
                     reply.pieces.push(Bytes::new());
                     if is_partial {
                         reply.status = FetchStatus::Partial;
-                        extents.push(Extent::Disk { file, range: range.start..range.start + STEP_BYTES });
+                        extents.push(Extent::Disk { file, range: range.start..range.start + step });
                         break;
                     }
                     extents.push(Extent::Disk { file, range });

@@ -206,7 +206,9 @@ impl Pusher {
         if let Some(node) = to {
             peers.watch(ctx, node);
             match push.replica.segment.contents.bytes() {
-                bytes @ RESERVE_FROM_BYTES.. => ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes }),
+                bytes if bytes >= ctx.scale().of(RESERVE_FROM_BYTES) => {
+                    ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes })
+                }
                 _ => push.send_bytes(ctx, store, node, id),
             }
         }

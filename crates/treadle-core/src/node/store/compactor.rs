@@ -88,7 +88,8 @@ impl Compactor {
                     parts.remove_part(attempt_id, compaction.part);
                     continue;
                 }
-                let stays_on_disk = compaction.from.is_some() && compaction.contents.bytes() > MOST_LOADED_BYTES;
+                let stays_on_disk =
+                    compaction.from.is_some() && compaction.contents.bytes() > ctx.scale().of(MOST_LOADED_BYTES);
                 let now = ctx.now();
                 let goes_to_disk = stays_on_disk || !ctx.memory.has_room_for_upkeep(now, compaction.contents.bytes());
                 compaction.to = goes_to_disk.then(|| FileId(ctx.new_id()));

@@ -73,7 +73,7 @@ impl<P> IoScheduler<P> {
         self.hold_files_of(&job);
         match loaded_bytes(&job) {
             0 => self.run(ctx, job, purpose, None),
-            bytes => self.credit.request(consumer, bytes, (job, purpose)),
+            bytes => self.credit.request(consumer, ctx.scale().weigh(bytes), (job, purpose)),
         }
     }
 

@@ -266,7 +266,7 @@ impl SpillManager {
     fn caching_for_early_spill(&self, ctx: &Context, peers: &Peers, part: &Part) -> Option<Caching> {
         let Role::Backup { read_here } = &part.resident()?.role else { return None };
         let is_worthwhile = self.running < EARLY_SPILLS_AT_ONCE
-            && part.contents.bytes() >= EARLY_SPILL_FROM_BYTES
+            && part.contents.bytes() >= ctx.scale().of(EARLY_SPILL_FROM_BYTES)
             && !peers.membership().others().any(|node| ctx.is_on_this_machine(node));
         let offset = |index| part.contents.bytes_within(0..index);
         is_worthwhile.then(|| Caching::Only(offset(read_here.start)..offset(read_here.end)))

@@ -46,6 +46,7 @@ use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::link_quality::DriverLinkSample;
 use crate::protocol::member::{Health, Isolation, Member, MemberState, MemberStatus};
 use crate::protocol::message::{Message, OwnerToNode, OwnerToOwner};
+use crate::protocol::scale::Scale;
 use crate::protocol::task::Job;
 use crate::protocol::time::Time;
 use crate::protocol::timing::LEAVE_LOSSY_LINK_AFTER;
@@ -71,6 +72,10 @@ impl Session {
 
     pub fn advance_clock(&mut self, ctx: &mut Context, now: Time) {
         ctx.now = ctx.clock.advance(now);
+    }
+
+    pub fn set_scale(&mut self, ctx: &mut Context, scale: Scale) {
+        ctx.outbox.transport_mut().scale = scale;
     }
 
     pub fn set_job(&mut self, ctx: &mut Context, job: Arc<Job>) {

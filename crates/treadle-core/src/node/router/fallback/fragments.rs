@@ -6,6 +6,7 @@ use crate::Map;
 use crate::protocol::frame::{Fragment, Lane, RoutedFrame};
 use crate::protocol::ids::NodeId;
 use crate::protocol::portion::{Joined, PartialValue, Portion};
+use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
 use crate::protocol::timing::KEEP_ROUTE_FOR;
 use crate::protocol::wire::{Allocator, ON_THE_HEAP};
@@ -13,7 +14,7 @@ use crate::protocol::wire::{Allocator, ON_THE_HEAP};
 /// Returns the fragments of a frame, in order. `serial` must be higher than that of any earlier frame of this node.
 pub(super) fn cut(frame: &RoutedFrame, serial: u64) -> Vec<Fragment> {
     let fragment = |(index, portion)| Fragment { lane: frame.lane(), serial, index, portion, completed_bytes: 0 };
-    let mut fragments: Vec<Fragment> = (0..).zip(Portion::cut(frame)).map(fragment).collect();
+    let mut fragments: Vec<Fragment> = (0..).zip(Portion::cut(frame, Scale::default())).map(fragment).collect();
     fragments.last_mut().expect("an encoding has a head").completed_bytes = frame.weight() as u64;
     fragments
 }
