@@ -155,6 +155,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 |---|---|---|
 | [simulator](simulator.md) | A deterministic simulator runs the real state machines. | It finds all seven planted bugs within 2,000 seeds. |
 | [simulator-budget](simulator-budget.md) | Waiting has its own budget of events, earned each second. | It catches a planted burst in 7 of 8 seeds, against none. |
+| [scaled-thresholds](scaled-thresholds.md) | Each of the simulator's seeds draws a scale for the size thresholds. | No value was large enough to take a bulk path. |
 | [strict-simulator](strict-simulator.md) | The simulator judges an error by what really happened. | The old core fails 618 of 5,000 seeds, and the new one 3. |
 | [strict-check](strict-check.md) | The black-box check allows only the promised exceptions. | One loose excuse had been used 468 times in a run that passed. |
 | [unlisted-excuses](unlisted-excuses.md) | Every excuse that the promises do not list is removed. | Six of them had hidden bugs. |

@@ -56,7 +56,7 @@ object once, as the worker's copy.
 
 The simulator's values are too small to reach most of this code. We ran 4,000 seeds with the steps, windows and credits
 made 512 times smaller. That found no wrong value and no hang. One seed missed its deadline because 8 KiB ranges over a
-slow link took over 30 s.
+slow link took over 30 s. Each seed [now draws such a scale](scaled-thresholds.md).
 
 ### What is still not bounded
 

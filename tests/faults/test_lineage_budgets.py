@@ -138,3 +138,18 @@ def test_an_argument_that_was_passed_by_value_outlasts_every_node_that_stored_it
         treadle.get(eventually(lambda: len(treadle.nodes()) == 3 and pinned(step, new).remote(b"", b"")))
         fleet.kill(*doomed)
         assert [value[-1] for value in get_eventually(results)] == list(range(20))
+
+
+def test_third_copies_give_way_to_new_objects():
+    with connected_fleet(3, object_store_memory="8MiB", spill_limit="24MiB") as fleet:
+        data = treadle.put(bytes(13 * MIB))
+        make = treadle.remote(lambda number, _: bytes([number]) * MIB)
+        results = [make.remote(number, data) for number in range(20)]
+        treadle.wait(results, num_returns=len(results), fetch_local=False)
+        del data
+        eventually(lambda: fleet.total("stored_parts") == 3 * len(results))
+        # The nodes have room for 96 MiB, of which three copies of the results take 60.
+        for number in range(20, 40):
+            results.append(treadle.put(bytes([number]) * MIB))
+            treadle.wait(results[-1:], fetch_local=False)
+        assert [value[0] for value in treadle.get(results)] == list(range(40))

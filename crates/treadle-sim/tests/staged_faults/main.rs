@@ -10,6 +10,7 @@ mod dying_workers;
 mod hours_of_silence;
 mod idle_reads;
 mod known_issues;
+mod lineage_cuts;
 mod lossy_driver_links;
 mod moving_drivers;
 mod overlapping_faults;
