@@ -354,7 +354,11 @@ impl Recovery {
         let last_good = self.stripes(ctx, objects, id).last_good().min(before_stall.unwrap_or(now));
         // After a move or a pause of the node, the deadline may pass before that node has given up on the holders, which is too
         // late to search.
-        if health == Health::Suspect && self.last_blackout_end.is_some() && !objects.unavailable().contains(id) {
+        // The same goes for a holder that stays suspect, and whose push may have been stored without its hearing so.
+        let may_have_unlisted_replica =
+            || !record.wants_one_replica() && record.locations().is_some_and(|it| !it.has_second_replicas());
+        let is_newly_suspect = health == Health::Suspect && !objects.unavailable().contains(id);
+        if is_newly_suspect && (self.last_blackout_end.is_some() || may_have_unlisted_replica()) {
             self.search.request(id);
         }
         objects.mark_unavailable(now, id, last_good);
