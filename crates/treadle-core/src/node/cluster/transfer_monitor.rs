@@ -27,7 +27,7 @@ use crate::protocol::member::Health;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
     CONTROL_TEST_INTERVAL, GIVE_UP_AFTER, LINK_TEST_INTERVAL, LONGEST_RETRANSMISSION_TIMEOUT, MOST_STALL_SCORE,
-    SPOT_CHECK_INTERVAL, STALL_NOTICE_LASTS, STALLED_AFTER, UNACKNOWLEDGED_LIMIT,
+    SPOT_CHECK_INTERVAL, STALL_NOTICE_LASTS, STALLED_AFTER, SUSPECT_AT_THE_LATEST, UNACKNOWLEDGED_LIMIT,
 };
 use crate::{Map, Set};
 
@@ -84,6 +84,8 @@ struct Peer {
 #[derive(Debug)]
 struct DoubtedLink {
     last_good: Time,
+    /// When the peer last answered a heartbeat, or else when the doubt began.
+    heard_at: Time,
     score: Duration,
     delivered_since_bad: u64,
     is_failing: bool,
@@ -99,9 +101,9 @@ struct Notice {
 }
 
 impl DoubtedLink {
-    fn new(last_good: Time) -> Self {
+    fn new(now: Time, last_good: Time) -> Self {
         let (score, delivered_since_bad, is_failing, next_test_at) = Default::default();
-        Self { last_good, score, delivered_since_bad, is_failing, next_test_at, needs_padding: true }
+        Self { last_good, heard_at: now, score, delivered_since_bad, is_failing, next_test_at, needs_padding: true }
     }
 
     /// Raises the link's score for a bad sample, or lowers it for a good one.
@@ -189,7 +191,7 @@ impl TransferMonitor {
             if now < peer.grace_until && sample.delivered_bytes == 0 {
                 return;
             }
-            peer.links.entry(lane).or_insert_with(|| DoubtedLink::new(now.earlier_by(sample.period)));
+            peer.links.entry(lane).or_insert_with(|| DoubtedLink::new(now, now.earlier_by(sample.period)));
         }
         self.update(now, node, |peer| {
             if let Some(link) = peer.links.get_mut(&lane) {
@@ -203,6 +205,10 @@ impl TransferMonitor {
         let judge = |link: &mut DoubtedLink| link.is_failing |= link.score >= STALLED_AFTER;
         self.update(now, node, |peer| {
             (peer.heartbeat_round_trip, peer.silent_for) = (round_trip, Duration::ZERO);
+            // A partition explains these doubts, even if messages got round it so that the peer was never silent.
+            peer.links.retain(|_, link| {
+                now - mem::replace(&mut link.heard_at, now) < SUSPECT_AT_THE_LATEST || link.is_failing
+            });
             peer.links.values_mut().for_each(judge);
             peer.excuse_long_queue(now);
         });
@@ -478,6 +484,17 @@ mod tests {
         assert_eq!(fixture.monitor.take_changes(), []);
         fixture.stall(&[node(1)], STALLED_AFTER);
         assert_eq!(fixture.monitor.health(node(1)), Health::Suspect, "the grace period does not last");
+    }
+
+    #[test]
+    fn the_first_heartbeat_after_a_bypassed_partition_gives_up_on_nobody() {
+        let mut fixture = Fixture::default();
+        while fixture.now < Time(0) + 2 * GIVE_UP_AFTER {
+            fixture.now = fixture.now + PERIOD;
+            fixture.monitor.on_sample(fixture.now, node(1), Lane::Bulk, &LinkSample::stalled(PERIOD));
+        }
+        fixture.monitor.on_heartbeat(fixture.now, node(1), Duration::ZERO);
+        assert_eq!(fixture.monitor.take_changes(), []);
     }
 
     #[test]
