@@ -17,7 +17,7 @@ workers still had the piece mapped, so that freed nothing, and the next reader w
 `node/reader/shared_pieces.rs` keeps a piece of 1 MiB or more while any local process has it mapped, and after that while there is room
 and its owner says that it has refs. The same job now receives 513 MiB.
 
-The kernel says whether a piece is mapped. Each reader is passed a file description of its own with a record lock on the piece, which
+The kernel says whether a piece is mapped. Readers are passed a file description with a record lock, which
 lasts as long as any mapping of it does (`crates/treadle-net/src/memory/readers.rs`). A release message from the worker was rejected
 because it would miss forked children and crashes, and reading every worker's `/proc/PID/maps` because its cost grows with the workers.
 Simply keeping large pieces until the room is needed is not enough: a shortage is when a second copy does most harm.
@@ -27,7 +27,7 @@ no list of caches, and a dead or silent owner needs no handling.
 
 ## The cost
 
-Four more system calls for each value of 1 MiB or more that a node passes to a process. A node holds idle pieces for longer: up to a fifth
+Four more system calls the first time that a node passes a value of 1 MiB or more to a process. A node holds idle pieces for longer: up to a fifth
 of its store of those that were read once, and up to the store's unused room of the others. They go when less than a fifth of the machine is left.
 
 Several nodes on one machine each fetch their own copy. The pieces of a single read of many objects and over 64 MiB are still kept only

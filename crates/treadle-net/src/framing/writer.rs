@@ -130,7 +130,7 @@ impl FrameWriter {
         };
         match location {
             Some(location) if self.passes_descriptors => {
-                let location = memory::for_new_reader(location, len);
+                let location = memory::for_new_reader(&attachment[0], location);
                 let header = header(Kind::Descriptor { offset: location.offset }).to_vec().into();
                 self.push(Chunk::Descriptor { header, unsent: Some((location, attachment.remove(0))) }, HEADER_BYTES);
             }

@@ -23,6 +23,8 @@ const FREE_IN_BACKGROUND_FROM_BYTES: usize = 16 << 20;
 pub(crate) struct FileLocation {
     pub file: Arc<OwnedFd>,
     pub offset: u64,
+    /// Whether this description holds the lock by which `readers` knows of those who were given it.
+    pub is_locked: bool,
 }
 
 /// Maps the first address of each mapping that can be passed on to the mapping's end and its location in its file.
@@ -54,7 +56,14 @@ pub(crate) fn locate(bytes: &[u8]) -> Option<FileLocation> {
     let registry = registry();
     let (start, (end, location)) = registry.range(..=address).next_back()?;
     let offset = location.offset + (address - start) as u64;
-    (address + bytes.len() <= *end).then(|| FileLocation { file: location.file.clone(), offset })
+    (address + bytes.len() <= *end).then(|| FileLocation { offset, ..location.clone() })
+}
+
+/// From now on, [`locate`] gives this description of the file in which `bytes` lie.
+pub(super) fn replace_description(bytes: &[u8], new: &FileLocation) {
+    let mut registry = registry();
+    let (_, (_, location)) = registry.range_mut(..=bytes.as_ptr().addr()).next_back().expect("the bytes were located");
+    *location = FileLocation { offset: location.offset, ..new.clone() };
 }
 
 /// Checks that a file is long enough and is sealed against shrinking, because reading past the end of a mapped file
@@ -74,7 +83,7 @@ pub(crate) fn map(file: OwnedFd, offset: u64, len: usize) -> io::Result<Bytes> {
     let lead = offset as usize % page_size();
     let offset = offset - lead as u64;
     let mapping = Mapping::read_only(file.as_fd(), offset, lead + len)?;
-    let location = has_room().then(|| FileLocation { file: Arc::new(file), offset });
+    let location = has_room().then(|| FileLocation { file: Arc::new(file), offset, is_locked: false });
     let view = View::publish(Arc::new(mapping), location).slice(lead..);
     if fewer_than_eighths(7) { Ok(view) } else { Buffer::copy_of(&view) }
 }
@@ -99,7 +108,7 @@ pub fn private_view(bytes: &[u8]) -> io::Result<Option<Bytes>> {
     if !fewer_than_eighths(6) {
         return Ok(None);
     }
-    let map_again = |FileLocation { file, offset }| {
+    let map_again = |FileLocation { file, offset, .. }| {
         let lead = offset as usize % page_size();
         let mapping = Mapping::copy_on_write(file.as_fd(), offset - lead as u64, lead + bytes.len()).ok()?;
         Some(View::publish(Arc::new(mapping), None).slice(lead..))
@@ -138,7 +147,7 @@ impl WritableMemfd {
 
     pub fn freeze(self) -> Bytes {
         let file = if self.is_cached_when_frozen { memfd_cache::keep(self.file, &self.mapping) } else { self.file };
-        View::publish(self.mapping, Some(FileLocation { file: Arc::new(file), offset: 0 }))
+        View::publish(self.mapping, Some(FileLocation { file: Arc::new(file), offset: 0, is_locked: false }))
     }
 }
 
