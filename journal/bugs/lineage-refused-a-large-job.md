@@ -17,7 +17,7 @@ from the driver to its workers, is deleted.
 
 ## The cost
 
-A process with under 16 GiB keeps less lineage than it did. Submissions wait while the lineage is at twice its budget and a cut is under way.
+A process with under 16 GiB keeps less lineage than it did. Submissions wait while the lineage is over twice its budget and over 64 MiB, and a cut is under way.
 
 ## The test
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::owner::{Backpressure, Submission, Target};
+use treadle_core::owner::{Submission, Target};
 use treadle_core::protocol::ids::{FunctionId, ObjectId, RecordId};
 use treadle_core::protocol::resources::{CPU, Resources};
 use treadle_core::protocol::task::{Environment, Function, Kind, Returns, Strategy, Template};
@@ -73,10 +73,8 @@ impl Script {
         let actor = target.actor();
         let refs = self.draw_refs(ctx);
         let submission = self.draw_submission(ctx, template, target, inputs.clone(), refs.clone());
-        if let Err(Backpressure(operation)) = ctx.owner.renew(ctx.permit) {
-            ctx.owner.forget(operation);
-        }
-        let task = ctx.permit.admit(&submission).expect("no program here uses up a permit during one cut");
+        ctx.owner.renew(ctx.permit).expect("no program here can fill a backlog");
+        let task = ctx.permit.admit(&submission).expect("it was just renewed");
         ctx.owner.submit(task, submission);
         ctx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
         ctx.oracle.submitted(task, template.clone(), inputs, actor, self.task());

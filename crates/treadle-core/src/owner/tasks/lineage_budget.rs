@@ -34,6 +34,8 @@ use crate::{Map, Set};
 const MOST_RESULTS: usize = 32 << 10;
 /// A cut waits for its copies for `PROMISED_LIMIT`, plus the time that they take at this rate.
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 10 << 20;
+/// A lineage of up to this size holds up no submission, however small its budget is.
+const HARMLESS_BYTES: u64 = 64 << 20;
 /// The size of a held object includes at most this many of the objects inside it.
 const MOST_OBJECTS_INSIDE: usize = 256;
 
@@ -73,7 +75,7 @@ impl Tasks {
     pub(super) fn is_cut_behind(&self, ctx: &Context) -> bool {
         self.cut.is_some()
             && !self.lineage.has_permit_since_cut
-            && self.lineage_size().memory > 2 * ctx.lineage_memory_budget()
+            && self.lineage_size().memory > (2 * ctx.lineage_memory_budget()).max(HARMLESS_BYTES)
     }
 
     pub(super) fn tick_budgets(&mut self, ctx: &mut Context, objects: &mut Objects) {
