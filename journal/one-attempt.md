@@ -47,6 +47,17 @@ It runs to its end, since no other attempt would complete a file that it has beg
 A worker reports its tasks' repeats to the driver, which counts them and warns once for each function. The count is an
 upper bound, because nobody knows what a lost node had started.
 
+## The cost
+
+The main job at `--size 400` on five nodes, in three alternating runs on a busy machine. Undisturbed it took 0.4 to 0.8 s in all of them.
+
+| A fault that lasts | d757a03a | Default | Idempotent |
+|---|---|---|---|
+| One node is frozen | 2.5 to 2.7 s | 15.4 to 15.7 s | 2.4 to 2.8 s |
+| One node is cut off | 2.5 to 2.7 s | 15.7 to 16.0 s | 2.7 to 2.8 s |
+
+A default rerun has about 5 s before its readers get an error that is not final, where it had 18 s.
+
 ## Wrong guesses
 
 - We expected the deadline of 30 s to be untouched. But a backup had been what told a task's waiters that its input was lost,

@@ -50,37 +50,17 @@ impl Oracle {
         let items = task.yielded.iter().map(|&(item, _)| RecordId { item, ..id }.object(0));
         let keepers = || [id.owner].into_iter().chain(self.driver_of(id.owner));
         let is_lost = |object: ObjectId| {
-            // A disk is given up on with all that is on it, including what was spilled to it after it failed.
-            let as_now = |replica: &Replica| {
-                let mut latest = self.replicas(object, self.now).into_iter().flatten();
-                Replica {
-                    on_disk: replica.on_disk || latest.any(|it| it.node == replica.node && it.on_disk),
-                    ..*replica
-                }
-            };
-            let is_out_of_reach = |time| {
-                let replicas = self.replicas(object, time).into_iter().flatten().collect::<Vec<_>>();
+            let is_out_of_reach = |replicas: &[Replica], time| {
                 keepers().filter(|&it| self.was_alive(it.into(), time)).any(|keeper| {
-                    replicas
-                        .iter()
-                        .filter(|it| it.listed)
-                        .all(|it| self.is_out_of_reach(keeper.into(), &as_now(it), time))
+                    replicas.iter().filter(|it| it.listed).all(|it| self.is_out_of_reach(keeper.into(), it, time))
                 })
             };
-            let is_gone = |time| {
-                self.was_saved(object.record, time) && self.replicas(object, time).is_none_or(|it| it.is_empty())
-            };
-            // The last replica within reach may have been destroyed only just now, long after the others fell silent.
-            let has_only_silent_replicas = |keeper: OwnerId| {
-                let is_given_up_on = |it: &Replica| {
-                    let is_silent = |time| self.obstructed(keeper.into(), it.node.into(), time);
-                    is_silent(self.now) && self.was_long(period, is_silent)
-                };
-                self.replicas(object, self.now).is_some_and(|all| all.iter().all(is_given_up_on))
-            };
-            self.moments(period).any(is_gone)
-                || keepers().any(|it| self.is_alive(it.into()) && has_only_silent_replicas(it))
-                || self.was_long(period, |time| self.was_saved(object.record, time) && is_out_of_reach(time))
+            // A node or a disk is given up on with all that it has, including what was stored there since it failed.
+            let are_gone = |it: &[Replica]| it.is_empty() || self.was_long(period, |time| is_out_of_reach(it, time));
+            let saved = self.moments(period).filter(|&time| self.was_saved(object.record, time));
+            let mut holders = Vec::from_iter(saved.map(|time| self.replicas(object, time).unwrap_or_default()));
+            holders.dedup();
+            holders.into_iter().any(are_gone)
         };
         // A piece that its owner has freed may stay in a store beside the pieces that are kept.
         let needs_a_freed_piece = |(&reader, it): (&RecordId, &Task)| {
