@@ -13,13 +13,13 @@ import time
 from treadle import _native
 
 # No attempt is superseded in a shorter pause. Tools that limit CPU time stop a process many times a second.
-_SHORTEST_PAUSE_S = 2
+_SHORTEST_PAUSE_S = 1
 # A rerun that is merely no longer wanted is not halted, and goes on after this long.
 _HALTED_WITHIN_S = 5
 
 
 def hold_functions_that_wake() -> None:
-    worker, woke_at = os.getpid(), time.monotonic()
+    worker, woke_at = os.getpid(), float("-inf")
 
     def on_continued(_number: int, _frame: object) -> None:
         nonlocal woke_at

@@ -93,6 +93,8 @@ pub struct Oracle {
     dropped_for_room: Set<RecordId>,
     /// The tasks that a process forgot in order to stay within its budgets.
     cut_from_lineage: Set<RecordId>,
+    /// For each task with which a driver has run a worker's task again, that worker's task.
+    replaced: Map<RecordId, RecordId>,
     borrowers: Map<RecordId, Set<OwnerId>>,
     errors_to_judge: Vec<ErrorSeen>,
     /// The tasks that have just been started again. Like errors, they are judged once the world has inspected the stores.

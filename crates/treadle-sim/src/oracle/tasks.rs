@@ -41,6 +41,8 @@ pub(super) struct Task {
     /// The stamp of the run whose items readers have been given.
     pub stamp_read: Option<u64>,
     pub cancel: Option<Cancel>,
+    /// Whether a failed rerun of the task has had what it started cancelled.
+    pub are_leftovers_cancelled: bool,
 }
 
 /// An attempt that a worker has received.
@@ -118,6 +120,7 @@ impl Oracle {
             yielded: Set::default(),
             stamp_read: None,
             cancel: None,
+            are_leftovers_cancelled: false,
         };
         assert!(self.tasks.insert(id, task).is_none(), "an id was used twice: {id:?}");
         self.records.entry(id).or_default();
@@ -260,6 +263,16 @@ impl Oracle {
         cancel.recursive |= how.recursive;
     }
 
+    pub fn note_if_replacement(&mut self, sent: RecordId, made: RecordId) {
+        self.replaced.extend((sent != made).then_some((sent, made)));
+    }
+
+    pub fn leftovers_cancelled(&mut self, rerun: RecordId) {
+        let id = self.replaced.get(&rerun).copied().unwrap_or(rerun);
+        assert!(self.tasks[&id].starts > 1, "the children of a task's only run were cancelled unasked: {id:?}");
+        self.task_mut(id).are_leftovers_cancelled = true;
+    }
+
     pub fn is_task(&self, record: RecordId) -> bool {
         self.tasks.contains_key(&record)
     }
@@ -268,10 +281,13 @@ impl Oracle {
         self.tasks.get(&one.task()).is_some_and(|one| one.submission_index < self.tasks[&other].submission_index)
     }
 
-    /// Returns every request to cancel this task, and every recursive request to cancel one of its ancestors.
+    /// Returns every request to cancel this task, and every request to cancel the descendants of one of its ancestors.
     pub(super) fn cancels_of(&self, id: RecordId) -> impl Iterator<Item = Cancel> {
         let ancestors = std::iter::successors(self.tasks[&id].parent, |parent| self.tasks[parent].parent);
-        let inherited = ancestors.filter_map(|parent| self.tasks[&parent].cancel).filter(|cancel| cancel.recursive);
+        let inherited = ancestors.filter_map(move |parent| {
+            let Task { cancel, are_leftovers_cancelled, .. } = self.tasks[&parent];
+            cancel.filter(|cancel| cancel.recursive).or(are_leftovers_cancelled.then(Cancel::default))
+        });
         self.tasks[&id].cancel.into_iter().chain(inherited)
     }
 

@@ -58,8 +58,12 @@ impl World {
                     for spec in specs {
                         let record = RecordId { owner: *owner, serial: spec.serial, item: 0 };
                         let made = batch.template.stored_as(AttemptId { record, attempt: spec.attempt });
+                        self.oracle.note_if_replacement(record, made.record);
                         self.oracle.dispatched(made.record, made.attempt, node);
                     }
+                }
+                (Message::OwnerToOwner(OwnerToOwner::CancelLeftovers(rerun)), _) => {
+                    self.oracle.leftovers_cancelled(rerun.record)
                 }
                 (Message::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::StandbyAccepted(records))), _) => {
                     records.clone().unfold().into_iter().for_each(|record| self.oracle.acknowledged(*owner, record));
