@@ -52,7 +52,5 @@ Three runs of each in turn, on a machine that was loaded to twice its cores.
 
 ## What is left
 
-- The queue hears of an attempt's end within a second, or when its retry first asks. Until then a child of an attempt that raised can go on taking
-  items, if it has taken one before, and the retry is not given those. Items that a retry never asks for come back that much late.
+- The queue hears of a crash within a second, or when the retry first asks. Items that a retry never asks for come back that much late.
 - A log is forgotten when its task's owner has gone. If the driver then reruns that task, it borrows other items, which go back afterwards, or waits for some.
-- A task that its node restarts after a kill for memory keeps its attempt's id. If the second run never asks the queue, the first run's items count as consumed.

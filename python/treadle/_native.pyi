@@ -590,8 +590,11 @@ def set_concurrency(limits: Sequence[int]) -> None:
 def current_task() -> Task | None:
     """Returns the task that this thread is running, or else its coroutine's task, or else the main thread's task."""
 
-def ancestry() -> list[tuple[str, bytes, bytes]]:
-    """Returns the attempts that this thread works for, outermost first, each as its task, its owner and itself."""
+def ancestry() -> list[tuple[str, bytes, bytes, bool]]:
+    """Returns the attempts that this thread works for, outermost first.
+
+    Each is its task, its owner, itself, and whether the task may be retried after an exception.
+    """
 
 def this_process() -> bytes:
     """Returns the name of this process for `ask_about_attempts`."""

@@ -482,3 +482,54 @@ def test_a_reader_that_was_killed_for_memory_does_not_go_on_without_its_items(ga
         eventually(lambda: is_gone(int(pid)))
         gate.open()
         assert treadle.get(reading, timeout=30) == [0, 1]
+
+
+def test_the_items_of_a_reader_that_was_killed_for_memory_return_if_its_second_run_does_not_ask(gate, log):
+    @treadle.remote
+    def neighbour():
+        _held = b"x" * (200 * MIB)
+        gate.hold()
+
+    @treadle.remote
+    def collect(queue):
+        if not log.lines():
+            queue.get()
+            log.add(os.getpid())
+            _held = b"x" * (430 * MIB)
+            time.sleep(600)
+
+    with treadle.init(address="local", num_cpus=2, _memory=600 * MIB):
+        queue, _other = Queue(), neighbour.remote()
+        queue.put(0)
+        gate.wait_for()
+        reading = collect.remote(queue)
+        [pid] = log.wait_for(1)
+        eventually(lambda: is_gone(int(pid)))
+        gate.open()
+        treadle.get(reading, timeout=30)
+        assert queue.get(timeout=30) == 0
+
+
+def test_a_child_that_has_read_takes_nothing_once_its_attempt_has_raised(fleet, log):
+    @treadle.remote(num_cpus=0)
+    def read(queue):
+        try:
+            while True:
+                log.add(queue.get())
+        finally:
+            log.add("refused")
+
+    @treadle.remote(retry_exceptions=True)
+    def collect(queue):
+        if not log.lines():
+            read.remote(queue)
+            log.wait_for(1)
+            raise ConnectionError
+        queue.put("second")
+        log.wait_for(2)
+        return queue.get_nowait_batch(queue.size())
+
+    queue = Queue()
+    in_actor(queue, lambda it: setattr(sys.modules[type(it).__module__], "_SWEEP_S", 600))  # It would hide the race.
+    queue.put("first")
+    assert treadle.get(collect.remote(queue), timeout=30) == ["second"]

@@ -261,7 +261,7 @@ impl Owner {
 
     /// Asks a process what has become of some attempts at its tasks. With no attempts, this asks only whether it lives. The
     /// answer is `Fates` or `Unanswered`.
-    pub fn ask_about_attempts(&mut self, owner: OwnerId, attempts: Vec<AttemptId>) -> Step {
+    pub fn ask_about_attempts(&mut self, owner: OwnerId, attempts: Vec<(AttemptId, OwnerId)>) -> Step {
         Step::Pending(self.ctx.ask_process(owner, |operation| OwnerToOwner::AskAboutAttempts(operation, attempts)))
     }
 

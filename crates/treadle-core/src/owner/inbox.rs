@@ -150,7 +150,7 @@ impl Owner {
             }
             WorkerThawed(attempt_id) => tasks.on_worker_thawed(ctx, objects, placement, attempt_id),
             ResultStalled(attempt_id) => tasks.on_result_stalled(ctx, objects, placement, attempt_id),
-            AttemptRestarted(attempt_id) => tasks.on_attempt_restarted(ctx, attempt_id),
+            AttemptRestarted(attempt_id, worker) => tasks.on_attempt_restarted(ctx, attempt_id, worker),
             ResourcesBusy(resources) => placement.on_backpressure(node, &resources, true),
             ResourcesAvailable(resources) => placement.on_backpressure(node, &resources, false),
             QueuedTasksRecalled { resources, constraint, more } => {
@@ -314,7 +314,7 @@ impl Owner {
                 self.cancel_children(children);
             }
             AskAboutAttempts(operation, attempts) => {
-                let fates = attempts.into_iter().map(|it| tasks.fate_of(objects, it)).collect();
+                let fates = attempts.into_iter().map(|(it, worker)| tasks.fate_of(objects, it, worker)).collect();
                 ctx.send_to_owner(from, AttemptFates(operation, fates));
             }
             AttemptFates(operation, fates) => ctx.answer(operation, Answer::Fates(fates)),

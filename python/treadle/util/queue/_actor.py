@@ -25,8 +25,8 @@ _SWEEP_S = 1.0
 # A task that is kept only for a rerun may be kept for hours, so it is asked after ever less often.
 _LONGEST_PAUSE_S = 60.0
 
-# The attempts on whose behalf a reader is running, outermost first, each as its task, its owner and itself.
-Ancestry = Sequence[tuple[str, bytes, bytes]]
+# The attempts on whose behalf a reader is running, as `_native.ancestry` gives them.
+Ancestry = Sequence[tuple[str, bytes, bytes, bool]]
 
 
 @dataclass(slots=True)
@@ -128,7 +128,7 @@ class _QueueActor:
             await self._admit(reader)
             # What is left of an attempt that has raised must take nothing, since the retry would not be given that.
             if self._source_for(reader).available() >= count > 0:
-                await self._ask_about(task for task, attempt in self._attempts_of(reader) if _is_new(attempt))
+                await self._ask_about(task for task, it in self._attempts_of(reader) if _is_in_doubt(it))
             source = self._source_for(reader)
             if self._is_void(ticket) or source.available() < count:
                 return None
@@ -178,16 +178,16 @@ class _QueueActor:
         """Waits for the puts that may have returned, and for the items that retried tasks may have left unread."""
         pending = list(self._staged)
         await self._admit(reader)
-        await self._ask_about(self._contested - {task for task, _, _ in reader})
+        await self._ask_about(self._contested - {task for task, *_ in reader})
         await self._wait_until(lambda: not any(ticket in self._staged for ticket in pending), None)
 
     def _attempts_of(self, reader: Ancestry) -> list[tuple[str, Attempt]]:
         found: list[tuple[str, Attempt]] = []
-        for task, owner, name in reader:
-            if (task, owner, name) in self._creators:
+        for task, owner, name, may_retry_errors in reader:
+            if (task, owner, name, may_retry_errors) in self._creators:
                 continue
             if task not in self._tasks:
-                self._tasks[task] = _Task(Ledger(found[-1][1] if found else self._items))
+                self._tasks[task] = _Task(Ledger(found[-1][1] if found else self._items, may_retry_errors))
                 self._start_chore("sweep", self._sweep)
             if name not in (ledger := self._tasks[task].ledger).attempts:
                 ledger.add(name, owner)
@@ -283,6 +283,11 @@ class _QueueActor:
 
 def _is_new(attempt: Attempt) -> bool:
     return attempt.is_running and not attempt.has_read
+
+
+def _is_in_doubt(attempt: Attempt) -> bool:
+    """A retry is given whatever a lost attempt goes on taking, but not what one takes after it has raised."""
+    return _is_new(attempt) or (attempt.is_running and attempt.ledger.may_retry_errors)
 
 
 async def _store_recent(ledger: Ledger) -> None:

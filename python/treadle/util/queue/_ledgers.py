@@ -126,8 +126,8 @@ class Attempt:
 
 
 class Ledger:
-    def __init__(self, source: Source) -> None:
-        self.source = source
+    def __init__(self, source: Source, may_retry_errors: bool) -> None:
+        self.source, self.may_retry_errors = source, may_retry_errors
         self.log = Log()
         self.end = 0
         self.attempts: dict[bytes, Attempt] = {}

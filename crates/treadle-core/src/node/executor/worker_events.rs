@@ -611,7 +611,7 @@ impl Executor {
                 _ if self.tasks[attempt_id].batch.call.is_some() => AttemptResult::ActorGone { may_have_run: true },
                 _ if position >= crashed && self.jobs.contains(worker.job) => {
                     if position < started {
-                        self.announce_restart(ctx, attempt_id);
+                        self.announce_restart(ctx, id, attempt_id);
                     }
                     self.tasks.require_to_run_alone(attempt_id);
                     self.requeue(ctx, id, attempt_id);
@@ -623,10 +623,10 @@ impl Executor {
         }
     }
 
-    fn announce_restart(&self, ctx: &mut Context, attempt_id: AttemptId) {
+    fn announce_restart(&self, ctx: &mut Context, worker: OwnerId, attempt_id: AttemptId) {
         let task = &self.tasks[attempt_id];
         if matches!(task.state, TaskState::Sent(_)) && !task.is_cancelled {
-            ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::AttemptRestarted(attempt_id));
+            ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::AttemptRestarted(attempt_id, worker));
         }
     }
 
@@ -662,7 +662,7 @@ impl Executor {
             &template.name,
             "ran out of memory, and was retried alone",
         ));
-        self.announce_restart(ctx, attempt_id);
+        self.announce_restart(ctx, worker, attempt_id);
         self.tasks.require_to_run_alone(attempt_id);
         self.tasks.forbid_spill_back(attempt_id);
         self.requeue(ctx, worker, attempt_id);

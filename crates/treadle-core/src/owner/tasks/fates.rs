@@ -3,12 +3,12 @@
 
 use super::Tasks;
 use crate::owner::objects::{Objects, Record};
-use crate::protocol::ids::AttemptId;
+use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::task::{Fate, Prospect};
 
 impl Tasks {
     /// An attempt of a task that has its outcome is taken to have counted unless it is known to have lost.
-    pub fn fate_of(&self, objects: &Objects, attempt_id: AttemptId) -> (Fate, Prospect) {
+    pub fn fate_of(&self, objects: &Objects, attempt_id: AttemptId, worker: OwnerId) -> (Fate, Prospect) {
         let task = self.table.get(attempt_id.record);
         let prospect = match task {
             None => Prospect::Over,
@@ -17,6 +17,7 @@ impl Tasks {
             Some(_) => Prospect::MayRerun,
         };
         let fate = match (self.in_flight.contains(attempt_id), prospect) {
+            _ if self.losers.has_run(attempt_id, worker) => Fate::Lost,
             (true, Prospect::Undecided) => Fate::Running,
             (true, _) => Fate::Repeating,
             (false, Prospect::Undecided) => self.losers.fate_of(attempt_id).unwrap_or(Fate::Lost),

@@ -6,7 +6,7 @@
 use super::Tasks;
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::{AttemptId, RecordId};
+use crate::protocol::ids::{AttemptId, OwnerId, RecordId};
 use crate::protocol::message::{AttemptReport, AttemptResult, OwnerToOwner};
 use crate::protocol::progress::Repeat;
 use crate::protocol::task::Kind;
@@ -41,8 +41,9 @@ impl Tasks {
         self.in_flight.mark_straggler(attempt_id);
     }
 
-    pub fn on_attempt_restarted(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+    pub fn on_attempt_restarted(&mut self, ctx: &mut Context, attempt_id: AttemptId, worker: OwnerId) {
         if self.in_flight.contains(attempt_id) {
+            self.losers.add_run(attempt_id, worker);
             self.count_repeat(ctx, attempt_id.record, Repeat::LostAttempt);
         }
     }

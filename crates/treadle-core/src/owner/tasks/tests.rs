@@ -205,6 +205,7 @@ fn a_speculative_attempt_that_fails_is_not_retried_beside_the_first() {
 
 #[test]
 fn an_owner_tells_an_attempt_that_raised_from_one_that_was_lost_until_the_task_fails_for_good() {
+    use crate::owner::samples::other_worker;
     use crate::protocol::task::{Fate, Prospect};
     let raised = || AttemptResult::Failed { failure: Failure::Raised(Vec::new().into()), retryable: true };
     for (last_result, fates) in
@@ -214,7 +215,10 @@ fn an_owner_tells_an_attempt_that_raised_from_one_that_was_lost_until_the_task_f
         driver.submit_function(2, &[]);
         let attempts = [raised(), crash(), last_result].map(|result| {
             let attempt = driver.only_attempt();
-            assert_eq!(driver.tasks.fate_of(&driver.objects, attempt.1), (Fate::Running, Prospect::Undecided));
+            assert_eq!(
+                driver.tasks.fate_of(&driver.objects, attempt.1, other_worker(1)),
+                (Fate::Running, Prospect::Undecided)
+            );
             driver.report(attempt, result);
             let Submitter { ctx, objects, placement, tasks } = &mut driver;
             tasks.advance_one(ctx, objects, placement);
@@ -225,7 +229,7 @@ fn an_owner_tells_an_attempt_that_raised_from_one_that_was_lost_until_the_task_f
             }
             attempt.1
         });
-        assert_eq!(attempts.map(|it| driver.tasks.fate_of(&driver.objects, it).0), fates);
+        assert_eq!(attempts.map(|it| driver.tasks.fate_of(&driver.objects, it, other_worker(1)).0), fates);
     }
 }
 

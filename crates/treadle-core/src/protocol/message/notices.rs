@@ -32,8 +32,8 @@ pub enum NodeToOwner {
     WorkerThawed(AttemptId),
     /// To a task's owner: says that the attempt's result, or its next item, has waited `GIVE_UP_AFTER` to be saved.
     ResultStalled(AttemptId),
-    /// To a task's owner: says that the attempt had begun when its worker was stopped, and that this node runs it again.
-    AttemptRestarted(AttemptId),
+    /// To a task's owner: says that the attempt had begun when this worker was stopped, and that this node runs it again.
+    AttemptRestarted(AttemptId, OwnerId),
     /// To an owner whose tasks are queued on this node for these resources. `ResourcesAvailable` follows when the node
     /// has room again.
     ResourcesBusy(Resources),

@@ -82,8 +82,9 @@ pub enum OwnerToOwner {
     Cancel { record: RecordId, force: bool, children: ChildPolicy },
     /// From a task's owner to a worker in which an attempt has ended: cancels the children that the attempt has left.
     CancelChildrenOf { task: RecordId, force: bool },
-    /// From any process to the owner of some tasks: asks what has become of these attempts. Answered by `AttemptFates`.
-    AskAboutAttempts(OperationId, Vec<AttemptId>),
+    /// From any process to the owner of some tasks: asks what has become of these attempts, each in this worker. Answered by
+    /// `AttemptFates`.
+    AskAboutAttempts(OperationId, Vec<(AttemptId, OwnerId)>),
     /// Answers `AskAboutAttempts`, in the order of the question.
     AttemptFates(OperationId, Vec<(Fate, Prospect)>),
 

@@ -8,15 +8,15 @@
 //! So does the fact that the code is a *last call*: that it works for a program that is ending.
 
 use std::mem;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, OnceLock};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde::{Deserialize, Serialize};
 use treadle_core::owner::Answer;
 use treadle_core::protocol::failure::Loss;
-use treadle_core::protocol::ids::{AttemptId, RecordId};
+use treadle_core::protocol::ids::{AttemptId, OwnerId, RecordId};
 use treadle_core::protocol::task::Kind;
 use treadle_core::protocol::wire;
 
@@ -31,8 +31,10 @@ const MOST_ANCESTORS: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Ancestor {
     attempt_id: AttemptId,
-    /// A node runs an attempt that was killed for lack of memory again under the same id, in another process.
-    pid: u32,
+    /// A node runs an attempt that was killed for lack of memory again under the same id, in another worker.
+    worker: OwnerId,
+    /// False only if the task is sure not to be retried after an exception.
+    may_retry_errors: bool,
     /// The gone worker's task that the driver is running again as one of its own.
     replaces: Option<RecordId>,
 }
@@ -68,8 +70,18 @@ pub fn serves_an_ending(task: Option<&Task>) -> bool {
     task.is_some_and(|task| task.serves_an_ending.load(Ordering::Relaxed))
 }
 
-fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
-    let Some(task) = task.filter(|task| task.template.kind != Kind::Actor) else { return lock(&OF_ACTOR).clone() };
+/// This is asked at each submission, which must not wait for the session's lock.
+fn this_worker(task: &Task) -> PyResult<OwnerId> {
+    static ID: OnceLock<OwnerId> = OnceLock::new();
+    if let Some(id) = ID.get() {
+        return Ok(*id);
+    }
+    let id = task.session.with(|owner| owner.id())?;
+    Ok(*ID.get_or_init(|| id))
+}
+
+fn ancestors_of(task: Option<&Task>) -> PyResult<Vec<Ancestor>> {
+    let Some(task) = task.filter(|task| task.template.kind != Kind::Actor) else { return Ok(lock(&OF_ACTOR).clone()) };
     let mut ancestors = lock(&task.ancestors).clone();
     if task.template.kind == Kind::Method {
         let of_caller = mem::replace(&mut ancestors, lock(&OF_ACTOR).clone());
@@ -82,31 +94,34 @@ fn ancestors_of(task: Option<&Task>) -> Vec<Ancestor> {
         let attempt_id = AttemptId { record: task.record, attempt: task.attempt };
         ancestors.push(Ancestor {
             attempt_id,
-            pid: std::process::id(),
+            worker: this_worker(task)?,
+            // The exceptions to retry are among the details, which only Python can read.
+            may_retry_errors: !task.template.details.is_empty(),
             replaces: task.template.replaces.map(|replaced| replaced.record),
         });
     }
-    ancestors
+    Ok(ancestors)
 }
 
 /// Encodes what a task that this thread submits inherits, if there is anything.
 pub fn of_child(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
     let parent = current_task(py)?;
     let parent = parent.as_ref().map(Py::get);
-    let ancestors = ancestors_of(parent);
+    let ancestors = ancestors_of(parent)?;
     let is_for_an_ending = IS_WINDING_DOWN.load(Ordering::Relaxed) || serves_an_ending(parent);
     Ok((is_for_an_ending || !ancestors.is_empty()).then(|| wire::to_bytes(&(ancestors, is_for_an_ending))))
 }
 
-/// An attempt's task, its owner and itself.
-type Described = (String, Vec<u8>, Vec<u8>);
+/// An attempt's task, its owner, itself, and whether it may be retried after an exception.
+type Described = (String, Vec<u8>, Vec<u8>, bool);
 
 #[pyfunction]
 pub fn ancestry(py: Python<'_>) -> PyResult<Vec<Described>> {
     let describe = |it: Ancestor| {
-        (it.task().to_string(), wire::to_bytes(&it.attempt_id.record.owner), wire::to_bytes(&(it.attempt_id, it.pid)))
+        let (owner, name) = (wire::to_bytes(&it.attempt_id.record.owner), wire::to_bytes(&(it.attempt_id, it.worker)));
+        (it.task().to_string(), owner, name, it.may_retry_errors)
     };
-    Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get)).into_iter().map(describe).collect())
+    Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get))?.into_iter().map(describe).collect())
 }
 
 #[pyfunction]
@@ -120,9 +135,7 @@ type Fates = Vec<(String, String)>;
 pub fn ask_about_attempts(py: Python<'_>, process: &[u8], attempts: Vec<Vec<u8>>) -> PyResult<(&'static str, Fates)> {
     let malformed = |_| PyValueError::new_err("This does not name a process and its attempts.");
     let process = wire::from_bytes(process).map_err(malformed)?;
-    let attempts =
-        attempts.iter().map(|it| wire::from_bytes::<(AttemptId, u32)>(it).map(|(attempt_id, _pid)| attempt_id));
-    let attempts = attempts.collect::<Result<_, _>>().map_err(malformed)?;
+    let attempts = attempts.iter().map(|it| wire::from_bytes(it)).collect::<Result<_, _>>().map_err(malformed)?;
     Ok(match session::connect::current(py)?.ask(py, |owner| owner.ask_about_attempts(process, attempts))? {
         Answer::Fates(fates) => {
             ("alive", fates.iter().map(|(fate, prospect)| (format!("{fate:?}"), format!("{prospect:?}"))).collect())

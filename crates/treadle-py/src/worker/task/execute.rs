@@ -208,7 +208,9 @@ impl Task {
             return Ok(false);
         }
         let attempt_id = AttemptId { record: self.record, attempt: self.attempt };
-        let answer = self.session.ask(py, |owner| owner.ask_about_attempts(self.record.owner, vec![attempt_id]))?;
+        let answer = self
+            .session
+            .ask(py, |owner| owner.ask_about_attempts(self.record.owner, vec![(attempt_id, owner.id())]))?;
         Ok(matches!(answer, Answer::Fates(fates) if !matches!(fates[..], [(Fate::Running | Fate::Repeating, _)])))
     }
 
