@@ -38,7 +38,7 @@ what has become of this attempt, and may its task run again? That deleted the cl
 - What a failed attempt has left running is refused, since nobody wants its results. These two are all that remains of `DuplicateAttemptError`.
 
 A reader that never ends would have filled the actor's memory, and killed the queue. So the log moves to the object store after a second, where
-it can spill. It still grows until the task ends, which the rule makes unavoidable. `max_retries=0` keeps nothing.
+it can spill. It grew until the task ended, which was a leak, so it now has [a budget](bugs/endless-queue-reader-filled-the-store.md). `max_retries=0` keeps nothing.
 
 ## The cost
 

@@ -294,6 +294,14 @@ def is_ready(ref: ObjectRef[Any]) -> bool:
 def failure_of(ref: ObjectRef[Any]) -> Failure | None:
     """Returns why the object failed, or `None` if it is pending or saved. No message is sent."""
 
+def size_with_contents(put: ObjectRef[Any]) -> tuple[int, list[ObjectRef[Any]]]:
+    """Returns the size of a put and of the objects whose refs are inside it, with those that this process has yet to
+    see ready, and so has not counted. No message is sent.
+    """
+
+def lineage_store_budget() -> int:
+    """Returns how many bytes a process may keep in the stores only so that tasks can be run again."""
+
 def group_by_record(refs: Iterable[ObjectRef[_T]]) -> list[tuple[ObjectRef[_T], int]]:
     """Groups refs that become ready together. Returns one ref from each group, with the size of the group."""
 

@@ -160,7 +160,8 @@ class GeneratorDivergedError(RayError):
 class DuplicateAttemptError(RayError):
     """A `Queue` was read for an attempt that has failed or been given up on. Its task's retry gets the items.
 
-    The rerun of a task whose result was lost also gets this if it waits for more items than the task took.
+    The rerun of a task whose result was lost also gets this if it waits for more items than the task took. So does any
+    further attempt at a task that took more items than the queue can keep.
     """
 
 

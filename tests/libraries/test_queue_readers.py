@@ -15,6 +15,7 @@ import pytest
 import treadle
 from support import KIB, MIB, eventually
 from support.fleets import connected_fleet
+from support.metrics import stored_bytes
 from support.processes import is_gone
 from support.tasks import Keeper
 from treadle.util.queue import Empty, Queue
@@ -533,3 +534,51 @@ def test_a_child_that_has_read_takes_nothing_once_its_attempt_has_raised(fleet, 
     in_actor(queue, lambda it: setattr(sys.modules[type(it).__module__], "_SWEEP_S", 600))  # It would hide the race.
     queue.put("first")
     assert treadle.get(collect.remote(queue), timeout=30) == ["second"]
+
+
+def has_cut_a_log(queue):
+    return in_actor(queue, lambda it: any(task.ledger.is_cut for task in it._tasks.values()))
+
+
+@pytest.mark.parametrize("kind", ["values", "puts", "results"])
+def test_a_reader_that_never_ends_does_not_fill_the_store_and_its_retry_is_refused(kind):
+    @treadle.remote
+    def consume(queue):
+        while queue.get() is not None:
+            pass
+        os._exit(1)
+
+    make = {"values": bytes, "puts": treadle.put, "results": treadle.remote(lambda it: it).remote}[kind]
+    with treadle.init(address="local", num_cpus=2, object_store_memory=64 * MIB):
+        queue = Queue()
+        reading = consume.remote(queue)
+        for megabytes in (40, 10):
+            for _ in range(megabytes):
+                queue.put([make(bytes(MIB))])
+            eventually(lambda: has_cut_a_log(queue) and queue.empty() and stored_bytes() < 5 * MIB)
+        queue.put_nowait_batch([None, "next"])
+        with pytest.raises(treadle.exceptions.DuplicateAttemptError, match="more items than the queue can keep"):
+            treadle.get(reading, timeout=30)
+        assert drained(queue)[-1] == "next"
+
+
+def test_a_short_reader_keeps_its_items_when_a_long_one_is_cut_and_that_one_reads_on_after_an_exception(gate, log):
+    @treadle.remote(retry_exceptions=True, num_cpus=0)
+    def read(queue, count, end):
+        if str(count) in log.lines():
+            return queue.get()[0]
+        queue.get_nowait_batch(count)
+        log.add(count)
+        gate.hold()
+        end()
+
+    with treadle.init(address="local", num_cpus=2, object_store_memory=64 * MIB):
+        queue = Queue()
+        for number in range(42):
+            queue.put((number, bytes(MIB)))
+        short = read.remote(queue, 1, lambda: os._exit(1))
+        log.wait_for(1)
+        long = read.remote(queue, 40, lambda: 1 / 0)
+        eventually(lambda: has_cut_a_log(queue))
+        gate.open()
+        assert treadle.get([short, long], timeout=30) == [0, 41]

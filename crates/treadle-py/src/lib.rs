@@ -43,7 +43,9 @@ mod _native {
         completion_queue::CompletionQueue,
         failure::Failure,
         get::get,
-        objects::{cancel, failure_of, group_by_record, is_ready, put, put_in_memory},
+        objects::{
+            cancel, failure_of, group_by_record, is_ready, lineage_store_budget, put, put_in_memory, size_with_contents,
+        },
         observability::{explain, history},
         printed_lines::PrintedLinesReceiver,
         stream::Stream,

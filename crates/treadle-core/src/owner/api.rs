@@ -38,6 +38,25 @@ impl Owner {
         self.objects.acquire(&self.ctx, spans, hints);
     }
 
+    /// Returns the size of a put and of the objects whose refs are inside it, with those of them whose size is not yet known.
+    pub fn size_with_contents(&self, put: ObjectId) -> (u64, Vec<Span>) {
+        let record = self.objects.get(put.record);
+        let inside = record.into_iter().flat_map(|it| it.nested_refs()).filter(|(index, _)| *index == put.index);
+        let (mut bytes, mut pending) = (0, Vec::new());
+        for &span in inside.flat_map(|(_, spans)| spans).chain([&put.span()]) {
+            match self.objects.get(span.record) {
+                Some(record) if record.is_pending() => pending.push(span),
+                Some(record) => bytes += span.indices().map(|index| record.piece_bytes(index)).sum::<u64>(),
+                None => {}
+            }
+        }
+        (bytes, pending)
+    }
+
+    pub fn lineage_store_budget(&self) -> u64 {
+        self.ctx.lineage_store_budget()
+    }
+
     /// Counts one more ref to an object that this process owns, if it is saved and something still refers to it.
     pub fn acquire_if_alive(&mut self, object: ObjectId) -> bool {
         let is_alive = self.objects.get(object.record).is_some_and(|record| record.refs().contains(object.index))

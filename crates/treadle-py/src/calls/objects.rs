@@ -2,7 +2,7 @@
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyList};
 use treadle_core::Map;
 use treadle_core::owner::{CannotForce, Status};
 
@@ -62,6 +62,19 @@ pub fn failure_of(r#ref: &ObjectRef) -> PyResult<Option<Failure>> {
         Status::Failed(failure) => Some(Failure::new(object, &failure)),
         Status::Pending | Status::Saved => None,
     })
+}
+
+#[pyfunction]
+pub fn size_with_contents<'py>(py: Python<'py>, put: &ObjectRef) -> PyResult<(u64, Bound<'py, PyList>)> {
+    let (object, session) = put.locate()?;
+    let (bytes, pending) = session.with(|owner| owner.size_with_contents(object))?;
+    session.acquire(&pending, Vec::new())?;
+    Ok((bytes, ObjectRef::adopt_all(py, &session, &pending)?))
+}
+
+#[pyfunction]
+pub fn lineage_store_budget(py: Python<'_>) -> PyResult<u64> {
+    Ok(session::connect::current(py)?.with(|owner| owner.lineage_store_budget())?)
 }
 
 #[pyfunction]

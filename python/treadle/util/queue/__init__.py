@@ -42,8 +42,9 @@ class Queue:
 
     If a task crashes or is given up on, its retry is first given the items that the lost attempt took, by itself or
     through the tasks and unnamed actors that it started. Any that the retry leaves go back to the queue. After an
-    exception, the retry reads on. The queue keeps those items in the object store while the task may run again, so give
-    a reader that never ends `max_retries=0`, or make it an actor.
+    exception, the retry reads on. The queue keeps those items in the object store while the task may run again, up to
+    half the size of the cluster's stores. Beyond that it drops those of the task that took most, whose retry then gets
+    `DuplicateAttemptError`. It keeps nothing for a task with `max_retries=0`, or for the driver's actors.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:

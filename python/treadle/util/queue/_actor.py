@@ -15,7 +15,7 @@ from typing import Any
 import treadle
 from treadle import _native
 from treadle.exceptions import DuplicateAttemptError, RayError
-from treadle.util.queue._ledgers import Attempt, Fate, Items, Ledger, Prospect, Source
+from treadle.util.queue._ledgers import Attempt, Fate, Items, Ledger, Log, Part, Prospect, Source
 
 # Each blocked `put` or `get` is a running call of the actor. If blocked calls could use up the actor's concurrency, the
 # call that would unblock them could never start.
@@ -24,6 +24,8 @@ _CONCURRENCY = 1_000_000
 _SWEEP_S = 1.0
 # A task that is kept only for a rerun may be kept for hours, so it is asked after ever less often.
 _LONGEST_PAUSE_S = 60.0
+# What the record of an object takes, however small its value is.
+_RECORD_BYTES = 1024
 
 # The attempts on whose behalf a reader is running, as `_native.ancestry` gives them.
 Ancestry = Sequence[tuple[str, bytes, bytes, bool]]
@@ -206,6 +208,12 @@ class _QueueActor:
                 "This reader was started by an attempt that has failed or been given up on, so the queue keeps its "
                 "items for that task's retry. To outlive the attempt, a reader must be a named actor."
             )
+        if any(attempt.has_missed_items for attempt in attempts):
+            raise DuplicateAttemptError(
+                "An earlier attempt at this task took more items than the queue can keep, so this one would miss them. "
+                "A queue keeps half as many bytes as the cluster's stores hold. Submit the task anew to read on, and "
+                "have each task take fewer items if it must be retried."
+            )
         return attempts[-1] if attempts else self._items
 
     def _by_owner(self, tasks: Iterable[str]) -> dict[bytes, list[tuple[str, bytes, Attempt]]]:
@@ -251,12 +259,13 @@ class _QueueActor:
             await asyncio.sleep(_SWEEP_S)
             now = time.monotonic()
             self._tasks = {name: task for name, task in self._tasks.items() if task.ledger.is_needed}
+            self._keep_to_budget()
             due = [name for name, task in self._tasks.items() if task.due_at <= now]
             for task in (self._tasks[name] for name in due):
                 if task.ledger.is_closed:
                     task.due_at = now + min((now - task.known_since) / 4, _LONGEST_PAUSE_S)
-                if task.ledger.log.recent and now - task.known_since > _SWEEP_S:
-                    self._start_chore(task.ledger, _store_recent, task.ledger)
+                if ((log := task.ledger.log).recent or log.unmeasured) and now - task.known_since > _SWEEP_S:
+                    self._start_chore(log, _store_and_measure, log)
             questions = self._by_owner(due)
             for put in (self._set_aside | self._staged).values():
                 if now - put.staged_at > _SWEEP_S:
@@ -266,6 +275,18 @@ class _QueueActor:
                     questions.setdefault(take.process, [])
             for process, attempts in questions.items():
                 self._start_chore(process, self._ask, process, attempts)
+
+    def _keep_to_budget(self) -> None:
+        ledgers = [task.ledger for task in self._tasks.values()]
+        for ledger in ledgers:
+            if ledger.is_cut:
+                ledger.cut()
+        whole = [ledger for ledger in ledgers if not ledger.is_cut]
+        excess = sum(ledger.log.size for ledger in whole) - _native.lineage_store_budget()
+        whole.sort(key=lambda ledger: ledger.log.size)
+        while excess > 0 and whole:
+            excess -= whole[-1].log.size
+            whole.pop().cut()
 
     def _start_chore(self, key: object, chore: Callable[..., Coroutine[Any, Any, None]], *arguments: Any) -> None:
         """Runs it apart from any call, unless the last one with this key is still running."""
@@ -290,9 +311,17 @@ def _is_in_doubt(attempt: Attempt) -> bool:
     return _is_new(attempt) or (attempt.is_running and attempt.ledger.may_retry_errors)
 
 
-async def _store_recent(ledger: Ledger) -> None:
-    items = ledger.log.recent.copy()
-    ledger.log.note_stored(await asyncio.to_thread(treadle.put, items), len(items))
+async def _store_and_measure(log: Log) -> None:
+    if items := log.recent.copy():
+        start = log.recent_start
+        log.note_stored(Part(await asyncio.to_thread(treadle.put, items), start, start + len(items)))
+    pending = set()
+    for part in list(log.unmeasured):
+        size, unknown = _native.size_with_contents(part.ref)
+        log.note_size(part, size + _RECORD_BYTES, is_final=not unknown)
+        pending.update(unknown)
+    # This has their owners say how large they are, for the next sweep.
+    await asyncio.to_thread(treadle.wait, list(pending), num_returns=len(pending), timeout=0, fetch_local=False)
 
 
 QUEUE_ACTOR = treadle.remote(max_concurrency=_CONCURRENCY)(_QueueActor)

@@ -5,6 +5,8 @@ own position there, and draws from the ledger's source only at the log's end. So
 them, even if they run at once. The source is the queue, or the attempt that started the task. Once the task has its
 outcome, what the attempt that counts has not read goes back to the source.
 
+A reader may never end, so a queue's logs have a budget. Beyond it the largest is cut, and its task cannot run again.
+
 Nothing here waits. The queue's actor asks the tasks' owners what has become of the attempts, and reports it here.
 """
 
@@ -12,6 +14,7 @@ from __future__ import annotations
 
 import bisect
 from collections import deque
+from dataclasses import dataclass
 from enum import StrEnum
 from typing import Any, Protocol
 
@@ -55,32 +58,64 @@ class Items(deque[Any]):
         self.extendleft(reversed(items))
 
 
+@dataclass(eq=False, slots=True)
+class Part:
+    """Consecutive items of a log, which are in the object store."""
+
+    ref: treadle.ObjectRef[list[Any]]
+    start: int
+    stop: int
+    size: int = 0
+
+
 class Log:
     """A list whose older items are in the object store, which can spill them. A long read must not fill the actor."""
 
     def __init__(self) -> None:
+        self.first = 0  # The items before this position have been dropped.
+        self.size = 0  # The bytes that the parts keep alive.
         self.recent: list[Any] = []
-        self._parts: list[treadle.ObjectRef[list[Any]]] = []
-        self._starts = [0]  # The position of each part, and then that of `recent`.
-        self._loaded: tuple[int, list[Any]] = (-1, [])
+        self.recent_start = 0
+        self.unmeasured: set[Part] = set()
+        self._parts: list[Part] = []
+        self._loaded: tuple[Part | None, list[Any]] = (None, [])
 
-    def __len__(self) -> int:
-        return self._starts[-1] + len(self.recent)
+    def note_stored(self, part: Part) -> None:
+        if part.start == self.recent_start:  # Otherwise some of its items have been dropped meanwhile.
+            self._parts.append(part)
+            self.unmeasured.add(part)
+            self._drop_recent_before(part.stop)
 
-    def note_stored(self, part: treadle.ObjectRef[list[Any]], count: int) -> None:
-        self._parts.append(part)
-        self._starts.append(self._starts[-1] + count)
-        del self.recent[:count]
+    def note_size(self, part: Part, size: int, *, is_final: bool) -> None:
+        if part in self.unmeasured:
+            self.size, part.size = self.size + size - part.size, size
+            if is_final:
+                self.unmeasured.remove(part)
+
+    def drop_before(self, position: int) -> None:
+        self.first = max(self.first, position)
+        count = bisect.bisect_right(self._parts, position, key=lambda part: part.stop)
+        self.size -= sum(part.size for part in self._parts[:count])
+        self.unmeasured.difference_update(self._parts[:count])
+        del self._parts[:count]
+        self._loaded = None, []
+        self._drop_recent_before(max(position, self.recent_start))
 
     def read(self, start: int, stop: int) -> list[Any]:
         items: list[Any] = []
         while (position := start + len(items)) < stop:
-            index = bisect.bisect_right(self._starts, position) - 1
-            if index < len(self._parts) and index != self._loaded[0]:
-                self._loaded = index, treadle.get(self._parts[index])
-            part, first = self.recent if index == len(self._parts) else self._loaded[1], self._starts[index]
-            items += part[position - first : stop - first]
+            held, first = self.recent, self.recent_start
+            if position < first:
+                part = self._parts[bisect.bisect_right(self._parts, position, key=lambda part: part.stop)]
+                if part is not self._loaded[0]:
+                    self._loaded = part, treadle.get(part.ref)
+                held, first = self._loaded[1], part.start
+            items += held[position - first : stop - first]
         return items
+
+    def _drop_recent_before(self, position: int) -> None:
+        del self.recent[: position - self.recent_start]
+        self.recent_start = position
 
 
 class Attempt:
@@ -96,6 +131,10 @@ class Attempt:
     @property
     def is_running(self) -> bool:
         return self.fate in (Fate.RUNNING, Fate.REPEATING)
+
+    @property
+    def has_missed_items(self) -> bool:
+        return self.is_running and self.position < self.ledger.log.first
 
     def available(self) -> int:
         if self._has_counted():
@@ -169,8 +208,18 @@ class Ledger:
             return
         counted = [it for it in attempts if it.fate is Fate.COUNTED]
         position, returned = (counted[-1].position, list(counted[-1].returned)) if counted else self._start
-        self.source.put_back(returned + self.log.read(position, self.end))
+        self.source.put_back(returned + self.log.read(max(position, self.log.first), self.end))
         self.end, self.is_closed = position, True
+
+    @property
+    def is_cut(self) -> bool:
+        """Whether a new attempt would miss items. It is then refused, so the rest are not worth keeping either."""
+        return self.log.first > self._start[0]
+
+    def cut(self) -> None:
+        """Drops the items that have been read. Those that a lost attempt has left may yet go back to the source."""
+        positions = (it.position for it in self.attempts.values() if it.is_running)
+        self.log.drop_before(self.end if self.is_closed else max(positions, default=self._start[0]))
 
     @property
     def is_needed(self) -> bool:

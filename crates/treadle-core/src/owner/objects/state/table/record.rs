@@ -378,6 +378,11 @@ impl Record {
         }
     }
 
+    /// Stored pieces are taken to be all of one size.
+    pub fn piece_bytes(&self, index: u32) -> u64 {
+        self.locations().map_or_else(|| self.piece(index).map_or(0, |it| it.len() as u64), |it| it.mean_piece_bytes())
+    }
+
     /// The piece, if it is in this process's memory.
     pub fn piece(&self, index: u32) -> Option<&Bytes> {
         match &self.state {
