@@ -1,6 +1,7 @@
 """A call with over 3,000 returns gives a sequence that makes its refs on demand, and does what a list does."""
 
 import copy
+import dataclasses
 import gc
 import operator
 import random
@@ -56,6 +57,9 @@ USES = [
     lambda refs: refs.sort(key=treadle.ObjectRef.hex, reverse=True),
     lambda refs: (random.Random(1).shuffle(refs), random.Random(1).sample(refs, 3)),
     lambda refs: (isinstance(refs, list), type(refs[:]), type(refs.copy())),
+    lambda refs: (type(refs)(), type(refs)(refs[:2]), dataclasses.asdict(dataclasses.make_dataclass("Row", "a")(refs))),
+    lambda refs: operator.add(refs, (None,)),
+    lambda refs: (next(rest := iter(refs)), list(copy.copy(rest)), next(rest)),
     hash,
 ]
 

@@ -8,10 +8,9 @@ from collections import UserList
 from collections.abc import Iterator
 from functools import cached_property
 from types import FrameType
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
-if TYPE_CHECKING:
-    from treadle._native import LazyRefs
+from treadle._native import LazyRefs
 
 
 class ObjectRefList(UserList[Any]):
@@ -19,6 +18,10 @@ class ObjectRefList(UserList[Any]):
 
     It is a `list` to `isinstance`, and its copies, slices, sums and pickles are real lists.
     """
+
+    def __new__(cls, refs: Any = ()) -> Any:
+        # Code that rebuilds a container, as `dataclasses.asdict` does, calls `type(container)(items)`.
+        return super().__new__(cls) if type(refs) is LazyRefs else list(refs)
 
     def __init__(self, refs: LazyRefs) -> None:
         self._refs = refs
@@ -48,6 +51,9 @@ class ObjectRefList(UserList[Any]):
 
     def __copy__(self) -> Any:
         return list(self)
+
+    def __add__(self, other: Any) -> Any:
+        return list(self) + other
 
     def __radd__(self, other: Any) -> Any:
         # Python asks this method for `a_list += refs` too. Declining has the list extend itself, as its aliases expect.

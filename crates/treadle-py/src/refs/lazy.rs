@@ -123,6 +123,12 @@ impl LazyRefsIterator {
         slf
     }
 
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let state = self.0.get(py).as_ref().map(|(refs, position)| (refs.clone_ref(py), *position));
+        let rest = py.get_type::<PyList>().call1((Self(GilCell::new(state)),))?;
+        rest.try_iter()?.call_method0("__reduce__")
+    }
+
     fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
         // Python code must not run while the cell is borrowed, and dropping the sequence can run a finalizer.
         let Some((refs, position)) = self.0.get(py).take() else { return Ok(None) };
