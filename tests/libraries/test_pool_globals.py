@@ -130,6 +130,48 @@ for start in (load, fill):
     with Pool(1, start) as pool:
         print(pool.apply(read))
 """,
+    "globals that are found at run time": """
+import sqlite3
+RATE_EUR, TABLE, FEE, DB = 2, {"a": []}, 3, sqlite3.connect(":memory:")
+def handle_a(): TABLE["a"].append(1); return TABLE
+def look(name): return globals().get("RATE_" + name, 1), globals()["handle_" + "a"]()
+def formula(text): return [eval(it) for it in [text]]
+def rates(): return sorted(name for name in globals() if name.startswith("RATE_"))
+for _ in range(2):
+    for function, arguments in (look, ["EUR"]), (formula, ["FEE * len(handle_a())"]), (rates, []):
+        with Pool(1) as pool:
+            FEE = 4
+            print(pool.apply(function, arguments))
+""",
+    "the script as a module, subclasses and a thread's locals": """
+this, LOCAL, MODEL, FEE = sys.modules[__name__], threading.local(), None, 3
+class Step: pass
+class Clean(Step): pass
+class Deep(Clean): pass
+class Count(Step): pass
+def load(): this.MODEL, this.FRESH, LOCAL.name = 7, 8, LOCAL.name + "!"
+def loaded(): return MODEL, FRESH, this.FRESH, LOCAL.name
+def fee(): return getattr(sys.modules[__name__], "FEE", 0)
+def steps(): return [(it.__name__, len(it.__subclasses__())) for it in Step.__subclasses__()]
+LOCAL.name = "driver"
+for start, function in (load, loaded), (None, fee), (None, steps):
+    with Pool(1, start) as pool:
+        print(pool.apply(function))
+""",
+    "what the script has assigned to a module": """
+import library, library as alias
+SHARED, FEE = [], 4
+def patched(): return FEE
+def configure(): library.LIMITS, library.CACHE = {"most": 2, "shared": SHARED}, (it for it in "ab")
+def read(): return library.MODEL, library.LIMITS, library.LIMITS["shared"] is SHARED, library.look_up()
+def load(): library.CACHE = []; library.load()
+alias.RATE += 2
+library.look_up = patched
+configure()
+with Pool(1, load) as pool:
+    library.RATE = 5
+    print(pool.apply(read))
+""",
     "registries": """
 import abc
 REGISTRY = collections.defaultdict(list)
@@ -164,6 +206,7 @@ with Pool(2, maxtasksperchild=3) as pool:
         assert pool.map(lambda day: (sales.loc[day, "cents"], *read()), ["2020-01-01"] * 3, 1) == [(turn,) * 4] * 3
         assert pool.map(read, range(3), 1) == [(1, 1, 1)] * 3
         assert pool.map(lambda call: call(), [lambda: RATE]) == [turn]
+        assert pool.map(lambda name: globals().get(name), ["turn"]) == [turn]
         assert pool.apply(lambda call: call(), [read]) == (turn,) * 3
 """,
     "what the initializer loaded": """

@@ -12,7 +12,7 @@ import functools
 import inspect
 import sys
 from collections.abc import Callable, Iterable, Iterator
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -58,7 +58,7 @@ class Globals:
         self._covered: dict[Slot, object] = {}
         self._in_use: list[Contents] = []
         self._keep_classes()
-        vars(sys.modules["__main__"])["__getattr__"] = self._look_up
+        self._stand_for_script(sys.modules["__main__"])
 
     def initialize(self) -> None:
         # Any module may be used by the initializer, which must find there the objects that the script has.
@@ -109,13 +109,23 @@ class Globals:
         """Returns what is unpickled as the value, with the driver's own functions and classes in it."""
         return _Outgoing(value, lambda definition: self._fixed.get(id(definition)))
 
+    def _stand_for_script(self, main: ModuleType) -> None:
+        """Makes the attributes of this process's `__main__` the script's globals."""
+        modules = (holder for holder, _ in self._parcel_of if isinstance(holder, Module))
+        if script := next((module for module in modules if module.name == "__main__"), None):
+            main.__class__ = type(
+                "Script", (ModuleType,), {"__setattr__": lambda _, name, it: _write((script, name), it)}
+            )
+        vars(main)["__getattr__"] = self._look_up
+
     def _look_up(self, name: str) -> object:
         """Lets `pickle` find the script's classes in `__main__`, as when a call reads a file that the script wrote."""
         for slot, parcel in self._parcel_of.items():
             if slot[1] == name and slot[0][0] == "__main__" and not name.startswith("__"):
                 self._load([parcel], [])
-                if (value := _read(slot)) is not _UNSET:
-                    return value
+        for module, namespace in _parcels.namespaces.copy().items():
+            if module.name == "__main__" and name in namespace and not name.startswith("__"):
+                return namespace[name]
         raise AttributeError(f"module '__main__' has no attribute {name!r}")
 
     def _is_fixed(self, value: object) -> bool:

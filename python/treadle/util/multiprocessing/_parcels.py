@@ -12,9 +12,10 @@ import functools
 import hashlib
 import os
 import pickle
+import sys
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn
@@ -78,6 +79,7 @@ namespaces: dict[Module, dict[str, Any]] = {}
 
 # Equal values of these types are interchangeable, unless a global is bound to one.
 IMMUTABLE = frozenset({str, bytes, int, float, complex, bool, type(None), tuple, frozenset})
+_FINDERS = frozenset({"globals", "eval", "exec"})
 _CACHED = type(functools.cache(abs))
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 
@@ -165,6 +167,8 @@ class _GlobalsPickler(ValuePickler):
             return getattr, (os, "environ")
         if kind in _LOCKS:
             return _new_lock, (kind is not type(threading.Lock()),)
+        if kind is threading.local:
+            return kind, (), vars(obj).copy()
         if kind is weakref.WeakKeyDictionary:  # A function that `singledispatch` has made has one.
             return kind, (), None, None, iter(list(obj.items()))
         if kind is _CACHED and travels_by_value(obj):
@@ -175,7 +179,7 @@ class _GlobalsPickler(ValuePickler):
                 # Code that a library has generated, such as a named tuple's, has a private namespace.
                 if "__package__" in initial or initial.get("__name__") == "__main__":
                     module = module_of(initial)
-                    self.names.update(((module, name), obj.__globals__) for name in used)
+                    self.names.update(((module, name), obj.__globals__) for name in (*used, *_found_at_run_time(obj)))
                     state["__globals__"] = {}
                     # Unpickling may run such a method, before the parcels of its globals can be loaded.
                     if obj.__name__.startswith("__"):
@@ -184,7 +188,32 @@ class _GlobalsPickler(ValuePickler):
                     return make, (code, Call(namespace_of, module, initial), *more), *reduced[2:]
             case (_, _, (dict(members), dict()), *_) if issubclass(kind, type):
                 members.pop("__slotnames__", None)  # Python adds this when it first pickles an instance.
+                self.names.update(_subclasses_in_script(obj))
         return reduced
+
+
+def _found_at_run_time(function: FunctionType) -> list[str]:
+    """A function that uses `globals`, `eval`, `exec` or its own module may find any global, and so names them all."""
+    namespace, used = function.__globals__, cloudpickle._extract_code_globals(function.__code__)
+    module = sys.modules.get(namespace.get("__name__", ""), object())
+    may_find_any = any(namespace[name] is module if name in namespace else name in _FINDERS for name in used) or (
+        "__name__" in used and any("modules" in code.co_names for code in codes_in(function.__code__))
+    )
+    return [name for name in namespace.copy() if not name.startswith("__")] if may_find_any else []
+
+
+def codes_in(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if type(constant) is CodeType:
+            yield from codes_in(constant)
+
+
+def _subclasses_in_script(kind: type) -> dict[Slot, dict[str, Any]]:
+    """A class leads to its subclasses, since `__subclasses__` finds them."""
+    script = vars(sys.modules["__main__"])
+    subclasses: list[type] = type.__subclasses__(kind)
+    return {(module_of(script), it.__name__): script for it in subclasses if script.get(it.__name__) is it}
 
 
 def _new_lock(is_reentrant: bool) -> object:

@@ -18,7 +18,7 @@ from typing import Any
 
 import treadle
 from treadle.util.multiprocessing import _parcels
-from treadle.util.multiprocessing._imported import homes_of
+from treadle.util.multiprocessing._imported import assigned_by_script, homes_of
 from treadle.util.multiprocessing._parcels import Call, Catalog, Label, Message, Place, Slot, Summaries, Summary
 
 _order = itertools.count()
@@ -49,10 +49,12 @@ class Snapshot:
         self._fixed: dict[int, Place] = {}
         self._parcels: dict[bytes, _Parcel] = {}
         summaries, start = Summaries(_is_top_level), (initializer, initargs)
-        for slot, value in _in_order(_globals_named_by(summaries, start)):
+        assigned = {home: it for home, it in sorted(assigned_by_script().items()) if summaries.is_sendable(it)}
+        for slot, value in _in_order(_globals_named_by(summaries, start, assigned.values())):
             parcel = self._pack_global(slot, value, summaries, is_later=False)
             self._first[slot] = _Version(value, summaries.digest(value), parcel)
         start_id = self._pack(start, summaries, is_later=False).label.id
+        assigned_homes = {self._pack(it, summaries, is_later=False).label.id: [home] for home, it in assigned.items()}
         for parcel, number in self._places.values():
             if _is_top_level(definition := parcel.objects[number]):
                 place = self._fixed[id(definition)] = Place(parcel.label.id, number)
@@ -61,7 +63,7 @@ class Snapshot:
         labels = [parcel.label for parcel in self._parcels.values()]
         slots = {slot: version.parcel.label.id for slot, version in self._first.items() if version.parcel}
         roots = [(it.objects[0], it.label.id) for it in self._parcels.values() if len(it.objects) > 1]
-        homes = homes_of({id(value): parcel for value, parcel in roots if not _is_top_level(value)})
+        homes = homes_of({id(value): parcel for value, parcel in roots if not _is_top_level(value)}) | assigned_homes
         self.catalog: Any = treadle.put(Catalog(labels, slots, list(self._fixed.values()), homes, start_id))
 
     def release(self) -> None:
@@ -200,7 +202,7 @@ def _is_top_level(value: Any) -> bool:
 _Found = dict[Slot, tuple[object, dict[str, Any]]]
 
 
-def _globals_named_by(summaries: Summaries, start: tuple[Any, tuple[Any, ...]]) -> _Found:
+def _globals_named_by(summaries: Summaries, start: tuple[Any, tuple[Any, ...]], more: Iterable[object]) -> _Found:
     scripts = [vars(sys.modules["__main__"])]
     if _parcels.travels_by_value(start[0]) and hasattr(start[0], "__globals__"):
         scripts.append(start[0].__globals__)
@@ -210,7 +212,7 @@ def _globals_named_by(summaries: Summaries, start: tuple[Any, tuple[Any, ...]]) 
         for name, value in namespace.copy().items()
         if _is_top_level(value)
     }
-    return _reach(summaries, definitions, [start], {})
+    return _reach(summaries, definitions, [start, *more], {})
 
 
 def _own_global(definition: Any) -> dict[Slot, dict[str, Any]]:
