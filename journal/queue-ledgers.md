@@ -53,4 +53,4 @@ Three runs of each in turn, on a machine that was loaded to twice its cores.
 ## What is left
 
 - The queue hears of a crash within a second, or when the retry first asks. Items that a retry never asks for come back that much late.
-- A log is forgotten when its task's owner has gone. If the driver then reruns that task, it borrows other items, which go back afterwards, or waits for some.
+- A log is forgotten when its task's owner has gone. If the driver then reruns that task, it is given no items, and so the result is lost.

@@ -69,6 +69,8 @@ class _QueueActor:
         self._void: set[bytes] = set()
         self._tasks: dict[str, _Task] = {}
         self._contested: set[str] = set()
+        # Whether items were forgotten because their task's owner had gone. The driver may yet run that task again.
+        self._has_orphaned_items = False
         # These attempts need no ledger, since another attempt at their tasks makes a queue of its own.
         self._creators = _native.ancestry()
         # A reader's later calls must not overtake one that waits for an owner's answer.
@@ -91,8 +93,8 @@ class _QueueActor:
         is_closed = any(it.is_rerun and it.ledger.is_closed for _, it in self._attempts_of(reader))
         if is_endless and is_closed and self._source_for(reader).available() < count:
             raise DuplicateAttemptError(
-                "This task is being run again because its result was lost, and waits for more items than it took the "
-                "first time. It cannot be given others, so submit it anew."
+                "This task is being run again because its result was lost, and waits for more items than the queue "
+                "has kept from its first run. It cannot be given others, so submit it anew."
             )
         return await self._wait_until(lambda: self._source_for(reader).available() >= count, timeout)
 
@@ -232,11 +234,12 @@ class _QueueActor:
         if state == "dead":
             # If it has crashed, the ledger of the task that it was running still has the items.
             answers = [(Fate.COUNTED if it.is_running else it.fate, Prospect.OVER) for _, _, it in attempts]
+            self._has_orphaned_items |= any(it.ledger.end for _, _, it in attempts)
         for (_, _, attempt), (fate, prospect) in zip(attempts, answers, strict=False):
             attempt.ledger.learn(attempt, Fate(fate), Prospect(prospect))
         for task, _, attempt in attempts:
             if task in self._tasks and (ledger := self._tasks[task].ledger) is attempt.ledger:
-                ledger.close_if_decided()
+                ledger.close_if_decided(may_lend=not self._has_orphaned_items)
                 (self._contested.add if ledger.may_give_back else self._contested.discard)(task)
         if state == "dead":
             self._taken = {ticket: take for ticket, take in self._taken.items() if take.process != process}

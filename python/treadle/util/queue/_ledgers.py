@@ -199,12 +199,13 @@ class Ledger:
                     self._start_over(other)
         attempt.fate, self.prospect = fate, prospect
 
-    def close_if_decided(self) -> None:
+    def close_if_decided(self, *, may_lend: bool) -> None:
         attempts = self.attempts.values()
         if self.is_closed or self.prospect is Prospect.UNDECIDED:
             return
         # A rerun of a task that is not known here only borrows items, as from a queue that was made for it.
-        if any(it.is_running for it in attempts if it.has_read) or all(it.fate is Fate.REPEATING for it in attempts):
+        is_borrowing = may_lend and all(it.fate is Fate.REPEATING for it in attempts)
+        if is_borrowing or any(it.is_running for it in attempts if it.has_read):
             return
         counted = [it for it in attempts if it.fate is Fate.COUNTED]
         position, returned = (counted[-1].position, list(counted[-1].returned)) if counted else self._start
@@ -224,7 +225,7 @@ class Ledger:
     @property
     def is_needed(self) -> bool:
         may_be_rerun = self.prospect is not Prospect.OVER and not all(it.is_rerun for it in self.attempts.values())
-        return may_be_rerun or not self.is_closed
+        return may_be_rerun or not self.is_closed or any(it.is_running for it in self.attempts.values())
 
     def _start_over(self, attempt: Attempt) -> None:
         attempt.position, attempt.returned = self._start[0], Items(self._start[1])
