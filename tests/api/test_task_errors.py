@@ -310,6 +310,14 @@ def test_a_large_exception_arrives_whole_however_it_travels(way):
         assert cause.batch["rows"] == bytes(LARGE) and cause.itself is cause
 
 
+def test_a_large_exception_outlives_the_argument_that_killed_an_actor():
+    actor = Keeper.remote(treadle.remote(bad_batch).remote())
+    for _ in range(20):
+        with pytest.raises(exceptions.ActorDiedError) as caught:
+            treadle.get(actor.pid.remote())
+        assert caught.value.cause.batch["rows"] == bytes(LARGE)
+
+
 def test_a_large_exception_outlives_its_worker(log):
     ref = treadle.remote(lambda: bad_batch(log.add(os.getpid()))).remote()
     treadle.wait([ref])

@@ -78,7 +78,7 @@ impl Failure {
 
     /// Returns the object that holds the exception, if that was too large to travel with the failure.
     pub(crate) fn stored_cause(&self) -> Option<ObjectId> {
-        let Self::Raised(error) = self else { return None };
+        let (Self::Raised(error) | Self::ActorDied { cause: Some(error), .. }) = self else { return None };
         stored_cause_in(error)
     }
 
