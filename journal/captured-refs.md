@@ -43,8 +43,7 @@ A function with a large state that takes turns with another in one worker pays f
 order of the unpickling that it paid before. Refs that a class refers to need a search of every cached function that has
 captured any. A loop that made a new function with such a class for each call took 8.6 ms a call, against 1.8 ms, in single runs.
 
-A class has the members of the last copy that its worker has read. If two functions captured it with different refs inside,
-the one that came first now meets the other's parked ref, and raises `StaleReferenceError`. It used to be loaded anew.
+Two functions may capture one class with different refs inside, so each [gets its own members back](bugs/function-saw-another-functions-refs.md).
 
 ## Wrong guesses
 

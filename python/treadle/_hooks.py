@@ -10,6 +10,7 @@ from treadle._objects.ref_list import ObjectRefList
 from treadle._serialization.class_history import take_class_copies
 from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.imports import import_module
+from treadle._serialization.own_members import put_members_back
 from treadle._serialization.pickling import pickle_parts
 from treadle._serialization.tables import polars_reader, polars_survives_arrow
 from treadle._session.current import coroutine_task
@@ -36,6 +37,7 @@ __all__ = [
     "polars_reader",
     "polars_survives_arrow",
     "problem_error",
+    "put_members_back",
     "ref_asyncio_future",
     "ref_future",
     "ref_list",

@@ -61,8 +61,11 @@ class Hooks(Protocol):
         `result_name` is given for a task's result, whose bytes must be the same in every run, as the name itself is.
         """
 
-    def take_class_copies(self) -> dict[type, dict[str, Any]]:
+    def take_class_copies(self, has_captured: bool, /) -> dict[type, dict[str, Any]]:
         """Returns the members of each class that the running task has read so far, which is only its function."""
+
+    def put_members_back(self, copies: dict[type, Any], /) -> None:
+        """Takes what `take_class_copies` gave for a function that has captured refs, before each of its tasks."""
 
     def refs_inside(self, functions: list[object], /) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
         """Returns the refs that only these cached functions lead to, and those that something else leads to as well."""

@@ -4,6 +4,7 @@ import gc
 import os
 import sys
 import threading
+from collections.abc import Sized
 
 import numpy as np
 import pytest
@@ -95,3 +96,44 @@ def test_a_thread_may_use_a_captured_handle_after_its_function_has_gone(gate, lo
     gate.open()
     assert log.wait_for(1) == [str(actor)]
     eventually(lambda: is_gone(actor))
+
+
+@pytest.mark.parametrize("displaced_by", ["a function", "an argument"])
+def test_a_function_has_the_refs_that_its_class_had_when_it_was_sent(displaced_by):
+    old, new = treadle.put("old"), treadle.put("new")
+
+    class Model:
+        weights, calls = old, 0
+
+    @treadle.remote
+    def first(*_):
+        Model.calls += 1
+        return os.getpid(), treadle.get(Model.weights), Model.calls, new
+
+    answers = [treadle.get(first.remote())]
+    Model.weights = new
+    second = treadle.remote(lambda: treadle.get(Model.weights))
+    for _ in range(4):
+        if displaced_by == "a function":
+            assert treadle.get(second.remote()) == "new"
+        else:
+            assert treadle.get(first.remote(Model()))[1] == "new"
+        answers.append(treadle.get(first.remote()))
+    workers = [worker for worker, *_ in answers]
+    assert [it[1:3] for it in answers] == [("old", workers[: n + 1].count(it)) for n, it in enumerate(workers)]
+
+
+def test_a_captured_ref_works_when_another_function_finds_it_and_is_freed_afterwards():
+    def run():
+        class Plugin(Sized):
+            keeper = Keeper.remote()
+
+        def find():
+            found = [kind for kind in Sized.__subclasses__() if kind.__name__ == "Plugin"]
+            return found and pid_of(found[0].keeper)
+
+        register = treadle.remote(lambda: Plugin.__name__)
+        return eventually(lambda: treadle.get(register.remote()) and treadle.get(treadle.remote(find).remote()))
+
+    actor = run()
+    eventually(lambda: gc.collect() is not None and is_gone(actor))

@@ -16,7 +16,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from treadle import _native
-from treadle._serialization import class_history, classes
+from treadle._serialization import class_history, classes, own_members
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
@@ -42,6 +42,7 @@ def _make_unless_known(make: Callable[..., type], *arguments: Any) -> type:
 def _set_state_of_copy(kind: type, state: Any) -> Any:
     is_own = kind not in _copies and not (_native.is_connected() and _native.identity()["is_worker"])
     if not is_own:
+        own_members.set_aside(kind)
         cloudpickle._class_setstate(kind, state)
         classes.set_extras(kind, state[1])
         class_history.note_copy(kind, state[0])

@@ -16,6 +16,7 @@ import weakref
 from typing import Any
 
 from treadle._native import Task, current_task
+from treadle._serialization import own_members
 
 Members = dict[str, Any]
 
@@ -45,12 +46,12 @@ def note_copy(kind: type, members: Members) -> None:
         running[1].copies[kind] = members
 
 
-def take_class_copies() -> dict[type, Members]:
+def take_class_copies(has_captured: bool) -> dict[type, Members]:
     """Implements `Hooks.take_class_copies`."""
     if (running := _running()) is None:
         return {}
     copies, running[1].copies = running[1].copies, {}
-    return copies
+    return own_members.adopt(copies) if has_captured else copies
 
 
 def displaced_members(kind: type) -> Members:

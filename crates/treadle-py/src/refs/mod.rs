@@ -13,7 +13,7 @@ mod shared_counts;
 use std::cell::{RefCell, RefMut};
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -60,6 +60,13 @@ pub struct ObjectRef {
 
 const _: () = assert!(size_of::<ObjectRef>() == 16, "with Python's header, a ref fits the allocator's 32-byte class");
 
+static HAS_WOKEN: AtomicBool = AtomicBool::new(false);
+
+/// Whether a parked ref has been used since the last call.
+pub fn take_has_woken() -> bool {
+    HAS_WOKEN.load(Ordering::Relaxed) && HAS_WOKEN.swap(false, Ordering::Relaxed)
+}
+
 impl ObjectRef {
     fn new(record: Arc<Record>, index: u32) -> Self {
         Self { record, index, hold: AtomicU32::new(OWN_COUNT) }
@@ -93,17 +100,27 @@ impl ObjectRef {
         Self::new(Arc::new(Record { id: object.record, drop_queue: None, shared_counts: None }), object.index)
     }
 
-    /// Gives up the ref's count. It cannot be used until it is unparked.
+    /// Gives up the ref's count. It takes that back when it is unparked, or else when it is next used.
     pub fn park(&self) {
         self.release();
         self.hold.store(PARKED, Ordering::Relaxed);
     }
 
     pub fn unpark(&self, session: &Session) -> PyResult<()> {
-        session.acquire(&[self.object().span()], Vec::new())?;
-        self.hold.store(OWN_COUNT, Ordering::Relaxed);
-        session.flush_later();
+        if self.hold.compare_exchange(PARKED, OWN_COUNT, Ordering::Relaxed, Ordering::Relaxed).is_ok() {
+            session.acquire(&[self.object().span()], Vec::new())?;
+            session.flush_later();
+        }
         Ok(())
+    }
+
+    #[cold]
+    fn wake(&self) -> PyResult<()> {
+        if let Some(session) = session::connect::existing().filter(|session| session.is_worker && self.is_parked()) {
+            HAS_WOKEN.store(true, Ordering::Relaxed);
+            self.unpark(&session)?;
+        }
+        if self.is_counted() { Ok(()) } else { Err(self.stale()) }
     }
 
     #[inline]
@@ -143,7 +160,7 @@ impl ObjectRef {
     /// Raises if the ref is nil, or does not belong to the current session.
     #[inline]
     pub fn check(&self) -> PyResult<()> {
-        if self.is_counted() { Ok(()) } else { Err(self.stale()) }
+        if self.is_counted() { Ok(()) } else { self.wake() }
     }
 
     /// Returns the object's id and the current session, or raises if the ref is nil or stale.
@@ -155,7 +172,6 @@ impl ObjectRef {
     fn stale(&self) -> PyErr {
         let why = match self.record.drop_queue {
             _ if self.is_nil() => "is nil, and stands for no object",
-            _ if self.is_parked() => "was captured by another function than the running one. Pass it as an argument",
             None => "belongs to a cluster that this process was not connected to. Compute the object again here",
             Some(_) => "was made before the last shutdown(), or before this process forked. Compute the object again",
         };

@@ -5,6 +5,7 @@
 //! The cache must not keep the objects and actors that a function has captured alive. Whoever can call the function does
 //! that, and so does each of its tasks. So between its tasks those refs are *parked*: they give up their counts, and take
 //! them back before the function runs again. A ref that anything else here can reach, such as a thread, is not parked.
+//! One that is reached all the same, as through a weak reference, unparks itself when it is used.
 
 use std::mem;
 use std::sync::{Arc, LazyLock, Mutex, Weak};
@@ -21,7 +22,7 @@ use treadle_core::{Map, Set};
 use crate::clock::{self, NEVER};
 use crate::hooks::{self, Problem};
 use crate::interpreter::{self, Cached};
-use crate::refs::ObjectRef;
+use crate::refs::{self, ObjectRef};
 use crate::session::Session;
 use crate::sync::lock;
 use crate::values::decode::VerifiedPiece;
@@ -73,6 +74,18 @@ impl Cache {
         Some((loaded.object.clone_ref(py), refs))
     }
 
+    /// Has the next search look again at any ref that has unparked itself, which may be any function's.
+    fn note_woken_refs(&mut self) {
+        if !refs::take_has_woken() {
+            return;
+        }
+        // Each of these lists would count as something else that can reach the ref.
+        let lists = self.loaded.values_mut().map(|entry| &mut entry.parked).chain(self.shared.values_mut());
+        lists.for_each(|refs| refs.retain(|it| !it.get().is_counted()));
+        self.unparked.extend(self.loaded.iter().filter(|(_, entry)| !entry.captured.is_empty()).map(|(id, _)| id));
+        self.search_again_at = None;
+    }
+
     /// Returns the evicted functions, and the refs that their finalizers may use.
     fn evict_unused(&mut self) -> (Vec<Loaded>, Refs) {
         if self.loaded.len() < EVICT_FROM_COUNT {
@@ -115,8 +128,8 @@ pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>, kind: K
     if kind != Kind::Function {
         return Ok(object.unbind());
     }
-    let classes = hooks::call(py, "take_class_copies", ())?.cast_into()?.unbind();
-    let captured = code.refs()?.into_iter().flat_map(|span| span.objects()).collect();
+    let captured: Set<_> = code.refs()?.into_iter().flat_map(|span| span.objects()).collect();
+    let classes = hooks::call(py, "take_class_copies", (!captured.is_empty(),))?.cast_into()?.unbind();
     let entry =
         Loaded { source: Arc::downgrade(function), object: object.unbind(), classes, captured, parked: Vec::new() };
 
@@ -136,6 +149,13 @@ pub fn classes_of(py: Python<'_>, function: FunctionId) -> Option<Py<PyDict>> {
     lock(&CACHE).loaded.get(&function).map(|entry| entry.classes.clone_ref(py))
 }
 
+/// Call this before each task. Another copy of a class may lead to other refs than the function has captured.
+pub fn put_members_back(py: Python<'_>, function: FunctionId) -> PyResult<()> {
+    let is_needed = |entry: &&Loaded| !entry.captured.is_empty() && !entry.classes.bind(py).is_empty();
+    let classes = lock(&CACHE).loaded.get(&function).filter(is_needed).map(|entry| entry.classes.clone_ref(py));
+    classes.map_or(Ok(()), |classes| hooks::call(py, "put_members_back", (classes,)).map(drop))
+}
+
 fn unpark(session: &Session, refs: Refs) -> PyResult<()> {
     refs.iter().try_for_each(|reference| reference.get().unpark(session))
 }
@@ -151,7 +171,8 @@ pub fn unpark_all(session: &Session) -> PyResult<()> {
 
 /// When a worker that is idle from now on must call [`park_refs`].
 pub fn time_to_park() -> Time {
-    let cache = lock(&CACHE);
+    let mut cache = lock(&CACHE);
+    cache.note_woken_refs();
     if cache.unparked.is_empty() {
         return NEVER;
     }

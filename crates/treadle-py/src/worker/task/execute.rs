@@ -30,6 +30,9 @@ impl Task {
         let undecoded = lock(&self.undecoded).take();
         let (row, inputs) = undecoded.ok_or_else(|| PyRuntimeError::new_err("The arguments were already taken."))?;
         *lock(&self.started) = Some(clock::now());
+        if self.template.kind == Kind::Function {
+            functions::put_members_back(py, self.template.function)?;
+        }
         let (Some(row), Some(inputs)) = (arguments::check(py, row), self.check_inputs(py, inputs)?) else {
             finish::end(py, self, Ending::Unreadable)?;
             return Err(Problem::Corrupt.error("The task's arguments fail their checksums, so it was not run here."));
