@@ -108,6 +108,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [shared-memory-files](shared-memory-files.md) | Large values live in memory files, which are reused. | 4,040 MiB/s, against 2,380 MiB/s. |
 | [shared-memory-arena](shared-memory-arena.md) | Small values reach workers through reused shared memory. | The kernel takes 8.3 core-seconds of a job, against 21.3. |
 | [spilling](spilling.md) | A store spills from 80% full, and delays its acknowledgements. | No rival was built. 6 GiB passed through 2 GiB of stores in 9.6 s. |
+| [merged-runs](merged-runs.md) | Spilled stripes are merged by index, and read in bands. | A shuffle reads its data about once, in reads of hundreds of KiB. |
 | [metadata](metadata.md) | Metadata is kept in compact trees, and shares a budget with the replicas in memory. | A small result costs a node 150 bytes and not 700. |
 | [fresh-pages](fresh-pages.md) | Backup replicas spill early, and freed pages are kept for 7 s. | A node's CPU time for a job fell from 5.31 to 4.38 s. |
 | [saturated-machines](saturated-machines.md) | A slow machine keeps its readers and makes fewer results. Short tasks stay with warm workers. | A job on ten one-core machines fell from 20.9 to 16 s. |

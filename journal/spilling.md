@@ -1,7 +1,7 @@
 # Spill from 80% full, and delay acknowledgements until there is room
 
 > [fresh-pages.md](fresh-pages.md) later changed which replicas spill first and when, and
-> [byte-credit.md](byte-credit.md) bounded the memory for reading them back.
+> [byte-credit.md](byte-credit.md) bounded the memory for reading them back. [merged-runs.md](merged-runs.md) changed the files.
 
 ## The problem
 

@@ -17,7 +17,7 @@ SCRIPT = Path(__file__).parents[2] / "bench" / "counts.py"
 # Lower a limit when a change lowers its count. System calls get more slack, since batches form from what piles up.
 LIMITS = {
     "bytes": {"system_calls": 0.4, "bytes_copied": 6_200, "python_calls": 0.7},
-    "spilled": {"system_calls": 1.8, "bytes_copied": 12_800, "python_calls": 0.7},
+    "spilled": {"system_calls": 0.6, "bytes_copied": 12_800, "python_calls": 0.7},
     "large_outputs": {"system_calls": 2.6, "bytes_copied": 92_000, "python_calls": 3.3},
     "arrow": {"system_calls": 0.7, "bytes_copied": 6_100, "python_calls": 1.0},
     "polars": {"system_calls": 0.7, "bytes_copied": 6_700, "python_calls": 36},
