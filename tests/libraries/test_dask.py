@@ -8,6 +8,7 @@ import itertools
 import json
 import operator
 import os
+import pickle
 import threading
 import time
 import warnings
@@ -276,6 +277,20 @@ def test_retries_survive_dasks_optimisers_and_may_be_given_for_a_whole_graph(ena
     assert len(frame.map_partitions(failing(log, "option", 1), meta=table).shuffle("row").compute(retries=1)) == 20
     with dask.annotate(retries=1):
         assert len(frame.map_partitions(failing(log, "block", 1), meta=table).persist()) == 20
+
+
+def test_a_task_can_pass_the_drivers_warning_filters_on(enabled):
+    class Stale(Warning): ...
+
+    def warn_as_scikit_learns_jobs_do():
+        action, text, category, *_ = pickle.loads(pickle.dumps(warnings.filters))[0]
+        warnings.resetwarnings()
+        warnings.filterwarnings(action, text.pattern, category)
+        warnings.warn("old data", Stale, stacklevel=1)
+
+    with warnings.catch_warnings(), pytest.raises(Stale):
+        warnings.filterwarnings("error", "old", Stale)
+        dask.delayed(warn_as_scikit_learns_jobs_do)().compute()
 
 
 def test_tasks_have_the_drivers_settings_and_leave_none_in_their_workers(enabled, monkeypatch):

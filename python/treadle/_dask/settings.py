@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import contextvars
+import copyreg
 import csv
 import decimal
 import functools
@@ -165,24 +166,42 @@ def _put_locale(names: list[str]) -> None:
             raise UnsupportedError(f"The driver has set the locale {name}. Install it on every node.") from error
 
 
-class _Category:
-    """Stands in for a class of warnings in a filter. It matches by name, so the class's module is not imported."""
+class _Category(type):
+    """Each instance stands in for a class of warnings in a filter. It matches by name, so nothing is imported."""
 
-    def __init__(self, category: type) -> None:
-        self._name = category.__module__, category.__name__
+    def __subclasscheck__(cls, category: type) -> bool:
+        return any((base.__module__, base.__name__) == (cls.__module__, cls.__name__) for base in category.__mro__)
 
-    def __subclasscheck__(self, category: type) -> bool:
-        return any((base.__module__, base.__name__) == self._name for base in category.__mro__)
+
+@functools.cache
+def _category(module: str, name: str) -> _Category:
+    """It must be a `Warning`, since libraries such as scikit-learn give each filter to `filterwarnings` again."""
+    return _Category(name, (Warning,), {"__module__": module})
+
+
+def _portable(category: Any) -> Any:
+    if isinstance(category, tuple):
+        return tuple(map(_portable, category))
+    is_sent_by_name = isinstance(category, type) and category.__module__ != "builtins"
+    return _CategoryName(category.__module__, category.__name__) if is_sent_by_name else category
+
+
+class _CategoryName(NamedTuple):
+    """Is unpickled as a `_Category`."""
+
+    module: str
+    name: str
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _category, tuple(self)
+
+
+copyreg.pickle(_Category, lambda category: (_category, (category.__module__, category.__name__)))
 
 
 def _read_filters(_warnings: Any) -> list[Any]:
-    def portable(category: Any) -> Any:
-        if isinstance(category, tuple):
-            return tuple(map(portable, category))
-        return _Category(category) if isinstance(category, type) and category.__module__ != "builtins" else category
-
     # The outer list is sent even if there are no filters.
-    return [[(action, text, portable(category), *where) for action, text, category, *where in warnings.filters]]
+    return [[(action, text, _portable(category), *where) for action, text, category, *where in warnings.filters]]
 
 
 @contextlib.contextmanager
