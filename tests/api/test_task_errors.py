@@ -318,6 +318,23 @@ def test_a_large_exception_outlives_the_argument_that_killed_an_actor():
         assert caught.value.cause.batch["rows"] == bytes(LARGE)
 
 
+@pytest.mark.treadle_only("Ray drops it")
+@pytest.mark.parametrize("size", [1, LARGE])
+def test_an_exception_keeps_what_it_was_raised_from(size):
+    @treadle.remote
+    def fail():
+        first, unpicklable = KeyError(bytes(size)), ValueError(threading.Lock())
+        unpicklable.__cause__ = first
+        first.__cause__ = unpicklable
+        raise LookupError("no row") from unpicklable
+
+    for task in (fail, treadle.remote(lambda: treadle.get(fail.remote()))):
+        with pytest.raises(LookupError, match="no row") as caught:
+            treadle.get(task.remote())
+        second = caught.value.cause.__cause__
+        assert "ValueError, which cannot be pickled" in str(second) and second.__cause__.args == (bytes(size),)
+
+
 def test_a_large_exception_outlives_its_worker(log):
     ref = treadle.remote(lambda: bad_batch(log.add(os.getpid()))).remote()
     treadle.wait([ref])

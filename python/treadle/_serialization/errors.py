@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import os
 import pickle
 import traceback
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
     from treadle._native import Failure, ObjectRef, Task
 
 _PACKAGE_FOLDER = os.path.dirname(exceptions.__file__) + os.sep
+_CAUSE = vars(BaseException)["__cause__"]  # This can be set even on a frozen dataclass.
 _REFS_NAMED = 10
 _ITEM_DIGITS = 8
 # A failure travels in one message, which no node can refuse or spill. So a larger exception is stored as any value is.
@@ -62,7 +64,8 @@ class _Raised(NamedTuple):
     """The parts of an error that may be large."""
 
     traceback: str
-    pickles: list[bytes]
+    pickles: list[list[bytes]]
+    """The pickles of the exception, then those of its `__cause__`, and so on."""
 
 
 def encode(task_name: str, error: BaseException, task: Task | None = None) -> bytes:
@@ -72,14 +75,14 @@ def encode(task_name: str, error: BaseException, task: Task | None = None) -> by
     for as long as the outcome of `task` is, or until the job ends if that is no function or call.
     """
     raised = _take_apart(error)
-    if not _is_large(len(raised.traceback), *map(len, raised.pickles)):
+    if not _is_large(len(raised.traceback), sum(max(map(len, link)) for link in raised.pickles)):
         return _encoded(task_name, error, raised.traceback, raised.pickles)
     shown = _shortened(raised.traceback)
     try:
         stored = _put(raised)
     except (RayError, MemoryError) as refusal:
         refusal.add_note(f"The task raised a {type(error).__qualname__}, which could not be stored.")
-        return _encoded(task_name, error if interruption_behind(error) else refusal, shown, _pickle_cause(refusal))
+        return _encoded(task_name, error if interruption_behind(error) else refusal, shown, [_pickle_cause(refusal)])
     if task is None or task.kind == "actor":
         pickle.dumps(stored)  # This keeps the object until the job ends.
         return _encoded(task_name, error, shown, _native.name_of_ref(stored))
@@ -100,11 +103,14 @@ def encode_whole(task_name: str, error: BaseException) -> bytes:
 
 
 def _take_apart(error: BaseException) -> _Raised:
-    cause = error.cause if isinstance(error, RayTaskError) else error
-    return _Raised(_format(error).replace("\0", "\\0"), _pickle_cause(cause))
+    link: BaseException | None = error.cause if isinstance(error, RayTaskError) else error
+    chain: dict[int, BaseException] = {}
+    while link is not None and id(link) not in chain:
+        chain[id(link)], link = link, link.__cause__
+    return _Raised(_format(error).replace("\0", "\\0"), list(map(_pickle_cause, chain.values())))
 
 
-def _encoded(task_name: str, error: BaseException, shown: str, cause: list[bytes] | bytes) -> bytes:
+def _encoded(task_name: str, error: BaseException, shown: str, cause: list[list[bytes]] | bytes) -> bytes:
     """`cause` is either its pickles, or the name of the object that holds them."""
     host = _native.identity()["address"].rpartition(":")[0]
     text = f"{repr(task_name)[1:-1]}() failed (pid={os.getpid()}, ip={host})\n{shown}"
@@ -203,15 +209,24 @@ def decode(payload: bytes) -> RayTaskError:
     task_name, pickles, pid, host, interruption = pickle.loads(fields)
     if isinstance(pickles, bytes):
         remote_traceback, pickles = _read_stored(pickles, remote_traceback)
+    chain = list(map(_unpickle_cause, pickles))
+    for link, its_cause in itertools.pairwise(chain):
+        with contextlib.suppress(TypeError):  # A class's own `__reduce__` may have made something else.
+            _CAUSE.__set__(link, its_cause)
+    task_error = RayTaskError(task_name, remote_traceback, chain[0], pid, host).as_instanceof_cause()
+    task_error._interruption = interruption
+    return task_error
+
+
+def _unpickle_cause(pickles: list[bytes]) -> BaseException:
+    cause: BaseException
     for pickled in pickles:
         try:
             cause = loads(pickled)
             break
         except Exception as error:
             cause = RayError(f"The task's exception cannot be unpickled here: {error!r}")
-    task_error = RayTaskError(task_name, remote_traceback, cause, pid, host).as_instanceof_cause()
-    task_error._interruption = interruption
-    return task_error
+    return cause
 
 
 def _read_stored(name: bytes, shown: str) -> _Raised:
@@ -223,7 +238,7 @@ def _read_stored(name: bytes, shown: str) -> _Raised:
         if interruption_behind(error) is not None:
             raise
         return _Raised(
-            f"{shown}This exception was stored because it is large, and cannot be read: {error}", _pickle_cause(error)
+            f"{shown}This exception was stored because it is large, and cannot be read: {error}", [_pickle_cause(error)]
         )
 
 
