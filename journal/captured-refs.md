@@ -39,8 +39,8 @@ These are microseconds for each call on one CPU, in three alternating runs on a 
 | A ref, in a batch of 5,000 | 37 to 49 | 12 to 15 |
 | A ref and a dict of 100,000 lists, one at a time | 47,700 to 63,200 | 237 to 4,370 |
 
-A function with a large state that takes turns with another in one worker pays for a search at each turn. That is of the
-order of the unpickling that it paid before. Refs that a class refers to need a search of every cached function that has
+A function with a large state that takes turns with another in one worker pays for a search at each turn, unless a
+[quick one](bugs/parking-walked-a-whole-model.md) is enough. Refs that a class refers to need a search of every cached function that has
 captured any. A loop that made a new function with such a class for each call took 8.6 ms a call, against 1.8 ms, in single runs.
 
 Two functions may capture one class with different refs inside, so each [gets its own members back](bugs/function-saw-another-functions-refs.md).

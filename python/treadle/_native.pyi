@@ -67,8 +67,13 @@ class Hooks(Protocol):
     def put_members_back(self, copies: dict[type, Any], /) -> None:
         """Takes what `take_class_copies` gave for a function that has captured refs, before each of its tasks."""
 
-    def refs_inside(self, functions: list[object], /) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
-        """Returns the refs that only these cached functions lead to, and those that something else leads to as well."""
+    def refs_inside(
+        self, functions: list[object], is_quick: bool, /
+    ) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
+        """Returns the refs that only these cached functions lead to, and those that something else leads to as well.
+
+        A quick search may miss some refs, and may put some of the first kind among the second.
+        """
 
     def polars_reader(self, is_frame: bool, has_categories: bool, /) -> Callable[[Any], Any]:
         """Returns a function that makes a Polars value from an object with `__arrow_c_stream__`, or refuses to."""

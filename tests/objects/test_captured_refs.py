@@ -13,6 +13,7 @@ import treadle
 from support import MIB, eventually, metrics
 from support.processes import is_gone
 from support.tasks import Keeper
+from treadle._worker import captured_refs
 
 pytestmark = pytest.mark.treadle_only("Ray pins for good whatever a function captured")
 
@@ -96,6 +97,13 @@ def test_a_thread_may_use_a_captured_handle_after_its_function_has_gone(gate, lo
     gate.open()
     assert log.wait_for(1) == [str(actor)]
     eventually(lambda: is_gone(actor))
+
+
+def test_a_quick_search_passes_over_bulk_and_takes_what_that_holds_to_be_in_reach():
+    state = {"alone": treadle.put(1), "also in the bulk": treadle.put(2), "bulk": [[] for _ in range(5000)]}
+    state["bulk"] += state["also in the bulk"], treadle.put(3)
+    for is_quick, expected in ((True, [[1], [2]]), (False, [[1, 2, 3], []])):
+        assert [sorted(treadle.get(refs)) for refs in captured_refs.refs_inside([state], is_quick)] == expected
 
 
 @pytest.mark.parametrize("displaced_by", ["a function", "an argument"])

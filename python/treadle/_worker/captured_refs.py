@@ -16,11 +16,14 @@ from typing import Any
 from treadle._native import ObjectRef
 
 _LEAVES = frozenset({str, bytes, int, float, bool, type(None), CodeType, ModuleType})
+_CONTAINERS: tuple[Any, ...] = (dict, list, tuple, set, frozenset)
+# A quick search leaves out what would take it beyond this many objects, such as a model that the function has loaded.
+_QUICK_OBJECTS = 1000
 
 
-def refs_inside(functions: list[object]) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
+def refs_inside(functions: list[object], is_quick: bool) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
     """Implements `Hooks.refs_inside`."""
-    inside, links = _walk(functions)
+    inside, links = _walk(functions, is_quick)
     links.update(map(id, functions))  # The cache has one more reference to each.
     inside[0] = object()  # Its count is what this search itself adds.
     counts = dict(zip(inside, map(sys.getrefcount, inside.values()), strict=True))
@@ -31,7 +34,7 @@ def refs_inside(functions: list[object]) -> tuple[list[ObjectRef[Any]], list[Obj
     return [ref for key, ref in refs.items() if key in inside], [ref for key, ref in refs.items() if key not in inside]
 
 
-def _walk(functions: list[object]) -> tuple[dict[int, Any], Counter[int]]:
+def _walk(functions: list[object], is_quick: bool) -> tuple[dict[int, Any], Counter[int]]:
     """Returns the objects that the functions lead to, by their ids, and how many links lead to each from the others."""
     inside: dict[int, Any] = {}
     links: Counter[int] = Counter()
@@ -40,9 +43,18 @@ def _walk(functions: list[object]) -> tuple[dict[int, Any], Counter[int]]:
         found = [each for each in _referents(level) if type(type(each)) is not type or type(each) not in _LEAVES]
         links.update(map(id, found))
         new = {id(each): each for each in found if id(each) not in inside and not _is_imported(each)}
+        if is_quick:
+            new = {key: each for key, each in new.items() if not _is_bulky(each)}
+            if len(inside) + len(new) > _QUICK_OBJECTS:
+                break
         inside |= new
         level = list(new.values())
     return inside, links
+
+
+def _is_bulky(value: Any) -> bool:
+    kind = next((kind for kind in _CONTAINERS if issubclass(type(value), kind)), None)
+    return kind is not None and kind.__len__(value) > _QUICK_OBJECTS
 
 
 def _referents(level: list[Any]) -> list[Any]:

@@ -29,7 +29,7 @@ use crate::values::decode::VerifiedPiece;
 
 /// Once the cache has this many functions, loading another evicts those that the owner no longer holds.
 const EVICT_FROM_COUNT: usize = 64;
-/// The search for refs to park visits all of a function's state. An idle worker first waits this many times as long as the
+/// The search for refs to park may visit all of a function's state. An idle worker first waits this many times as long as the
 /// last search took, so that a caller who waits for each result seldom waits for a search.
 const IDLE_FOR_SEARCHES: u32 = 10;
 /// How soon refs that were within something else's reach are looked at again.
@@ -220,8 +220,15 @@ fn park_refs_of(py: Python<'_>, functions: &[FunctionId]) -> PyResult<(Refs, Set
         entries().flat_map(|entry| [&entry.object, entry.classes.as_any()]).map(|it| it.clone_ref(py)).collect();
     let captured: Set<ObjectId> = entries().flat_map(|entry| &entry.captured).copied().collect();
     drop(cache);
-    let (mut private, others): (Refs, Refs) =
-        hooks::call(py, "refs_inside", (PyList::new(py, objects)?,))?.extract()?;
+    let objects = PyList::new(py, objects)?;
+    let search = |is_quick| hooks::call(py, "refs_inside", (&objects, is_quick))?.extract::<(Refs, Refs)>();
+    let is_whole = |(private, others): &(Refs, Refs)| {
+        let found: Set<ObjectId> = private.iter().map(|it| it.get().object()).collect();
+        found.is_superset(&captured) && others.iter().all(|it| !captured.contains(&it.get().object()))
+    };
+    // What a quick search has found is dropped before the next, which would take that for a reference from outside.
+    let quickly_found = if functions.len() == 1 { Some(search(true)?).filter(is_whole) } else { None };
+    let (mut private, others) = quickly_found.map_or_else(|| search(false), Ok)?;
     // A ref that a function has made, or has been given, is its own to keep.
     let is_captured = |it: &Py<ObjectRef>| it.get().is_counted() && captured.contains(&it.get().object());
     private.retain(is_captured);
