@@ -3,6 +3,7 @@
 import abc
 import array
 import collections
+import ctypes
 import dataclasses
 import datetime
 import decimal
@@ -100,6 +101,8 @@ def test_arrays_keep_their_masks_and_their_byte_order():
 
 def test_a_memoryview_keeps_its_items_or_is_refused():
     assert_arrives(memoryview(array.array("i", range(6))).cast("B").cast("i", (2, 3)), lambda view: view.tolist())
+    assert_arrives(memoryview((ctypes.c_ubyte * 2)(1, 2)), bytes)
+    assert treadle.get(treadle.put(memoryview((ctypes.c_int * 2)(1, -2)))).tolist() == [1, -2]
     with pytest.raises(SerializationError, match="memoryview"):
         treadle.put(memoryview(np.ones(2, ">i4")))
 
@@ -153,6 +156,33 @@ def test_an_enum_keeps_its_aliases_and_the_attributes_of_its_members():
 
     assert_arrives(Planet.HOME, lambda planet: (planet.mass, list(type(planet).__members__)))
     assert_arrives(Right, lambda kind: (list(kind.__members__), kind(3).name, kind.NONE is kind(0)))
+
+
+def test_an_enum_arrives_without_the_attributes_that_cannot_be_pickled():
+    class Shard(enum.Enum):
+        EAST = 1
+
+        def __init__(self, number):
+            self.port, self.lock = 80 + number, threading.Lock()
+
+    assert_arrives(Shard, lambda kind: kind.EAST.port)
+    assert_arrives([Shard.EAST], lambda members: members[0].port)
+
+
+def test_several_results_may_have_a_class_with_a_part_that_is_left_out():
+    @treadle.remote(num_returns=2)
+    def make():
+        class Guarded(collections.Counter):
+            def __init__(self, *items):
+                super().__init__(*items)
+                self.lock = threading.Lock()
+
+        class Row:
+            name, counts = "row", Guarded("aab")
+
+        return Row(), Row()
+
+    assert [(row.name, dict(row.counts)) for row in treadle.get(make.remote())] == [("row", {"a": 2, "b": 1})] * 2
 
 
 def test_a_value_that_needs_what_the_readers_version_of_a_library_lacks_is_refused(monkeypatch):

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import enum
 import sys
+from collections.abc import Callable
 from functools import cached_property
 from types import MemberDescriptorType
 from typing import Any
@@ -19,7 +20,7 @@ _MEMBERS_OWN = {"_value_", "_name_", "__objclass__", "_sort_order_", "_inverted_
 _ATTRIBUTES = "attributes of members"
 
 
-def completed(kind: Any, reduced: Any) -> Any:
+def completed(kind: Any, reduced: Any, may_send: Callable[[object], bool]) -> Any:
     """Takes what cloudpickle has made of any class that it does not send by name."""
     if len(reduced) < 3:  # This is a builtin type that has no name, such as that of `None`.
         return reduced
@@ -28,7 +29,7 @@ def completed(kind: Any, reduced: Any) -> Any:
         named = kind.__members__
         arguments = *arguments[:3], {name: member._value_ for name, member in named.items()}, *arguments[4:]
         members = {name: member for name, member in members.items() if name not in named}
-        extras = {_ATTRIBUTES: {name: it for name, member in named.items() if (it := _attributes_of(member))}}
+        extras = {_ATTRIBUTES: {name: it for name, each in named.items() if (it := _attributes_of(each, may_send))}}
     else:
         members = _in_order(kind, members)
     if kind.__qualname__ != kind.__name__:
@@ -56,8 +57,9 @@ def _slots(kind: type) -> Any:
     return (slots,) if isinstance(slots, str) else slots
 
 
-def _attributes_of(member: enum.Enum) -> dict[str, Any]:
-    return {name: value for name, value in without_caches(member).items() if name not in _MEMBERS_OWN}
+def _attributes_of(member: enum.Enum, may_send: Callable[[object], bool]) -> dict[str, Any]:
+    """A member is of use without an attribute that cannot be pickled, and reading that one raises `AttributeError`."""
+    return {name: it for name, it in without_caches(member).items() if name not in _MEMBERS_OWN and may_send(it)}
 
 
 def without_caches(instance: object) -> dict[str, Any]:

@@ -10,18 +10,21 @@ import sys
 from typing import Any
 
 
-def reduce(value: Any) -> Any:
-    """Returns how to pickle an array or a frame that is a view of a file, and `None` for any other value."""
+def may_be_a_view(kind: type) -> bool:
     numpy: Any = sys.modules.get("numpy")
     if not hasattr(numpy, "ndarray"):  # Another thread may be in the middle of importing it.
-        return None
+        return False
+    pandas = sys.modules.get("pandas")
+    return issubclass(kind, (numpy.ndarray, getattr(pandas, "DataFrame", ()), getattr(pandas, "Series", ())))
+
+
+def reduce(value: Any) -> Any:
+    """Takes a value whose class `may_be_a_view`. Returns `None` unless it is a view of a file."""
+    numpy: Any = sys.modules["numpy"]
     if issubclass(kind := type(value), numpy.ndarray):
         if not _is_view_of_a_file(value):
             return None
         return _read_only_array, (numpy.array(value), kind) if kind is numpy.memmap else (value.copy("A"),)
-    pandas = sys.modules.get("pandas")
-    if not issubclass(kind, (getattr(pandas, "DataFrame", ()), getattr(pandas, "Series", ()))):
-        return None
     return (_read_only_frame, (value.copy(), columns)) if (columns := columns_in(value)) else None
 
 

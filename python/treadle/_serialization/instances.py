@@ -25,17 +25,18 @@ _FORGETFUL = frozenset(
 )
 
 
-def reduce(value: Any, may_send: Callable[[object], bool]) -> Any:
-    """Returns None if the value's own pickle is complete."""
-    kind: Any = type(value)
+def may_lose_state(kind: Any) -> bool:
     is_plain = kind.__reduce__ is _REDUCE and kind.__reduce_ex__ is _REDUCE_EX and kind.__getstate__ is _GETSTATE
     if is_plain or kind in copyreg.dispatch_table:
-        return None
+        return False
+    return issubclass(kind, getattr(sys.modules.get("numpy"), "ndarray", ())) or is_forgetful_subclass(kind)
+
+
+def reduce(value: Any, may_send: Callable[[object], bool]) -> Any:
+    """Takes a value whose class `may_lose_state`. Returns None if its own pickle is complete."""
     numpy: Any = sys.modules.get("numpy")
-    if issubclass(kind, getattr(numpy, "ndarray", ())):
+    if issubclass(type(value), getattr(numpy, "ndarray", ())):
         return _reduce_array(numpy, value, may_send)
-    if not is_forgetful_subclass(kind):
-        return None
     reduced = _reduce_with_class(numpy, value) or value.__reduce_ex__(_PROTOCOL)
     return _with_attributes(reduced, _attributes_of(value), may_send)
 
@@ -158,14 +159,14 @@ def _set_state(value: Any, whole: tuple[Any, dict[str, Any], list[str]]) -> None
 
 def reduce_view(view: memoryview) -> tuple[Any, ...]:
     """A view of plain bytes arrives as `bytes`. Any other keeps its items and its shape, or is refused."""
-    if view.format == "B" and view.ndim == 1:
+    form = view.format.removeprefix("<" if sys.byteorder == "little" else ">")  # `ctypes` names the native order.
+    if form == "B" and view.ndim == 1:
         return bytes, (view.tobytes(),)
-    arguments = view.tobytes(), view.format, view.shape
-    try:
-        _cast(*arguments)
-    except ValueError as error:
-        raise TypeError(f"a memoryview of the format {view.format!r} cannot be rebuilt. Send an array") from error
-    return _cast, arguments
+    arguments = view.tobytes(), form, view.shape
+    with contextlib.suppress(TypeError, ValueError):
+        if _cast(*arguments).itemsize == view.itemsize:
+            return _cast, arguments
+    raise TypeError(f"a memoryview of {view.format!r} with the shape {view.shape} cannot be rebuilt. Send an array")
 
 
 def _cast(data: bytes, form: Any, shape: Any) -> Any:

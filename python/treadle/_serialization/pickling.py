@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import contextlib
 import copyreg
+import enum
 import itertools
 import pickle
 import sys
@@ -49,6 +50,9 @@ _CLOUDPICKLE_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle.Pickler.di
 _OWN_REDUCERS: dict[type, Callable[[Any], Any]] = {memoryview: instances.reduce_view}
 # Each of these takes any object whose class is in that module, and returns None for those that need nothing special.
 _REDUCERS_BY_MODULE = {"dataclasses": classes.reduce_marker, **dict.fromkeys(type_hints.MODULES, type_hints.reduce)}
+# What is done for one of these says nothing of the next one of its class.
+_SPECIAL_MODULES = {*_REDUCERS_BY_MODULE, code.NUMPY_RANDOM}
+_SPECIAL_KINDS = (type, FunctionType, MethodType, BuiltinMethodType)
 
 # The registered serializers, as reducers. The extension looks here before it encodes an array or a table by itself.
 serializers: dict[type, Callable[[Any], Any]] = {}
@@ -87,6 +91,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._buffers: list[pickle.PickleBuffer] = []
         # The classes of the objects in the present value, apart from builtin ones and those of the table libraries.
         self._kinds: set[type] = set()
+        # Those of them whose instances have been found to need nothing special.
+        self._plain_kinds: set[type] = set()
         # This is set only while a value that could not be pickled is tried again.
         self._is_sendable: dict[int, bool] | None = None
         file = SimpleNamespace(write=self._chunks.append)
@@ -139,9 +145,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._chunks.clear()
         self._buffers.clear()
         self._kinds.clear()
+        self._plain_kinds.clear()
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
+        if kind in self._plain_kinds:
+            return NotImplemented
         if kind is FunctionType or issubclass(kind, type):
             if _is_importable(obj):
                 return NotImplemented
@@ -162,16 +171,22 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if not isinstance(self, _ResultPickler):
                 code.warn_if_seeded(obj)
             return reduced
-        if (reduced := file_views.reduce(obj)) is not None:
+        if (may_be_a_view := file_views.may_be_a_view(kind)) and (reduced := file_views.reduce(obj)) is not None:
             return reduced
         if module.startswith(tables.LIBRARIES):
             return tables.reduce(obj)
         if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:
             tables.check_subclass(obj)
+            self._kinds.add(kind)
+            return NotImplemented
         self._kinds.add(kind)
         if exception_state.is_needed_for(kind):
             return exception_state.reduce(obj, self._may_send)
-        return instances.reduce(obj, self._may_send) or NotImplemented
+        if instances.may_lose_state(kind):
+            return instances.reduce(obj, self._may_send) or NotImplemented
+        if not (may_be_a_view or module in _SPECIAL_MODULES or issubclass(kind, _SPECIAL_KINDS)):
+            self._plain_kinds.add(kind)
+        return NotImplemented
 
     def _reduce_by_value(self, definition: Any) -> Any:
         """Returns `NotImplemented` for a function or a class that cloudpickle sends by name after all."""
@@ -184,7 +199,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             _name_classes_from(definition)
         if (reduced := super().reducer_override(definition)) is NotImplemented:
             return reduced
-        return code.with_slots(definition, classes.completed(definition, reduced))
+        if issubclass(definition, enum.Enum):
+            self._kinds.add(type(definition))
+        return code.with_slots(definition, classes.completed(definition, reduced, self._may_send))
 
 
 class _Trial(_Pickler):
@@ -506,6 +523,10 @@ class PickledClass(_ResultPickler):
     def _forget(self) -> None:
         """Keeps everything, because other picklers continue from what this one has written."""
 
+    def _dump_with_obj_if_possible(self, value: object) -> None:
+        """A second try would follow the remains of the first. Each instance's own pickler makes that try."""
+        self.dump(value)
+
     @staticmethod
     def of(kind: type, result_name: str) -> PickledClass | None:
         """Pickles the class, if it may travel by value and is sure to be in the pickle of each of its instances."""
@@ -572,7 +593,7 @@ def _with_items_as(convert: Callable[[Any], Any], reduced: Any) -> Any:
 
 
 def _has_optional_parts(kind: type) -> bool:
-    return issubclass(kind, AttributeError) or instances.is_forgetful_subclass(kind)
+    return issubclass(kind, AttributeError | enum.EnumType) or instances.is_forgetful_subclass(kind)
 
 
 def _is_definition(kind: type) -> bool:
