@@ -65,7 +65,7 @@ lint: build
 	$(BIN)/python -m mypy.stubtest treadle._native --mypy-config-file pyproject.toml
 
 test-rust: $(BIN)/treadle
-	$(COMPUTING) cargo test --profile checked --workspace --exclude treadle-py
+	$(COMPUTING) cargo test --no-fail-fast --profile checked --workspace --exclude treadle-py
 
 test-python: build
 	$(SHARING) $(PYTEST) $(TEST_JOBS) -m "not disruptive and not known_issue"
