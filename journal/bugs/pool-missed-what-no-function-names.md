@@ -3,7 +3,7 @@
 ## How it showed
 
 These differed from the standard pool in silence: `globals().get(name, default)`, `getattr(sys.modules[__name__], name, default)`, an initializer that assigns
-through that module, `Base.__subclasses__()`, and `settings.RATE = 2` before `Pool()`. A `threading.local` was refused.
+through that module, `Base.__subclasses__()`, `sys.argv`, and `settings.RATE = 2` before `Pool()`. A `threading.local` was refused.
 
 Found by a tester of the fixes.
 
@@ -14,7 +14,7 @@ The snapshot had only the globals that some function's code names. A process's `
 ## The fix
 
 A function that uses `globals`, `eval`, `exec` or its own module names every global, and a class names the script's subclasses of it. `__main__` reads and writes the
-script's globals. The globals of the program's own modules to which the script's code assigns are sent too.
+script's globals. The globals of the program's own modules to which the script's code assigns are sent too, and so is `sys.argv`.
 
 Other changes to a module, such as those of `settings.load()`, are still not sent, as with the standard pool's `spawn` and `forkserver`. The driver has no record of
 what the module held when it was imported. So it cannot tell its own change from a value that is meant to differ on each node, such as a path or a device.

@@ -151,7 +151,7 @@ class Deep(Clean): pass
 class Count(Step): pass
 def load(): this.MODEL, this.FRESH, LOCAL.name = 7, 8, LOCAL.name + "!"
 def loaded(): return MODEL, FRESH, this.FRESH, LOCAL.name
-def fee(): return getattr(sys.modules[__name__], "FEE", 0)
+def fee(): return getattr(sys.modules[__name__], "FEE", 0), os.path.basename(sys.argv[0]), len(sys.argv)
 def steps(): return [(it.__name__, len(it.__subclasses__())) for it in Step.__subclasses__()]
 LOCAL.name = "driver"
 for start, function in (load, loaded), (None, fee), (None, steps):

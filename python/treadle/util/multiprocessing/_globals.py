@@ -42,7 +42,7 @@ _UNSET = object()
 
 class Globals:
     def __init__(self, catalog: Catalog) -> None:
-        labels, self._parcel_of, definitions, self._homes, self._start = catalog
+        labels, self._parcel_of, definitions, self._homes, self._start, sys.argv = catalog
         self._labels = {label.id: label for label in labels}
         self._slot_of = {parcel: slot for slot, parcel in self._parcel_of.items()}
         self._definitions_in: dict[bytes, list[Place]] = {}

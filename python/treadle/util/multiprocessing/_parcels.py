@@ -61,6 +61,7 @@ class Catalog(NamedTuple):
     definitions: list[Place]  # The top-level functions and the classes.
     homes: dict[bytes, list[tuple[str, str]]]  # Where imported modules hold a parcel's value too.
     start: bytes  # The parcel of the initializer and its arguments.
+    argv: list[str]
 
 
 @dataclass(eq=False)

@@ -64,7 +64,7 @@ class Snapshot:
         slots = {slot: version.parcel.label.id for slot, version in self._first.items() if version.parcel}
         roots = [(it.objects[0], it.label.id) for it in self._parcels.values() if len(it.objects) > 1]
         homes = homes_of({id(value): parcel for value, parcel in roots if not _is_top_level(value)}) | assigned_homes
-        self.catalog: Any = treadle.put(Catalog(labels, slots, list(self._fixed.values()), homes, start_id))
+        self.catalog: Any = treadle.put(Catalog(labels, slots, list(self._fixed.values()), homes, start_id, sys.argv))
 
     def release(self) -> None:
         """The script's refs and handles must not outlive it because of a pool that has ended."""
