@@ -23,6 +23,18 @@ const WIDEST_BYTES: u64 = 512 << 10;
 /// The width is judged each time that this many bands of that width have been dropped.
 const JUDGE_AFTER_BANDS: u64 = 32;
 
+/// Says how wide a band a reader should load.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Width {
+    /// For the readers of indices, whose use of the bands decides their width.
+    Adaptive,
+    /// For reading whole parts, as a repair does. Their small pieces are spread over all of a run, and a read for each
+    /// would use up a disk's operations. The neighbouring parts are usually wanted next, and then cost no read.
+    Widest,
+    /// For reading whole parts whose pieces are each worth a read.
+    Narrowest,
+}
+
 pub struct BandCache {
     most_bytes: AtomicU64,
     state: Mutex<State>,
@@ -42,7 +54,8 @@ struct State {
 
 struct Entry {
     band: Arc<Band>,
-    width: u64,
+    /// It is `None` unless the width was adaptive.
+    width: Option<u64>,
     created_at: Instant,
     taken: u64,
 }
@@ -75,7 +88,7 @@ impl BandCache {
     }
 
     /// Returns the band with the first byte of `wanted`, in a run of `size` bytes that is one of `runs`.
-    pub fn band(&self, (file, size): (FileId, u64), wanted: Range<u64>, runs: usize) -> Arc<Band> {
+    pub fn band(&self, (file, size): (FileId, u64), wanted: Range<u64>, runs: usize, kind: Width) -> Arc<Band> {
         let (mut state, most_bytes) = (self.state(), self.most_bytes.load(Ordering::Relaxed));
         let before = state.bands.range((file, 0)..=(file, wanted.start)).next_back().map(|(_, entry)| &entry.band);
         if let Some(band) = before.filter(|band| band.range.contains(&wanted.start)) {
@@ -86,7 +99,12 @@ impl BandCache {
         // Readers that straddle two bands need both.
         let share = (most_bytes * 2 / 3 / runs.max(1) as u64).max(NARROWEST_BYTES);
         state.width = state.width.min(1 << share.ilog2());
-        let (width, serial) = (state.width, state.last_serial + 1);
+        let serial = state.last_serial + 1;
+        let width = match kind {
+            Width::Adaptive => state.width,
+            Width::Widest => WIDEST_BYTES,
+            Width::Narrowest => NARROWEST_BYTES,
+        };
         let end = wanted.end.min(wanted.start + WIDEST_BYTES).next_multiple_of(width);
         let range = (wanted.start / width * width).max(free_from)..end.min(free_to);
         let key = (file, range.start);
@@ -94,6 +112,7 @@ impl BandCache {
         let band = Arc::new(Band { range, file, serial, bytes: OnceLock::new() });
         state.last_serial = serial;
         state.by_age.insert(serial, key);
+        let width = (kind == Width::Adaptive).then_some(width);
         state.bands.insert(key, Entry { band: band.clone(), width, created_at: Instant::now(), taken: 0 });
         state.drop_oldest_while(|state, _| state.bytes > most_bytes);
         band
@@ -130,9 +149,7 @@ impl State {
         let size = band.range.end - band.range.start;
         self.by_age.remove(&band.serial);
         self.bytes -= size;
-        if width != self.width {
-            return;
-        }
+        let Some(width) = width.filter(|&width| width == self.width) else { return };
         let (count, loaded, used) = (self.dropped.0 + 1, self.dropped.1 + size, self.dropped.2 + taken.min(size));
         self.dropped = if count < JUDGE_AFTER_BANDS { (count, loaded, used) } else { (0, 0, 0) };
         if count == JUDGE_AFTER_BANDS && used < loaded / 2 {
@@ -161,7 +178,7 @@ mod tests {
         for (column, run) in columns.flat_map(|column| (0..RUNS).map(move |run| (column, FileId(run)))) {
             let mut wanted = column * COLUMN_BYTES..(column + 1) * COLUMN_BYTES;
             while !wanted.is_empty() {
-                let band = cache.band((run, COLUMNS * COLUMN_BYTES), wanted.clone(), RUNS as usize);
+                let band = cache.band((run, COLUMNS * COLUMN_BYTES), wanted.clone(), RUNS as usize, Width::Adaptive);
                 band.get_or_load(|| {
                     (loads, loaded) = (loads + 1, loaded + band.range.end - band.range.start);
                     Some(Bytes::new())

@@ -18,7 +18,7 @@ use treadle_core::protocol::timing::DISK_SUSPECT_AFTER;
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::Buffer;
 
-use super::band_cache::BandCache;
+use super::band_cache::{BandCache, Width};
 use super::direct_io;
 use super::spill_quota::SpillQuota;
 
@@ -28,6 +28,8 @@ const MOST_OPEN_FILES: usize = 256;
 const HUNG_READS_FOR_EACH_FILE: usize = 4;
 const LOAD_TOGETHER_BYTES: usize = 256 << 10;
 const PREPARE_FROM_BYTES: usize = 16 << 10;
+/// A cloud volume reads about this much in the time that it allows for one operation.
+const WORTH_A_READ_BYTES: u64 = 32 << 10;
 const WRITE_TOGETHER_BYTES: usize = 32 << 10;
 /// Long reads and writes are made in steps of this size, so that their progress can be seen.
 const STEP_BYTES: usize = 512 << 10;
@@ -48,6 +50,13 @@ struct Run {
     layout: RunLayout,
     size: u64,
     is_direct: bool,
+}
+
+/// Readers want one piece of each of many parts. Repairs and the like want many pieces of one part.
+#[derive(Clone, Copy)]
+enum Reading {
+    Pieces,
+    Parts,
 }
 
 /// A range of a run's file, and where in a buffer it is wanted.
@@ -90,11 +99,11 @@ impl Disk {
                 self.spill(file, size, || self.write_run((file, size), &rows, &data, is_cached, on_progress))
             }
             IoJob::Load(extents) => groups(&extents).flat_map(|it| self.load_together(it, on_progress)).collect(),
-            IoJob::Pack(extents) => vec![self.pack(extents, on_progress)],
+            IoJob::Pack(extents) => vec![self.pack(extents, Reading::Parts, on_progress)],
             IoJob::Verify(replicas) => {
                 let read = |extent| match extent {
                     Extent::Memory(bytes) => Ok(bytes),
-                    on_disk => self.pack(vec![on_disk], on_progress),
+                    on_disk => self.pack(vec![on_disk], Reading::Parts, on_progress),
                 };
                 replicas.iter().map(|replica| replica.verify(read)).collect()
             }
@@ -125,7 +134,11 @@ impl Disk {
         let mut out =
             BufWriter::with_capacity(WRITE_TOGETHER_BYTES, File::create(self.path(file)).map_err(failed_write)?);
         for step in extents.iter().flat_map(steps) {
-            let bytes = if let Extent::Memory(bytes) = step { bytes } else { self.pack(vec![step], on_progress)? };
+            let bytes = if let Extent::Memory(bytes) = step {
+                bytes
+            } else {
+                self.pack(vec![step], Reading::Parts, on_progress)?
+            };
             out.write_all(&bytes).map_err(failed_write)?;
             on_progress();
         }
@@ -135,7 +148,7 @@ impl Disk {
     /// Loads several small extents into one pooled buffer. Separate heap allocations would leave each I/O thread's heap
     /// as large as it had ever been.
     fn load_together(&self, extents: &[Extent], on_progress: &dyn Fn()) -> Vec<IoResult> {
-        match self.pack(extents.to_vec(), on_progress) {
+        match self.pack(extents.to_vec(), Reading::Pieces, on_progress) {
             Ok(mut packed) => extents.iter().map(|extent| Ok(packed.split_to(length(extent)))).collect(),
             // An error must count only against the extent that has it, so each is read again alone.
             Err(_) if extents.len() > 1 => {
@@ -147,7 +160,7 @@ impl Disk {
 
     /// Copies the extents into one buffer. Each extent is dropped as soon as it has been copied, so joining buffers
     /// does not need twice their memory.
-    fn pack(&self, extents: Vec<Extent>, on_progress: &dyn Fn()) -> IoResult {
+    fn pack(&self, extents: Vec<Extent>, mut reading: Reading, on_progress: &dyn Fn()) -> IoResult {
         let total = extents.iter().map(length).sum();
         let has_large = extents.iter().any(|extent| length(extent) >= SHARE_FROM_BYTES);
         let mut buffer = if has_large { Buffer::shared(total) } else { Buffer::private(total) }.map_err(transient)?;
@@ -161,6 +174,9 @@ impl Disk {
             {
                 for range in run.layout.locate(range.clone(), &mut last_index) {
                     let to = filled;
+                    if range.end - range.start < extent.bytes() {
+                        reading = Reading::Parts;
+                    }
                     filled += (range.end - range.start) as usize;
                     spans.push(Span { range, to });
                 }
@@ -176,16 +192,22 @@ impl Disk {
             }
         }
         for (file, (run, spans)) in in_runs.into_iter().filter_map(|(file, run)| Some((file, run?))) {
-            self.read_run(file, &run, spans, &mut buffer, on_progress)?;
+            let bytes: u64 = spans.iter().map(|span| span.range.end - span.range.start).sum();
+            let width = match reading {
+                Reading::Pieces => Width::Adaptive,
+                Reading::Parts if bytes < spans.len() as u64 * WORTH_A_READ_BYTES => Width::Widest,
+                Reading::Parts => Width::Narrowest,
+            };
+            self.read_run((file, &run), spans, width, &mut buffer, on_progress)?;
         }
         Ok(buffer.freeze())
     }
 
     fn read_run(
         &self,
-        file: FileId,
-        run: &Run,
+        (file, run): (FileId, &Run),
         mut spans: Vec<Span>,
+        width: Width,
         buffer: &mut Buffer,
         on_progress: &dyn Fn(),
     ) -> Result<(), IoError> {
@@ -197,7 +219,7 @@ impl Disk {
                 one.range.end == next.range.start && one.range.end < start + STEP_BYTES as u64
             };
             let end = spans.chunk_by(is_joined).next().and_then(<[_]>::last).map_or(start, |last| last.range.end);
-            let band = self.bands.band((file, run.size), start..end, run_count);
+            let band = self.bands.band((file, run.size), start..end, run_count, width);
             let loaded = self
                 .read(file, |open| Ok(band.get_or_load(|| direct_io::read(open, band.range.clone()).ok()).cloned()))?;
             // An error must count only against the pieces that have it, so they are read again without their band.
