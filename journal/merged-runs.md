@@ -31,3 +31,61 @@ store gives about 75 files for either job, and so reads of 512 KiB.
 
 The simulator's disk uses the same layout, and a test demands that its first seeds merge, load, copy and verify runs. It does
 not reach the band cache, which has unit tests.
+
+## What each step gained
+
+All are single runs in the `quick` profile, on a machine that others kept at a load of 50 to 200. Trust the counts more than
+the seconds. No case was run at full size, for lack of disk: `--shrink N` divides the maps, the stores and the memory. Runs
+shrink with the store but their number does not, so the mean read shrinks too.
+
+| 4,000² x 64 bytes, stores of 64 MiB | Seconds | The nodes' CPU seconds | Read calls | Files |
+|---|---|---|---|---|
+| Before | 32.8 | 224 | 14.3 million | 17,331 |
+| Runs and bands | 28.4 | 69 | 58,000 | 296 |
+| And local loads, with no request for each piece | 6.3, 6.5 | 43, 44 | 54,000 | 295 |
+| And trying the last index before searching a row | 9.4 | 25 | 43,000 | 295 |
+
+The same job took 5.1 s unspilled on a quiet machine. In `bench/counts.py spilled`, a piece costs 0.35 system calls, where the limit was 1.8.
+
+## The layouts
+
+The loser is ec665397, on the branch `runs-appended`. It has the same files and bands, with stripes appended as they are.
+These are on the limited volume, where three times the data take 49 s with `--shrink 4` and 98 s with `--shrink 2`.
+
+| Case | Layout | Seconds | Disk reads | Mean read, KiB | Read over data |
+|---|---|---|---|---|---|
+| 2 KiB, a quarter | A file for each stripe | 83 | 102,000 | 66 | 3.34 |
+| | Appended | 58 | 74,000 | 42 | 1.55 |
+| | **By index** | 44 | 10,000 | 187 | 0.95 |
+| 2 KiB, a half | **By index** | 92, 106 | 12,500, 19,000 | 300, 248 | 0.94, 1.18 |
+| Tall, a quarter | A file for each stripe, and appended | stopped at 200 | | | |
+| | **By index** | 53 | 22,400 | 116 | 1.30 |
+
+## What failed
+
+- **Always bypassing the kernel's cache.** With 3.8 GiB spilled and 4 GiB of memory, the limited volume took 50 s for either
+  shape, where the old code had taken 19 and 13 s, since most of its files never reached the disk. With rule 5 they take 19 and 8 s.
+- **Searching a row for each piece** was 65% of the nodes' time, nearly all of it misses of the CPU's cache.
+- **One cursor for the order of spilling** hid new backups for as long as any spill ran, which on a slow disk is always. Stripes
+  then went out a few at a time. A cursor for each priority took the files of one job from 385 to 313.
+- **Letting repairs narrow the bands.** A repair wants a few parts of each run, so its bands looked wasted and shrank to a
+  block. Repairing 1.1 GB on the limited volume had not ended after 150 s. Whole parts are now read in the widest bands, and
+  their neighbours are found in the cache.
+
+## The price, and what is left
+
+- **Repairs read more.** That repair now reads 3.6 times what it copies and takes 46 s, against 23 s from a file for each
+  stripe. Choosing all the wanted parts of one run together would bring it near the share of each run that is wanted.
+- A freed part's space comes back only when half of its run is free. A read that hangs holds up all of a run's pieces.
+- The core loop still runs two short loops over a read's pieces. A read of over 16 MiB, and another node's fetch, still make a
+  request for each piece, since only those are paced.
+- Reducers that get their refs 16 at a time start before their inputs exist, block, and are replaced by more: 70 workers on
+  a node of one CPU, whose memory emptied the store. That run was stopped after three minutes. It is the scheduler's to cure.
+
+## Measuring it again
+
+```sh
+python bench/out_of_core/run.py 2KiB tall --cloud-disk
+python bench/out_of_core/run.py cached
+python bench/counts.py spilled
+```
