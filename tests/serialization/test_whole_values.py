@@ -23,6 +23,7 @@ import numpy as np
 import pytest
 
 import treadle
+from treadle._serialization import pickling
 from treadle.exceptions import SerializationError
 
 pytestmark = [pytest.mark.usefixtures("job"), pytest.mark.treadle_only("Ray sends only what cloudpickle does")]
@@ -183,6 +184,14 @@ def test_several_results_may_have_a_class_with_a_part_that_is_left_out():
         return Row(), Row()
 
     assert [(row.name, dict(row.counts)) for row in treadle.get(make.remote())] == [("row", {"a": 2, "b": 1})] * 2
+
+
+def test_a_masked_arrays_bytes_do_not_show_whether_its_fill_value_has_been_read():
+    for dtype in ("f8", "i1", "U2", "O", "i4,f8"):
+        untouched, printed = (np.ma.array(np.zeros(2, dtype), mask=True) for _ in range(2))
+        repr(printed), printed.filled()
+        assert pickling.pickle_parts(printed, None, "result")[0] == pickling.pickle_parts(untouched, None, "result")[0]
+    assert_arrives(np.ma.array([1], fill_value=7), lambda it: it.fill_value)
 
 
 def test_a_value_that_needs_what_the_readers_version_of_a_library_lacks_is_refused(monkeypatch):

@@ -75,6 +75,8 @@ def _reduce_array(numpy: Any, array: Any, may_send: Callable[[object], bool]) ->
     if is_masked and author is masked.MaskedArray:
         mask = array._mask
         own = {"_mask": _Writable(mask) if isinstance(mask, numpy.ndarray) else mask, "_sharedmask": False}
+        if _has_default_fill_value(masked, array):
+            own["_fill_value"] = None
         reduced = _writable_view, (numpy.ndarray.view(array, type=numpy.ndarray), kind)
         attributes: dict[str, Any] = _attributes_of(array) | own
         if issubclass(array._baseclass, numpy.memmap):  # A masked array keeps its data's attributes in three places.
@@ -95,6 +97,12 @@ def _reduce_array(numpy: Any, array: Any, may_send: Callable[[object], bool]) ->
     if kind is numpy.ndarray:
         return numpy.ndarray.view, (same_bytes, array.dtype)
     return _with_attributes((_writable_view, (same_bytes, kind, array.dtype)), attributes, may_send)
+
+
+def _has_default_fill_value(masked: Any, array: Any) -> bool:
+    """NumPy stores the default when it is first read, as by `repr`, and a result must not show whether it has been."""
+    stored, default = array._fill_value, masked._check_fill_value(None, array.dtype)
+    return type(stored) is type(default) and (stored.dtype, stored.tobytes()) == (default.dtype, default.tobytes())
 
 
 def _without_file(attributes: dict[str, Any]) -> dict[str, Any]:
