@@ -18,16 +18,18 @@ hidden that. And no count of references shows a weak one.
 
 Before each task, a function that has captured refs gets its own members back. Putting members back had
 [failed twice](class-attributes-were-reset-between-tasks.md), by losing what tasks had assigned or by mixing two copies. So all of
-a copy's members are now saved just before another copy replaces them, and all are put back.
+a copy's members are now saved just before another copy replaces them, and all are put back. We first did that for
+every other copy, so two functions stopped sharing a class's counter merely because they had captured a ref. Copies are now told apart by a
+digest of their content as it was sent.
 
 A parked ref that is used takes its count back, and is parked again later. That alone would have cured the error, but would have given the
 first function the second one's object.
 
 ## The cost
 
-Each task of a function that has captured both refs and a script's class makes one more Python call. Two such functions no longer share
-what they assign to that class. An object that is only weakly reachable can be freed once nobody can call its function.
+Each task of a function that has captured both refs and a script's class makes one more Python call. Loading such a function
+pickles each of its classes once more. An object that is only weakly reachable can be freed once nobody can call its function.
 
 ## The test
 
-The last two tests of `tests/objects/test_captured_refs.py`.
+The last three tests of `tests/objects/test_captured_refs.py`.

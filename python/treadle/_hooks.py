@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING, TypeVar
 from treadle import exceptions
 from treadle._objects import futures
 from treadle._objects.ref_list import ObjectRefList
-from treadle._serialization.class_history import take_class_copies
 from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.imports import import_module
 from treadle._serialization.own_members import put_members_back
@@ -15,7 +14,7 @@ from treadle._serialization.pickling import pickle_parts
 from treadle._serialization.tables import polars_reader, polars_survives_arrow
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
-from treadle._worker.captured_refs import refs_inside
+from treadle._worker.captured_refs import refs_inside, take_class_copies
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import follow_thread_pools
 

@@ -131,6 +131,28 @@ def test_a_function_has_the_refs_that_its_class_had_when_it_was_sent(displaced_b
     assert [it[1:3] for it in answers] == [("old", workers[: n + 1].count(it)) for n, it in enumerate(workers)]
 
 
+@pytest.mark.parametrize("way", ["a handle", "a ref", "a remote function"])
+def test_functions_that_were_sent_with_the_same_class_share_what_they_assign_to_it(way):
+    read = reader_of(Keeper.remote(), way)
+
+    class Model:
+        uses = 0
+
+        @classmethod
+        def use(cls):
+            cls.uses += 1
+            return read() and (os.getpid(), cls.uses)
+
+    functions = treadle.remote(lambda: Model.use()), treadle.remote(lambda: [*Model.use()])
+    counts = {}
+    for turn in range(12):
+        worker, uses = treadle.get(functions[turn % 2].remote())
+        # Loading a function resets the class.
+        is_loaded = (worker, turn % 2) in counts
+        counts[worker, turn % 2] = counts[worker] = counts[worker] + 1 if is_loaded else 1
+        assert uses == counts[worker]
+
+
 def test_a_captured_ref_works_when_another_function_finds_it_and_is_freed_afterwards():
     def run():
         class Plugin(Sized):

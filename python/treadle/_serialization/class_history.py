@@ -16,7 +16,6 @@ import weakref
 from typing import Any
 
 from treadle._native import Task, current_task
-from treadle._serialization import own_members
 
 Members = dict[str, Any]
 
@@ -46,12 +45,12 @@ def note_copy(kind: type, members: Members) -> None:
         running[1].copies[kind] = members
 
 
-def take_class_copies(has_captured: bool) -> dict[type, Members]:
-    """Implements `Hooks.take_class_copies`."""
+def take_copies() -> dict[type, Members]:
+    """Returns the members of each class that the running task has read so far."""
     if (running := _running()) is None:
         return {}
     copies, running[1].copies = running[1].copies, {}
-    return own_members.adopt(copies) if has_captured else copies
+    return copies
 
 
 def displaced_members(kind: type) -> Members:

@@ -409,10 +409,13 @@ class _MembersDescriber(_ResultPickler):
 
     def describe(self, members: object) -> tuple[list[bytes], dict[int, object]]:
         """Returns the pickle, and the objects and namespaces that are in it."""
-        self.dump(members)
-        objects = {key: each for key, (_, each) in self.memo.copy().items() if type(each) not in sets.SCALARS}
-        objects |= self._sets | self.globals_ref
-        return [b"".join(self._chunks), *(bytes(buffer.raw()) for buffer in self._buffers)], objects
+        try:
+            self.dump(members)
+            objects = {key: each for key, (_, each) in self.memo.copy().items() if type(each) not in sets.SCALARS}
+            objects |= self._sets | self.globals_ref
+            return [b"".join(self._chunks), *(bytes(buffer.raw()) for buffer in self._buffers)], objects
+        finally:
+            self._forget()  # This pickler is in a cycle, and would keep the members' refs until a collection.
 
 
 def _only_in(present: object, own: object) -> dict[int, object]:
@@ -422,6 +425,16 @@ def _only_in(present: object, own: object) -> dict[int, object]:
     except Exception:  # Pickling the result itself will raise a more helpful error, if there is one.
         return {}
     return {key: each for key, each in objects.items() if key not in own_objects} if content == own_content else {}
+
+
+def digest_of_members(members: object) -> object:
+    """Returns something that is equal to another digest only if the members have the same content."""
+    import hashlib
+
+    try:
+        return [hashlib.blake2b(part).digest() for part in _MembersDescriber().describe(members)[0]]
+    except Exception:  # Pickling runs the members' own code, which may raise anything.
+        return object()
 
 
 def _refuse_foreign_reducer(kind: type) -> None:

@@ -14,11 +14,20 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from treadle._native import ObjectRef
+from treadle._serialization import class_history, own_members, pickling
 
 _LEAVES = frozenset({str, bytes, int, float, bool, type(None), CodeType, ModuleType})
 _CONTAINERS: tuple[Any, ...] = (dict, list, tuple, set, frozenset)
 # A quick search leaves out what would take it beyond this many objects, such as a model that the function has loaded.
 _QUICK_OBJECTS = 1000
+
+
+def take_class_copies(has_captured: bool) -> dict[type, dict[str, Any]]:
+    """Implements `Hooks.take_class_copies`."""
+    copies = class_history.take_copies()
+    if not has_captured:
+        return copies
+    return {kind: own_members.adopt(kind, it, pickling.digest_of_members(it)) for kind, it in copies.items()}
 
 
 def refs_inside(functions: list[object], is_quick: bool) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
