@@ -194,6 +194,23 @@ def test_a_masked_arrays_bytes_do_not_show_whether_its_fill_value_has_been_read(
     assert_arrives(np.ma.array([1], fill_value=7), lambda it: it.fill_value)
 
 
+@pytest.mark.parametrize("base", [collections.OrderedDict, collections.defaultdict])
+def test_a_mappings_items_are_not_assigned_a_second_time(base):
+    class Cache(base):
+        limit = 2
+
+        def __setitem__(self, key, value):
+            super().__setitem__(key, [value])
+            if len(self) > self.limit:
+                del self[next(iter(self))]
+
+    plain, larger = Cache(), Cache()
+    plain[0], larger.limit = plain, 5
+    for key in "edcba":
+        larger[key] = 1
+    assert_arrives([plain, larger], lambda it: (it[0][0][0] is it[0], list(it[1].items()), it[1].limit))
+
+
 def test_a_value_that_needs_what_the_readers_version_of_a_library_lacks_is_refused(monkeypatch):
     def newer():
         pass

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import copyreg
 import sys
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from types import MemberDescriptorType
 from typing import Any
@@ -38,7 +39,26 @@ def reduce(value: Any, may_send: Callable[[object], bool]) -> Any:
     if issubclass(type(value), getattr(numpy, "ndarray", ())):
         return _reduce_array(numpy, value, may_send)
     reduced = _reduce_with_class(numpy, value) or value.__reduce_ex__(_PROTOCOL)
-    return _with_attributes(reduced, _attributes_of(value), may_send)
+    reduced = _with_attributes(reduced, _attributes_of(value), may_send)
+    return _with_stored_pairs(value, reduced) if isinstance(value, OrderedDict | defaultdict) else reduced
+
+
+def _with_stored_pairs(mapping: Any, reduced: Any) -> Any:
+    """Pickle calls a subclass's `__setitem__` before it sets the attributes, so a cache evicts by its default size."""
+    base: Any = OrderedDict if isinstance(mapping, OrderedDict) else dict
+    whole: Any = reduced[2] if len(reduced) > 5 else (reduced[2], {}, [])
+    # An attribute that could not be sent may be one that `__setitem__` fills.
+    if type(mapping).__setitem__ is base.__setitem__ or whole[2]:
+        return reduced
+    return *reduced[:2], (base, list(base.items(mapping)), whole), None, None, _set_pairs_and_state
+
+
+def _set_pairs_and_state(mapping: Any, state: tuple[Any, list[tuple[Any, Any]], Any]) -> None:
+    base, pairs, whole = state
+    base.clear(mapping)
+    for key, item in pairs:
+        base.__setitem__(mapping, key, item)
+    _set_state(mapping, whole)
 
 
 def is_forgetful_subclass(kind: type) -> bool:
