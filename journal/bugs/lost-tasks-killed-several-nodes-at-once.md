@@ -25,8 +25,8 @@ rejected too, since tasks that wait for each other would never end. A rule that 
 
 After a proved death, the lost tasks start a second later. They lose their preference for the nodes that hold their inputs, and the
 tasks of a large node reach many small ones slowly. A deadly task still kills one node for each of its retries. The rule does not cover
-restarted actors, or the early second attempts that `idempotent` asks for, and each owner applies it by itself.
+the early second attempts that `idempotent` asks for, and each owner applies it by itself.
 
 ## The test
 
-`tests/faults/test_deadly_tasks.py`, and the last test in `owner/placement/tests.rs`.
+`tests/faults/test_deadly_tasks.py`, and the last tests in `owner/placement/tests.rs`.

@@ -296,9 +296,11 @@ impl Actors {
     ) -> bool {
         let may_restart = tasks.take_retry(id);
         if may_restart {
+            let lost_with =
+                self.all[&id].instance.map(|(node, _)| node).filter(|&it| ctx.health(it) >= Health::GivenUp);
             self.halt_instance(ctx, id);
             self.publish(ctx, id, ActorState::Starting);
-            tasks.restart_constructor(ctx, objects, placement, id);
+            tasks.restart_constructor(ctx, objects, placement, id, lost_with);
         } else {
             self.end(ctx, objects, placement, tasks, id, actor_died(id, reason));
         }

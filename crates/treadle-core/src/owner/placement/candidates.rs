@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use super::Placement;
 use super::class::{ClassKey, SchedulingClass};
-use super::quarantine::Quarantine;
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::NodeId;
@@ -120,7 +119,7 @@ impl Placement {
     pub(super) fn add_class(&mut self, ctx: &mut Context, key: ClassKey) -> usize {
         self.classes_by_resources.entry(key.resources.clone()).or_default().push(self.classes.len());
         let mut class = SchedulingClass::default();
-        class.quarantine = Quarantine::of(key.strategy, ctx.now(), |node| ctx.health(node) == Health::Dead);
+        class.isolation = self.quarantine.admit(key.strategy, ctx.now(), |node| ctx.health(node) == Health::Dead);
         let (index, _) = self.classes.insert_full(key, class);
         self.update_candidates_of(ctx, index);
         index
@@ -173,8 +172,17 @@ impl Placement {
                 self.classes_by_resources.entry(key.resources.clone()).or_default().push(index);
             }
         }
+        self.quarantine.has_stranded_class = false;
         for (key, class) in &mut self.classes {
             class.tick(now);
+            let has_tasks = class.queued() > 0;
+            if let Some(isolation) = &mut class.isolation {
+                let usable = || class.nodes.iter().filter(|(_, it)| it.slots > 0).map(|(&node, _)| node);
+                isolation.is_stranded = has_tasks
+                    && !usable().any(|node| self.quarantine.is_exposed(node))
+                    && class.nodes.values().any(|it| it.idle_slots() > 0);
+                self.quarantine.has_stranded_class |= isolation.is_stranded;
+            }
             self.is_dirty |= class.is_dirty;
             if class.queued() == 0 || class.nodes.values().any(|capacity| capacity.slots > 0) {
                 (class.stuck_since, class.has_warned) = (None, false);

@@ -10,7 +10,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use super::capacity::{Affinity, Column, NodeCapacity};
-use super::quarantine::Quarantine;
+use super::quarantine::Isolation;
 use crate::Set;
 use crate::protocol::ids::{FunctionId, NodeId};
 use crate::protocol::labels::LabelSelector;
@@ -90,7 +90,7 @@ pub(super) struct SchedulingClass {
     pub stuck_since: Option<Time>,
     /// Whether the user has been warned that the tasks are stuck.
     pub has_warned: bool,
-    pub quarantine: Option<Quarantine>,
+    pub isolation: Option<Isolation>,
     /// The tasks that prefer no node.
     anywhere: VecDeque<u64>,
     /// How many tasks have overtaken the first of `anywhere`, on nodes that it could have gone to.
@@ -194,6 +194,10 @@ impl SchedulingClass {
 
     pub fn has_been_idle_for(&self, now: Time, duration: Duration) -> bool {
         self.ready_tasks() == 0 && now - self.used_at >= duration
+    }
+
+    pub fn node_at(&self, position: usize) -> NodeId {
+        *self.nodes.get_index(position).expect("the position is in range").0
     }
 
     pub fn tick(&mut self, now: Time) {

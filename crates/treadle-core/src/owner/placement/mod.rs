@@ -54,7 +54,8 @@ use self::class::{ClassKey, SchedulingClass};
 use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 use self::locality::{preference_by_inputs, sample_inputs};
-pub use self::quarantine::quarantine;
+use self::quarantine::Quarantine;
+pub use self::quarantine::{quarantine, release_from_quarantine};
 pub use self::round::{DispatchOptions, Room};
 use super::objects::Objects;
 use super::session::Context;
@@ -91,6 +92,7 @@ pub struct Placement {
     unschedulable: Vec<(VecDeque<u64>, Arc<Failure>)>,
     estimates: Estimates,
     demand: ClusterDemand,
+    quarantine: Quarantine,
     /// How many unfinished tasks this process had at the latest round or tick.
     unfinished_tasks: usize,
     /// Whether no other driver uses this driver's node. Drivers that share a node do not all start their tasks there.

@@ -155,14 +155,18 @@ impl Placement {
         if !pass.has_tasks(class) {
             return;
         }
-        let is_limited =
-            pass.is_for_anywhere() && key.strategy != Strategy::Spread && !key.label_selector.has_fallbacks();
+        let is_limited = pass.is_for_anywhere()
+            && key.strategy != Strategy::Spread
+            && !key.label_selector.has_fallbacks()
+            && class.isolation.is_none();
         let fan_out = class.fan_out(ctx.now(), is_limited.then(|| self.slots_worth_using(class)).flatten());
         round.with_room.extend(class.positions().take(fan_out).filter(|&it| pass.has_room(&class.nodes[it])));
         if key.label_selector.has_fallbacks() {
             round.with_room.make_contiguous().sort_by_key(|&position| class.nodes[position].label_rank);
         }
-        class.quarantine.iter().for_each(|it| it.restrict(ctx.now(), &mut round.with_room));
+        if let Some(isolation) = class.isolation {
+            self.quarantine.restrict(ctx.now(), isolation, &mut round.with_room, |position| class.node_at(position));
+        }
         if pass == Pass::IdleSteal && !round.with_room.is_empty() {
             let can_steal = class.can_steal();
             round.with_room.retain(|&position| can_steal(&class.nodes[position]));
@@ -185,14 +189,16 @@ impl Placement {
         if key.strategy == Strategy::Spread {
             class.first_node = (position + 1) % class.nodes.len();
         }
-        class.quarantine.iter_mut().for_each(|it| it.on_placed(ctx.now(), position));
+        if class.isolation.is_some() {
+            self.quarantine.on_placed(ctx.now(), class.node_at(position));
+        }
         self.demand.note_launch();
         DispatchOptions { room: Room { work, strategy: key.strategy }, may_spill_back }
     }
 
     fn recall_waiting_tasks(&mut self, ctx: &mut Context, index: usize) {
         let class = &self.classes[index];
-        let may_spread = class.quarantine.as_ref().is_none_or(|it| it.may_spread(ctx.now()));
+        let may_spread = class.isolation.is_none_or(|it| self.quarantine.may_spread(ctx.now(), it));
         if class.queued() > 0 || !may_spread || !class.nodes.values().any(NodeCapacity::may_recall) {
             return;
         }
@@ -235,7 +241,7 @@ fn continue_pass(key: &ClassKey, class: &mut SchedulingClass, round: &mut Round)
         let position = round.with_room.pop_front()?;
         if let Some(serial) = pass.take(class, position) {
             (round.offered, round.budget) = (Some(position), round.budget - 1);
-            return class.nodes.get_index(position).map(|(&node, _)| (serial, node));
+            return Some((serial, class.node_at(position)));
         }
     }
     None

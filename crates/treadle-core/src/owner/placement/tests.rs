@@ -184,3 +184,21 @@ fn the_tasks_of_a_dead_node_wait_a_moment_and_then_reach_one_more_node_every_fiv
         assert_eq!(first_uses, [first_second, first_second + 5, first_second + 10]);
     }
 }
+
+#[test]
+fn lost_tasks_of_different_classes_share_one_quarantine_and_a_class_with_no_exposed_node_gets_the_next() {
+    let mut scheduler = Scheduler::new(Strategy::Default).selecting(&[&[1, 3]]);
+    scheduler.ctx.set_health(&[sample_node(2).into()], Health::Dead);
+    super::quarantine(&mut scheduler.template, sample_node(2));
+    let mut used = Set::from_iter(scheduler.place(100, &[]));
+    scheduler = scheduler.selecting(&[&[4]]);
+    used.extend(scheduler.place(1, &[]));
+    let mut first_uses = Vec::new();
+    for second in 1..20 {
+        scheduler.ctx.pass_time(Duration::from_secs(1));
+        scheduler.placement.tick_classes(&mut scheduler.ctx);
+        let new = scheduler.place(0, &[]).into_iter().filter(|&node| used.insert(node));
+        first_uses.extend(new.map(|node| (second, node == sample_node(4))));
+    }
+    assert_eq!(first_uses, [(1, false), (6, true), (11, false)]);
+}

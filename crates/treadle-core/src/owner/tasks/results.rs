@@ -7,7 +7,7 @@ use super::retries::{move_to_larger_node, release_source};
 use super::state::call_queues::DroppedCalls;
 use super::{Task, TaskEvent, Tasks};
 use crate::owner::objects::Objects;
-use crate::owner::placement::Placement;
+use crate::owner::placement::{Placement, release_from_quarantine};
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
@@ -126,6 +126,9 @@ impl Tasks {
         }
         let task = &mut self.table[id];
         let (kind, is_rerun) = (task.template.kind, !objects[id].is_pending());
+        if kind == Kind::Function && matches!(result, AttemptResult::Succeeded(_)) {
+            release_from_quarantine(&mut task.template);
+        }
         match (result, task.target.actor()) {
             (AttemptResult::Succeeded(output), _) if kind == Kind::Actor => {
                 self.on_constructed(ctx, objects, attempt_id, output);

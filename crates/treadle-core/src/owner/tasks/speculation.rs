@@ -89,7 +89,7 @@ impl Tasks {
         let has_other_node = placement.has_other_node(&task.template, node);
         let may_speculate = has_other_node && self.in_flight.of(id.serial).len() < 2;
         let may_run_twice = task.may_retry() && (task.template.is_idempotent || attempt.is_result_stalled);
-        if task.template.kind == Kind::Function && ctx.health(node) >= Health::GivenUp && !was_drained {
+        if task.template.kind != Kind::Method && ctx.health(node) >= Health::GivenUp && !was_drained {
             quarantine(&mut self.table[id].template, node);
         }
         let task = &self.table[id];

@@ -5,10 +5,11 @@ use super::advancing::watch_inline_input;
 use super::state::permit::Permit;
 use super::state::table::{Dependencies, Task, TaskState, Totals};
 use crate::owner::objects::Objects;
-use crate::owner::placement::Placement;
+use crate::owner::placement::{Placement, quarantine, release_from_quarantine};
 use crate::owner::session::Context;
 use crate::owner::types::{Backpressure, Submission, Target};
-use crate::protocol::ids::{ObjectId, OperationId, RecordId, Span};
+use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::member::MemberState;
 use crate::protocol::progress::Repeat;
 use crate::protocol::task::Returns;
 
@@ -158,7 +159,12 @@ impl Tasks {
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
+        lost_with: Option<NodeId>,
     ) {
+        match lost_with.filter(|&node| !ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain)) {
+            Some(node) => quarantine(&mut self.table[id].template, node),
+            None => release_from_quarantine(&mut self.table[id].template),
+        }
         self.table[id].set_state(TaskState::Waiting);
         self.advance(ctx, objects, placement, id);
     }
