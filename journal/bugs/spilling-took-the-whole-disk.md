@@ -20,7 +20,7 @@ A spill file is refused, as on a full disk, if it would leave less than a tenth 
 ## The cost
 
 Up to 2 GiB of each disk, and one `statvfs` for each file. Nodes that share a disk do not see each other's writes in flight, so together they
-can take that much of the reserve. A disk with less than the reserve free now takes no spills at all.
+can take that much of the reserve. A disk that was nearly full already has [a smaller reserve](nearly-full-disk-took-no-spills.md).
 
 ## The test
 

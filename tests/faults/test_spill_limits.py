@@ -1,5 +1,6 @@
 """Spilling leaves room on its disk for other files, and stays within the limit that the node was given."""
 
+import os
 import shutil
 
 import pytest
@@ -41,6 +42,20 @@ def test_spilling_leaves_a_tenth_of_a_small_disk_free():
             kept = put_until_refused()
             usage = shutil.disk_usage(disk.path)
             assert usage.total / 10 - MIB < usage.free < usage.total / 4
+            assert treadle.get(kept[0]) == bytes(2 * MIB)
+
+
+def test_a_disk_that_had_less_than_a_tenth_free_takes_spills_and_keeps_a_quarter_of_its_room():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        disk = fleet.add_disk(300 * MIB)
+        with open(disk.path / "others", "wb") as others:
+            os.posix_fallocate(others.fileno(), 0, shutil.disk_usage(disk.path).free - 24 * MIB)
+        [node] = fleet.start(dir=disk.path / "node")
+        with treadle.init(node.address):
+            kept = put_until_refused()
+            assert node.metrics()["store_spilled_bytes"] >= 12 * MIB
+            assert shutil.disk_usage(disk.path).free > 4 * MIB
             assert treadle.get(kept[0]) == bytes(2 * MIB)
 
 

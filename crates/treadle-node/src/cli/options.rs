@@ -41,7 +41,7 @@ pub struct NodeOptions {
     /// Memory for each node's objects, as in 4GiB or 10%; more spills to disk [default: 40%, shared out]
     #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
     pub object_store_memory: Option<u64>,
-    /// Disk for each node's spilled objects, as in 100GiB [default: all but a tenth of the disk, or 2 GiB if that is less]
+    /// Disk for each node's spilled objects, as in 100GiB [default: all that is free, but for a reserve of up to 2 GiB]
     #[arg(long, value_name = "SIZE", value_parser = disk_bytes)]
     pub spill_limit: Option<u64>,
     /// Memory for each node's workers, as in 8GiB or 50%; beyond it, a task is killed [default: all that is free]

@@ -80,7 +80,7 @@ impl Disk {
         fs::create_dir_all(folder)?;
         Ok(Self {
             folder: folder.to_owned(),
-            quota: SpillQuota::new(limit),
+            quota: SpillQuota::new(folder, limit),
             open: Mutex::default(),
             reads: Mutex::default(),
             runs: Mutex::default(),

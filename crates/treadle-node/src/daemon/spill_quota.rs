@@ -2,6 +2,7 @@
 //! of their disk free, since users' own files and the job history are often on the same disk.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use treadle_core::Map;
@@ -10,10 +11,13 @@ use treadle_core::node::{FileId, IoError};
 /// The reserve is this fraction of the disk, up to a size. A large disk that others have nearly filled is still usable.
 const RESERVE_ONE_IN: u64 = 10;
 const LARGEST_RESERVE_BYTES: u64 = 2 << 30;
+/// Nor is it more than this fraction of the most room that the node has seen, so a disk that was nearly full still takes spills.
+const ROOM_RESERVED_ONE_IN: u64 = 4;
 
 pub struct SpillQuota {
     limit: Option<u64>,
     usage: Mutex<Usage>,
+    most_free_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -25,8 +29,9 @@ struct Usage {
 }
 
 impl SpillQuota {
-    pub fn new(limit: Option<u64>) -> Self {
-        Self { limit, usage: Mutex::default() }
+    pub fn new(folder: &Path, limit: Option<u64>) -> Self {
+        let most_free_bytes = size_and_free_bytes(folder).map_or(0, |(_, free)| free).into();
+        Self { limit, usage: Mutex::default(), most_free_bytes }
     }
 
     /// Calls `write` if a file of this size fits in `folder`. The file counts until it is released, even if that call fails.
@@ -43,7 +48,7 @@ impl SpillQuota {
             usage.unwritten += bytes;
             (usage.total, usage.unwritten)
         };
-        let fits = self.limit.is_none_or(|limit| total <= limit) && leaves_the_reserve(folder, unwritten);
+        let fits = self.limit.is_none_or(|limit| total <= limit) && self.leaves_the_reserve(folder, unwritten);
         let result = if fits { write() } else { Err(IoError::Full) };
         self.usage().unwritten -= bytes;
         result
@@ -54,17 +59,22 @@ impl SpillQuota {
         usage.total -= usage.sizes.remove(&file).unwrap_or(0);
     }
 
+    /// A disk that gives no size is left to refuse the write itself, and so to say what is wrong with it.
+    fn leaves_the_reserve(&self, folder: &Path, bytes: u64) -> bool {
+        size_and_free_bytes(folder).is_none_or(|(size, free)| {
+            let most_free = self.most_free_bytes.fetch_max(free, Ordering::Relaxed).max(free);
+            free >= bytes + (size / RESERVE_ONE_IN).min(LARGEST_RESERVE_BYTES).min(most_free / ROOM_RESERVED_ONE_IN)
+        })
+    }
+
     fn usage(&self) -> MutexGuard<'_, Usage> {
         self.usage.lock().expect("a panic ends the process")
     }
 }
 
-/// A disk that gives no size is left to refuse the write itself, and so to say what is wrong with it.
-fn leaves_the_reserve(folder: &Path, bytes: u64) -> bool {
-    rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0).is_none_or(|disk| {
-        let reserve = (disk.f_blocks * disk.f_frsize / RESERVE_ONE_IN).min(LARGEST_RESERVE_BYTES);
-        disk.f_bavail * disk.f_frsize >= bytes + reserve
-    })
+fn size_and_free_bytes(folder: &Path) -> Option<(u64, u64)> {
+    let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0)?;
+    Some((disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
 }
 
 #[cfg(test)]
@@ -73,7 +83,8 @@ mod tests {
 
     #[test]
     fn files_beyond_the_limit_are_refused_until_others_are_released() {
-        let (folder, quota) = (tempfile::tempdir().unwrap(), SpillQuota::new(Some(10)));
+        let folder = tempfile::tempdir().unwrap();
+        let quota = SpillQuota::new(folder.path(), Some(10));
         let spend = |file, bytes| quota.spend(folder.path(), (FileId(file), bytes), || Ok(()));
         assert_eq!([spend(1, 6), spend(2, 4), spend(3, 1)], [Ok(()), Ok(()), Err(IoError::Full)]);
         [1, 3].into_iter().for_each(|file| quota.release(FileId(file)));
