@@ -100,6 +100,8 @@ struct Watcher {
     bytes_per_second: f64,
     /// Each process's size when it was last looked at. It is `None` while plenty of memory is left.
     sizes: Option<Map<u32, u64>>,
+    /// The private part of each process's size, when memory began to be short or when the process was last paused.
+    private_sizes: Map<u32, u64>,
     paused: Vec<Paused>,
     /// The processes that have been given a turn during this shortage.
     resumed: Set<u32>,
@@ -110,13 +112,15 @@ struct Paused {
     worker: OwnerId,
     pid: u32,
     bytes: u64,
+    /// A process also grows as it maps stored objects, which takes no memory. So one with no private growth may be innocent.
+    has_grown_privately: bool,
     since: Instant,
 }
 
 impl Watcher {
     fn new(workers: Arc<Mutex<Map<OwnerId, Worker>>>, cpus: u64) -> Self {
         let bytes_per_second = GROWTH_PER_CORE * treadle_net::cores().min(MOST_GROWING_CORES) as f64;
-        let ((sizes, paused, resumed), next_turn_at) = (Default::default(), Instant::now());
+        let ((sizes, private_sizes, paused, resumed), next_turn_at) = (Default::default(), Instant::now());
         Self {
             workers,
             cpus,
@@ -124,6 +128,7 @@ impl Watcher {
             last_available: 0,
             bytes_per_second,
             sizes,
+            private_sizes,
             paused,
             resumed,
             next_turn_at,
@@ -165,6 +170,7 @@ impl Watcher {
         } else if self.sizes.is_none() && available < 4 * margin {
             // There may be no time to look for descendants, so they will count as growing.
             let pids = Vec::from_iter(lock(&self.workers).values().map(|worker| worker.pid.as_raw_pid() as u32));
+            self.private_sizes = pids.iter().map(|&pid| (pid, private_size(pid))).collect();
             self.sizes = Some(pids.into_iter().filter_map(|pid| Some((pid, size_if_running(pid)?))).collect());
         }
         let is_falling = available + GROWTH_BYTES <= mem::replace(&mut self.last_available, available);
@@ -193,19 +199,27 @@ impl Watcher {
                 *before = bytes;
                 lock(&self.workers).entry(worker).and_modify(|it| it.paused_at = Some(now));
                 signal(pid, Signal::STOP);
-                self.paused.push(Paused { worker, pid, bytes, since: now });
+                // What it gained before the signal is no sign that it ignores the pause.
+                let (bytes, private) = (size_and_state(pid).map_or(bytes, |(bytes, _)| bytes), private_size(pid));
+                let has_grown_privately =
+                    private >= self.private_sizes.insert(pid, private).unwrap_or(0) + GROWTH_BYTES / 2;
+                self.paused.push(Paused { worker, pid, bytes, has_grown_privately, since: now });
             }
             *before = bytes.min(*before);
         }
     }
 
-    /// The largest process goes first, because it is most likely the core's victim. It is killed only if it has grown
-    /// again since an earlier turn, because until then some other program may be what takes the memory.
+    /// The largest process that has grown privately goes first, because it is most likely the core's victim. It is killed only if
+    /// it has grown again since an earlier turn, because until then some other program may be what takes the memory.
     fn give_turn(&mut self, is_memory_gone: bool) {
         self.next_turn_at = Instant::now() + TURN;
         let living = Set::from_iter(lock(&self.workers).keys().copied());
         self.resume(|it| !living.contains(&it.worker));
-        let Some(largest @ &Paused { pid, .. }) = self.paused.iter().max_by_key(|it| it.bytes) else { return };
+        let Some(largest @ &Paused { pid, .. }) =
+            self.paused.iter().max_by_key(|it| (it.has_grown_privately, it.bytes))
+        else {
+            return;
+        };
         if !self.resumed.insert(pid) && is_memory_gone {
             self.kill(largest);
         }
@@ -239,6 +253,11 @@ fn size_if_running(pid: u32) -> Option<u64> {
 fn size_and_state(pid: u32) -> Option<(u64, char)> {
     let stat = procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).ok()?;
     Some((stat.rss * procfs::page_size(), stat.state))
+}
+
+fn private_size(pid: u32) -> u64 {
+    let pages = procfs::process::Process::new(pid as i32).and_then(|process| process.statm());
+    pages.map_or(0, |it| it.resident.saturating_sub(it.shared) * procfs::page_size())
 }
 
 fn signal(pid: u32, signal: Signal) {
@@ -300,6 +319,20 @@ mod tests {
         watcher.look(MARGIN, 1);
         assert!(watcher.paused.is_empty());
         assert_eq!(child.wait().unwrap().signal(), None);
+    }
+
+    #[test]
+    fn a_process_that_has_only_mapped_more_is_not_killed_in_the_place_of_a_smaller_one_that_takes_memory() {
+        let ((mut watcher, mut reader), (_, mut hog)) = (watching_a_worker(), watching_a_worker());
+        for (number, child, bytes) in [(1, &reader, 2 * MARGIN), (2, &hog, MARGIN)] {
+            let (worker, pid) = (OwnerId::worker(NodeId::from_bits(1), number), child.id());
+            lock(&watcher.workers)
+                .insert(worker, Worker { pid: Pid::from_child(child), paused_at: None, is_killed: false });
+            watcher.paused.push(Paused { worker, pid, bytes, has_grown_privately: number == 2, since: Instant::now() });
+            watcher.resumed.insert(pid);
+        }
+        watcher.give_turn(true);
+        assert_eq!([&mut reader, &mut hog].map(|it| it.wait().unwrap().signal()), [None, Some(libc::SIGKILL)]);
     }
 
     #[test]
