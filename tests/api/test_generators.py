@@ -100,6 +100,23 @@ def test_a_generator_can_be_cancelled(gate):
     assert treadle.get(first) == 1
 
 
+@pytest.mark.parametrize("options", [{}, {"_generator_backpressure_num_objects": 1}], ids=["storing", "waiting"])
+def test_a_generator_that_is_cancelled_between_its_items_runs_its_finally_clause(log, options):
+    @treadle.remote(**options)
+    def endless():
+        item = bytes(MIB)
+        try:
+            while True:
+                yield item
+        finally:
+            log.add("closed")
+
+    generator = endless.remote()
+    next(generator)
+    treadle.cancel(generator)
+    assert log.wait_for(1) == ["closed"]
+
+
 def test_a_generator_is_also_an_async_iterator():
     async def read():
         return [await ref async for ref in stream.remote(1, 2, 3)]

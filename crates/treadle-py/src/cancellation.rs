@@ -51,6 +51,13 @@ impl Cancellation {
         self.change_if_requested(Self::INTERRUPTIBLE, Self::INTERRUPTED)
     }
 
+    /// The interruption, for native code that has seen the request before the signal's handler has. That handler would
+    /// otherwise raise a second one, in the middle of the task's clean-up.
+    pub fn raise_now(&self) -> PyErr {
+        self.take_interrupt();
+        interruption()
+    }
+
     /// The interruption never reached the task's code, so the next signal must raise it again. Returns whether one had
     /// been raised.
     pub fn restore_interrupt(&self) -> bool {

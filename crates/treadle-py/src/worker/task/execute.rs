@@ -72,7 +72,7 @@ impl Task {
             for item in value.try_iter()? {
                 self.yield_item(&item?)?;
                 if self.cancellation.is_requested() {
-                    return Err(interruption());
+                    return Err(self.cancellation.raise_now());
                 }
             }
             Ok(py.None().into_bound(py))
@@ -188,7 +188,7 @@ impl Task {
         let deadline = if block { clock::NEVER } else { clock::now() };
         let reserved = self.session.block_on(py, deadline, |state, guard| {
             if self.cancellation.is_requested() {
-                return Poll::Ready(Err(interruption()));
+                return Poll::Ready(Err(self.cancellation.raise_now()));
             }
             match state.owner.reserve_item(self.record, limits) {
                 Ok(()) => Poll::Ready(Ok(())),

@@ -15,7 +15,6 @@ use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::wire::{self, Blob};
 
 use super::Task;
-use crate::cancellation::interruption;
 use crate::interpreter::Cached;
 use crate::refs::YieldedItems;
 use crate::session::WakeKey;
@@ -67,7 +66,7 @@ pub fn with_value(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<(
 fn check_result_counts(task: &Task) -> PyResult<()> {
     let stops_itself = task.template.kind == Kind::Method || task.template.returns.yields_items();
     if stops_itself && task.cancellation.is_requested() {
-        return Err(interruption());
+        return Err(task.cancellation.raise_now());
     }
     Ok(())
 }
