@@ -621,6 +621,9 @@ def ask_about_attempts(process: bytes, attempts: Sequence[bytes]) -> tuple[str, 
     If it is alive, this also returns the `Fate` of each of these attempts at its tasks, and that task's `Prospect`.
     """
 
+def check_before_tasks(check: Callable[[], object] | None) -> None:
+    """Has this worker call `check` just before each task's own code, until it is given another or `None`."""
+
 def call_for_no_task(submit: Callable[[], Any]) -> Any:
     """Calls `submit`. What that submits is no task's child, and so is not cancelled with one."""
 

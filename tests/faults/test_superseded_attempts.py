@@ -71,6 +71,27 @@ def test_an_attempt_that_wakes_runs_no_further_and_what_its_worker_owns_is_kept(
     assert capfd.readouterr().err.count("write() is being run again") == 1
 
 
+def test_an_attempt_that_was_queued_does_not_start_when_its_node_wakes(log, gate):
+    """The worker is idle when it is paused. A partition makes sure that the node starts the task before it has any news."""
+    with connected_fleet(2, networked=True) as fleet:
+        _, node = fleet.members
+        ahead = after.options(**on(node)).remote(gate)
+        [worker] = gate.wait_for()
+        queued = treadle.remote(idempotent=True, **on(node))(lambda: log.add("written")).remote()
+        time.sleep(1)  # The task reaches the node in this time.
+        fleet.cut_off(node)
+        node.freeze(workers=False)
+        gate.open()
+        treadle.get(queued, timeout=30)
+        node.freeze_worker(worker)
+        node.thaw()
+        time.sleep(1)
+        fleet.heal()
+        treadle.get(ahead, timeout=30)
+        eventually(lambda: is_gone(worker) or len(log.lines()) > 1)
+        assert log.lines() == ["written"]
+
+
 @pytest.mark.usefixtures("idempotent_job")
 def test_the_child_of_an_attempt_that_has_lost_is_stopped_too(tmp_path, gate):
     @treadle.remote

@@ -73,7 +73,9 @@ mod _native {
         serve::{announce_hook, exit_actor, hand_over, keep_named_actors, serve, set_concurrency},
         serve::{report_failed_ending, serves_last_call},
         task::ancestry::{ancestry, ask_about_attempts, this_process},
-        task::{Task, running::Submitter, running::call_for_no_task, running::current_task},
+        task::{
+            Task, running::Submitter, running::call_for_no_task, running::check_before_tasks, running::current_task,
+        },
         zeroed_arrays::zero_new_arrays,
     };
 

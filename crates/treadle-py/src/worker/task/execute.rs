@@ -65,6 +65,7 @@ impl Task {
         let py = function.py();
         let (args, kwargs) = self.decode(py)?;
         let body = || {
+            running::call_any_check(py)?;
             let value = function.call(args, kwargs.as_ref())?;
             if !self.template.returns.yields_items() {
                 return Ok(value);

@@ -27,6 +27,19 @@ static ON_MAIN_THREAD: Mutex<Option<Py<Task>>> = Mutex::new(None);
 /// The threads that have outlived a function, each with that function's task. This too is locked only with the GIL.
 static LEFTOVER_THREADS: Mutex<BTreeMap<i32, RecordId>> = Mutex::new(BTreeMap::new());
 
+/// What to call just before each task's own code. This too is locked only with the GIL.
+static CHECK: Mutex<Option<Py<PyAny>>> = Mutex::new(None);
+
+#[pyfunction]
+pub fn check_before_tasks(check: Option<Py<PyAny>>) {
+    *lock(&CHECK) = check;
+}
+
+pub fn call_any_check(py: Python<'_>) -> PyResult<()> {
+    let check = lock(&CHECK).as_ref().map(|check| check.clone_ref(py));
+    check.map_or(Ok(()), |check| check.call0(py).map(drop))
+}
+
 pub fn note_leftover_threads(py: Python<'_>, task: RecordId) {
     _ = hooks::call(py, "follow_thread_pools", ());
     let mut leftover = lock(&LEFTOVER_THREADS);
