@@ -19,9 +19,13 @@ from treadle.exceptions import ObjectLostError
 from treadle.util.queue import Queue
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-pytestmark = pytest.mark.usefixtures("idempotent_job")
-
 VALUE = bytes(300 * KIB)
+
+
+@pytest.fixture(params=["default", "idempotent"])
+def either_kind_of_job(request):
+    if request.param == "idempotent":
+        request.getfixturevalue("idempotent_job")
 
 
 def on(node, *, soft=True):
@@ -45,6 +49,7 @@ def get_patiently(ref):
     pytest.fail("the result was never computed again")
 
 
+@pytest.mark.usefixtures("idempotent_job")
 def test_a_short_pause_does_not_fail_a_task_that_fits_only_on_the_paused_node(gate):
     @treadle.remote
     def large():
@@ -64,6 +69,7 @@ def test_a_short_pause_does_not_fail_a_task_that_fits_only_on_the_paused_node(ga
 
 
 @pytest.mark.parametrize(("actor_mib", "limit_mib", "step_mib"), [(0, 560, 350), (0, 490, 5), (1200, 1690, 5)])
+@pytest.mark.usefixtures("idempotent_job")
 def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second_attempt(
     gate, actor_mib, limit_mib, step_mib
 ):
@@ -96,6 +102,7 @@ def test_a_paused_worker_that_owns_a_put_is_not_killed_to_make_room_for_a_second
 
 
 @pytest.mark.parametrize("returns", ["streaming", "dynamic"])
+@pytest.mark.usefixtures("idempotent_job")
 def test_a_short_pause_does_not_fail_a_generator_that_creates_a_named_actor(gate, log, returns):
     @treadle.remote(num_returns=returns)
     def items():
@@ -118,6 +125,7 @@ def test_a_short_pause_does_not_fail_a_generator_that_creates_a_named_actor(gate
         assert treadle.get(list(refs), timeout=60) == [0, 1, 2]
 
 
+@pytest.mark.usefixtures("idempotent_job")
 def test_a_short_pause_does_not_fail_a_running_task_whose_input_has_since_been_lost(gate):
     with connected_fleet(3) as fleet:
         _, node, holder = fleet.members
@@ -131,6 +139,7 @@ def test_a_short_pause_does_not_fail_a_running_task_whose_input_has_since_been_l
         assert treadle.get(ref, timeout=60) == len(VALUE)
 
 
+@pytest.mark.usefixtures("idempotent_job")
 def test_a_short_pause_does_not_make_a_later_drain_fail_a_running_task_that_is_tied_to_its_node(gate):
     with connected_fleet(2, cpus=1) as fleet:
         node = fleet.members[1]
@@ -143,6 +152,7 @@ def test_a_short_pause_does_not_make_a_later_drain_fail_a_running_task_that_is_t
         assert treadle.get(ref, timeout=60) == 1
 
 
+@pytest.mark.usefixtures("either_kind_of_job")
 def test_a_rerun_has_all_its_retries_and_spends_none_on_a_silence(gate, log):
     @treadle.remote(copies=1, max_retries=1)
     def make():
@@ -163,6 +173,7 @@ def test_a_rerun_has_all_its_retries_and_spends_none_on_a_silence(gate, log):
         assert get_patiently(ref) == VALUE
 
 
+@pytest.mark.usefixtures("either_kind_of_job")
 def test_a_running_generators_lost_item_is_computed_again_although_the_first_try_crashes(log):
     @treadle.remote(_generator_backpressure_num_objects=2)
     def items():
@@ -181,6 +192,7 @@ def test_a_running_generators_lost_item_is_computed_again_although_the_first_try
 
 
 @pytest.mark.parametrize("obstacle", ["its input is lost", "it reads a queue"])
+@pytest.mark.usefixtures("either_kind_of_job")
 def test_a_running_generator_goes_on_whether_or_not_a_lost_item_can_be_repeated(obstacle):
     @treadle.remote(_generator_backpressure_num_objects=2)
     def items(source):
@@ -215,6 +227,7 @@ def lose_the_first_item(fleet, stream):
 
 
 @pytest.mark.parametrize("obstacle", ["a name", "a queue of its own"])
+@pytest.mark.usefixtures("either_kind_of_job")
 def test_an_item_that_cannot_be_repeated_beside_its_running_generator_is_computed_afterwards(gate, log, obstacle):
     def new_queue(_):
         (queue := Queue(actor_options=home)).put(1)
@@ -243,6 +256,7 @@ def test_an_item_that_cannot_be_repeated_beside_its_running_generator_is_compute
         assert list(stream) == []
 
 
+@pytest.mark.usefixtures("either_kind_of_job")
 def test_the_repetition_of_an_item_takes_nothing_from_a_queue_that_its_generator_has_yet_to_read(gate, log):
     @treadle.remote
     def items(queue):
@@ -264,6 +278,7 @@ def test_the_repetition_of_an_item_takes_nothing_from_a_queue_that_its_generator
         assert treadle.get(list(stream), timeout=30) == [0, 1, 2]
 
 
+@pytest.mark.usefixtures("either_kind_of_job")
 def test_a_recursive_cancellation_reaches_the_child_of_a_parked_task(log):
     @treadle.remote
     def parent(refs):
