@@ -51,6 +51,7 @@ impl Objects {
     pub fn report_miss(&mut self, ctx: &mut Context, object: ObjectId) {
         let id = object.record;
         if self.judges_replicas_of(ctx, id) {
+            self.ask_for_if_trimmed(object);
             self.events.push_back(ObjectEvent::ReadMissed(id));
         } else if self.contains(id) && !self.unavailable.contains(id) {
             self.unavailable.insert_if_new(ctx.now(), id);
@@ -65,8 +66,16 @@ impl Objects {
     pub fn recompute_if_freed(&mut self, now: Time, object: ObjectId) {
         let record = &self.table[object.record];
         if record.is_freed() || (self.owns(object.record) && record.has_trimmed(object.span().indices())) {
+            self.ask_for_if_trimmed(object);
             self.unavailable.insert_if_new(now, object.record);
             self.unavailable.examine_soon(object.record);
+        }
+    }
+
+    /// A rerun or a read needs this object, so its task must run again if the object has been trimmed.
+    pub fn ask_for_if_trimmed(&mut self, object: ObjectId) {
+        if let Some(record) = self.table.get_mut(object.record) {
+            record.ask_for_if_trimmed(object.index);
         }
     }
 

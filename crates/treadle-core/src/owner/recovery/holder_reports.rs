@@ -62,6 +62,7 @@ impl HolderReports {
         let (id, is_one_piece) = (attempt_id.record, indices.len() == 1 && locations.pieces > 1);
         if is_one_piece && objects.owns(id) && objects[id].is_possibly_freed(indices.clone()) {
             objects.on_piece_freed(id.object(indices.start));
+            objects.ask_for_if_trimmed(id.object(indices.start));
             objects.examine_soon(id);
         }
         if objects[id].has_trimmed(indices.clone()) {

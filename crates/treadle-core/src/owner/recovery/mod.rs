@@ -101,6 +101,7 @@ impl Recovery {
             objects.stand_in_for_reader(ctx, id);
         }
         if objects.judges_replicas_of(ctx, id) {
+            objects.ask_for_if_trimmed(object);
             self.on_read_missed(ctx, objects, placement, tasks, id);
         } else if creator_is_healthy && objects.borrowers().of(id).any(|borrower| borrower == from) {
             // The driver counts this borrow without owning the record. It asks the creator, and passes the answer on.
@@ -336,11 +337,11 @@ impl Recovery {
         if health != Health::Healthy || objects[id].lacks_wanted_pieces() {
             tasks.forget_if_its_refs_are_gone(ctx, objects, id.task());
         }
-        // Only a rerun wants pieces that were trimmed, which means freed while the rest of their record was kept. If
+        // Only a rerun needs pieces that were trimmed, which means freed while the rest of their record was kept. If
         // they cannot be made in time, that rerun has to wait, while the pieces that were kept are as readable as ever.
         let (record, now) = (&objects[id], ctx.now());
         let needs_rerun =
-            record.lacks_wanted_pieces() && record.has_task() && !objects.unavailable().is_overdue(now, id);
+            record.lacks_needed_pieces() && record.has_task() && !objects.unavailable().is_overdue(now, id);
         if health == Health::Healthy && !needs_rerun {
             objects.mark_available(ctx, id);
             return tasks.withdraw_unsent_rerun(ctx, objects, placement, id);
@@ -348,7 +349,7 @@ impl Recovery {
         // A rerun repeats the task's effects. A process that has no node has learnt nothing of the holders.
         let is_given_up = health == Health::Dead || (health == Health::GivenUp && !ctx.has_no_node());
         let may_rerun = (record.has_task() || tasks.can_stand_in(objects, id))
-            && (is_given_up || record.lacks_wanted_pieces() || tasks.allows_speculation(id))
+            && (is_given_up || record.lacks_needed_pieces() || tasks.allows_speculation(id))
             && !tasks.is_being_computed(id);
         let before_stall = self.unreadable.last_good_before_stall(now, id).filter(|_| health == Health::Dead);
         let last_good = self.stripes(ctx, objects, id).last_good().min(before_stall.unwrap_or(now));

@@ -11,7 +11,8 @@ use crate::protocol::failure::Loss;
 use crate::protocol::ids::{Attempt, AttemptId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{AttemptReport, UnreadablePieces};
-use crate::protocol::task::{Kind, Template};
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::task::{Kind, Returns, Template};
 use crate::protocol::timing::LOSS_DEADLINE;
 
 /// A driver with the result of one task, whose replicas are on nodes 2 and 3.
@@ -30,15 +31,16 @@ impl SavedResult {
     }
 
     fn of(template: Arc<Template>) -> Self {
-        let mut ctx = Context::sample_driver();
+        let (mut ctx, pieces) = (Context::sample_driver(), template.returns.pieces());
         let (mut objects, mut placement, mut tasks) =
             (Objects::new(ctx.id()), Placement::default(), Tasks::new(ctx.id()));
         let (id, submission) = (ctx.own_record(1), sample_submission(template, Vec::new()));
-        objects.create(id, 1);
+        objects.create(id, pieces);
         tasks.submit(&mut ctx, &mut objects, &mut placement, id, submission, 0);
         tasks.launch_queued_tasks(&mut ctx, &mut objects, &mut placement);
         let attempt = tasks.in_flight().of(id.serial)[0];
-        let report = AttemptReport::new(attempt.attempt_id(id), stored_result(stored_on(0, [2, 3]), 0));
+        let locations = ReplicaLocations { pieces, ..ReplicaLocations::clone(&stored_on(0, [2, 3])) };
+        let report = AttemptReport::new(attempt.attempt_id(id), stored_result(locations.into(), 0));
         tasks.on_attempt_ended(&mut ctx, &mut objects, &mut placement, attempt.node, report);
         Self { ctx, objects, placement, tasks, recovery: Recovery::default(), id }
     }
@@ -120,4 +122,25 @@ fn a_stalled_replica_that_comes_back_only_to_be_found_damaged_keeps_its_deadline
     saved.recovery.on_damaged_pieces(&mut saved.objects, node, attempt_id, vec![0]);
     assert_eq!(saved.loss_after(Duration::ZERO), None);
     assert_eq!(saved.loss_after(LOSS_DEADLINE / 2), Some(Loss::RerunTooSlow));
+}
+
+#[test]
+fn a_trimmed_piece_is_computed_again_only_when_a_read_asks_for_it() {
+    let template = Template { returns: Returns::Fixed(2), ..Template::clone(&sample_template(Kind::Function, 1)) };
+    let mut saved = SavedResult::of(template.into());
+    let freed = saved.id.object(1);
+    saved.objects.release(&saved.ctx, freed.span());
+    while saved.objects.has_gc_candidates() {
+        assert_eq!(saved.objects.next_unreferenced(&saved.ctx), None);
+    }
+    saved.objects.trim_records(&mut saved.ctx);
+    saved.objects.add_refs_for_worker(&saved.ctx, &[freed.span()]);
+    for health in [Health::Healthy, Health::Suspect, Health::Healthy] {
+        saved.set_health(&[2, 3], health);
+        saved.objects.examine_soon(saved.id);
+        assert_eq!((saved.loss_after(Duration::ZERO), saved.recovery.reruns()), (None, 0));
+    }
+    let SavedResult { ctx, objects, placement, tasks, recovery, .. } = &mut saved;
+    recovery.on_locate(ctx, objects, placement, tasks, ctx.id(), freed);
+    assert!(saved.tasks.is_unfinished(saved.id));
 }

@@ -235,7 +235,7 @@ impl Tasks {
         if self.table.get(id).is_some_and(|task| task.is_unfinished() && is_plain(task))
             && !self.in_flight.has_any(id.serial)
             && !objects[id].is_pending()
-            && !objects[id].lacks_wanted_pieces()
+            && !objects[id].lacks_needed_pieces()
         {
             self.finish(ctx, objects, placement, id, true);
         }

@@ -46,6 +46,8 @@ pub(super) struct RareFields {
     pub nested: RefsByPiece,
     /// The pieces that the holders were told to delete. For a borrowed record, the pieces that are known to be freed.
     pub trimmed: RefCounts,
+    /// The trimmed pieces that a rerun or a read has asked for.
+    pub asked_for: RefCounts,
     /// For a borrowed record, the objects that this process has registered as borrowed.
     pub registered: RefCounts,
     /// For another process's record, the objects that a rerun has taken refs to when this process had none.
@@ -350,7 +352,13 @@ impl Record {
         self.has_task && self.state.pieces().is_none()
     }
 
-    /// Whether someone, in practice a rerun, refers to a piece that has been trimmed.
+    /// Whether a rerun or a read is waiting for a piece that has been trimmed. A ref alone is no reason to repeat a task's
+    /// effects, since the driver takes refs for a worker's lineage without knowing whether the pieces still exist.
+    pub fn lacks_needed_pieces(&self) -> bool {
+        self.rare_is(|rare| rare.asked_for.runs().any(|(asked_for, _)| self.refs.overlaps(asked_for)))
+    }
+
+    /// Whether someone refers to a piece that has been trimmed.
     pub fn lacks_wanted_pieces(&self) -> bool {
         self.rare_is(|rare| rare.trimmed.runs().any(|(trimmed, _)| self.refs.overlaps(trimmed)))
     }
@@ -503,6 +511,12 @@ impl Record {
         self.rare().trimmed.add(index..index + 1);
     }
 
+    pub fn ask_for_if_trimmed(&mut self, index: u32) {
+        if self.has_trimmed(index..index + 1) && !self.rare().asked_for.contains(index) {
+            self.rare().asked_for.add(index..index + 1);
+        }
+    }
+
     pub fn mark_possibly_freed(&mut self, indices: Range<u32>) {
         self.rare().possibly_freed.add(indices);
     }
@@ -526,7 +540,7 @@ impl Record {
     }
 
     pub fn clear_trimmed(&mut self) {
-        (self.rare().trimmed, self.rare().possibly_freed) = Default::default();
+        (self.rare().trimmed, self.rare().asked_for, self.rare().possibly_freed) = Default::default();
     }
 
     /// Marks these objects as registered. Returns those that were not registered before.
