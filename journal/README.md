@@ -194,6 +194,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [simulator-searches](runs/simulator-searches.md) | The searches of the simulator, and the bugs that they found. |
 | [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |
 | [attacks](runs/attacks.md) | 22 attacks by someone who does not have the key. |
+| [repeated-attempts](runs/repeated-attempts.md) | A tester's attempts to make a task run twice, and a review of the tests that the rule changed. |
 | [versions-and-wheel](runs/versions-and-wheel.md) | What a real older build and a newer one tell each other, and the size of the wheel. |
 | [queue-pool-and-lazy-refs](runs/queue-pool-and-lazy-refs.md) | A tester's attempts to break the queue's logs, the pool's snapshot and a wide call's refs. |
 | [carried-values](runs/carried-values.md) | Attacks on captured refs, large exceptions, the state that values keep and Dask's settings, and the time to pickle a result. |

@@ -72,7 +72,7 @@ def test_an_attempt_that_wakes_runs_no_further_and_what_its_worker_owns_is_kept(
 
 
 def test_an_attempt_that_was_queued_does_not_start_when_its_node_wakes(log, gate):
-    """The worker is idle when it is paused. A partition makes sure that the node starts the task before it has any news."""
+    """The worker is idle when it is paused. The partition has the node start the task before it has any news."""
     with connected_fleet(2, networked=True) as fleet:
         _, node = fleet.members
         ahead = after.options(**on(node)).remote(gate)

@@ -2,7 +2,7 @@
 
 A superseded attempt is halted by a message, and the function would win the race with that message, since whatever it
 was waiting for has long happened. Python runs a signal's handler before any more of the main thread's code. The
-attempts that were queued here or on the node have been superseded too, so each that starts soon afterwards is held as well.
+attempts that were queued here or on the node have been superseded too, so those that start next are held as well.
 """
 
 from __future__ import annotations
