@@ -35,7 +35,7 @@ not reach the band cache, which has unit tests.
 ## What each step gained
 
 All are single runs in the `quick` profile, on a machine that others kept at a load of 50 to 200. Trust the counts more than
-the seconds. No case was run at full size, for lack of disk: `--shrink N` divides the maps, the stores and the memory. Runs
+the seconds. Most cases were shrunk, for lack of disk: `--shrink N` divides the maps, the stores and the memory. Runs
 shrink with the store but their number does not, so the mean read shrinks too.
 
 | 4,000² x 64 bytes, stores of 64 MiB | Seconds | The nodes' CPU seconds | Read calls | Files |
@@ -61,6 +61,22 @@ These are on the limited volume, where three times the data take 49 s with `--sh
 | Tall, a quarter | A file for each stripe, and appended | stopped at 200 | | | |
 | | **By index** | 53 | 22,400 | 116 | 1.30 |
 
+On the fast disk, the device's counts include other programs' reads. No floor was measured.
+
+| Case | Layout | Seconds | Disk reads | Mean read, KiB | Read over data |
+|---|---|---|---|---|---|
+| Tall, a quarter | A file for each stripe | 25.7 | 831,000 | 9 | 3.8 |
+| | Appended | 25.0 | 750,000 | 6 | 2.4 |
+| | **By index** | 7.4 | 20,000 | 157 | 1.57 |
+| 2 KiB, full size | **By index** | 19.7 | 22,800 | 374 | 1.06 |
+| Ragged, full size | **By index** | 21.4 | 22,100 | 366 | 1.01 |
+| 32 KiB, full size | **By index** | 29.5 | 16,700 | 439 | 0.91 |
+| 1 MiB, a half | **By index** | 14.6 | 11,100 | 401 | 1.12 |
+| Tall, a half | **By index** | 14.3 | 19,100 | 234 | 1.12 |
+
+A quarter leaves four nodes only 1 GiB. On the limited volume 32 KiB then had ten workers killed for memory, against four
+with the old code, and 1 MiB was stopped after 150 s. We did not find out why. Nothing was killed in the larger runs.
+
 ## What failed
 
 - **Always bypassing the kernel's cache.** With 3.8 GiB spilled and 4 GiB of memory, the limited volume took 50 s for either
@@ -80,7 +96,8 @@ These are on the limited volume, where three times the data take 49 s with `--sh
 - The core loop still runs two short loops over a read's pieces. A read of over 16 MiB, and another node's fetch, still make a
   request for each piece, since only those are paced.
 - Reducers that get their refs 16 at a time start before their inputs exist, block, and are replaced by more: 70 workers on
-  a node of one CPU, whose memory emptied the store. That run was stopped after three minutes. It is the scheduler's to cure.
+  a node of one CPU, whose memory emptied the store. That run was stopped after three minutes, and a smaller one after
+  100 s with the old code and the new alike. It is the scheduler's to cure.
 
 ## Measuring it again
 
