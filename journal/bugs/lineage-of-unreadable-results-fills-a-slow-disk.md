@@ -17,6 +17,9 @@ spilled to the same disks, and so had no copy that could be read in time. An own
 
 **This bug is open.** Forgetting those tasks would cure the error at the risk of the results, just when their disks look about to fail.
 
+Since lineage has [budgets](../lineage-budgets.md), it shows less often. With arguments that were passed by value it showed in none of 2 runs, probably because
+their owner then serves its own copy. With puts that are within the budget it showed in 4 of 6, so the script uses those, and tries up to six times.
+
 ## The cost
 
 None.
