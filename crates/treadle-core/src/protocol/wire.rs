@@ -15,6 +15,9 @@ const ATTACH_FROM_BYTES: usize = 8 << 10;
 /// From this size a value lives in shared memory, so it travels as an attachment of its own.
 pub const SHARE_FROM_BYTES: usize = 1 << 20;
 
+/// Small payloads are joined into buffers of about this size, so that their receiver can free some before it has used all.
+const MOST_JOINED_BYTES: usize = 4 << 20;
+
 /// Slices that are sent back to back, and received as one buffer.
 pub type Attachment = SmallVec<[Bytes; 1]>;
 
@@ -164,7 +167,7 @@ pub fn kept_for_long<S: Serializer>(blobs: &Blobs, serializer: S) -> Result<S::O
     blobs.serialize(serializer)
 }
 
-/// A list of payloads. Consecutive small payloads are gathered into one attachment, and arrive as slices of one buffer.
+/// A list of payloads. Consecutive small payloads are gathered into attachments, and arrive as slices of a few buffers.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Blobs(pub Vec<Bytes>);
 
@@ -176,7 +179,13 @@ impl Blobs {
 
 impl Serialize for Blobs {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let runs = self.0.chunk_by(|left, right| left.len().max(right.len()) < SHARE_FROM_BYTES);
+        let mut joined_bytes = 0;
+        let runs = self.0.chunk_by(|left, right| {
+            joined_bytes += left.len();
+            let joins = left.len().max(right.len()) < SHARE_FROM_BYTES && joined_bytes < MOST_JOINED_BYTES;
+            joined_bytes = if joins { joined_bytes } else { 0 };
+            joins
+        });
         let runs: Vec<(Vec<usize>, Joined)> =
             runs.map(|run| (run.iter().map(Bytes::len).collect(), Joined(run))).collect();
         runs.serialize(serializer)

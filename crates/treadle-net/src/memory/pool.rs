@@ -109,15 +109,26 @@ pub fn has_freed_pages() -> bool {
     !pool().warm.is_empty()
 }
 
-fn sweep() -> bool {
-    let keep_warm = pool().keep_warm;
-    let unused = pool().warm.take_older_than(keep_warm);
-    for range in unused {
+/// Gives freed pages back to the kernel now, until only this many bytes of them are kept.
+pub fn release_freed_pages_beyond(bytes: usize) {
+    let surplus = pool().warm.take_beyond(bytes);
+    release(surplus);
+}
+
+/// Makes ranges cold that have been taken off the warm list.
+fn release(ranges: Vec<Range<usize>>) {
+    for range in ranges {
         // SAFETY: the range is neither allocated nor on a free list, so no other thread can use it or unmap its slab.
         unsafe { advise(&range, Advice::LinuxDontNeed) };
         let emptied = pool().add_cold(range);
         drop(emptied); // The slab is unmapped while the pool is unlocked.
     }
+}
+
+fn sweep() -> bool {
+    let keep_warm = pool().keep_warm;
+    let unused = pool().warm.take_older_than(keep_warm);
+    release(unused);
     let mut pool = pool();
     pool.sweeping = !pool.warm.is_empty();
     pool.sweeping

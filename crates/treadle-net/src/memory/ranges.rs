@@ -58,6 +58,17 @@ impl Ranges {
         Some(start..start + len)
     }
 
+    /// Takes all but `kept` bytes, and leaves those in the longest ranges.
+    pub fn take_beyond(&mut self, kept: usize) -> Vec<Range<usize>> {
+        let mut surplus = self.by_length.iter().map(|&(len, _)| len).sum::<usize>().saturating_sub(kept);
+        let next = || {
+            let len = self.by_length.first().filter(|_| surplus > 0)?.0.min(surplus);
+            surplus -= len;
+            self.take(len)
+        };
+        std::iter::from_fn(next).collect()
+    }
+
     pub fn take_older_than(&mut self, age: Duration) -> Vec<Range<usize>> {
         let old = self.by_start.iter().filter(|(_, (_, freed_at))| freed_at.elapsed() >= age);
         let starts: Vec<usize> = old.map(|(&start, _)| start).collect();

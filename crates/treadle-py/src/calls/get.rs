@@ -23,7 +23,8 @@ use crate::refs::{ObjectRef, lazy};
 use crate::session::drop_queue::Dropped;
 use crate::session::waiting::SlotPolicy;
 use crate::session::{CHUNK, Session};
-use crate::values::decode::{MOST_REREADS, VerifiedPiece};
+use crate::values::decode::MOST_REREADS;
+use crate::values::piece_list::PieceList;
 
 /// A `get` of objects that are already saved has this long to fetch them, however short its timeout. Otherwise a
 /// program that polls with a timeout of zero would start a fetch and abandon it, for ever.
@@ -36,9 +37,9 @@ pub fn get<'py>(py: Python<'py>, refs: &Bound<'py, PyAny>, timeout: Option<f64>)
     if let Ok(reference) = refs.cast_exact::<ObjectRef>() {
         let (object, session) = reference.get().locate()?;
         let spans = [object.span()];
-        let pieces = GetCall::new(py, &session, &spans, deadline)?
+        let mut pieces = GetCall::new(py, &session, &spans, deadline)?
             .fetch_verified(&spans, |owner, retry| owner.get(&spans, retry))?;
-        return pieces[0].decode(py, &session);
+        return pieces.decode_next(py, &session).expect("one object has one piece");
     }
     let refs = lazy::copy_of_list(refs)?.ok_or_else(|| PyValueError::new_err(not_refs(refs)))?;
     let mut spans = Vec::new();
@@ -118,8 +119,9 @@ impl<'py, 's> GetCall<'py, 's> {
                 Some(long_get) => owner.get_chunk(long_get.operation, place, retry),
                 None => owner.get(chunk, retry),
             };
-            for piece in self.fetch_verified(chunk, question)? {
-                values.append(piece.decode(self.py, self.session)?)?;
+            let mut pieces = self.fetch_verified(chunk, question)?;
+            while let Some(value) = pieces.decode_next(self.py, self.session) {
+                values.append(value?)?;
             }
             self.py.check_signals()?;
         }
@@ -164,11 +166,11 @@ impl<'py, 's> GetCall<'py, 's> {
         &self,
         spans: &[Span],
         question: impl Fn(&mut Owner, Option<Outage>) -> Step,
-    ) -> PyResult<Vec<VerifiedPiece>> {
+    ) -> PyResult<PieceList> {
         let mut retry = None;
         for _ in 0..=MOST_REREADS {
             let (pieces, outage) = self.fetch(spans, |owner| question(owner, retry))?;
-            if let Some(pieces) = VerifiedPiece::all(self.py, pieces, IdHash::of_spans(spans)) {
+            if let Some(pieces) = PieceList::verify(self.py, pieces, IdHash::of_spans(spans))? {
                 return Ok(pieces);
             }
             retry = Some(outage);

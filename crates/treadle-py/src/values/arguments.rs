@@ -18,6 +18,7 @@ use super::decode::VerifiedPiece;
 use super::encode::Encoded;
 use super::format::{Part, Tag, malformed};
 use super::pack;
+use super::piece_list::PieceList;
 use crate::refs::ObjectRef;
 use crate::session::Session;
 
@@ -147,25 +148,24 @@ pub fn decode<'py>(
     py: Python<'py>,
     session: &Session,
     row: &[VerifiedPiece],
-    inputs: &[VerifiedPiece],
+    mut inputs: PieceList,
 ) -> PyResult<Call<'py>> {
     let mut args = Vec::with_capacity(row.len() + inputs.len());
     let mut names = Vec::new();
-    let mut inputs = inputs.iter();
     for piece in row {
         match piece.tag {
             Tag::Ancestry | Tag::RerunNote => {}
             Tag::Keyword => names.push(PyString::from_bytes(py, &piece.body)?),
             Tag::Inputs => {
                 for _ in 0..u64::from_le_bytes(piece.word()?) {
-                    args.push(inputs.next().ok_or_else(|| malformed("an input is missing"))?.decode(py, session)?);
+                    args.push(inputs.decode_next(py, session).ok_or_else(|| malformed("an input is missing"))??);
                 }
             }
             _ => args.push(piece.decode(py, session)?),
         }
     }
-    for input in inputs {
-        args.push(input.decode(py, session)?);
+    while let Some(input) = inputs.decode_next(py, session) {
+        args.push(input?);
     }
     // Keyword arguments come last, so the names belong to the last values.
     let kwargs = (!names.is_empty()).then(|| PyDict::new(py));

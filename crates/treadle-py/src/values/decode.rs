@@ -1,5 +1,7 @@
 //! Decodes pieces into Python values. The types ensure that a piece is decoded only after it has passed its checksum.
 
+use std::ops::Range;
+
 use bytes::{Buf, Bytes};
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -20,16 +22,21 @@ use crate::session::Session;
 /// replicas, and drop any that is corrupt.
 pub const MOST_REREADS: usize = 3;
 
+/// Copying a body that is shorter than this costs next to nothing.
+const TINY_BYTES: usize = 1024;
+
 /// A piece that has passed its checksum.
 #[derive(Debug)]
 pub struct VerifiedPiece {
     pub(super) tag: Tag,
     pub(super) body: Bytes,
     /// The decoded value, if it is a `bytes` object. It is copied straight after the checksum, while the body is still
-    /// in the CPU's cache.
+    /// in the CPU's cache, and the body is then dropped.
     copy: Option<Py<PyBytes>>,
     /// Whether the body is part of memory that was made private to the value that is being decoded.
     is_private: bool,
+    /// A pickle's buffers, if they have been made private and cut off the body.
+    buffers: Option<Box<Bytes>>,
 }
 
 impl VerifiedPiece {
@@ -38,32 +45,43 @@ impl VerifiedPiece {
         Self::identify(py, piece).filter(|(id, _)| *id == IdHash::default()).map(|(_, checked)| checked)
     }
 
-    /// Verifies the pieces of objects. `ids` is the hash of the ids that the pieces must have, in order.
-    pub fn all(py: Python<'_>, pieces: Vec<Bytes>, ids: IdHash) -> Option<Vec<Self>> {
-        let (mut all, mut found) = (Vec::with_capacity(pieces.len()), IdHash::default());
-        for piece in pieces {
-            let (id, checked) = Self::identify(py, piece)?;
-            found = found.followed_by(id);
-            all.push(checked);
-        }
-        (found == ids).then_some(all)
-    }
-
     /// Wraps a value that lies inside a piece which has already been verified, and made private.
     fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
-        Self { tag, copy: (tag == Tag::Bytes).then(|| PyBytes::new(py, &body).unbind()), body, is_private: true }
+        let copy = (tag == Tag::Bytes).then(|| PyBytes::new(py, &body).unbind());
+        Self { tag, copy, body, is_private: true, buffers: None }
     }
 
     /// Computes a piece's checksum, and derives from it the hash of the id that the piece was written for. The piece is
     /// valid only if that hash is the expected one, which the caller must check.
-    fn identify(py: Python<'_>, mut piece: Bytes) -> Option<(IdHash, Self)> {
+    pub(super) fn identify(py: Python<'_>, mut piece: Bytes) -> Option<(IdHash, Self)> {
         let (header, body) = Header::split(&piece)?;
         let (tag, compute) = (Tag::from_repr(header.tag)?, || header_of(header.tag, body));
         let computed = if body.len() < RELEASE_GIL_FROM_BYTES { compute() } else { py.detach(compute) };
         let copy = (tag == Tag::Bytes).then(|| PyBytes::new(py, body).unbind());
         piece.advance(HEADER_BYTES);
         piece.truncate(header.body_bytes);
-        Some((header.id_hash(computed), Self { tag, body: piece, copy, is_private: false }))
+        let body = if copy.is_some() { Bytes::new() } else { piece };
+        Some((header.id_hash(computed), Self { tag, body, copy, is_private: false, buffers: None }))
+    }
+
+    /// Makes now the copy that decoding would make, so that a small piece no longer keeps the buffer in which it came. A
+    /// piece that is mostly pickle stays, since its copy would be a further one.
+    pub(super) fn leave_buffer(&mut self, py: Python<'_>) -> PyResult<()> {
+        match self.tag {
+            _ if self.body.len() + HEADER_BYTES >= wire::SHARE_FROM_BYTES => {}
+            Tag::Array | Tag::Table | Tag::Frame => (self.body, self.is_private) = (self.private_body(py, 0)?, true),
+            Tag::PickleWithEnvelope => {
+                let (Envelope { lengths, .. }, envelope_end) = self.envelope()?;
+                let (_, buffers_start) = self.layout(&lengths, envelope_end)?;
+                if buffers_start <= self.body.len() / 2 {
+                    self.buffers = Some(Box::new(self.private_body(py, buffers_start)?));
+                    self.body = Bytes::copy_from_slice(&self.body[..buffers_start]);
+                }
+            }
+            Tag::Pickle | Tag::Str | Tag::Refs if self.body.len() >= TINY_BYTES => {}
+            _ => self.body = Bytes::copy_from_slice(&self.body),
+        }
+        Ok(())
     }
 
     pub fn decode<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
@@ -104,12 +122,10 @@ impl VerifiedPiece {
 
     fn unpickle_with_envelope<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
         let (Envelope { refs, hints, lengths }, envelope_end) = self.envelope()?;
-        let (pickle_bytes, buffer_lengths) = lengths.split_first().ok_or_else(|| malformed("it has no pickle"))?;
-        let pickle_start = envelope_end.next_multiple_of(ALIGNMENT);
-        let pickle = self.body.slice(pickle_start..pickle_start + pickle_bytes);
-        let buffers_start = (pickle_start + pickle_bytes).next_multiple_of(ALIGNMENT).min(self.body.len());
-        let (memory, mut end) = (self.private_body(py, buffers_start)?, 0_usize);
-        let buffers = buffer_lengths.iter().map(|length| {
+        let (pickle, buffers_start) = self.layout(&lengths, envelope_end)?;
+        let memory = self.buffers.as_deref().cloned().map_or_else(|| self.private_body(py, buffers_start), Ok)?;
+        let (pickle, mut end) = (self.body.slice(pickle), 0_usize);
+        let buffers = lengths[1..].iter().map(|length| {
             let start = end.next_multiple_of(ALIGNMENT);
             end = start + length;
             View::private(memory.slice(start..end)).into_memoryview(py)
@@ -123,6 +139,13 @@ impl VerifiedPiece {
         let value = unpickle(py, pickle, Some(&options));
         refs.into_iter().for_each(|span| session.drop_queue.release(span));
         value
+    }
+
+    /// Returns where the pickle lies in a body that has an envelope with these lengths, and where its buffers begin.
+    fn layout(&self, lengths: &[usize], envelope_end: usize) -> PyResult<(Range<usize>, usize)> {
+        let start = envelope_end.next_multiple_of(ALIGNMENT);
+        let end = start + lengths.first().ok_or_else(|| malformed("it has no pickle"))?;
+        Ok((start..end, end.next_multiple_of(ALIGNMENT).min(self.body.len())))
     }
 
     /// Returns the first eight bytes of the body.

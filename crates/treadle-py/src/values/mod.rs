@@ -11,5 +11,6 @@ pub mod decode;
 pub mod encode;
 mod format;
 pub mod pack;
+pub mod piece_list;
 pub mod table;
 pub mod view;

@@ -91,6 +91,7 @@ struct Gather {
     /// The positions of the pieces that have come and have not been streamed, and their total size.
     unsent: Vec<u32>,
     unsent_bytes: u64,
+    has_streamed: bool,
     /// When another node's fetch is answered with whatever has come.
     deadline: Option<Time>,
 }
@@ -115,6 +116,30 @@ impl GatherIndex {
 
     pub fn purpose(self) -> Purpose {
         self.purpose
+    }
+}
+
+impl Gather {
+    /// Sends on every piece that is here. That includes those which were in the store from the start, because each of them
+    /// keeps its whole stripe in memory, even once the stripe has been spilled.
+    fn stream(&mut self, ctx: &mut Context, process: OwnerId, stream: StreamId) {
+        let mut unsent = mem::take(&mut self.unsent);
+        if !mem::replace(&mut self.has_streamed, true) {
+            unsent = (0..).zip(&self.pieces).filter(|(_, piece)| !piece.is_empty()).map(|(at, _)| at).collect();
+        }
+        self.unsent_bytes = 0;
+        let (mut positions, mut pieces, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for (nth, &position) in unsent.iter().enumerate() {
+            let piece = mem::take(&mut self.pieces[position as usize]);
+            bytes += piece.len() as u64;
+            positions.push(position);
+            pieces.push(piece);
+            if bytes >= ctx.scale().of(BULK_FROM_BYTES) || nth + 1 == unsent.len() {
+                let (positions, pieces) = (mem::take(&mut positions), Blobs(mem::take(&mut pieces)));
+                ctx.send_to_owner(process, NodeToOwner::Streamed { stream, positions, pieces });
+                bytes = 0;
+            }
+        }
     }
 }
 
@@ -244,11 +269,7 @@ impl Gathers {
                 Purpose::Get(_, id) => StreamId::Read(id),
                 Purpose::Serve(..) => unreachable!("another node's fetch has no recipient"),
             };
-            let positions = mem::take(&mut gather.unsent);
-            let pieces =
-                Blobs(positions.iter().map(|&position| mem::take(&mut gather.pieces[position as usize])).collect());
-            gather.unsent_bytes = 0;
-            ctx.send_to_owner(process, NodeToOwner::Streamed { stream, positions, pieces });
+            gather.stream(ctx, process, stream);
         }
     }
 

@@ -22,7 +22,8 @@ use crate::refs::ObjectRef;
 use crate::session::waiting::{Poll, SlotPolicy};
 use crate::sync::lock;
 use crate::values::arguments::{self, Call};
-use crate::values::decode::{MOST_REREADS, VerifiedPiece};
+use crate::values::decode::MOST_REREADS;
+use crate::values::piece_list::PieceList;
 use crate::worker::functions;
 
 impl Task {
@@ -41,12 +42,12 @@ impl Task {
             ancestry::inherit(self, encoded);
         }
         lock(&self.rerun_notes).received = arguments::rerun_note(&row);
-        arguments::decode(py, &self.session, &row, &inputs)
+        arguments::decode(py, &self.session, &row, inputs)
     }
 
     /// Verifies the inputs' checksums, and reads the inputs again if one fails. Returns `None` if they keep failing.
-    fn check_inputs(&self, py: Python<'_>, inputs: Vec<Bytes>) -> PyResult<Option<Vec<VerifiedPiece>>> {
-        let mut checked = VerifiedPiece::all(py, inputs, self.input_ids);
+    fn check_inputs(&self, py: Python<'_>, inputs: Vec<Bytes>) -> PyResult<Option<PieceList>> {
+        let mut checked = PieceList::verify(py, inputs, self.input_ids)?;
         for _ in 0..MOST_REREADS {
             if checked.is_some() {
                 break;
@@ -54,7 +55,7 @@ impl Task {
             let Answer::Pieces(inputs, _) = self.session.ask(py, |owner| owner.reread_inputs(self.record))? else {
                 break;
             };
-            checked = VerifiedPiece::all(py, inputs, self.input_ids);
+            checked = PieceList::verify(py, inputs, self.input_ids)?;
         }
         Ok(checked)
     }

@@ -22,6 +22,7 @@ use treadle_core::protocol::time::Time;
 
 use crate::cancellation::Cancellation;
 use crate::session::Session;
+use crate::values::piece_list;
 
 #[pyclass(frozen, weakref, module = "treadle._native")]
 #[derive(Debug)]
@@ -39,6 +40,7 @@ pub struct Task {
     /// The row of arguments and the pieces of the inputs, until they are decoded.
     undecoded: Mutex<Option<(Bytes, Vec<Bytes>)>>,
     input_ids: IdHash,
+    has_long_inputs: bool,
     /// When the task's own work began. Loading its function does not count, since later tasks will not pay for that.
     started: Mutex<Option<Time>>,
     /// The attempts that a function or a call's caller descends from, once its arguments have been decoded.
@@ -69,6 +71,7 @@ impl Task {
             gpus,
             restarted,
             cancellation,
+            has_long_inputs: piece_list::is_long(&inputs),
             undecoded: Mutex::new(Some((arguments, inputs))),
             input_ids,
             started: Mutex::new(None),
@@ -81,5 +84,13 @@ impl Task {
 
     pub fn record(&self) -> RecordId {
         self.record
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        if self.has_long_inputs {
+            piece_list::release_pages_of_dropped_values();
+        }
     }
 }

@@ -1,0 +1,107 @@
+//! Verifies and decodes the pieces of a task's inputs, or of one `get`, so that the process holds them only once.
+//!
+//! Small pieces arrive in buffers of a few MiB, and a value gets memory of its own. So each piece is dropped as soon as it has
+//! been copied, and the pages of the emptied buffers go back to the kernel while the values grow. Pieces arrive in any order,
+//! so whatever runs none of the user's code is copied buffer by buffer. Pickles are loaded in the order of the list.
+
+use std::vec;
+
+use bytes::Bytes;
+use pyo3::prelude::*;
+use treadle_core::protocol::piece::IdHash;
+use treadle_net::memory;
+
+use super::decode::VerifiedPiece;
+use crate::session::Session;
+
+/// A process may hold this much twice, because reusing pages is several times cheaper than getting fresh ones.
+const SPARE_BYTES: usize = 32 << 20;
+/// Pages are given back whenever this much more has been copied.
+const STEP_BYTES: usize = 4 << 20;
+
+/// Pieces that have passed their checksums, and have yet to be decoded.
+#[derive(Debug)]
+pub struct PieceList {
+    pieces: vec::IntoIter<VerifiedPiece>,
+    /// It is `None` for a short list, whose buffers are all kept for reuse.
+    pages: Option<PageReturn>,
+}
+
+#[derive(Debug, Default)]
+struct PageReturn {
+    copied_bytes: usize,
+}
+
+impl PageReturn {
+    fn before_copying(&mut self, py: Python<'_>, bytes: usize) {
+        if self.copied_bytes >= STEP_BYTES {
+            self.copied_bytes = 0;
+            py.detach(|| memory::release_freed_pages_beyond(SPARE_BYTES));
+        }
+        self.copied_bytes += bytes;
+    }
+}
+
+/// Returns whether these pieces are too much to hold twice.
+pub fn is_long(pieces: &[Bytes]) -> bool {
+    pieces.len() > 1 && pieces.iter().map(Bytes::len).sum::<usize>() > SPARE_BYTES
+}
+
+/// Gives back the pages that the values of a long list have left in the C heap. The next list arrives in other pages.
+pub fn release_pages_of_dropped_values() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this only releases free memory, under the allocator's own lock.
+    unsafe {
+        libc::malloc_trim(SPARE_BYTES)
+    };
+}
+
+impl PieceList {
+    /// Returns `None` if a checksum fails. `ids` is the hash of the ids that the pieces must have, in order.
+    pub fn verify(py: Python<'_>, pieces: Vec<Bytes>, ids: IdHash) -> PyResult<Option<Self>> {
+        if !is_long(&pieces) {
+            let identified = pieces.into_iter().map(|piece| VerifiedPiece::identify(py, piece));
+            return Ok(check_ids(identified, ids).map(|pieces| Self { pieces: pieces.into_iter(), pages: None }));
+        }
+        let mut by_buffer = Vec::from_iter(pieces.into_iter().enumerate());
+        by_buffer.sort_unstable_by_key(|(_, piece)| piece.as_ptr());
+        let (mut pages, mut order) = (PageReturn::default(), Vec::with_capacity(by_buffer.len()));
+        let mut identified = Vec::from_iter(by_buffer.iter().map(|_| None));
+        for (position, piece) in by_buffer {
+            pages.before_copying(py, piece.len());
+            identified[position] = VerifiedPiece::identify(py, piece);
+            order.push(position);
+        }
+        let Some(mut pieces) = check_ids(identified.into_iter(), ids) else { return Ok(None) };
+        for position in order {
+            pages.before_copying(py, pieces[position].body.len());
+            pieces[position].leave_buffer(py)?;
+        }
+        Ok(Some(Self { pieces: pieces.into_iter(), pages: Some(pages) }))
+    }
+
+    pub fn len(&self) -> usize {
+        self.pieces.len()
+    }
+
+    pub fn decode_next<'py>(&mut self, py: Python<'py>, session: &Session) -> Option<PyResult<Bound<'py, PyAny>>> {
+        let piece = self.pieces.next()?;
+        if let Some(pages) = &mut self.pages {
+            pages.before_copying(py, piece.body.len());
+        }
+        Some(piece.decode(py, session))
+    }
+}
+
+fn check_ids(
+    identified: impl ExactSizeIterator<Item = Option<(IdHash, VerifiedPiece)>>,
+    ids: IdHash,
+) -> Option<Vec<VerifiedPiece>> {
+    let (mut all, mut found) = (Vec::with_capacity(identified.len()), IdHash::default());
+    for piece in identified {
+        let (id, piece) = piece?;
+        found = found.followed_by(id);
+        all.push(piece);
+    }
+    (found == ids).then_some(all)
+}
